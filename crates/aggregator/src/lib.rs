@@ -1,0 +1,1 @@
+//! One aggregator's part in one interval.

@@ -1,0 +1,1 @@
+//! Talks to a committee over HTTP: delivers reports, and reads verified totals.

@@ -1,0 +1,30 @@
+//! Verifiable secret sharing of meter readings.
+//!
+//! A meter [`deal`]s its reading on a polynomial whose coefficients come from [`pad`]s that it shares with
+//! subsets of the committee. One short [`Dealing`] therefore carries every share, and each operator can
+//! extract only its own, with its [`ShareKey`]. The meter proves the reading is in [`range`] and signs the lot
+//! with [`schnorr`]. Operators [`check`] dealings in bulk, add them up, and [`open`] only the sums.
+//!
+//! Nothing here does I/O or needs `std`. Randomness comes in as a parameter.
+
+#![no_std]
+
+extern crate alloc;
+
+pub mod check;
+mod dealing;
+mod group;
+mod hash;
+pub mod merkle;
+pub mod pad;
+pub mod range;
+pub mod schnorr;
+mod share;
+mod threshold;
+
+pub use curve25519_dalek::{RistrettoPoint, Scalar};
+pub use dealing::{Dealing, Nonce, ShareKey, deal};
+pub use group::{Point, commit, scalar_from_i64, scalar_to_i64};
+pub use hash::{Hash, hash, hash_to_scalar};
+pub use share::{Commitments, Share, open};
+pub use threshold::{Operator, OperatorSet, Threshold, ThresholdError};

@@ -1,0 +1,129 @@
+//! Shares and commitments. Both add, which is what lets operators total readings that they cannot see.
+
+use crate::{Operator, Point, commit};
+use alloc::vec::Vec;
+use core::fmt;
+use core::ops::{AddAssign, SubAssign};
+use curve25519_dalek::traits::{Identity, VartimeMultiscalarMul};
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use zeroize::{Zeroize, ZeroizeOnDrop};
+
+/// One point on a value polynomial and on its blinding polynomial. At zero, it is the opening.
+#[derive(Clone, Default, PartialEq, Eq, Zeroize, ZeroizeOnDrop)]
+pub struct Share {
+    /// `a(i)`.
+    pub value: Scalar,
+    /// `b(i)`.
+    pub blinding: Scalar,
+}
+
+impl Share {
+    /// The commitment that this share opens.
+    pub fn commitment(&self) -> RistrettoPoint {
+        commit(&self.value, &self.blinding)
+    }
+
+    /// Returns `value || blinding`.
+    pub fn to_bytes(&self) -> [[u8; 32]; 2] {
+        [self.value.to_bytes(), self.blinding.to_bytes()]
+    }
+
+    /// Reads what [`Self::to_bytes`] wrote, refusing any other encoding of the same scalars.
+    pub fn from_bytes(bytes: &[[u8; 32]; 2]) -> Option<Self> {
+        let scalar = |bytes| Option::from(Scalar::from_canonical_bytes(bytes));
+        Some(Self { value: scalar(bytes[0])?, blinding: scalar(bytes[1])? })
+    }
+
+    pub(crate) fn add_scaled(&mut self, other: &Self, factor: &Scalar) {
+        self.value += other.value * factor;
+        self.blinding += other.blinding * factor;
+    }
+}
+
+/// Interpolates at zero. The caller supplies `f + 1` shares of distinct operators that fit the commitments.
+pub fn open(shares: &[(Operator, &Share)]) -> Share {
+    let mut opening = Share::default();
+    for (operator, share) in shares {
+        let others =
+            shares.iter().filter(|(other, _)| other != operator).map(|(other, _)| Scalar::from(other.0));
+        let numerator: Scalar = others.clone().product();
+        let denominator: Scalar = others.map(|other| other - Scalar::from(operator.0)).product();
+        opening.add_scaled(share, &(numerator * denominator.invert()));
+    }
+    opening
+}
+
+/// Commitments to a polynomial's coefficients, constant term first. The default is the empty sum.
+#[derive(Clone, Debug, Default)]
+pub struct Commitments(Vec<RistrettoPoint>);
+
+impl Commitments {
+    /// Returns `None` if any of them is not a group element.
+    pub fn decode(points: &[Point]) -> Option<Self> {
+        points.iter().map(Point::decode).collect::<Option<_>>().map(Self)
+    }
+
+    /// Encodes the first `count` of them; those that a short sum lacks are the identity.
+    pub fn encode(&self, count: usize) -> Vec<Point> {
+        (0..count).map(|k| self.0.get(k).map_or(Point::default(), |point| Point::from(*point))).collect()
+    }
+
+    /// The commitment to the secret itself.
+    pub fn constant(&self) -> RistrettoPoint {
+        self.0.first().copied().unwrap_or_else(RistrettoPoint::identity)
+    }
+
+    /// The commitment to one operator's share.
+    pub fn at(&self, operator: Operator) -> RistrettoPoint {
+        let x = Scalar::from(operator.0);
+        let powers: Vec<_> =
+            core::iter::successors(Some(Scalar::ONE), |power| Some(power * x)).take(self.0.len()).collect();
+        RistrettoPoint::vartime_multiscalar_mul(powers, &self.0)
+    }
+
+    pub(crate) fn points(&self) -> &[RistrettoPoint] {
+        &self.0
+    }
+
+    fn aligned<'a>(
+        &'a mut self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = (&'a mut RistrettoPoint, &'a RistrettoPoint)> {
+        if self.0.len() < other.0.len() {
+            self.0.resize(other.0.len(), RistrettoPoint::identity());
+        }
+        self.0.iter_mut().zip(&other.0)
+    }
+}
+
+impl AddAssign<&Share> for Share {
+    fn add_assign(&mut self, other: &Share) {
+        self.value += other.value;
+        self.blinding += other.blinding;
+    }
+}
+
+impl SubAssign<&Share> for Share {
+    fn sub_assign(&mut self, other: &Share) {
+        self.value -= other.value;
+        self.blinding -= other.blinding;
+    }
+}
+
+impl AddAssign<&Commitments> for Commitments {
+    fn add_assign(&mut self, other: &Commitments) {
+        self.aligned(other).for_each(|(mine, theirs)| *mine += theirs);
+    }
+}
+
+impl SubAssign<&Commitments> for Commitments {
+    fn sub_assign(&mut self, other: &Commitments) {
+        self.aligned(other).for_each(|(mine, theirs)| *mine -= theirs);
+    }
+}
+
+impl fmt::Debug for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Share(..)")
+    }
+}

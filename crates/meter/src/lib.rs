@@ -1,0 +1,5 @@
+//! The meter's side of gridsum.
+
+mod dealer;
+
+pub use dealer::{Dealer, MeterSecret, OutOfRange, Recipient};

@@ -1,0 +1,135 @@
+//! Evidence: proof, for anyone with the committee file, that a named party broke the protocol.
+
+use crate::committee::Committee;
+use crate::keys::Endorsement;
+use crate::lane::Link;
+use crate::report::Stub;
+use crate::roster::Roster;
+use crate::sums::{Basis, PartialSums};
+use crate::totals::{SignedSummary, Summary};
+use crate::{Interval, MeterId, Operator};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_crypto::{Commitments, Share};
+use std::fmt;
+
+/// Signed statements that no honest party, on an intact disk, makes together.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Evidence {
+    /// Two batches at the same place in one lane.
+    Fork(Box<[Link; 2]>),
+    /// Partial sums that do not fit the commitments that they name.
+    BadSums(Box<(Basis, PartialSums)>),
+    /// One operator's signatures on two summaries of one interval.
+    TwoRoots(Box<[(Summary, Endorsement); 2]>),
+    /// A signature on another summary than the published one.
+    FalseRoot(Box<(Summary, Endorsement, SignedSummary)>),
+    /// Two reports that one meter signed for one interval.
+    TwoReadings(Box<[Stub; 2]>),
+}
+
+impl Evidence {
+    /// Whom it accuses. Only [`Self::verify`] says whether rightly.
+    pub fn accused(&self) -> Culprit {
+        match self {
+            Self::Fork(links) => Culprit::Operator(links[0].author),
+            Self::BadSums(proof) => Culprit::Operator(proof.1.operator),
+            Self::TwoRoots(roots) => Culprit::Operator(roots[0].1.operator),
+            Self::FalseRoot(proof) => Culprit::Operator(proof.1.operator),
+            Self::TwoReadings(stubs) => Culprit::Meter(stubs[0].header.meter),
+        }
+    }
+
+    /// The interval that it is about.
+    pub fn interval(&self) -> Interval {
+        match self {
+            Self::Fork(links) => links[0].scope.interval,
+            Self::BadSums(proof) => proof.0.interval,
+            Self::TwoRoots(roots) => roots[0].0.interval,
+            Self::FalseRoot(proof) => proof.0.interval,
+            Self::TwoReadings(stubs) => stubs[0].header.interval,
+        }
+    }
+
+    /// A short, stable name for the offence.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Fork(_) => "fork",
+            Self::BadSums(_) => "bad_sums",
+            Self::TwoRoots(_) => "two_roots",
+            Self::FalseRoot(_) => "false_root",
+            Self::TwoReadings(_) => "two_readings",
+        }
+    }
+
+    /// Returns the culprit if the evidence holds. Accusing a meter takes the interval's roster.
+    pub fn verify(&self, committee: &Committee, roster: Option<&Roster>) -> Option<Culprit> {
+        let endorsed = |summary: &Summary, by: &Endorsement| {
+            summary.committee == committee.fingerprint()
+                && committee.signed_by(by.operator, &summary.digest(), &by.signature)
+        };
+        let rivals = |a: &Summary, b: &Summary| a.interval == b.interval && a != b;
+        let holds = match self {
+            Self::Fork(links) => is_fork(links) && links.iter().all(|link| link.verify(committee)),
+            Self::BadSums(proof) => are_bad_sums(&proof.0, &proof.1, committee),
+            Self::TwoRoots(roots) => {
+                let [(a, by_a), (b, by_b)] = &**roots;
+                by_a.operator == by_b.operator && rivals(a, b) && endorsed(a, by_a) && endorsed(b, by_b)
+            }
+            Self::FalseRoot(proof) => {
+                let (summary, by, published) = &**proof;
+                rivals(summary, &published.summary)
+                    && endorsed(summary, by)
+                    && published.verify(committee).is_ok()
+            }
+            Self::TwoReadings(stubs) => are_two_readings(stubs, committee, roster?),
+        };
+        holds.then(|| self.accused())
+    }
+}
+
+fn is_fork([a, b]: &[Link; 2]) -> bool {
+    let place = |link: &Link| (link.scope, link.author, link.previous.batches);
+    place(a) == place(b) && a.digest() != b.digest()
+}
+
+fn are_bad_sums(basis: &Basis, sums: &PartialSums, committee: &Committee) -> bool {
+    let fits = |(points, share): (&Vec<_>, _)| match (Commitments::decode(points), Share::from_bytes(share)) {
+        (Some(commitments), Some(share)) => commitments.at(sums.operator) == share.commitment(),
+        _ => false,
+    };
+    basis.committee == committee.fingerprint()
+        && sums.basis == basis.digest()
+        && committee.signed_by(sums.operator, &sums.digest(), &sums.signature)
+        && (sums.shares.len() != basis.commitments.len()
+            || !basis.commitments.iter().zip(&sums.shares).all(fits))
+}
+
+fn are_two_readings([a, b]: &[Stub; 2], committee: &Committee, roster: &Roster) -> bool {
+    let Some((_, enrolment)) = roster.find(a.header.meter) else { return false };
+    // A meter whose class was changed signs its reading afresh, and only the enrolled class counts.
+    let signed = |stub: &Stub| {
+        stub.header.class == enrolment.class && stub.claim(enrolment.signing_key).verify(&committee.keyset())
+    };
+    (a.header.meter, a.header.interval) == (b.header.meter, b.header.interval)
+        && a.id() != b.id()
+        && signed(a)
+        && signed(b)
+}
+
+/// Who broke the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Culprit {
+    /// A member of the committee.
+    Operator(Operator),
+    /// A meter.
+    Meter(MeterId),
+}
+
+impl fmt::Display for Culprit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Operator(operator) => write!(f, "operator {operator}"),
+            Self::Meter(meter) => write!(f, "meter {meter}"),
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Lanes: each operator's signed hash chain of what it vouches for in one interval.
+
+use crate::committee::Committee;
+use crate::keys::{Signature, SigningKey};
+use crate::{Hash, Interval, Operator, Slice, wire};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The most entries in one batch.
+pub const BATCH_ENTRIES_MAX: usize = 8192;
+
+/// A meter's position among the meters of its slice, in roster order.
+pub type Slot = u32;
+
+/// Which lanes are meant: those of one slice, in one interval, under one committee and roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Scope {
+    /// The committee's fingerprint.
+    pub committee: Hash,
+    /// The roster's digest.
+    pub roster: Hash,
+    /// The interval.
+    pub interval: Interval,
+    /// The slice.
+    pub slice: Slice,
+}
+
+/// The tip of a lane. The default is the empty lane.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Head {
+    /// How many batches lead up to here.
+    pub batches: u32,
+    /// How many entries they hold. It rises with every batch and has a limit, which bounds any branch.
+    pub entries: u32,
+    /// The digest of the last batch's [`Link`].
+    pub digest: Hash,
+}
+
+/// One signed step of a lane.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// Whose lane.
+    pub author: Operator,
+    /// The head that it extends.
+    pub previous: Head,
+    /// What it says.
+    pub body: Body,
+    /// The author's signature on its [`Link`].
+    pub signature: Signature,
+}
+
+impl Batch {
+    /// Signs the batch that follows `previous`, and returns the new head with it.
+    pub fn sign(
+        scope: &Scope,
+        author: Operator,
+        previous: Head,
+        body: Body,
+        key: &SigningKey,
+    ) -> (Self, Head) {
+        let mut batch = Self { author, previous, body, signature: Signature([0; 64]) };
+        let head = batch.head(scope);
+        batch.signature = key.sign(&head.digest);
+        (batch, head)
+    }
+
+    /// The head of the lane once this batch is added.
+    pub fn head(&self, scope: &Scope) -> Head {
+        Head {
+            batches: self.previous.batches.saturating_add(1),
+            entries: self.previous.entries.saturating_add(self.body.entries() as u32),
+            digest: self.link(scope).digest(),
+        }
+    }
+
+    /// The batch with its body reduced to a hash.
+    pub fn link(&self, scope: &Scope) -> Link {
+        let body = wire::digest("gridsum/1 batch body", &self.body);
+        Link { scope: *scope, author: self.author, previous: self.previous, body, signature: self.signature }
+    }
+}
+
+/// What a batch says.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    /// The author's judgement of some reports.
+    Judged {
+        /// Reports that it holds and found good: at most one for each meter, ever.
+        passes: Vec<Entry>,
+        /// Reports that another lane passed, and that it found bad.
+        fails: Vec<Entry>,
+    },
+    /// The author has judged everything that reached it on time.
+    End,
+    /// The head of each lane as the author follows it. From here on it acks nothing until the decision.
+    Seal(Vec<Head>),
+}
+
+impl Body {
+    /// How much this adds to [`Head::entries`].
+    pub fn entries(&self) -> usize {
+        match self {
+            Self::Judged { passes, fails } => passes.len() + fails.len(),
+            Self::End | Self::Seal(_) => 1,
+        }
+    }
+}
+
+/// One report of one meter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    /// The meter.
+    pub slot: Slot,
+    /// The report.
+    pub id: Hash,
+}
+
+/// A batch without its body. Two at the same place in a lane prove a fork.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Link {
+    /// Which lanes.
+    pub scope: Scope,
+    /// Whose lane.
+    pub author: Operator,
+    /// The head that it extends.
+    pub previous: Head,
+    /// The hash of the body.
+    pub body: Hash,
+    /// The author's signature on [`Self::digest`].
+    pub signature: Signature,
+}
+
+impl Link {
+    /// What the author signs.
+    pub fn digest(&self) -> Hash {
+        wire::digest("gridsum/1 batch", &(self.scope, self.author, self.previous, self.body))
+    }
+
+    /// Whether the author signed it as a member of this committee.
+    pub fn verify(&self, committee: &Committee) -> bool {
+        self.scope.committee == committee.fingerprint()
+            && committee.signed_by(self.author, &self.digest(), &self.signature)
+    }
+}
+
+/// What the engine decides on. The inclusion list is a pure function of it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// The seals of `2f + 1` operators, in rising order.
+    pub seals: Vec<Batch>,
+    /// A change of roster or committee to adopt with this interval. Only slice 0 decides these.
+    pub amendment: Option<Hash>,
+}
+
+impl Proposal {
+    /// What the engine's votes name.
+    pub fn digest(&self, scope: &Scope) -> Hash {
+        wire::digest("gridsum/1 proposal", &(scope, self))
+    }
+}

@@ -1,0 +1,35 @@
+//! What meters, operators and auditors say to each other, and how each message is verified.
+//!
+//! In the order that a reading meets them: the [`committee`] and the [`roster`] set the terms; a meter signs a
+//! [`report`], which travels in an [`upload`]; operators vouch for it in their [`lane`]s and send an
+//! [`answer`], which the meter keeps as a [`receipt`]; a decision fixes the inclusion [`list`]; operators
+//! exchange [`sums`] and sign the [`totals`]. Whoever cheats on the way leaves [`evidence`].
+//!
+//! Messages are encoded with Borsh (see [`wire`]). Nothing here does I/O.
+
+pub mod answer;
+pub mod committee;
+pub mod evidence;
+pub mod keys;
+pub mod lane;
+pub mod list;
+pub mod receipt;
+pub mod rehearsal;
+pub mod report;
+pub mod roster;
+pub mod schedule;
+pub mod sums;
+pub mod totals;
+pub mod upload;
+pub mod wire;
+
+pub use gridsum_crypto::{Hash, Operator, OperatorSet, Threshold};
+
+/// A meter's number, chosen by the utility.
+pub type MeterId = u64;
+/// The number of an interval, counted from the schedule's first.
+pub type Interval = u64;
+/// Milliseconds since the Unix epoch.
+pub type UnixMs = u64;
+/// Which of an operator's workers is meant, counted from 0. Each serves one slice of the meters.
+pub type Slice = u16;

@@ -1,0 +1,87 @@
+//! Inclusion lists: which reports a total counts.
+//!
+//! A district's list has one [`Part`] for each slice, and each part is sorted by meter and cut into pages.
+//! Pages, not entries, are the Merkle leaves: hashing is ten times faster, and a page is what readers fetch.
+
+use crate::{Hash, MeterId, wire};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_crypto::merkle;
+use serde::{Deserialize, Serialize};
+
+/// Entries in every page of a part but the last.
+pub const PAGE_ENTRIES: usize = 256;
+
+/// One counted report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Listed {
+    /// The meter.
+    pub meter: MeterId,
+    /// Its report.
+    pub report: Hash,
+}
+
+impl Listed {
+    /// The length of its encoding.
+    pub const BYTES: usize = 40;
+}
+
+/// Stands for the entries of one district that one slice counted.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Part {
+    /// How many entries.
+    pub count: u32,
+    /// The Merkle root of their pages.
+    pub root: Hash,
+}
+
+impl Part {
+    /// Summarises entries that are sorted by meter.
+    pub fn of(entries: &[Listed]) -> Self {
+        Self { count: entries.len() as u32, root: merkle::root(&page_leaves(entries)) }
+    }
+
+    /// How many pages it has.
+    pub fn pages(&self) -> usize {
+        (self.count as usize).div_ceil(PAGE_ENTRIES)
+    }
+
+    /// Whether `page` is one of its pages.
+    pub fn holds(&self, page: &Page) -> bool {
+        merkle::climb(page_leaf(&page.entries), page.index as usize, self.pages(), &page.path)
+            == Some(self.root)
+    }
+}
+
+/// One page of a part, with its proof. It also proves that each meter on it was counted.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Page {
+    /// Its position in the part.
+    pub index: u32,
+    /// Its entries.
+    pub entries: Vec<Listed>,
+    /// From its leaf to the part's root.
+    pub path: Vec<Hash>,
+}
+
+impl Page {
+    /// Cuts page `index` out of a part's entries.
+    pub fn of(entries: &[Listed], index: u32) -> Option<Self> {
+        let page = entries.chunks(PAGE_ENTRIES).nth(index as usize)?;
+        Some(Self {
+            index,
+            entries: page.to_vec(),
+            path: merkle::path(&page_leaves(entries), index as usize),
+        })
+    }
+}
+
+/// The Merkle leaf of each page.
+pub fn page_leaves(entries: &[Listed]) -> Vec<Hash> {
+    entries.chunks(PAGE_ENTRIES).map(page_leaf).collect()
+}
+
+fn page_leaf(entries: &[Listed]) -> Hash {
+    wire::digest("gridsum/1 page", entries)
+}

@@ -1,0 +1,131 @@
+//! A receipt: proof, for anyone with the committee file, of what became of one report.
+
+use crate::answer::{GROUP_REPORTS, Group, Verdict};
+use crate::committee::Committee;
+use crate::keys::Signature;
+use crate::{Hash, Interval, MeterId, Operator, OperatorSet, Threshold};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_crypto::merkle;
+use serde::{Deserialize, Serialize};
+
+/// The signed verdicts on one report. With five acks to one upload it is under 600 bytes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The epoch of the committee that signed.
+    pub epoch: u32,
+    /// The meter.
+    pub meter: MeterId,
+    /// The interval.
+    pub interval: Interval,
+    /// The report's id.
+    pub report: Hash,
+    /// One for each upload that brought a verdict: more than one only after retries.
+    pub placements: Vec<Placement>,
+}
+
+impl Receipt {
+    /// Returns the outcome that this receipt proves.
+    pub fn verify(&self, committee: &Committee) -> Result<Verdict, ReceiptError> {
+        if self.epoch != committee.terms().epoch {
+            return Err(ReceiptError::Epoch(self.epoch));
+        }
+        let mut votes = Votes::default();
+        for placement in &self.placements {
+            let group = placement.group(self).ok_or(ReceiptError::Path)?;
+            for signed in &placement.verdicts {
+                let digest = group.digest(&committee.fingerprint(), signed.verdict, signed.members);
+                let covered = signed.members >> placement.position & 1 == 1;
+                if !covered || !committee.signed_by(signed.operator, &digest, &signed.signature) {
+                    return Err(ReceiptError::Signature(signed.operator));
+                }
+                votes.add(signed.operator, signed.verdict);
+            }
+        }
+        votes.outcome(committee.threshold()).ok_or(ReceiptError::TooFew)
+    }
+}
+
+/// Where a report stood in one upload, and what operators said of it there.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Placement {
+    /// Its position in its group.
+    pub position: u8,
+    /// The size of the group.
+    pub count: u8,
+    /// From its leaf to the group's root.
+    pub path: Vec<Hash>,
+    /// The operators' signatures.
+    pub verdicts: Vec<SignedVerdict>,
+}
+
+impl Placement {
+    fn group(&self, receipt: &Receipt) -> Option<Group> {
+        let leaf = Group::leaf(receipt.meter, &receipt.report);
+        let root = merkle::climb(leaf, self.position.into(), self.count.into(), &self.path)?;
+        (usize::from(self.count) <= GROUP_REPORTS).then_some(Group {
+            interval: receipt.interval,
+            count: self.count,
+            root,
+        })
+    }
+}
+
+/// One operator's verdict on some members of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SignedVerdict {
+    /// Who signed.
+    pub operator: Operator,
+    /// What it said.
+    pub verdict: Verdict,
+    /// Of which members.
+    pub members: u32,
+    /// Its signature on [`Group::digest`].
+    pub signature: Signature,
+}
+
+/// Who has given which verdict on one report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Votes([OperatorSet; 4]);
+
+impl Votes {
+    /// Counts a verdict whose signature has been checked.
+    pub fn add(&mut self, operator: Operator, verdict: Verdict) {
+        self.0[verdict as usize].insert(operator);
+    }
+
+    /// The operators that gave this verdict.
+    pub fn of(&self, verdict: Verdict) -> OperatorSet {
+        self.0[verdict as usize]
+    }
+
+    /// The final outcome, if there is one yet.
+    ///
+    /// Rejections count together, since honest operators may know different reasons. The reason is one that
+    /// `f + 1` gave if there is such a one, and otherwise the most common.
+    pub fn outcome(&self, threshold: Threshold) -> Option<Verdict> {
+        if self.of(Verdict::Saved).len() >= threshold.quorum() {
+            return Some(Verdict::Saved);
+        }
+        let reasons = [Verdict::Late, Verdict::Conflict, Verdict::Invalid];
+        let rejecters: OperatorSet = reasons.iter().flat_map(|&reason| self.of(reason).iter()).collect();
+        let reason = reasons.into_iter().max_by_key(|&reason| self.of(reason).len());
+        reason.filter(|_| rejecters.len() >= threshold.witnesses())
+    }
+}
+
+/// Why a receipt proves nothing.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReceiptError {
+    /// Signed by another committee.
+    #[error("the receipt is from epoch {0}; check it against that epoch's committee file")]
+    Epoch(u32),
+    /// A path of the wrong shape.
+    #[error("a Merkle path in the receipt does not fit its position")]
+    Path,
+    /// A bad signature.
+    #[error("operator {0}'s signature in the receipt does not cover this report")]
+    Signature(Operator),
+    /// Not enough good ones.
+    #[error("too few operators signed the receipt for it to be final")]
+    TooFew,
+}

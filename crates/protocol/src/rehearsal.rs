@@ -1,0 +1,70 @@
+//! A committee whose parts are all played by one party, for the demo, the lab and tests.
+//!
+//! Whoever holds a [`Rehearsal`] can open every reading. Real committees come from the ceremony.
+
+use crate::committee::{Committee, CommitteeError, CommitteeFile, METERS_MIN, Member, Terms, Worker};
+use crate::keys::{OperatorSecrets, SigningKey};
+use crate::schedule::Schedule;
+use crate::{Hash, Operator, Slice, Threshold, wire};
+use gridsum_crypto::pad::ExchangeSecret;
+use rand_core::CryptoRng;
+
+/// Every secret of a committee, and terms that may be edited before they are signed.
+#[derive(Clone, Debug)]
+pub struct Rehearsal {
+    /// The terms. The schedule starts as production's, at the Unix epoch.
+    pub terms: Terms,
+    /// Each operator's secrets, operator 1 first.
+    pub operators: Vec<OperatorSecrets>,
+    /// The utility's key.
+    pub utility: SigningKey,
+}
+
+impl Rehearsal {
+    /// Makes all the keys. `addresses` gives each worker's peer address and URL.
+    pub fn new(
+        threshold: Threshold,
+        slices: Slice,
+        first_roster: Hash,
+        addresses: impl Fn(Operator, Slice) -> (String, String),
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let coalitions: Vec<_> =
+            threshold.coalitions().map(|set| (set, ExchangeSecret::random(rng))).collect();
+        let secrets = |operator| OperatorSecrets {
+            signing: SigningKey::random(rng),
+            coalitions: coalitions.iter().filter(|(set, _)| !set.contains(operator)).cloned().collect(),
+        };
+        let operators: Vec<_> = threshold.operators().map(secrets).collect();
+        let member = |(operator, secrets): (Operator, &OperatorSecrets)| {
+            let worker = |slice| {
+                let (peer_address, url) = addresses(operator, slice);
+                Worker { link_key: secrets.signing.link_key(slice).public(), peer_address, url }
+            };
+            let workers = (0..slices).map(worker).collect();
+            Member { name: format!("Operator {operator}"), key: secrets.signing.public(), workers }
+        };
+        let utility = SigningKey::random(rng);
+        let terms = Terms {
+            version: wire::VERSION,
+            epoch: 0,
+            previous: Hash::default(),
+            utility: utility.public(),
+            first_roster,
+            notice_intervals: 12,
+            meters_min: METERS_MIN,
+            coverage_min_percent: 0,
+            coalition_keys: coalitions.iter().map(|(_, secret)| secret.public()).collect(),
+            schedule: Schedule { first_close_ms: 0, interval_ms: 900_000, cutoff_ms: 60_000 },
+            members: threshold.operators().zip(&operators).map(member).collect(),
+        };
+        Self { terms, operators, utility }
+    }
+
+    /// Has every operator sign the terms as they now stand.
+    pub fn sign(&self) -> Result<Committee, CommitteeError> {
+        let fingerprint = self.terms.fingerprint();
+        let signatures = self.operators.iter().map(|secrets| secrets.signing.sign(&fingerprint)).collect();
+        Committee::new(CommitteeFile { signatures, terms: self.terms.clone() })
+    }
+}

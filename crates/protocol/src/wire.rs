@@ -1,0 +1,56 @@
+//! The binary encoding: [Borsh](https://borsh.io), which has exactly one encoding for each value.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_crypto::{Hash, hash};
+
+/// The version of every format in this crate.
+pub const VERSION: u8 = 1;
+
+/// Bytes that do not hold what was expected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// Made by a newer, or a broken, program.
+    #[error("format version {0} is unknown (this program reads version {VERSION}); upgrade gridsum")]
+    Version(u8),
+    /// Truncated, too long, or nonsense.
+    #[error("malformed: {0}")]
+    Malformed(String),
+}
+
+/// Encodes a value.
+pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    borsh::to_vec(value).expect("a vector accepts every write, and no list has 2^32 items")
+}
+
+/// Decodes a value that fills `bytes` exactly. Memory use is in proportion to the input.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    borsh::from_slice(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))
+}
+
+/// Encodes a value behind the version byte, as everything that reaches a disk or a network is.
+pub fn encode_versioned(value: &impl BorshSerialize) -> Vec<u8> {
+    encode(&(VERSION, value))
+}
+
+/// Reads what [`encode_versioned`] wrote.
+pub fn decode_versioned<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    decode(after_version(bytes)?)
+}
+
+/// Hashes a value's encoding under a tag.
+pub fn digest(tag: &str, value: &(impl BorshSerialize + ?Sized)) -> Hash {
+    hash(tag, &[&encode(value)])
+}
+
+pub(crate) fn after_version(bytes: &[u8]) -> Result<&[u8], DecodeError> {
+    match bytes {
+        [VERSION, rest @ ..] => Ok(rest),
+        [other, ..] => Err(DecodeError::Version(*other)),
+        [] => Err(DecodeError::Malformed("empty".into())),
+    }
+}
+
+/// Decodes a value from the front of `bytes`, and moves past it.
+pub(crate) fn take<T: BorshDeserialize>(bytes: &mut &[u8]) -> Result<T, DecodeError> {
+    T::deserialize(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))
+}
