@@ -13,6 +13,8 @@ use std::io;
 
 /// No well-formed report is longer: an industrial meter's, for a committee of ten.
 pub const REPORT_BYTES_MAX: usize = 776;
+/// No stub's encoding is longer.
+pub const STUB_BYTES_MAX: usize = 166 + 32 * COMMITMENTS_MAX;
 /// `f + 1` for the largest committee.
 const COMMITMENTS_MAX: usize = 4;
 

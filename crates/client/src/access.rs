@@ -1,0 +1,83 @@
+//! What it takes to be let in: whom to trust for TLS, and which token to show.
+
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use std::sync::Arc;
+use std::time::Duration;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How to connect to workers. The default trusts the system's certificate authorities and shows no token.
+#[derive(Clone, Default)]
+pub struct Access {
+    /// Certificate authorities in PEM, to trust instead of the system's.
+    pub ca_pem: Option<Vec<u8>>,
+    /// A bearer token. Every operator that is asked sees it.
+    pub token: Option<String>,
+}
+
+impl Access {
+    /// Starts an HTTP client for `http` and `https`. It follows no redirect: a liar could aim one anywhere.
+    pub fn client(&self) -> Result<reqwest::ClientBuilder, AccessError> {
+        let mut headers = HeaderMap::new();
+        if let Some(token) = &self.token {
+            let mut value =
+                HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| AccessError::Token)?;
+            value.set_sensitive(true);
+            headers.insert(AUTHORIZATION, value);
+        }
+        Ok(reqwest::Client::builder()
+            .tls_backend_preconfigured(self.tls()?)
+            .default_headers(headers)
+            .redirect(reqwest::redirect::Policy::none())
+            .no_proxy()
+            .connect_timeout(CONNECT_TIMEOUT))
+    }
+
+    /// The TLS settings, offering HTTP/2 and HTTP/1.1.
+    pub fn tls(&self) -> Result<rustls::ClientConfig, AccessError> {
+        let mut config = rustls::ClientConfig::builder_with_provider(Arc::new(
+            rustls::crypto::aws_lc_rs::default_provider(),
+        ))
+        .with_safe_default_protocol_versions()
+        .map_err(|error| AccessError::Client(error.to_string()))?
+        .with_root_certificates(self.roots()?)
+        .with_no_client_auth();
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        Ok(config)
+    }
+
+    fn roots(&self) -> Result<rustls::RootCertStore, AccessError> {
+        let mut roots = rustls::RootCertStore::empty();
+        let Some(pem) = &self.ca_pem else {
+            // A system without any can still reach plain HTTP.
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            return Ok(roots);
+        };
+        for certificate in CertificateDer::pem_slice_iter(pem) {
+            roots.add(certificate.map_err(|_| AccessError::Ca)?).map_err(|_| AccessError::Ca)?;
+        }
+        if roots.is_empty() { Err(AccessError::Ca) } else { Ok(roots) }
+    }
+}
+
+impl std::fmt::Debug for Access {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Access").finish_non_exhaustive()
+    }
+}
+
+/// Why an HTTP client cannot be made.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AccessError {
+    /// Not PEM, or no certificate in it.
+    #[error("the CA file must hold one or more certificates in PEM")]
+    Ca,
+    /// Not fit for a header.
+    #[error("the token may hold only printable characters")]
+    Token,
+    /// The HTTP library refused.
+    #[error("cannot set up an HTTP client: {0}")]
+    Client(String),
+}

@@ -1,0 +1,199 @@
+//! Reads what a committee has published, and believes only what the committee signed.
+//!
+//! A [`Source`] is one worker. A [`Reader`] asks one after another until it has an answer that verifies, so an
+//! operator that is down or lies costs a little time and nothing else.
+
+mod body;
+mod error;
+mod source;
+
+pub use error::{Failure, ReadError, Unanswered};
+pub use source::{Source, Stubs, WAIT_MAX};
+
+use crate::access::{Access, AccessError};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::list::{Listed, Page};
+use gridsum_protocol::roster::Roster;
+use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
+use gridsum_protocol::{Interval, Operator, Slice};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// How long one operator has to itself before the next is asked too.
+const HEAD_START: Duration = Duration::from_millis(300);
+/// The same for downloads of many megabytes, which are costly to start twice.
+const HEAD_START_BULK: Duration = Duration::from_secs(5);
+
+/// Reads from any operator of one committee. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Reader {
+    committee: Arc<Committee>,
+    http: reqwest::Client,
+    operators: Vec<Operator>,
+}
+
+impl Reader {
+    /// Prepares to read from the addresses in the committee file, starting at a random one to spread the load.
+    pub fn new(committee: Arc<Committee>, access: &Access) -> Result<Self, AccessError> {
+        let http = access.client()?.build().map_err(|error| AccessError::Client(error.to_string()))?;
+        let mut operators: Vec<_> = committee.threshold().operators().collect();
+        operators.rotate_left(RandomState::new().hash_one(()) as usize % committee.threshold().size());
+        Ok(Self { committee, http, operators })
+    }
+
+    /// A reader that asks this operator and no other.
+    pub fn only(&self, operator: Operator) -> Self {
+        Self { operators: vec![operator], ..self.clone() }
+    }
+
+    /// The committee that answers are verified against.
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
+    /// One worker.
+    pub fn source(&self, operator: Operator, slice: Slice) -> Source {
+        Source { reader: self.clone(), operator, slice }
+    }
+
+    /// Each operator's worker for one slice, in the order in which they are asked.
+    pub fn sources(&self, slice: Slice) -> impl Iterator<Item = Source> {
+        self.operators.iter().map(move |&operator| self.source(operator, slice))
+    }
+
+    /// An interval's totals, waiting up to `wait` (at most [`WAIT_MAX`]) for them to be published.
+    pub async fn publication(&self, which: Which, wait: Duration) -> Result<Publication, Unanswered> {
+        let read = |source: Source| async move { source.publication(which, wait).await };
+        match which {
+            Which::Latest => self.newest(read, Publication::interval).await,
+            Which::Interval(_) => self.first(0, HEAD_START, read).await,
+        }
+    }
+
+    /// One district's total, or with `None` the system's.
+    pub async fn total(&self, which: Which, district: Option<&str>) -> Result<SignedTotal, Unanswered> {
+        let read = |source: Source| async move { source.total(which, district).await };
+        match which {
+            Which::Latest => self.newest(read, |total| total.signed.summary.interval).await,
+            Which::Interval(_) => self.first(0, HEAD_START, read).await,
+        }
+    }
+
+    /// One slice's part of each district's list, in the order of a verified publication's statements.
+    pub async fn list(
+        &self,
+        publication: &Publication,
+        slice: Slice,
+    ) -> Result<Vec<Vec<Listed>>, Unanswered> {
+        self.first(slice, HEAD_START_BULK, |source| async move { source.list(publication).await }).await
+    }
+
+    /// One page of one slice's part of the list under a verified statement.
+    pub async fn page(
+        &self,
+        interval: Interval,
+        statement: &Statement,
+        slice: Slice,
+        index: u32,
+    ) -> Result<Page, Unanswered> {
+        self.first(slice, HEAD_START, |source| async move { source.page(interval, statement, index).await })
+            .await
+    }
+
+    /// The roster that a verified publication names.
+    pub async fn roster(&self, publication: &Publication) -> Result<Roster, Unanswered> {
+        let digest = publication.signed.summary.roster;
+        let enrolled =
+            publication.districts().iter().fold(0, |sum, s| s.enrolled.saturating_add(sum)) as usize;
+        self.first(0, HEAD_START_BULK, |source| async move { source.roster(digest, enrolled).await }).await
+    }
+
+    /// The first good answer. The next operator is asked as soon as one fails, or has had its head start.
+    async fn first<T, F>(
+        &self,
+        slice: Slice,
+        head_start: Duration,
+        read: impl Fn(Source) -> F,
+    ) -> Result<T, Unanswered>
+    where
+        F: Future<Output = Result<T, ReadError>>,
+    {
+        let mut waiting: Vec<_> = self.sources(slice).collect();
+        let (mut running, mut errors) = (FuturesUnordered::new(), Vec::new());
+        waiting.reverse();
+        loop {
+            running.extend(waiting.pop().map(&read));
+            match timeout(head_start, running.next()).await {
+                Ok(Some(Ok(answer))) => return Ok(answer),
+                Ok(Some(Err(error))) => errors.push(error),
+                Ok(None) => return Err(Unanswered::sorted(errors)),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// An old total verifies as well as a new one, so this asks everyone and takes the newest of a quorum's.
+    async fn newest<T, F>(
+        &self,
+        read: impl Fn(Source) -> F,
+        interval: impl Fn(&T) -> Interval,
+    ) -> Result<T, Unanswered>
+    where
+        F: Future<Output = Result<T, ReadError>>,
+    {
+        let mut running: FuturesUnordered<_> = self.sources(0).map(read).collect();
+        let (mut answers, mut errors) = (Vec::new(), Vec::new());
+        while answers.len() < self.committee.threshold().quorum() {
+            match running.next().await {
+                Some(Ok(answer)) => answers.push(answer),
+                Some(Err(error)) => errors.push(error),
+                None => break,
+            }
+        }
+        answers.into_iter().max_by_key(interval).ok_or_else(|| Unanswered::sorted(errors))
+    }
+}
+
+/// Which interval is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Which {
+    /// The newest that is published.
+    Latest,
+    /// This one.
+    Interval(Interval),
+}
+
+impl Which {
+    fn check(self, given: Interval) -> Result<(), Failure> {
+        match self {
+            Self::Interval(wanted) if wanted != given => {
+                Err(Failure::Wrong(format!("it is for interval {given}, not {wanted}")))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl std::fmt::Display for Which {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Latest => f.write_str("latest"),
+            Self::Interval(interval) => interval.fmt(f),
+        }
+    }
+}
+
+impl std::str::FromStr for Which {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "latest" => Ok(Self::Latest),
+            _ => text.parse().map(Self::Interval).map_err(|_| "expected an interval's number, or `latest`"),
+        }
+    }
+}

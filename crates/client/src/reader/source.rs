@@ -1,0 +1,195 @@
+//! Reading from one worker.
+
+use super::body::Body;
+use super::{Failure, ReadError, Reader, Which};
+use borsh::BorshDeserialize;
+use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::list::{Listed, Page, Part};
+use gridsum_protocol::report::{STUB_BYTES_MAX, Stub};
+use gridsum_protocol::roster::{DISTRICTS_MAX, Roster};
+use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
+use gridsum_protocol::{Hash, Interval, Operator, Slice, wire};
+use std::time::Duration;
+
+/// The longest that a worker holds a request for totals that are not published yet.
+pub const WAIT_MAX: Duration = Duration::from_secs(30);
+
+const SMALL_BYTES_MAX: usize = 256 << 10;
+const EVIDENCE_BYTES_MAX: usize = 64 << 20;
+/// An enrolment takes 73 bytes, and the districts' names fit in the rest.
+const ENROLMENT_BYTES: usize = 73;
+const NAMES_BYTES_MAX: usize = 1 << 20;
+
+/// One worker of one operator.
+#[derive(Clone, Debug)]
+pub struct Source {
+    pub(super) reader: Reader,
+    pub(super) operator: Operator,
+    pub(super) slice: Slice,
+}
+
+impl Source {
+    /// Whose worker this is.
+    pub fn operator(&self) -> Operator {
+        self.operator
+    }
+
+    /// An interval's totals, waiting up to `wait` (at most [`WAIT_MAX`]) for them to be published.
+    pub async fn publication(&self, which: Which, wait: Duration) -> Result<Publication, ReadError> {
+        self.blame(async {
+            let committee = self.reader.committee();
+            let wait = wait.min(WAIT_MAX);
+            let request = self.get(&format!("intervals/{which}?wait_ms={}", wait.as_millis()))?;
+            let bytes_max = (DISTRICTS_MAX + 1) * (1024 + 128 * usize::from(committee.slices()));
+            let publication: Publication = Body::open(request, wait, bytes_max).await?.json().await?;
+            publication.verify(committee).map_err(Failure::wrong)?;
+            which.check(publication.interval())?;
+            Ok(publication)
+        })
+        .await
+    }
+
+    /// One district's total, or with `None` the system's.
+    pub async fn total(&self, which: Which, district: Option<&str>) -> Result<SignedTotal, ReadError> {
+        self.blame(async {
+            let request = self.get(&format!("intervals/{which}/total"))?.query(&[("district", district)]);
+            let total: SignedTotal =
+                Body::open(request, Duration::ZERO, SMALL_BYTES_MAX).await?.json().await?;
+            total.verify(self.reader.committee()).map_err(Failure::wrong)?;
+            which.check(total.signed.summary.interval)?;
+            if total.statement.district.as_deref() != district {
+                return Err(Failure::wrong("it is another district's total"));
+            }
+            Ok(total)
+        })
+        .await
+    }
+
+    /// This worker's part of each district's list, in the order of a verified publication's statements.
+    pub async fn list(&self, publication: &Publication) -> Result<Vec<Vec<Listed>>, ReadError> {
+        self.blame(async {
+            let request = self.get(&format!("intervals/{}/entries", publication.interval()))?;
+            let length = self.listed(publication) * Listed::BYTES;
+            let bytes = Body::open(request, Duration::ZERO, length).await?.all().await?;
+            let mut rest = &bytes[..];
+            let district = |statement: &Statement| {
+                let part = self.part(statement);
+                let entries: Result<Vec<_>, _> =
+                    (0..part.count).map(|_| Listed::deserialize(&mut rest)).collect();
+                entries.ok().filter(|entries| Part::of(entries) == part).ok_or_else(|| not_signed(statement))
+            };
+            publication.districts().iter().map(district).collect()
+        })
+        .await
+    }
+
+    /// One page of this worker's part of the list under a verified statement.
+    pub async fn page(
+        &self,
+        interval: Interval,
+        statement: &Statement,
+        index: u32,
+    ) -> Result<Page, ReadError> {
+        self.blame(async {
+            let request = self.get(&format!("intervals/{interval}/list?page={index}"))?;
+            let request = request.query(&[("district", &statement.district)]);
+            let page: Page = Body::open(request, Duration::ZERO, SMALL_BYTES_MAX).await?.json().await?;
+            let signed = page.index == index && self.part(statement).holds(&page);
+            if signed { Ok(page) } else { Err(not_signed(statement)) }
+        })
+        .await
+    }
+
+    /// The roster with this digest. `meters_max` bounds the download: a publication says how many are enrolled.
+    pub async fn roster(&self, digest: Hash, meters_max: usize) -> Result<Roster, ReadError> {
+        self.blame(async {
+            let bytes_max = meters_max.saturating_mul(ENROLMENT_BYTES).saturating_add(NAMES_BYTES_MAX);
+            let body = Body::open(self.get(&format!("rosters/{digest}"))?, Duration::ZERO, bytes_max).await?;
+            let roster = Roster::decode(&body.all().await?).map_err(Failure::wrong)?;
+            if roster.digest() == digest { Ok(roster) } else { Err(Failure::wrong("it is another roster")) }
+        })
+        .await
+    }
+
+    /// The stubs of the reports on this worker's list. Matching them to the list is the auditor's job.
+    pub async fn stubs(&self, publication: &Publication) -> Result<Stubs, ReadError> {
+        self.blame(async {
+            let request = self.get(&format!("intervals/{}/stubs", publication.interval()))?;
+            let body = Body::open(request, Duration::ZERO, self.listed(publication) * STUB_BYTES_MAX).await?;
+            Ok(Stubs { source: self.clone(), body, partial: Vec::new() })
+        })
+        .await
+    }
+
+    /// The accusations that this worker holds. [`Evidence::verify`] says which are true.
+    pub async fn evidence(&self) -> Result<Vec<Evidence>, ReadError> {
+        #[derive(serde::Deserialize)]
+        struct Item {
+            #[serde(with = "hex")]
+            proof: Vec<u8>,
+        }
+        self.blame(async {
+            let body = Body::open(self.get("evidence")?, Duration::ZERO, EVIDENCE_BYTES_MAX).await?;
+            let items: Vec<Item> = body.json().await?;
+            items.iter().map(|item| wire::decode_versioned(&item.proof).map_err(Failure::wrong)).collect()
+        })
+        .await
+    }
+
+    /// An error in this worker's name.
+    pub fn error(&self, failure: Failure) -> ReadError {
+        ReadError { operator: self.operator, slice: self.slice, failure }
+    }
+
+    fn get(&self, path: &str) -> Result<reqwest::RequestBuilder, Failure> {
+        let worker = self.reader.committee().worker(self.operator, self.slice);
+        let worker = worker.ok_or_else(|| Failure::Unreachable("the committee has no such worker".into()))?;
+        Ok(self.reader.http.get(format!("{}/v1/{path}", worker.url.trim_end_matches('/'))))
+    }
+
+    async fn blame<T>(&self, read: impl Future<Output = Result<T, Failure>>) -> Result<T, ReadError> {
+        read.await.map_err(|failure| self.error(failure))
+    }
+
+    fn part(&self, statement: &Statement) -> Part {
+        statement.list.get(usize::from(self.slice)).copied().unwrap_or_default()
+    }
+
+    fn listed(&self, publication: &Publication) -> usize {
+        publication.districts().iter().map(|statement| self.part(statement).count as usize).sum()
+    }
+}
+
+fn not_signed(statement: &Statement) -> Failure {
+    let district = statement.district.as_deref().unwrap_or_default();
+    Failure::Wrong(format!("the list of district {district:?} is not the one that was signed"))
+}
+
+/// Stubs as they arrive, in no order.
+#[derive(Debug)]
+pub struct Stubs {
+    source: Source,
+    body: Body,
+    partial: Vec<u8>,
+}
+
+impl Stubs {
+    /// The next few, or `None` after the last.
+    pub async fn next(&mut self) -> Result<Option<Vec<Stub>>, ReadError> {
+        let chunk = self.body.chunk().await.map_err(|failure| self.source.error(failure))?;
+        if chunk.is_none() && self.partial.is_empty() {
+            return Ok(None);
+        }
+        // Short of the end, hold back whatever may be only the front of a stub.
+        let held_back = if chunk.is_some() { STUB_BYTES_MAX - 1 } else { 0 };
+        self.partial.extend_from_slice(&chunk.unwrap_or_default());
+        let (mut rest, mut stubs) = (&self.partial[..], Vec::new());
+        while rest.len() > held_back {
+            stubs.push(
+                Stub::deserialize(&mut rest).map_err(|error| self.source.error(Failure::wrong(error)))?,
+            );
+        }
+        self.partial = rest.to_vec();
+        Ok(Some(stubs))
+    }
+}
