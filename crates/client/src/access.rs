@@ -20,13 +20,8 @@ pub struct Access {
 impl Access {
     /// Starts an HTTP client for `http` and `https`. It follows no redirect: a liar could aim one anywhere.
     pub fn client(&self) -> Result<reqwest::ClientBuilder, AccessError> {
-        let mut headers = HeaderMap::new();
-        if let Some(token) = &self.token {
-            let mut value =
-                HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| AccessError::Token)?;
-            value.set_sensitive(true);
-            headers.insert(AUTHORIZATION, value);
-        }
+        let headers: HeaderMap =
+            self.authorization()?.map(|value| (AUTHORIZATION, value)).into_iter().collect();
         Ok(reqwest::Client::builder()
             .tls_backend_preconfigured(self.tls()?)
             .default_headers(headers)
@@ -46,6 +41,13 @@ impl Access {
         .with_no_client_auth();
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         Ok(config)
+    }
+
+    pub(crate) fn authorization(&self) -> Result<Option<HeaderValue>, AccessError> {
+        let Some(token) = &self.token else { return Ok(None) };
+        let mut value = HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| AccessError::Token)?;
+        value.set_sensitive(true);
+        Ok(Some(value))
     }
 
     fn roots(&self) -> Result<rustls::RootCertStore, AccessError> {
@@ -69,7 +71,7 @@ impl std::fmt::Debug for Access {
 }
 
 /// Why an HTTP client cannot be made.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AccessError {
     /// Not PEM, or no certificate in it.
     #[error("the CA file must hold one or more certificates in PEM")]

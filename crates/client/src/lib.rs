@@ -1,4 +1,9 @@
 //! Talks to a committee over HTTP: delivers reports, and reads verified totals.
 
 pub mod access;
+pub mod courier;
+mod link;
 pub mod reader;
+
+pub use courier::{Courier, CourierConfig, Delivery, SendOptions};
+pub use link::{LinkError, Traffic};

@@ -8,7 +8,8 @@ use bytes::Bytes;
 /// The most reports in one upload.
 pub const UPLOAD_REPORTS_MAX: usize = 4096;
 /// The longest upload.
-pub const UPLOAD_BYTES_MAX: usize = 19 + UPLOAD_REPORTS_MAX * (2 + REPORT_BYTES_MAX);
+pub const UPLOAD_BYTES_MAX: usize = HEADER_BYTES + UPLOAD_REPORTS_MAX * (2 + REPORT_BYTES_MAX);
+const HEADER_BYTES: usize = 19;
 
 /// `version || interval || sent_ms || count: u16`, then each report behind its length as a `u16`.
 #[derive(Clone, Debug)]
@@ -37,6 +38,12 @@ impl Upload {
             bytes.extend_from_slice(report);
         }
         bytes.into()
+    }
+
+    /// The reports in what [`Self::encode`] wrote, as bytes.
+    pub fn split(upload: &[u8]) -> impl Iterator<Item = &[u8]> {
+        let mut rest = upload.get(HEADER_BYTES..).unwrap_or_default();
+        std::iter::from_fn(move || take_report(&mut rest))
     }
 
     /// Reads an upload, and computes the id of each report.

@@ -1,0 +1,76 @@
+//! The courier's settings, and the options for one report.
+
+use crate::access::Access;
+use gridsum_protocol::{Operator, OperatorSet, UnixMs};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How a [`Courier`](super::Courier) works. The default suits a gateway or a fleet.
+#[derive(Clone)]
+pub struct CourierConfig {
+    /// `None` sends each report to each operator as a request of its own.
+    pub batching: Option<Batching>,
+    /// Connections to each worker. One core serves a connection, and a node allows it 65,536 open requests.
+    pub connections: usize,
+    /// How long a request may go on after all its reports have their final answers.
+    ///
+    /// An operator that misses a report has to fetch it from its peers, which costs them more than it costs us.
+    pub straggler_grace: Duration,
+    /// The most bytes of such requests to hold for one operator. This is what a paused operator costs.
+    pub straggler_bytes_max: usize,
+    /// Certificates, and a token for all operators.
+    pub access: Access,
+    /// A token for each operator, in place of the common one. An operator could use a common one at the others.
+    pub tokens: BTreeMap<Operator, String>,
+}
+
+impl Default for CourierConfig {
+    fn default() -> Self {
+        Self {
+            batching: Some(Batching::default()),
+            connections: 4,
+            straggler_grace: Duration::from_secs(20),
+            straggler_bytes_max: 512 << 20,
+            access: Access::default(),
+            tokens: BTreeMap::new(),
+        }
+    }
+}
+
+/// How reports are gathered into uploads.
+#[derive(Clone, Copy, Debug)]
+pub struct Batching {
+    /// How long the first report waits for others. It is cut short at the cutoff.
+    pub linger: Duration,
+    /// A batch this large leaves at once.
+    pub reports_max: usize,
+}
+
+impl Default for Batching {
+    fn default() -> Self {
+        Self { linger: Duration::from_millis(5), reports_max: 1024 }
+    }
+}
+
+/// How to send one report. The default is an honest meter's: now, to everyone, until there is a final answer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendOptions {
+    /// When the report was first sent, if not now. This decides whether it is on time.
+    pub first_sent_ms: Option<UnixMs>,
+    /// Send to these operators alone. The delivery ends when each has given a verdict, if not before.
+    pub only: Option<OperatorSet>,
+    /// Ask each operator once, and never again.
+    pub once: bool,
+}
+
+impl SendOptions {
+    /// As a meter that dies mid-send: one request to each of `operators`.
+    pub fn once_to(operators: OperatorSet) -> Self {
+        Self { only: Some(operators), once: true, ..Self::default() }
+    }
+
+    /// The same, for a report that was first sent at `first_sent_ms`.
+    pub fn first_sent(self, first_sent_ms: UnixMs) -> Self {
+        Self { first_sent_ms: Some(first_sent_ms), ..self }
+    }
+}

@@ -1,0 +1,188 @@
+//! Delivering reports to a committee, for one meter or for millions.
+//!
+//! Reports that arrive together are gathered in a batch, and the batch becomes one upload. A task for each upload
+//! sends the same bytes to every operator, and asks each again at its own pace, so no operator waits for another.
+
+mod batch;
+mod config;
+mod shipment;
+
+pub use config::{Batching, CourierConfig, SendOptions};
+pub use gridsum_meter::{Delivery, Notices};
+
+use crate::link::{ByteCounter, Link, LinkError, Traffic};
+use batch::{Batch, BatchKey};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::upload::UPLOAD_REPORTS_MAX;
+use gridsum_protocol::{Operator, Slice, UnixMs};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+use tokio_util::task::TaskTracker;
+
+/// Takes reports to the operators, and brings back verified answers. Clones share connections and batches.
+///
+/// It holds about a kilobyte for each report that a caller waits for, so callers bound how many they wait for.
+#[derive(Clone)]
+pub struct Courier(Arc<Depot>);
+
+impl Courier {
+    /// Prepares to reach every worker in the committee file. Connections open on first use.
+    ///
+    /// Call it inside a Tokio runtime. All the courier's work is then done there, whichever thread asks.
+    pub fn new(committee: Arc<Committee>, config: CourierConfig) -> Result<Self, LinkError> {
+        let counter = Arc::<ByteCounter>::default();
+        let mut routes = Vec::new();
+        for (operator, member) in committee.threshold().operators().zip(&committee.terms().members) {
+            let mut access = config.access.clone();
+            access.token = config.tokens.get(&operator).cloned().or(access.token);
+            let link = |url: &str| {
+                let url = format!("{}/v1/reports", url.trim_end_matches('/'));
+                Link::new(&url, &access, config.connections, counter.clone())
+            };
+            routes.push(Route {
+                workers: member.workers.iter().map(|worker| link(&worker.url)).collect::<Result<_, _>>()?,
+                straggler_bytes: Semaphore::new(config.straggler_bytes_max),
+                trouble: Mutex::default(),
+            });
+        }
+        let tasks = TaskTracker::new();
+        tasks.close();
+        let (batches, batches_begun) = Default::default();
+        let runtime = Handle::current();
+        Ok(Self(Arc::new(Depot {
+            committee,
+            config,
+            routes,
+            counter,
+            batches,
+            batches_begun,
+            tasks,
+            runtime,
+        })))
+    }
+
+    /// Starts to deliver a report at once, and returns its result to be awaited.
+    ///
+    /// There is no deadline but the caller's. Dropping the result stops the retries, though not the first send.
+    pub fn deliver(&self, report: Report, options: SendOptions) -> PendingDelivery {
+        let depot = &self.0;
+        let (reply, pending) = oneshot::channel();
+        let sent_ms = options.first_sent_ms.unwrap_or_else(now_ms);
+        let key = BatchKey::new(&depot.committee, &report, &options, sent_ms);
+        match depot.config.batching {
+            Some(batching) => depot.gather(batching, key, |batch| batch.push(report, sent_ms, reply)),
+            None => {
+                let mut batch = Batch::new(key, 0);
+                batch.push(report, sent_ms, reply);
+                depot.ship(batch);
+            }
+        }
+        PendingDelivery(pending)
+    }
+
+    /// Waits until nothing is on its way, not even to the slow operators. Call it before the process exits.
+    pub async fn idle(&self) {
+        self.0.tasks.wait().await;
+    }
+
+    /// The committee that it delivers to.
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.0.committee
+    }
+
+    /// The bytes sent and received so far.
+    pub fn traffic(&self) -> Traffic {
+        self.0.counter.traffic()
+    }
+
+    /// The operators whose latest request failed, and how.
+    pub fn troubles(&self) -> Vec<(Operator, LinkError)> {
+        let routes = self.0.committee.threshold().operators().zip(&self.0.routes);
+        routes.filter_map(|(operator, route)| Some((operator, route.trouble.lock().clone()?))).collect()
+    }
+}
+
+/// A report on its way.
+#[must_use = "dropping it stops the retries"]
+pub struct PendingDelivery(oneshot::Receiver<Delivery>);
+
+impl Future for PendingDelivery {
+    type Output = Delivery;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Delivery> {
+        // The sender is dropped unused only when the runtime shuts down.
+        Pin::new(&mut self.0).poll(context).map(Result::unwrap_or_default)
+    }
+}
+
+/// The system's clock.
+pub fn now_ms() -> UnixMs {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as UnixMs)
+}
+
+struct Depot {
+    committee: Arc<Committee>,
+    config: CourierConfig,
+    /// One for each operator.
+    routes: Vec<Route>,
+    counter: Arc<ByteCounter>,
+    batches: Mutex<HashMap<BatchKey, Batch>>,
+    batches_begun: AtomicU64,
+    tasks: TaskTracker,
+    runtime: Handle,
+}
+
+impl Depot {
+    fn gather(self: &Arc<Self>, batching: Batching, key: BatchKey, push: impl FnOnce(&mut Batch)) {
+        let mut batches = self.batches.lock();
+        let mut entry = match batches.entry(key) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => {
+                let serial = self.batches_begun.fetch_add(1, Relaxed);
+                let linger = key.linger(self.committee.schedule(), batching.linger, now_ms());
+                self.tasks.spawn_on(self.clone().ship_after(linger, key, serial), &self.runtime);
+                entry.insert_entry(Batch::new(key, serial))
+            }
+        };
+        push(entry.get_mut());
+        if entry.get().reports.len() >= batching.reports_max.min(UPLOAD_REPORTS_MAX) {
+            self.ship(entry.remove());
+        }
+    }
+
+    async fn ship_after(self: Arc<Self>, linger: Duration, key: BatchKey, serial: u64) {
+        tokio::time::sleep(linger).await;
+        if let Entry::Occupied(entry) = self.batches.lock().entry(key)
+            && entry.get().serial == serial
+        {
+            self.ship(entry.remove());
+        }
+    }
+
+    fn ship(self: &Arc<Self>, batch: Batch) {
+        self.tasks.spawn_on(shipment::run(self.clone(), batch), &self.runtime);
+    }
+}
+
+/// The way to one operator.
+struct Route {
+    workers: Vec<Link>,
+    /// Room for uploads that have their final answers but have not reached this operator yet.
+    straggler_bytes: Semaphore,
+    trouble: Mutex<Option<LinkError>>,
+}
+
+impl Route {
+    fn worker(&self, slice: Slice) -> Option<&Link> {
+        self.workers.get(usize::from(slice))
+    }
+}

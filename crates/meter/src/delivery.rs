@@ -1,0 +1,92 @@
+//! What became of one report.
+
+use gridsum_crypto::merkle;
+use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::receipt::{Placement, Receipt, SignedVerdict, Votes};
+use gridsum_protocol::{Hash, Interval, MeterId, Operator, OperatorSet, UnixMs};
+use std::sync::Arc;
+
+/// What became of one report. Every vote in it has been verified.
+#[derive(Clone, Debug, Default)]
+pub struct Delivery {
+    /// The final answer. `None` if `f + 1` operators refused the report, or no one was left to ask.
+    pub outcome: Option<Verdict>,
+    /// The verdicts up to the final answer. Later ones are not even verified.
+    pub votes: Votes,
+    /// What the operators without a verdict last said.
+    pub notices: Notices,
+    /// When the final answer came, or the sender gave up.
+    pub finished_ms: UnixMs,
+    /// The group's evidence, and the report's position in the group.
+    pub(crate) proof: Option<(Arc<GroupProof>, u8)>,
+}
+
+impl Delivery {
+    /// The operators whose acks verified.
+    pub fn ackers(&self) -> OperatorSet {
+        self.votes.of(Verdict::Saved)
+    }
+
+    /// Builds the proof of the outcome, if there is an outcome. This costs some 30 hashes.
+    pub fn receipt(&self) -> Option<Receipt> {
+        let saved = self.outcome? == Verdict::Saved;
+        let (proof, position) = self.proof.as_ref()?;
+        let GroupProof { epoch, interval, ref names, ref verdicts } = **proof;
+        let (meter, report) = *names.reports.get(usize::from(*position))?;
+        let supports = |(signed, counted): &&(SignedVerdict, u32)| {
+            counted >> position & 1 == 1 && (signed.verdict == Verdict::Saved) == saved
+        };
+        let placement = Placement {
+            position: *position,
+            count: names.leaves.len() as u8,
+            path: merkle::path(&names.leaves, usize::from(*position)),
+            verdicts: verdicts.iter().filter(supports).map(|(signed, _)| *signed).collect(),
+        };
+        Some(Receipt { epoch, meter, interval, report, placements: vec![placement] })
+    }
+}
+
+/// The last notice from each operator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Notices([Option<Notice>; 10]);
+
+impl Notices {
+    /// Each operator that gave a notice, with that notice.
+    pub fn iter(&self) -> impl Iterator<Item = (Operator, Notice)> {
+        (1..).zip(self.0).filter_map(|(number, notice)| Some((Operator(number), notice?)))
+    }
+
+    /// The notices that asking again would not change. A redirection is not among them.
+    pub fn refusals(&self) -> impl Iterator<Item = Notice> {
+        let lasting = |notice: &Notice| !notice.is_passing() && !matches!(notice, Notice::WrongWorker(_));
+        self.0.into_iter().flatten().filter(lasting)
+    }
+
+    /// The refusal that most operators gave.
+    pub fn main_refusal(&self) -> Option<Notice> {
+        self.refusals().max_by_key(|&notice| self.refusals().filter(|&other| other == notice).count())
+    }
+
+    pub(crate) fn set(&mut self, operator: Operator, notice: Option<Notice>) {
+        if let Some(slot) = self.0.get_mut(operator.index()) {
+            *slot = notice;
+        }
+    }
+}
+
+/// All that the receipts of a group are cut from. Reports that finish together share one.
+#[derive(Debug)]
+pub(crate) struct GroupProof {
+    pub epoch: u32,
+    pub interval: Interval,
+    pub names: Arc<GroupNames>,
+    /// Each verdict, with the members for which it counts.
+    pub verdicts: Vec<(SignedVerdict, u32)>,
+}
+
+/// Which reports a group holds.
+#[derive(Debug)]
+pub(crate) struct GroupNames {
+    pub reports: Vec<(MeterId, Hash)>,
+    pub leaves: Vec<Hash>,
+}
