@@ -1,0 +1,8 @@
+//! The crate's promises, tested through its public interface for every committee size.
+
+#![allow(clippy::unwrap_used)]
+
+mod batches;
+mod merkle;
+mod sharing;
+mod world;

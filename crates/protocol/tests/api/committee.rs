@@ -1,0 +1,84 @@
+//! The committee file, key files and the roster.
+
+use crate::world::{World, secret};
+use gridsum_crypto::Point;
+use gridsum_protocol::Operator;
+use gridsum_protocol::committee::{Committee, CommitteeError, Terms};
+use gridsum_protocol::keys::OperatorSecrets;
+use gridsum_protocol::roster::{Class, Roster, RosterError};
+use gridsum_protocol::totals::Refusal;
+
+#[test]
+fn files_survive_a_round_trip_and_name_their_owner() {
+    for world in World::each() {
+        let committee = Committee::from_toml(&world.committee.to_toml()).unwrap();
+        assert_eq!(committee.fingerprint(), world.committee.fingerprint());
+        for (operator, secrets) in world.threshold().operators().zip(&world.rehearsal.operators) {
+            let mut secrets = OperatorSecrets::from_toml(&secrets.to_toml()).unwrap();
+            assert_eq!(committee.identify(&secrets), Ok(operator));
+            secrets.coalitions.pop();
+            assert_eq!(committee.identify(&secrets), Err(CommitteeError::WrongSecrets(operator)));
+            secrets.signing = world.rehearsal.utility.clone();
+            assert_eq!(committee.identify(&secrets), Err(CommitteeError::Stranger));
+        }
+        assert_eq!(Roster::decode(&world.roster.encode()).unwrap(), world.roster);
+    }
+}
+
+#[test]
+fn every_member_must_sign_these_very_terms() {
+    for world in World::each() {
+        let mut file = world.committee.file().clone();
+        file.signatures.pop();
+        let last = Operator(world.threshold().size() as u8);
+        assert_eq!(Committee::new(file.clone()).unwrap_err(), CommitteeError::Unsigned(last));
+        file.terms.schedule.cutoff_ms += 1;
+        assert_eq!(file.terms.keyset(), world.committee.keyset());
+        assert_eq!(Committee::new(file).unwrap_err(), CommitteeError::Unsigned(Operator(1)));
+    }
+}
+
+#[test]
+fn terms_that_break_a_rule_are_refused_even_when_signed() {
+    let world = World::new(7);
+    let breaches: [fn(&mut Terms); 12] = [
+        |terms| terms.version += 1,
+        |terms| terms.meters_min = 49,
+        |terms| terms.coverage_min_percent = 101,
+        |terms| terms.notice_intervals = 0,
+        |terms| terms.schedule.interval_ms = 0,
+        |terms| terms.members.clear(),
+        |terms| terms.coalition_keys.truncate(20),
+        |terms| terms.coalition_keys[1] = terms.coalition_keys[0],
+        |terms| terms.coalition_keys[1] = Point::default(),
+        |terms| terms.coalition_keys[1] = Point([0xff; 32]),
+        |terms| terms.members[1].workers.clear(),
+        |terms| terms.members[1].workers[0].link_key = terms.members[0].key,
+    ];
+    for (index, breach) in breaches.iter().enumerate() {
+        let mut rehearsal = world.rehearsal.clone();
+        breach(&mut rehearsal.terms);
+        assert!(rehearsal.sign().is_err(), "breach {index}");
+    }
+}
+
+#[test]
+fn small_or_thin_sums_may_not_be_opened() {
+    let mut terms = World::new(4).rehearsal.terms;
+    assert_eq!(terms.may_open(49, 49), Err(Refusal::TooFewMeters));
+    assert_eq!(terms.may_open(50, u64::MAX), Ok(()));
+    terms.coverage_min_percent = 50;
+    assert_eq!(terms.may_open(50, 100), Ok(()));
+    assert_eq!(terms.may_open(50, 101), Err(Refusal::LowCoverage));
+}
+
+#[test]
+fn a_roster_has_one_form() {
+    let meter = |number| secret(number).enrolment(number, Class::Household);
+    let roster = Roster::new([("b", meter(1)), ("a", meter(3)), ("a", meter(2))]).unwrap();
+    assert_eq!(roster, Roster::new([("a", meter(2)), ("a", meter(3)), ("b", meter(1))]).unwrap());
+    assert_eq!(roster.find(1), Some((1, &meter(1))));
+    assert_eq!(Roster::new([("a", meter(1)), ("b", meter(1))]), Err(RosterError::Twice(1)));
+    assert_eq!(Roster::new([("", meter(1))]), Err(RosterError::Name(String::new())));
+    assert!(Roster::from_districts(roster.districts().iter().rev().cloned().collect()).is_err());
+}

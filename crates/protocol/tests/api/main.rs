@@ -1,0 +1,11 @@
+//! Every message verifies when it is honest, and not when it is changed.
+
+#![allow(clippy::unwrap_used)]
+
+mod committee;
+mod decoders;
+mod evidence;
+mod receipts;
+mod totals;
+mod vectors;
+mod world;

@@ -1,0 +1,207 @@
+//! Builds one whole interval from fixed seeds, and holds it against the files in `docs/vectors`.
+//!
+//! After a deliberate change of format, run with `GRIDSUM_WRITE_VECTORS=1` and review the difference.
+
+use crate::world::{FACTORY, INTERVAL, World, class, secret, some_hash};
+use gridsum_crypto::pad::ExchangeSecret;
+use gridsum_crypto::{Commitments, Point, Scalar, Share, commit, open, scalar_to_i64};
+use gridsum_protocol::answer::{Frame, FrameBody, Group, Notice, Verdict};
+use gridsum_protocol::list::{Listed, Page, Part};
+use gridsum_protocol::report::Report;
+use gridsum_protocol::totals::{Outcome, Refusal, Statement};
+use gridsum_protocol::upload::Upload;
+use gridsum_protocol::{Hash, MeterId, Operator, wire};
+use hex::encode as hex;
+use serde_json::{Value, json};
+
+fn reading(meter: MeterId) -> i64 {
+    if meter == FACTORY { 250_000 } else { meter as i64 * 37 - 400 }
+}
+
+fn pin(name: &str, value: Value) {
+    let path = format!("{}/../../docs/vectors/{name}.json", env!("CARGO_MANIFEST_DIR"));
+    if std::env::var_os("GRIDSUM_WRITE_VECTORS").is_some() {
+        std::fs::write(&path, format!("{value:#}\n")).unwrap();
+    }
+    let pinned: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert!(pinned == value, "{name}.json no longer matches: the wire format has changed");
+}
+
+#[test]
+fn committee_roster_and_keys() {
+    let world = World::new(7);
+    let committee = &world.committee;
+    pin(
+        "committee",
+        json!({
+            "file": committee.file(),
+            "terms_bytes": hex(wire::encode(committee.terms())),
+            "fingerprint": committee.fingerprint(),
+            "keyset": committee.keyset(),
+        }),
+    );
+    let districts = world.roster.districts().iter().map(|district| {
+        let digest = wire::digest("gridsum/1 district", district);
+        json!({ "name": district.name, "meters": district.meters.len(), "digest": digest })
+    });
+    let (bytes, digest) = (hex(world.roster.encode()), world.roster.digest());
+    pin("roster", json!({ "bytes": bytes, "districts": Value::from_iter(districts), "digest": digest }));
+
+    let keys = |meter| json!({ "seed": hex(secret(meter).as_bytes()), "enrolment": world.roster.find(meter).unwrap().1 });
+    pin("meter-keys", Value::from_iter([1, FACTORY].map(keys)));
+
+    let keys = committee.terms().prepare_coalition_keys().unwrap();
+    let pads = keys.pads(&committee.keyset(), 1, &ExchangeSecret::from_seed(secret(1).as_bytes()));
+    let coalitions = world.threshold().coalitions().zip(pads).map(|(set, pad)| {
+        let mut held = world.rehearsal.operators.iter().flat_map(|operator| &operator.coalitions);
+        let (_, secret) = held.find(|(other, _)| *other == set).unwrap();
+        json!({ "coalition": set, "secret": hex(*secret.to_bytes()), "pad": hex(pad.0) })
+    });
+    pin("pads", json!({ "meter": 1, "coalitions": Value::from_iter(coalitions) }));
+}
+
+#[test]
+fn reports_and_shares() {
+    let world = World::new(7);
+    let keyset = world.committee.keyset();
+    let reports = [1, FACTORY].map(|meter| world.report(meter, reading(meter)));
+    let described = reports.iter().map(|report| {
+        let header = report.header();
+        let claim = report.claim(world.roster.find(header.meter).unwrap().1.signing_key);
+        assert!(claim.verify(&keyset) && header.range_statement(&keyset).verify(report.proof()));
+        json!({
+            "meter": header.meter,
+            "interval": header.interval,
+            "class": header.class,
+            "wh": reading(header.meter),
+            "nonce": hex(header.nonce),
+            "offset": hex(header.offset),
+            "commitments": header.commitments,
+            "range_context": header.range_statement(&keyset).context,
+            "proof_hash": report.stub().proof_hash,
+            "digest": claim.digest,
+            "signature": hex(claim.signature),
+            "id": report.id(),
+            "stub_bytes": hex(wire::encode(report.stub())),
+            "bytes": hex(report.bytes()),
+        })
+    });
+    pin("report", Value::from_iter(described));
+
+    let shares: Vec<_> = world.threshold().operators().map(|i| (i, world.share(i, &reports[0]))).collect();
+    let opening = open(&shares[..3].iter().map(|(i, share)| (*i, share)).collect::<Vec<_>>());
+    let show = |share: &Share| json!({ "value": hex(share.value.as_bytes()), "blinding": hex(share.blinding.as_bytes()) });
+    pin(
+        "shares",
+        json!({
+            "meter": 1,
+            "G": Point::from(commit(&Scalar::ONE, &Scalar::ZERO)),
+            "H": Point::from(commit(&Scalar::ZERO, &Scalar::ONE)),
+            "shares": Value::from_iter(shares.iter().map(|(_, share)| show(share))),
+            "opening": show(&opening),
+        }),
+    );
+}
+
+#[test]
+fn upload_frames_and_receipt() {
+    let world = World::new(7);
+    let reports = [1, FACTORY, 3].map(|meter| world.report(meter, reading(meter)));
+    let sent_ms = world.committee.schedule().close(INTERVAL) + 1500;
+    let bytes = Upload::encode(INTERVAL, sent_ms, reports.iter().map(|report| &report.bytes()[..]));
+    pin(
+        "upload",
+        json!({ "interval": INTERVAL, "sent_ms": sent_ms, "meters": [1, FACTORY, 3], "bytes": hex(bytes) }),
+    );
+
+    let receipt = world.receipt(&reports, 0, 0b101, &[Verdict::Saved; 5]);
+    assert_eq!(receipt.verify(&world.committee), Ok(Verdict::Saved));
+    pin("receipt", json!({ "receipt": receipt, "bytes": hex(wire::encode_versioned(&receipt)) }));
+
+    let leaves = reports.map(|report| Group::leaf(report.header().meter, &report.id()));
+    let group = Group::new(INTERVAL, &leaves);
+    let ack = FrameBody::Verdict(Verdict::Saved, receipt.placements[0].verdicts[0].signature);
+    let mut response = Vec::new();
+    Frame { group: 0, members: 0b101, body: ack }.write(&mut response);
+    Frame { group: 0, members: 0b010, body: FrameBody::Notice(Notice::Busy) }.write(&mut response);
+    pin(
+        "frames",
+        json!({
+            "operator": 1,
+            "leaves": leaves,
+            "root": group.root,
+            "digest": group.digest(&world.committee.fingerprint(), Verdict::Saved, 0b101),
+            "frames": [{ "group": 0, "members": 5, "verdict": "saved" }, { "group": 0, "members": 2, "notice": "busy" }],
+            "bytes": hex(response),
+        }),
+    );
+}
+
+#[test]
+fn list_of_three_pages() {
+    let entries: Vec<_> = (1..=514).map(|meter| Listed { meter, report: some_hash(meter) }).collect();
+    let leaves: Vec<Hash> = gridsum_protocol::list::page_leaves(&entries);
+    pin(
+        "list",
+        json!({
+            "entries": "meters 1 to 514, each with report = hash(\"test\", meter as u64)",
+            "leaves": leaves,
+            "part": Part::of(&entries),
+            "last_page": Page::of(&entries, 2),
+        }),
+    );
+}
+
+#[test]
+fn publication() {
+    let world = World::new(7);
+    // Meter 52 stays silent.
+    let [large, small] =
+        [1..=51, 53..=55].map(|meters| meters.map(|m| world.report(m, reading(m))).collect::<Vec<_>>());
+    let listed = |reports: &[Report]| -> Vec<_> {
+        reports.iter().map(|report| Listed { meter: report.header().meter, report: report.id() }).collect()
+    };
+    let statement = |district: Option<&str>, outcome, counted, enrolled, list| Statement {
+        district: district.map(String::from),
+        outcome,
+        counted,
+        enrolled,
+        list,
+    };
+    let (total, refused) = (add_up(&world, &large), Outcome::Refused { reason: Refusal::TooFewMeters });
+    let publication = world.publish(vec![
+        statement(Some("Harbour"), total, 51, 52, vec![Part::of(&listed(&large))]),
+        statement(Some("Øvre Dal"), refused, 3, 3, vec![Part::of(&listed(&small))]),
+        statement(None, total, 51, 55, Vec::new()),
+    ]);
+    assert_eq!(publication.statements[0].wh(), Some((1..=51).map(reading).sum()));
+    let reports = [large, small].concat();
+    pin(
+        "publication",
+        json!({
+            "publication": publication,
+            "statement_bytes": Value::from_iter(publication.statements.iter().map(|s| hex(wire::encode(s)))),
+            "summary_digest": publication.signed.summary.digest(),
+            "total": publication.total(0),
+            "entries": Value::from_iter(listed(&reports).iter().map(|entry| hex(wire::encode(entry)))),
+            "stubs": Value::from_iter(reports.iter().map(|report| hex(wire::encode(report.stub())))),
+        }),
+    );
+}
+
+/// Opens the sum of the reports from three operators' summed shares.
+fn add_up(world: &World, reports: &[Report]) -> Outcome {
+    let (operators, mut sums) = ([2, 5, 7].map(Operator), <[Share; 3]>::default());
+    let mut commitments = Commitments::default();
+    for report in reports {
+        commitments += &Commitments::decode(&report.header().commitments).unwrap();
+        sums.iter_mut().zip(operators).for_each(|(sum, operator)| *sum += &world.share(operator, report));
+    }
+    let opening = open(&operators.into_iter().zip(&sums).collect::<Vec<_>>());
+    assert_eq!(opening.commitment(), commitments.constant());
+    let shifts: i64 = reports.iter().map(|report| class(report.header().meter).shift()).sum();
+    Outcome::Published {
+        wh: scalar_to_i64(&opening.value).unwrap() - shifts,
+        blinding: opening.blinding.to_bytes(),
+    }
+}
