@@ -1,0 +1,111 @@
+//! The run's measurements, recomputed from the record's rows.
+
+use crate::owed::Owed;
+use crate::record::{Outcome, Record};
+use crate::scenario::Scenario;
+use crate::totals::{Sum, Totals};
+use serde::Serialize;
+use std::{collections::BTreeMap, fmt};
+
+/// What the run measured.
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    /// The distinct readings that were sent.
+    pub readings: u64,
+    /// How many ended with each outcome.
+    pub outcomes: BTreeMap<&'static str, u64>,
+    /// From first send to fifth ack, if any reading was saved.
+    pub ack_ms: Option<Percentiles>,
+    /// One entry for each interval.
+    pub intervals: Vec<IntervalFigures>,
+}
+
+/// Nearest-rank percentiles.
+#[derive(Debug, Serialize)]
+pub struct Percentiles {
+    /// The median.
+    pub p50: u32,
+    /// Where the slowest 1% begins.
+    pub p99: u32,
+    /// The slowest.
+    pub max: u32,
+}
+
+/// What one interval was owed, and what it got.
+#[derive(Debug, Serialize)]
+pub struct IntervalFigures {
+    /// The interval's number.
+    pub interval: usize,
+    /// The aggregators that were faulty or cut off at some time between the close and the deadline.
+    pub faulty: Vec<u32>,
+    /// Whether totals were owed within two minutes of the close.
+    pub deadline_owed: bool,
+    /// Whether totals and final answers were owed by the end of the run.
+    pub completion_owed: bool,
+    /// False if more than two aggregators lied or lost their disks. Safety is judged all the same.
+    pub safety_promised: bool,
+    /// The readings on the inclusion lists.
+    pub listed: u64,
+    /// From the cutoff until an observer had every total, if it ever did.
+    pub cutoff_to_last_total_ms: Option<f64>,
+}
+
+impl Figures {
+    pub(crate) fn new(record: &Record, intervals: Vec<IntervalFigures>) -> Self {
+        let mut counts = [0; Outcome::ALL.len()];
+        let mut waits_ms = Vec::new();
+        for answer in record.answers.iter().flatten() {
+            counts[answer.outcome as usize] += 1;
+            if answer.outcome == Outcome::Saved {
+                waits_ms.push(answer.outcome_ms.abs_diff(answer.sent_ms));
+            }
+        }
+        waits_ms.sort_unstable();
+        let rank = |percent: usize| waits_ms[(waits_ms.len() * percent).div_ceil(100) - 1];
+        Self {
+            readings: counts.iter().sum(),
+            outcomes: Outcome::ALL.map(Outcome::name).into_iter().zip(counts).collect(),
+            ack_ms: waits_ms.last().map(|&max| Percentiles { p50: rank(50), p99: rank(99), max }),
+            intervals,
+        }
+    }
+}
+
+impl IntervalFigures {
+    pub(crate) fn new(scenario: &Scenario, owed: &Owed, totals: &Totals, sums: &[Sum]) -> Self {
+        Self {
+            interval: owed.interval,
+            faulty: owed.faulty.iter().collect(),
+            deadline_owed: owed.deadline,
+            completion_owed: owed.completion,
+            safety_promised: owed.untrusted.count() <= 2,
+            listed: sums.iter().map(|sum| sum.meters).sum(),
+            cutoff_to_last_total_ms: totals.last_seen_ms(scenario).map(|ms| ms - scenario.cutoff_ms),
+        }
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let outcomes =
+            Outcome::ALL.map(|outcome| format!("{} {}", self.outcomes[outcome.name()], outcome.name()));
+        writeln!(f, "{} readings: {}", self.readings, outcomes.join(", "))?;
+        if let Some(Percentiles { p50, p99, max }) = self.ack_ms {
+            writeln!(f, "first send to fifth ack: p50 {p50} ms, p99 {p99} ms, max {max} ms")?;
+        }
+        writeln!(f, "\ninterval     listed  cutoff to last total  totals owed  faulty")?;
+        for figures in &self.intervals {
+            let IntervalFigures { interval, listed, faulty, .. } = figures;
+            let last = figures.cutoff_to_last_total_ms.map_or("never".into(), |ms| format!("{ms:.0} ms"));
+            let owed = match (figures.deadline_owed, figures.completion_owed) {
+                (true, _) => "in 120 s",
+                (false, true) => "in the end",
+                (false, false) => "no",
+            };
+            let note =
+                if figures.safety_promised { "" } else { " (over two lied or lost a disk: no promise)" };
+            writeln!(f, "{interval:>8} {listed:>10} {last:>21}  {owed:<11}  {faulty:?}{note}")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+//! What one interval is owed, worked out from the fault list alone. Safety is owed always.
+
+use crate::QUORUM;
+use crate::fault::{Fault, Kind, Nodes, STRIKE_SLACK_MS};
+use crate::scenario::{Reading, Scenario};
+use std::ops::BitOr;
+
+/// Totals are due this long after the close.
+pub const DEADLINE_MS: f64 = 120_000.0;
+
+/// A record shows when a reading left, not when it arrived. This close to the cutoff, either answer is right.
+pub const TRANSIT_MS: f64 = 250.0;
+
+/// Delays and clock errors up to these are an ordinary network, and excuse nothing.
+const ORDINARY_DELAY_MS: f64 = 500.0;
+const ORDINARY_SKEW_MS: f64 = 1_000.0;
+
+/// One-way trips for a connection, a secure handshake and the report.
+const TRIPS_TO_DELIVER: f64 = 5.0;
+
+/// A node that comes back takes readings again within this time.
+const RECOVERY_MS: f64 = 5_000.0;
+
+/// A meter without an answer tries each node again within this time.
+const RETRY_MS: f64 = 10_000.0;
+
+pub struct Owed<'a> {
+    scenario: &'a Scenario,
+    pub interval: usize,
+    close_ms: f64,
+    /// The nodes that are faulty, or apart from the largest healthy group, at any time up to the deadline.
+    pub faulty: Nodes,
+    /// Totals are owed by the deadline.
+    pub deadline: bool,
+    /// Five healthy nodes are connected when the run ends, so every total and every answer is owed by then.
+    pub completion: bool,
+    /// The nodes that may go back on their word: liars, and those that lost their disk.
+    pub untrusted: Nodes,
+    /// For each node, the last send that surely reaches it before it stops taking readings.
+    last_send_ms: [f64; 7],
+    /// Nothing sent after this can be counted. A liar can pass readings right up to the decision.
+    pub countable_until_ms: f64,
+    /// Nodes that are down from this time after the close to the end of the run.
+    gone: Vec<(f64, Nodes)>,
+}
+
+impl<'a> Owed<'a> {
+    pub fn new(scenario: &'a Scenario, interval: usize) -> Self {
+        let close_ms = interval as f64 * scenario.interval_ms;
+        let during = |from_ms: f64, to_ms: f64| {
+            Window(
+                scenario.faults.iter().filter(|f| f.overlaps(close_ms + from_ms, close_ms + to_ms)).collect(),
+            )
+        };
+        // A lost disk is a fault for every interval that opened before the restart and is still undecided.
+        let forgetful = |to_ms| during(-scenario.interval_ms, to_ms).struck(Kind::loses_disk);
+
+        let faulty = during(0.0, DEADLINE_MS).faulty(forgetful(DEADLINE_MS));
+        let deadline = faulty.count() <= 2 && scenario.cutoff_ms < DEADLINE_MS;
+        let decided_by_ms = if deadline { DEADLINE_MS } else { f64::MAX };
+        let completion = during(f64::MAX, f64::MAX).faulty(forgetful(decided_by_ms)).count() <= 2;
+
+        let undecided = during(0.0, decided_by_ms);
+        let liars = undecided.struck(|kind| kind == Kind::Lie);
+        let behind_ms = Nodes::ALL.iter().map(|node| undecided.behind_ms(node)).fold(0.0, f64::max);
+        let lateness_ms = if liars.count() > 0 { f64::INFINITY } else { behind_ms + TRANSIT_MS };
+
+        let gone = (scenario.faults.iter())
+            .filter(|f| scenario.faults_are_timed && f.kind.silences())
+            .filter(|f| f.until_s.is_none() && f.worker.is_none())
+            .map(|f| (f.at_ms() + STRIKE_SLACK_MS - close_ms, f.nodes));
+        Self {
+            scenario,
+            interval,
+            close_ms,
+            faulty,
+            deadline,
+            completion,
+            untrusted: liars | forgetful(decided_by_ms),
+            last_send_ms: during(0.0, scenario.cutoff_ms).last_send_ms(scenario.cutoff_ms),
+            countable_until_ms: scenario.cutoff_ms + lateness_ms,
+            gone: gone.collect(),
+        }
+    }
+
+    /// The honest nodes that a reading first sent at `sent_ms` surely reached on time.
+    pub fn reached(&self, reading: &Reading, sent_ms: f64) -> Nodes {
+        let cutoff_ms = self.scenario.cutoff_ms;
+        let needed_from_ms = if reading.retries { sent_ms.max(cutoff_ms - RETRY_MS) } else { sent_ms };
+        let away = (self.faults(needed_from_ms - RECOVERY_MS, cutoff_ms + TRANSIT_MS))
+            .filter(|fault| fault.kind.silences())
+            .fold(self.untrusted, |nodes, fault| nodes | fault.nodes);
+        reading.targets.filter(|node| !away.contains(node) && sent_ms <= self.last_send_ms[node as usize - 1])
+    }
+
+    /// Whether the node is down for good at this time after the close.
+    pub fn is_gone(&self, node: u32, time_ms: f64) -> bool {
+        self.gone.iter().any(|&(since_ms, nodes)| nodes.contains(node) && since_ms < time_ms)
+    }
+
+    /// Whether one partition kept any five nodes apart from before the close could begin until `time_ms`.
+    pub fn is_split_until(&self, time_ms: f64) -> bool {
+        let ahead_ms: f64 = self.scenario.faults.iter().map(|fault| fault.offset_ms.max(0.0)).sum();
+        let from_ms = self.close_ms + self.scenario.cutoff_ms - ahead_ms - STRIKE_SLACK_MS;
+        self.scenario.faults_are_timed
+            && self.scenario.faults.iter().any(|fault| {
+                let largest_side = fault.nodes.count().max(7 - fault.nodes.count());
+                (fault.kind == Kind::Partition && fault.worker.is_none() && largest_side < QUORUM)
+                    && (fault.at_ms() <= from_ms && self.close_ms + time_ms < fault.until_ms())
+            })
+    }
+
+    /// The faults in force at any time between these two, counted from the close.
+    pub fn faults(&self, from_ms: f64, to_ms: f64) -> impl Iterator<Item = &Fault> {
+        let (from_ms, to_ms) = (self.close_ms + from_ms, self.close_ms + to_ms);
+        self.scenario.faults.iter().filter(move |fault| fault.overlaps(from_ms, to_ms))
+    }
+}
+
+/// The faults of some span of time, taken as if all were in force throughout.
+struct Window<'a>(Vec<&'a Fault>);
+
+impl Window<'_> {
+    fn struck(&self, by: impl Fn(Kind) -> bool) -> Nodes {
+        self.0
+            .iter()
+            .filter(|fault| by(fault.kind))
+            .map(|fault| fault.nodes)
+            .fold(Nodes::default(), Nodes::bitor)
+    }
+
+    /// Everyone outside the largest group of healthy nodes that all reach each other.
+    fn faulty(&self, forgetful: Nodes) -> Nodes {
+        let broken = forgetful | self.struck(|kind| kind.silences() || kind == Kind::Lie);
+        let healthy = Nodes::ALL.filter(|node| {
+            !broken.contains(node)
+                && self.delay_ms(node) <= ORDINARY_DELAY_MS
+                && self.ahead_ms(node).max(self.behind_ms(node)) <= ORDINARY_SKEW_MS
+        });
+        let connected = |a, b| {
+            self.0.iter().all(|f| f.kind != Kind::Partition || f.nodes.contains(a) == f.nodes.contains(b))
+        };
+        let groups = healthy.iter().map(|a| healthy.filter(|b| connected(a, b)));
+        let largest = groups.max_by_key(|group| group.count()).unwrap_or_default();
+        Nodes::ALL.filter(|node| !largest.contains(node))
+    }
+
+    fn last_send_ms(&self, cutoff_ms: f64) -> [f64; 7] {
+        let liars = self.struck(|kind| kind == Kind::Lie);
+        let nodes = [1, 2, 3, 4, 5, 6, 7];
+        let own_end_ms = |node| if liars.contains(node) { f64::MIN } else { cutoff_ms - self.ahead_ms(node) };
+        // A node also stops once four others have, whatever its own clock says.
+        let mut ends_ms = nodes.map(own_end_ms);
+        ends_ms.sort_by(f64::total_cmp);
+        nodes.map(|node| {
+            // A clock far behind may not have opened the interval yet.
+            if self.behind_ms(node) > ORDINARY_SKEW_MS {
+                return f64::MIN;
+            }
+            own_end_ms(node).min(ends_ms[3]) - TRANSIT_MS - TRIPS_TO_DELIVER * self.delay_ms(node)
+        })
+    }
+
+    fn delay_ms(&self, node: u32) -> f64 {
+        self.sum(Kind::Slow, node, |fault| fault.delay_ms)
+    }
+
+    fn ahead_ms(&self, node: u32) -> f64 {
+        self.sum(Kind::Skew, node, |fault| fault.offset_ms.max(0.0))
+    }
+
+    fn behind_ms(&self, node: u32) -> f64 {
+        self.sum(Kind::Skew, node, |fault| (-fault.offset_ms).max(0.0))
+    }
+
+    fn sum(&self, kind: Kind, node: u32, amount: impl Fn(&Fault) -> f64) -> f64 {
+        self.0.iter().filter(|f| f.kind == kind && f.nodes.contains(node)).map(|f| amount(f)).sum()
+    }
+}

@@ -1,0 +1,152 @@
+//! A scenario folder: who the meters are, what each sends, and which faults strike.
+
+use crate::Options;
+use crate::fault::{Fault, Nodes};
+use crate::table::{for_each_row, number, read_text};
+use anyhow::{Context, Result, bail, ensure};
+use rayon::slice::ParallelSliceMut;
+use serde::Deserialize;
+use std::{collections::HashMap, path::Path};
+
+pub struct Scenario {
+    pub interval_ms: f64,
+    pub cutoff_ms: f64,
+    pub intervals: usize,
+    pub faults: Vec<Fault>,
+    /// Whether the faults' times are known well enough to say what a node cannot have done.
+    pub faults_are_timed: bool,
+    pub roster: Roster,
+    /// For each interval, the distinct readings by meter, then value, then the genuine one first.
+    pub readings: Vec<Vec<Reading>>,
+}
+
+#[derive(Deserialize)]
+struct Settings {
+    interval_s: f64,
+    cutoff_s: f64,
+    intervals: u16,
+    #[serde(default)]
+    fault: Vec<Fault>,
+}
+
+impl Scenario {
+    pub fn read(dir: &Path, options: Options) -> Result<Self> {
+        let path = dir.join("scenario.toml");
+        let settings: Settings =
+            toml::from_str(&read_text(&path)?).with_context(|| format!("in {}", path.display()))?;
+        let roster = Roster::read(&dir.join("meters.csv"))?;
+        let intervals = usize::from(settings.intervals);
+        Ok(Self {
+            interval_ms: settings.interval_s * 1000.0,
+            cutoff_ms: settings.cutoff_s * 1000.0,
+            intervals,
+            faults: settings.fault,
+            faults_are_timed: !options.external_faults,
+            readings: read_readings(&dir.join("readings.csv"), &roster, intervals)?,
+            roster,
+        })
+    }
+}
+
+#[derive(Default)]
+pub struct Roster {
+    pub districts: Vec<String>,
+    pub district_numbers: HashMap<String, u32>,
+    pub meters: HashMap<u64, Meter>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Meter {
+    pub district: u32,
+    industrial: bool,
+}
+
+impl Roster {
+    fn read(path: &Path) -> Result<Self> {
+        let mut roster = Self::default();
+        for_each_row(path, ["meter", "district", "class"], |[meter, name, class]| {
+            let industrial = match class {
+                "household" => false,
+                "industrial" => true,
+                _ => bail!("the class must be `household` or `industrial`, not `{class}`"),
+            };
+            let district = *roster.district_numbers.entry(name.to_owned()).or_insert_with(|| {
+                roster.districts.push(name.to_owned());
+                roster.districts.len() as u32 - 1
+            });
+            let earlier = roster.meters.insert(number(meter)?, Meter { district, industrial });
+            ensure!(earlier.is_none(), "meter {meter} is enrolled twice");
+            Ok(())
+        })?;
+        Ok(roster)
+    }
+}
+
+impl Meter {
+    fn allows(self, wh: i64) -> bool {
+        if self.industrial { i32::try_from(wh).is_ok() } else { i16::try_from(wh).is_ok() }
+    }
+}
+
+/// One distinct reading that is sent. A `conflict` or `amend` row makes two.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub meter: u64,
+    pub wh: i64,
+    pub send_ms: i32,
+    pub nature: Nature,
+    pub targets: Nodes,
+    /// Whether the sender lives on and retries until it has a final answer.
+    pub retries: bool,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Nature {
+    Valid,
+    BadShare,
+    OutOfRange,
+    Forged,
+}
+
+fn read_readings(path: &Path, roster: &Roster, intervals: usize) -> Result<Vec<Vec<Reading>>> {
+    let mut readings = vec![Vec::new(); intervals];
+    let columns = ["meter", "interval", "wh", "send_ms", "behaviour"];
+    for_each_row(path, columns, |[meter, interval, wh, send_ms, behaviour]| {
+        let (meter, wh, send_ms) = (number(meter)?, number(wh)?, number(send_ms)?);
+        let enrolled = roster.meters.get(&meter).context("the meter is not in meters.csv")?;
+        let list = readings.get_mut(number::<usize>(interval)?).context("there is no such interval")?;
+        let signed = |wh| {
+            let nature = if enrolled.allows(wh) { Nature::Valid } else { Nature::OutOfRange };
+            Reading { meter, wh, send_ms, nature, targets: Nodes::ALL, retries: true }
+        };
+        let first = signed(wh);
+        let mut parts = behaviour.splitn(3, ':');
+        match (parts.next(), parts.next(), parts.next()) {
+            (Some("ok"), None, None) | (Some("repeat"), Some(_), None) => list.push(first),
+            (Some("partial"), Some(targets), None) => {
+                list.push(Reading { targets: Nodes::parse(targets)?, retries: false, ..first });
+            }
+            (Some("conflict"), Some(_), Some(other)) => list.extend([first, signed(number(other)?)]),
+            (Some("amend"), Some(after_ms), Some(other)) => {
+                let send_ms = send_ms.saturating_add(number(after_ms)?);
+                list.extend([first, Reading { send_ms, ..signed(number(other)?) }]);
+            }
+            (Some("bad-share"), Some(_), None) => list.push(Reading { nature: Nature::BadShare, ..first }),
+            (Some("out-of-range"), None, None) => {
+                ensure!(first.nature == Nature::OutOfRange, "{wh} Wh is inside the meter's class");
+                list.push(first);
+            }
+            (Some("forged"), None, None) => {
+                list.push(Reading { nature: Nature::Forged, retries: false, ..first });
+            }
+            _ => bail!("unknown behaviour `{behaviour}`"),
+        }
+        Ok(())
+    })?;
+    for list in &mut readings {
+        list.par_sort_unstable_by_key(|reading| (reading.meter, reading.wh, reading.nature, reading.send_ms));
+        // Signing one value twice gives the same report.
+        list.dedup_by_key(|reading| (reading.meter, reading.wh, reading.nature));
+    }
+    Ok(readings)
+}

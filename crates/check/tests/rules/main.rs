@@ -1,0 +1,153 @@
+//! A good record passes, each rule can fail, and faults excuse exactly what they should.
+
+#![allow(clippy::unwrap_used)]
+
+mod run;
+
+use gridsum_check::Rule::{self, *};
+use run::Run;
+
+const OUTCOMES: &str = "outcomes.csv";
+const LISTS: &str = "included.csv";
+const TOTALS: &str = "totals.jsonl";
+
+/// The match is exhaustive, so a new rule does not compile until something breaks it.
+fn violate(rule: Rule, run: &mut Run) -> &mut Run {
+    match rule {
+        SavedIsFiveAcks => run.edit(OUTCOMES, "id7,5000,saved,5100,12345", "id7,5000,saved,5100,12344"),
+        SavedIsCounted => run.drop_lines(LISTS, "id60"),
+        CountedOnce => run.add(LISTS, "0,A,7,id7"),
+        FiveSigners => run.edit(TOTALS, "[1,2,3,4,5]", "[1,2,3,4,4]"),
+        ExactSum => run.edit(TOTALS, "610", "611"),
+        ListLength => run.edit(TOTALS, ":61,", ":62,"),
+        ListedWasSent => run.edit(LISTS, "id60", "phantom"),
+        ListedInOwnDistrict => run.edit(LISTS, "A,60", "B,60"),
+        ListsComplete => run.drop_lines(TOTALS, "\"B\""),
+        OneTotal => {
+            run.edit(TOTALS, r#"3,"signers":[1,2,3,4,5],"from":2"#, r#"4,"signers":[1,2,3,4,5],"from":2"#)
+        }
+        SmallIsRefused => run.edit(TOTALS, r#""refused","wh":null"#, r#""published","wh":30"#),
+        NoSubtraction => {
+            run.edit(TOTALS, r#"null,"status":"published","wh":610"#, r#"null,"status":"published","wh":640"#)
+        }
+        Deadline => run.fault("kill", "[6,7]", "").edit(TOTALS, "21000", "120001"),
+        LargeIsPublished => run.edit(TOTALS, r#""published","wh":610"#, r#""refused","wh":null"#),
+        OnTimeIsSaved => run.edit(OUTCOMES, "id7,5000,saved,5100,12345", "id7,5000,none,,1234"),
+        LateNotCounted => count_the_late_reading(run),
+        LateIsTold => run.edit(OUTCOMES, "20400,late", "20400,none"),
+        RejectedNotCounted => run.edit(OUTCOMES, "id63,5000,none,", "id63,5000,late,21000"),
+        TrueReason => run.edit(OUTCOMES, "id64,5000,late", "id64,5000,invalid"),
+        FinalAnswer => run.edit(OUTCOMES, "5000,invalid", "5000,none"),
+        RightUnderPartition => run.fault("partition", "[7]", "").edit(TOTALS, "610", "611"),
+        PublishedAfterHealing => run.fault("partition", "[1,2,3]", "until_s = 200").drop_lines(TOTALS, "{"),
+        RightAfterCrash => run.fault("wipe", "[2]", "until_s = 1").edit(TOTALS, "610", "611"),
+        PublishedAfterRecovery => run.fault("kill", "[1,2,3]", "until_s = 1").drop_lines(TOTALS, "{"),
+        InvalidNotCounted => run.add(LISTS, "0,A,62,id62"),
+        OnTimeIsCounted => drop_the_partial_reading(run),
+        OneRowEach => run.edit(OUTCOMES, "60,0,10,", "60,0,11,"),
+        NoStrays => run.add(LISTS, "1,A,7,id7"),
+        SentOnSchedule => run.edit(OUTCOMES, "id64,5000", "id64,20100"),
+        SummaryAgrees => run.summarise().edit("summary.json", "\"saved\":63", "\"saved\":64"),
+        FaultsStruck => run.fault("pause", "[7]", "").summarise().edit("summary.json", "0.01", "null"),
+        LiarsLied => run.fault("lie", "[6,7]", "").summarise().edit("summary.json", "sent\":9", "sent\":0"),
+        DownIsSilent => run.fault("kill", "[5]", ""),
+        SplitDelays => run.fault("partition", "[1,2,3]", "until_s = 40"),
+    }
+}
+
+fn count_the_late_reading(run: &mut Run) -> &mut Run {
+    run.edit(OUTCOMES, "20400,late,21000,", "20400,saved,21000,12345").add(LISTS, "0,A,61,id61");
+    run.edit(TOTALS, "610,\"meters\":61", "620,\"meters\":62")
+}
+
+fn drop_the_partial_reading(run: &mut Run) -> &mut Run {
+    run.drop_lines(LISTS, "id63").edit(TOTALS, "610,\"meters\":61", "600,\"meters\":60")
+}
+
+#[test]
+fn a_good_record_passes_and_yields_its_figures() {
+    let verdict = Run::good().check().unwrap();
+    assert!(verdict.passed, "{verdict}");
+    assert_eq!(verdict.figures.intervals[0].cutoff_to_last_total_ms, Some(1000.0));
+    assert_eq!(verdict.figures.ack_ms.unwrap().p99, 100);
+    assert_eq!(verdict.figures.outcomes["saved"], 63);
+}
+
+#[test]
+fn each_rule_can_fail_and_is_documented() {
+    for &rule in Rule::ALL {
+        assert!(violate(rule, &mut Run::good()).broken().contains(&rule), "{rule:?} did not fail");
+        let row = format!("| {} | `{}` | {} |", rule.promise(), rule.name(), rule.statement());
+        assert!(include_str!("../../../../docs/checking.md").contains(&row), "the docs lack {row}");
+    }
+}
+
+#[test]
+fn the_deadline_is_owed_only_with_five_healthy_connected_nodes() {
+    let owed = |faults: &[(&str, &str, &str)]| {
+        let mut run = Run::good();
+        for (kind, nodes, rest) in faults {
+            run.fault(kind, nodes, rest);
+        }
+        let figures = run.check().unwrap().figures.intervals.remove(0);
+        (figures.deadline_owed, figures.completion_owed)
+    };
+    assert_eq!(owed(&[("lie", "[6,7]", ""), ("kill", "[7]", "worker = 1")]), (true, true));
+    assert_eq!(owed(&[("lie", "[6,7]", ""), ("pause", "[1]", "until_s = 9")]), (false, true));
+    assert_eq!(owed(&[("partition", "[1,2,3,4,5]", "")]), (true, true));
+    assert_eq!(owed(&[("partition", "[1,2]", ""), ("kill", "[3]", "")]), (false, false));
+    assert_eq!(owed(&[("slow", "[1,2,3,4,5,6,7]", "delay_ms = 80")]), (true, true));
+    assert_eq!(owed(&[("kill", "[6,7]", ""), ("wipe", "[1]", "until_s = 1")]), (false, false));
+}
+
+#[test]
+fn only_a_liar_or_a_slow_clock_excuses_counting_a_late_reading() {
+    let broken = |kind, rest| count_the_late_reading(Run::good().fault(kind, "[7]", rest)).broken();
+    assert_eq!(broken("lie", ""), []);
+    assert_eq!(broken("skew", "offset_ms = -900"), []);
+    assert!(broken("skew", "offset_ms = 900").contains(&LateNotCounted));
+
+    let mut after_the_decision = Run::good();
+    count_the_late_reading(&mut after_the_decision).fault("lie", "[7]", "").edit(OUTCOMES, "20400", "22000");
+    assert!(after_the_decision.broken().contains(&LateNotCounted));
+}
+
+#[test]
+fn a_dying_meter_is_owed_a_place_only_if_three_honest_nodes_heard_it() {
+    let broken = |liars| drop_the_partial_reading(Run::good().fault("lie", liars, "")).broken();
+    assert_eq!(broken("[5,7]"), []);
+    assert_eq!(broken("[6,7]"), [OnTimeIsCounted]);
+}
+
+#[test]
+fn a_pool_of_fifty_belongs_in_the_system_total() {
+    let mut run = Run::good();
+    for meter in 201..=247 {
+        run.add("meters.csv", &format!("{meter},C,industrial"));
+        run.add("readings.csv", &format!("{meter},0,-40000,0,repeat:2"));
+        run.add(OUTCOMES, &format!("{meter},0,-40000,id{meter},0,saved,9,34567"));
+        run.add(LISTS, &format!("0,C,{meter},id{meter}"));
+    }
+    let total = run.files[TOTALS].lines().nth(1).unwrap().replace("\"B\"", "\"C\"").replace(":3,", ":47,");
+    assert_eq!(run.add(TOTALS, &total).broken(), [ExactSum, ListLength]);
+    let system = r#"null,"status":"published","wh":"#;
+    run.edit(TOTALS, &format!("{system}610,\"meters\":61"), &format!("{system}-1879360,\"meters\":111"));
+    assert_eq!(run.broken(), []);
+}
+
+#[test]
+fn a_run_on_many_machines_needs_no_summary_and_may_come_in_parts() {
+    let mut run = Run::good();
+    let header = run.files[OUTCOMES].lines().next().unwrap().to_owned();
+    run.drop_lines(OUTCOMES, "id63")
+        .add("outcomes-2.csv", &header)
+        .add("outcomes-2.csv", "63,0,10,id63,5000,none,,");
+    run.fault("kill", "[7]", "").add("summary.json", "{}").options.external_faults = true;
+    assert_eq!(run.broken(), []);
+}
+
+#[test]
+fn a_bad_row_is_an_error_that_names_its_line() {
+    let error = Run::good().edit("readings.csv", "partial:135", "partial:19").check().unwrap_err();
+    assert!(format!("{error:#}").contains("readings.csv, line 67: there is no aggregator 9"), "{error:#}");
+}
