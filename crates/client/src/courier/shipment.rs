@@ -2,7 +2,7 @@
 
 use super::batch::{Batch, BatchKey};
 use super::{Depot, Route, now_ms};
-use crate::link::{LinkError, Response};
+use crate::link::{LinkError, Response, request_cost};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use gridsum_meter::{Attempt, Backoff, Delivery, Tracker};
@@ -18,8 +18,6 @@ use tokio::time::{sleep, timeout};
 
 /// A node holds a response open for 60 s at most. Resending to one that is still at work only adds to its load.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(90);
-/// Roughly what a request costs in memory besides its body.
-const REQUEST_OVERHEAD_BYTES: usize = 4096;
 
 pub(super) async fn run(depot: Arc<Depot>, batch: Batch) {
     let (shipment, first_attempts) = Shipment::new(depot, batch);
@@ -83,11 +81,11 @@ impl Shipment {
     ) -> Result<(), LinkError> {
         let Some(link) = route.worker(slice) else { return Ok(()) };
         let grace = self.depot.config.straggler_grace;
-        let cost = (body.len() + REQUEST_OVERHEAD_BYTES) as u32;
+        let cost = request_cost(&body);
         let mut response = {
             let out_of_patience = async {
                 self.done.wait().await;
-                if let Ok(_room) = route.straggler_bytes.try_acquire_many(cost) {
+                if let Ok(_room) = route.straggler_bytes.try_acquire_many(cost as u32) {
                     Box::pin(sleep(grace)).await;
                 }
             };
@@ -107,7 +105,7 @@ impl Shipment {
             let Some(chunk) = chunk else { return Ok(()) };
             self.update(|open| open.tracker.handle_response(attempt, &chunk, now_ms())).transpose()?;
         }
-        Box::pin(timeout(grace, discard(response, cost as usize))).await.map_err(|_| LinkError::Timeout)?
+        Box::pin(timeout(grace, discard(response, cost))).await.map_err(|_| LinkError::Timeout)?
     }
 
     /// Changes the open state, if there still is any, and tells whoever waits for a report that this finished.

@@ -1,0 +1,132 @@
+//! One HTTP/2 connection, and when to give up on it.
+
+use super::{ByteCounter, LinkError, request_cost};
+use bytes::Bytes;
+use h2::RecvStream;
+use h2::client::SendRequest;
+use http::{Request, Response, Uri};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+use tokio_util::io::{InspectReader, InspectWriter};
+
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// Long, because a ping queues behind the uploads in the socket of an overloaded server.
+const PING_TIMEOUT: Duration = Duration::from_secs(20);
+/// A connection is closed once requests of this size in all have been given up on.
+const ABANDONED_BYTES_MAX: usize = 32 << 20;
+/// The most response bytes that a server can make one connection buffer.
+const CONNECTION_WINDOW: u32 = 16 << 20;
+/// Fits the longest honest response.
+const STREAM_WINDOW: u32 = 512 << 10;
+
+#[derive(Clone)]
+pub(super) struct Connection {
+    sender: SendRequest<Bytes>,
+    health: Arc<Health>,
+}
+
+impl Connection {
+    /// Sends a request, and waits for the head of the response.
+    pub async fn send(self, request: Request<()>, body: Bytes) -> Result<Response<RecvStream>, h2::Error> {
+        let mut unanswered = Unanswered { health: &self.health, bytes: request_cost(&body) };
+        let spent = |_: &h2::Error| self.health.spent.store(true, Relaxed);
+        let response = {
+            let mut sender = self.sender.ready().await.inspect_err(spent)?;
+            let (response, mut stream) = sender.send_request(request, false).inspect_err(spent)?;
+            stream.send_data(body, true)?;
+            response
+        };
+        let response = response.await;
+        unanswered.bytes = 0;
+        response
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.health.spent.load(Relaxed)
+    }
+}
+
+#[derive(Default)]
+struct Health {
+    /// Set once the connection takes no new requests. Those under way may still finish.
+    spent: AtomicBool,
+    abandoned_bytes: AtomicUsize,
+    hang_up: Notify,
+}
+
+/// Counts a request against its connection if it is dropped before the server responds.
+///
+/// `h2` frees a dropped request only when its turn comes, which a server that grants no streams can put off for
+/// ever. Closing the connection frees them all.
+struct Unanswered<'a> {
+    health: &'a Health,
+    bytes: usize,
+}
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        if self.bytes > 0 && self.health.abandoned_bytes.fetch_add(self.bytes, Relaxed) > ABANDONED_BYTES_MAX
+        {
+            self.health.hang_up.notify_one();
+        }
+    }
+}
+
+pub(super) struct Dialer {
+    pub uri: Uri,
+    pub tls: Option<TlsConnector>,
+    pub counter: Arc<ByteCounter>,
+}
+
+impl Dialer {
+    pub async fn connect(&self) -> Result<Connection, LinkError> {
+        let host = self.uri.host().unwrap_or_default().trim_matches(['[', ']']);
+        let port = self.uri.port_u16().unwrap_or(if self.tls.is_some() { 443 } else { 80 });
+        let socket = TcpStream::connect((host, port)).await?;
+        socket.set_nodelay(true)?;
+        let (reads, writes) = (self.counter.clone(), self.counter.clone());
+        let socket = InspectReader::new(socket, move |bytes| reads.add_received(bytes));
+        let socket = InspectWriter::new(socket, move |bytes| writes.add_sent(bytes));
+        let Some(tls) = &self.tls else { return handshake(socket).await };
+        let name = host.to_owned().try_into().map_err(|_| LinkError::Url(self.uri.to_string()))?;
+        handshake(tls.connect(name, socket).await?).await
+    }
+}
+
+async fn handshake(
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+) -> Result<Connection, LinkError> {
+    let (sender, mut connection) = h2::client::Builder::new()
+        .enable_push(false)
+        .max_header_list_size(16 << 10)
+        .initial_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        // Until the server names its limit, assume the least that the standard recommends.
+        .initial_max_send_streams(100)
+        .handshake(socket)
+        .await?;
+    let opened = Connection { sender, health: Arc::default() };
+    let health = opened.health.clone();
+    let pings = connection.ping_pong();
+    let silence = async move {
+        let Some(mut pings) = pings else { return std::future::pending().await };
+        while let Ok(Ok(_)) = timeout(PING_TIMEOUT, pings.ping(h2::Ping::opaque())).await {
+            sleep(PING_INTERVAL).await;
+        }
+    };
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = connection => {}
+            () = silence => {}
+            () = health.hang_up.notified() => {}
+        }
+        health.spent.store(true, Relaxed);
+    });
+    Ok(opened)
+}

@@ -1,0 +1,43 @@
+//! How a request fails.
+
+use crate::access::AccessError;
+use http::StatusCode;
+use std::sync::Arc;
+
+/// Why a request brought no answer, or could never bring one.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum LinkError {
+    /// Not a usable URL.
+    #[error("{0:?} is not a URL of the form https://host:port")]
+    Url(String),
+    /// An unusable certificate or token.
+    #[error(transparent)]
+    Access(#[from] AccessError),
+    /// No connection.
+    #[error("cannot connect: {0}")]
+    Connect(Arc<std::io::Error>),
+    /// The connection broke, or the server broke the protocol.
+    #[error("the request broke off: {0}")]
+    Broken(Arc<h2::Error>),
+    /// Silence.
+    #[error("no answer in time")]
+    Timeout,
+    /// A response other than 200.
+    #[error("it answered {0}")]
+    Status(StatusCode),
+    /// A response that no honest server gives.
+    #[error(transparent)]
+    Misconduct(#[from] gridsum_meter::Misconduct),
+}
+
+impl From<std::io::Error> for LinkError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Connect(error.into())
+    }
+}
+
+impl From<h2::Error> for LinkError {
+    fn from(error: h2::Error) -> Self {
+        Self::Broken(error.into())
+    }
+}

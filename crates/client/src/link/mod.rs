@@ -1,0 +1,118 @@
+//! A few HTTP/2 connections to one server, opened on first use and opened again when they break.
+//!
+//! This sits on `h2` directly. An upload is already one buffer, which `h2` queues without a copy or a task.
+
+mod connection;
+mod error;
+mod traffic;
+
+pub use error::LinkError;
+pub(crate) use traffic::ByteCounter;
+pub use traffic::Traffic;
+
+use crate::access::Access;
+use bytes::Bytes;
+use connection::{Connection, Dialer};
+use futures::future::{BoxFuture, FutureExt, Shared};
+use http::{HeaderValue, Request, StatusCode, Uri, header};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Requests fail at once for this long after a failed connect, so a dead server costs next to nothing.
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+/// The way to one endpoint of one server.
+pub(crate) struct Link {
+    dialer: Arc<Dialer>,
+    token: Option<HeaderValue>,
+    connections: Vec<Mutex<Option<Dial>>>,
+    turn: AtomicUsize,
+}
+
+/// A connection that is open, is being opened, or failed to open at some moment.
+type Dial = Shared<BoxFuture<'static, Result<Connection, (Instant, LinkError)>>>;
+
+impl Link {
+    pub fn new(
+        url: &str,
+        access: &Access,
+        connections: usize,
+        counter: Arc<ByteCounter>,
+    ) -> Result<Self, LinkError> {
+        let uri: Uri = url.parse().map_err(|_| LinkError::Url(url.into()))?;
+        let tls = match (uri.scheme_str(), uri.host()) {
+            (Some("http"), Some(_)) => None,
+            (Some("https"), Some(_)) => Some(Arc::new(access.tls()?).into()),
+            _ => return Err(LinkError::Url(url.into())),
+        };
+        Ok(Self {
+            dialer: Arc::new(Dialer { uri, tls, counter }),
+            token: access.authorization()?,
+            connections: (0..connections.max(1)).map(|_| Mutex::default()).collect(),
+            turn: AtomicUsize::new(0),
+        })
+    }
+
+    /// Posts `body`, and returns once the server has begun a successful response.
+    pub async fn post(&self, body: Bytes) -> Result<Response, LinkError> {
+        let connection = self.dial().await.map_err(|(_, error)| error)?;
+        let response = connection.send(self.request(body.len()), body).await?;
+        match response.status() {
+            StatusCode::OK => Ok(Response(response.into_body())),
+            status => Err(LinkError::Status(status)),
+        }
+    }
+
+    fn request(&self, length: usize) -> Request<()> {
+        let mut request = Request::new(());
+        *request.method_mut() = http::Method::POST;
+        *request.uri_mut() = self.dialer.uri.clone();
+        request.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+        if let Some(token) = &self.token {
+            request.headers_mut().insert(header::AUTHORIZATION, token.clone());
+        }
+        request
+    }
+
+    fn dial(&self) -> Dial {
+        let mut slot = self.connections[self.turn.fetch_add(1, Relaxed) % self.connections.len()].lock();
+        slot.take_if(|dial| match dial.peek() {
+            Some(Ok(connection)) => connection.is_spent(),
+            Some(Err((failed, _))) => failed.elapsed() > RECONNECT_PAUSE,
+            None => false,
+        });
+        let start = || {
+            let dialer = self.dialer.clone();
+            let connect = async move {
+                let connected = timeout(CONNECT_TIMEOUT, dialer.connect()).await;
+                connected.unwrap_or(Err(LinkError::Timeout)).map_err(|error| (Instant::now(), error))
+            };
+            let dial = connect.boxed().shared();
+            // It must finish even if the request that started it is dropped.
+            tokio::spawn(dial.clone());
+            dial
+        };
+        slot.get_or_insert_with(start).clone()
+    }
+}
+
+/// The body of a response.
+pub(crate) struct Response(h2::RecvStream);
+
+impl Response {
+    /// The next bytes, or `None` at the end.
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, LinkError> {
+        let Some(chunk) = self.0.data().await.transpose()? else { return Ok(None) };
+        self.0.flow_control().release_capacity(chunk.len())?;
+        Ok(Some(chunk))
+    }
+}
+
+/// Roughly what a request costs in memory.
+pub(crate) fn request_cost(body: &Bytes) -> usize {
+    body.len() + 4096
+}

@@ -1,0 +1,32 @@
+//! Counting bytes.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// Bytes on the wire, TLS and HTTP/2 framing included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Written to sockets.
+    pub sent: u64,
+    /// Read from sockets.
+    pub received: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct ByteCounter {
+    sent: AtomicU64,
+    received: AtomicU64,
+}
+
+impl ByteCounter {
+    pub fn traffic(&self) -> Traffic {
+        Traffic { sent: self.sent.load(Relaxed), received: self.received.load(Relaxed) }
+    }
+
+    pub fn add_sent(&self, bytes: &[u8]) {
+        self.sent.fetch_add(bytes.len() as u64, Relaxed);
+    }
+
+    pub fn add_received(&self, bytes: &[u8]) {
+        self.received.fetch_add(bytes.len() as u64, Relaxed);
+    }
+}

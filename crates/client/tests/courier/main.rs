@@ -1,0 +1,158 @@
+//! The courier against operators that are honest, broken or lying.
+#![allow(clippy::unwrap_used)]
+
+mod load;
+mod stage;
+
+use futures::future::join_all;
+use gridsum_client::courier::Batching;
+use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
+use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::{MeterId, OperatorSet, wire};
+use stage::{ACKS, Role, Stage, report};
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// Tests run on one thread, so no batch leaves before all of these are in it.
+async fn deliver(courier: &Courier, meters: Range<MeterId>, options: SendOptions) -> Vec<Delivery> {
+    join_all(meters.map(|meter| courier.deliver(report(meter), options))).await
+}
+
+async fn outcome(roles: [Role; 7]) -> Delivery {
+    let stage = Stage::new(roles, 1).await;
+    let delivery = stage.courier(CourierConfig::default()).deliver(report(1), SendOptions::default()).await;
+    assert_eq!(delivery.receipt().map(|receipt| receipt.verify(&stage.committee).unwrap()), delivery.outcome);
+    delivery
+}
+
+#[tokio::test]
+async fn all_operators_get_the_same_upload_and_each_report_a_small_receipt() {
+    let stage = Stage::new([ACKS; 7], 1).await;
+    let courier = stage.courier(CourierConfig::default());
+    for (meter, delivery) in (0..).zip(deliver(&courier, 0..100, SendOptions::default()).await) {
+        let receipt = delivery.receipt().unwrap();
+        assert_eq!(receipt.verify(&stage.committee), Ok(Verdict::Saved));
+        assert_eq!((receipt.meter, receipt.report), (meter, report(meter).id()));
+        assert_eq!(delivery.ackers().len(), 5, "no more signatures are verified than it takes");
+        assert!(wire::encode_versioned(&receipt).len() <= 577);
+    }
+    courier.idle().await;
+    assert_eq!(stage.seen_by(1).len(), 1);
+    assert!((2..=7).all(|operator| stage.seen_by(operator) == stage.seen_by(1)));
+    assert!(courier.traffic().sent > 700 * report(0).bytes().len() as u64 && courier.traffic().received > 0);
+}
+
+#[tokio::test]
+async fn without_batching_each_report_is_a_request() {
+    let stage = Stage::new([ACKS; 7], 1).await;
+    let courier = stage.courier(CourierConfig { batching: None, ..CourierConfig::default() });
+    let deliveries = deliver(&courier, 0..600, SendOptions::default()).await;
+    assert!(deliveries.iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));
+    courier.idle().await;
+    assert!((1..=7).all(|operator| stage.seen_by(operator).len() == 600));
+}
+
+#[tokio::test]
+async fn batches_split_by_size_slice_and_lateness() {
+    let stage = Stage::new([ACKS; 7], 2).await;
+    let batching = Some(Batching { reports_max: 40, ..Batching::default() });
+    let courier = stage.courier(CourierConfig { batching, ..CourierConfig::default() });
+    let cutoff = stage.committee.schedule().cutoff(0);
+    let send = |meter| courier.deliver(report(meter), SendOptions::default().first_sent(cutoff + meter % 2));
+    join_all((0..400).map(send)).await;
+    courier.idle().await;
+    for seen in stage.seen_by(1) {
+        assert!(seen.meters.len() <= 40);
+        for meter in seen.meters {
+            assert_eq!((seen.slice, seen.sent_ms), (stage.committee.slice_of(meter), cutoff + meter % 2));
+        }
+    }
+}
+
+#[tokio::test]
+async fn two_faulty_operators_of_any_kind_do_not_stop_the_rest() {
+    use Role::*;
+    let lies = [Says(Verdict::Late), Notes(Notice::UnknownMeter), Notes(Notice::WrongWorker(9))];
+    for faulty in [Dead, Paused, Stonewalls, Junk, Forges, Babbles].into_iter().chain(lies) {
+        let delivery = outcome([faulty, faulty, ACKS, ACKS, ACKS, ACKS, ACKS]).await;
+        assert_eq!(delivery.outcome, Some(Verdict::Saved), "{faulty:?}");
+    }
+}
+
+#[tokio::test]
+async fn forged_and_repeated_acks_do_not_make_five() {
+    let stage =
+        Stage::new([Role::Forges, Role::Forges, Role::Junk, Role::Babbles, ACKS, ACKS, ACKS], 1).await;
+    let courier = stage.courier(CourierConfig::default());
+    let delivery = courier.deliver(report(1), SendOptions { once: true, ..SendOptions::default() }).await;
+    assert_eq!((delivery.outcome, delivery.ackers()), (None, OperatorSet(0b111_1000)));
+    assert_eq!(courier.troubles().len(), 4);
+}
+
+#[tokio::test]
+async fn three_rejections_are_final() {
+    let late = Role::Says(Verdict::Late);
+    let delivery = outcome([late, late, late, ACKS, ACKS, Role::Paused, Role::Dead]).await;
+    assert_eq!(delivery.outcome, Some(Verdict::Late));
+}
+
+#[tokio::test]
+async fn three_refusals_end_it_with_no_outcome() {
+    let (refuses, busy) = (Role::Notes(Notice::BadSignature), Role::Notes(Notice::Busy));
+    let delivery = outcome([refuses, refuses, refuses, busy, busy, Role::Paused, Role::Dead]).await;
+    assert_eq!((delivery.outcome, delivery.notices.main_refusal()), (None, Some(Notice::BadSignature)));
+}
+
+#[tokio::test]
+async fn a_retry_carries_only_the_groups_that_wait_and_the_receipt_stays_small() {
+    let stage = Stage::new([Role::Hesitates(40), ACKS, ACKS, ACKS, ACKS, Role::Dead, Role::Dead], 1).await;
+    let deliveries = deliver(&stage.courier(CourierConfig::default()), 0..100, SendOptions::default()).await;
+    let receipt = deliveries[40].receipt().unwrap();
+    assert_eq!((receipt.verify(&stage.committee), receipt.placements.len()), (Ok(Verdict::Saved), 1));
+    let [first, retry] = &stage.seen_by(1)[..] else { panic!("{:?}", stage.seen_by(1)) };
+    assert_eq!(retry.sent_ms, first.sent_ms, "a retry is as punctual as the first send");
+    assert!(retry.meters.contains(&40) && retry.meters.len() < 100);
+    assert_eq!(stage.seen_by(2).len(), 1);
+}
+
+#[tokio::test]
+async fn a_redirection_is_followed() {
+    let stage = Stage::new([Role::Redirects; 7], 2).await;
+    let deliveries = deliver(&stage.courier(CourierConfig::default()), 0..20, SendOptions::default()).await;
+    assert!(deliveries.iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));
+}
+
+#[tokio::test]
+async fn a_dying_meter_sends_once_to_its_chosen_few() {
+    let stage = Stage::new([ACKS, ACKS, Role::Notes(Notice::Busy), ACKS, ACKS, ACKS, ACKS], 1).await;
+    let courier = stage.courier(CourierConfig::default());
+    let delivery = courier.deliver(report(1), SendOptions::once_to(OperatorSet(0b10101))).await;
+    assert_eq!((delivery.outcome, delivery.ackers()), (None, OperatorSet(0b10001)));
+    assert_eq!([1, 2, 3, 4, 5, 6, 7].map(|operator| stage.seen_by(operator).len()), [1, 0, 1, 0, 1, 0, 0]);
+}
+
+#[tokio::test]
+async fn retries_stop_when_nobody_waits() {
+    let stage = Stage::new([Role::Notes(Notice::Busy); 7], 1).await;
+    let courier = stage.courier(CourierConfig::default());
+    drop(courier.deliver(report(1), SendOptions::default()));
+    courier.idle().await;
+    assert_eq!(stage.seen_by(1).len(), 1);
+}
+
+#[tokio::test]
+async fn what_is_held_for_an_operator_that_takes_nothing_is_let_go() {
+    let stage = Stage::new([Role::Stonewalls, Role::Paused, ACKS, ACKS, ACKS, ACKS, ACKS], 1).await;
+    let courier = stage.courier(CourierConfig {
+        connections: 1,
+        straggler_grace: Duration::from_secs(3600),
+        straggler_bytes_max: 0,
+        ..CourierConfig::default()
+    });
+    while stage.actors[0].hang_ups.load(Relaxed) == 0 {
+        assert!(courier.traffic().sent < 1 << 30, "the connection is never closed");
+        deliver(&courier, 0..1024, SendOptions::default()).await;
+    }
+    courier.idle().await;
+}

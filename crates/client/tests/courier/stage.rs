@@ -1,0 +1,208 @@
+//! A committee of actors on real sockets. They sign real answers, but judge nothing.
+
+use bytes::Bytes;
+use gridsum_client::courier::now_ms;
+use gridsum_client::{Courier, CourierConfig};
+use gridsum_crypto::Point;
+use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Group, Notice, Verdict};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::keys::{Signature, SigningKey};
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::report::{Header, Report};
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::upload::Upload;
+use gridsum_protocol::{Hash, MeterId, Operator, Slice, Threshold, wire};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::future::{pending, poll_fn};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpStream};
+
+/// How an operator behaves.
+#[derive(Clone, Copy, Debug)]
+pub enum Role {
+    Says(Verdict),
+    Notes(Notice),
+    /// Acks, but keeps this meter pending the first time.
+    Hesitates(MeterId),
+    /// Acks after this long.
+    Slow(Duration),
+    /// Worker 0 sends everyone on to worker 1, which acks.
+    Redirects,
+    /// Closes each connection at once.
+    Dead,
+    /// Never reads from its socket.
+    Paused,
+    /// Answers pings, but lets no request begin.
+    Stonewalls,
+    Junk,
+    Forges,
+    /// Repeats a good frame without end.
+    Babbles,
+}
+
+pub const ACKS: Role = Role::Says(Verdict::Saved);
+
+pub struct Stage {
+    pub committee: Arc<Committee>,
+    pub actors: Vec<Arc<Actor>>,
+}
+
+impl Stage {
+    /// Starts seven operators, with `slices` workers each. Interval 0 has just closed.
+    pub async fn new(roles: [Role; 7], slices: Slice) -> Self {
+        let threshold = Threshold::new(7).unwrap();
+        let mut listeners = BTreeMap::new();
+        for place in threshold.operators().flat_map(|operator| (0..slices).map(move |s| (operator, s))) {
+            listeners.insert(place, TcpListener::bind("127.0.0.1:0").await.unwrap());
+        }
+        let urls = |operator, slice| {
+            (String::new(), format!("http://{}", listeners[&(operator, slice)].local_addr().unwrap()))
+        };
+        let mut rehearsal = Rehearsal::new(threshold, slices, Hash::default(), urls, &mut rand::rng());
+        rehearsal.terms.schedule.first_close_ms = now_ms();
+        rehearsal.terms.schedule.cutoff_ms = 3_600_000;
+        let committee = Arc::new(rehearsal.sign().unwrap());
+        let actor = |(role, secrets): (Role, gridsum_protocol::keys::OperatorSecrets)| {
+            let (uploads, hang_ups) = Default::default();
+            Arc::new(Actor { role, key: secrets.signing, committee: committee.clone(), uploads, hang_ups })
+        };
+        let actors: Vec<_> = roles.into_iter().zip(rehearsal.operators).map(actor).collect();
+        for ((operator, slice), listener) in listeners {
+            let actor = actors[operator.index()].clone();
+            tokio::spawn(async move {
+                while let Ok((socket, _)) = listener.accept().await {
+                    tokio::spawn(actor.clone().converse(socket, slice));
+                }
+            });
+        }
+        Self { committee, actors }
+    }
+
+    pub fn courier(&self, config: CourierConfig) -> Courier {
+        Courier::new(self.committee.clone(), config).unwrap()
+    }
+
+    pub fn seen_by(&self, operator: u8) -> Vec<Seen> {
+        self.actors[Operator(operator).index()].uploads.lock().clone()
+    }
+}
+
+/// An upload that reached an actor.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seen {
+    pub sent_ms: u64,
+    pub slice: Slice,
+    pub meters: Vec<MeterId>,
+}
+
+pub struct Actor {
+    role: Role,
+    key: SigningKey,
+    committee: Arc<Committee>,
+    uploads: Mutex<Vec<Seen>>,
+    pub hang_ups: AtomicUsize,
+}
+
+impl Actor {
+    async fn converse(self: Arc<Self>, socket: TcpStream, slice: Slice) -> Result<(), h2::Error> {
+        let streams = match self.role {
+            Role::Dead => return Ok(()),
+            Role::Paused => pending().await,
+            Role::Stonewalls => 0,
+            _ => 65_536,
+        };
+        let mut server = h2::server::Builder::new();
+        server
+            .max_concurrent_streams(streams)
+            .initial_window_size(4 << 20)
+            .initial_connection_window_size(64 << 20);
+        let mut connection = server.handshake(socket).await?;
+        while let Some(Ok((request, respond))) = connection.accept().await {
+            tokio::spawn(self.clone().answer(request.into_body(), respond, slice));
+        }
+        self.hang_ups.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        mut body: h2::RecvStream,
+        mut respond: h2::server::SendResponse<Bytes>,
+        slice: Slice,
+    ) -> Result<(), h2::Error> {
+        let mut bytes = Vec::new();
+        while let Some(chunk) = body.data().await.transpose()? {
+            body.flow_control().release_capacity(chunk.len())?;
+            bytes.extend_from_slice(&chunk);
+        }
+        let mut frames = self.frames(Upload::decode(&bytes.into()).unwrap(), slice);
+        let mut response = respond.send_response(http::Response::new(()), false)?;
+        match self.role {
+            Role::Slow(delay) => tokio::time::sleep(delay).await,
+            Role::Junk => frames = vec![0xab; 1000].into(),
+            Role::Babbles => loop {
+                response.reserve_capacity(frames.len());
+                poll_fn(|context| response.poll_capacity(context)).await.transpose()?;
+                response.send_data(frames.clone(), false)?;
+                tokio::task::yield_now().await;
+            },
+            _ => {}
+        }
+        // In two pieces, so that a frame is cut.
+        response.send_data(frames.split_to(3), false)?;
+        response.send_data(frames, true)
+    }
+
+    fn frames(&self, upload: Upload, slice: Slice) -> Bytes {
+        let reports: Vec<_> = upload.reports.into_iter().flatten().collect();
+        let meters = reports.iter().map(|report| report.header().meter).collect();
+        let hesitant = |meter| {
+            matches!(self.role, Role::Hesitates(only) if only == meter)
+                && !self.uploads.lock().iter().any(|seen| seen.meters.contains(&meter))
+        };
+        let mut response = Vec::new();
+        for (index, reports) in (0..).zip(reports.chunks(GROUP_REPORTS)) {
+            let leaves: Vec<_> = reports.iter().map(|r| Group::leaf(r.header().meter, &r.id())).collect();
+            let mut members = u32::MAX >> (GROUP_REPORTS - reports.len());
+            if let Some(position) = reports.iter().position(|report| hesitant(report.header().meter)) {
+                members ^= 1 << position;
+                Frame { group: index, members: 1 << position, body: FrameBody::Notice(Notice::Pending) }
+                    .write(&mut response);
+            }
+            let signed = |verdict| {
+                let digest = Group::new(upload.interval, &leaves).digest(
+                    &self.committee.fingerprint(),
+                    verdict,
+                    members,
+                );
+                FrameBody::Verdict(verdict, self.key.sign(&digest))
+            };
+            let body = match self.role {
+                Role::Says(verdict) => signed(verdict),
+                Role::Notes(notice) => FrameBody::Notice(notice),
+                Role::Redirects if slice == 0 => FrameBody::Notice(Notice::WrongWorker(1)),
+                Role::Forges => FrameBody::Verdict(Verdict::Saved, Signature([7; 64])),
+                _ => signed(Verdict::Saved),
+            };
+            Frame { group: index, members, body }.write(&mut response);
+        }
+        self.uploads.lock().push(Seen { sent_ms: upload.sent_ms, slice, meters });
+        response.into()
+    }
+}
+
+/// A report for interval 0 that has the right shape and nothing more.
+pub fn report(meter: MeterId) -> Report {
+    let class = Class::Household;
+    let commitments = vec![Point::default(); 3];
+    let header = Header { epoch: 0, meter, interval: 0, class, nonce: [0; 16], offset: [0; 32], commitments };
+    let mut bytes = wire::encode_versioned(&header);
+    bytes.resize(
+        bytes.len() + size_of::<gridsum_crypto::schnorr::Signature>() + class.width().proof_bytes(),
+        0,
+    );
+    Report::decode(bytes.into()).unwrap()
+}
