@@ -7,9 +7,11 @@ use crate::report::Stub;
 use crate::roster::Roster;
 use crate::sums::{Basis, PartialSums};
 use crate::totals::{SignedSummary, Summary};
+use crate::wire::{self, DecodeError};
 use crate::{Interval, MeterId, Operator};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::{Commitments, Share};
+use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// Signed statements that no honest party, on an intact disk, makes together.
@@ -114,6 +116,48 @@ fn are_two_readings([a, b]: &[Stub; 2], committee: &Committee, roster: &Roster) 
         && a.id() != b.id()
         && signed(a)
         && signed(b)
+}
+
+/// Evidence as JSON: the proof in hex, beside labels that must agree with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "Labelled", try_from = "Labelled")]
+pub struct Accusation(pub Evidence);
+
+/// An accusation, and its proof.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Labelled {
+    /// The interval that it is about.
+    interval: Interval,
+    /// `fork`, `bad_sums`, `two_roots`, `false_root` or `two_readings`.
+    kind: String,
+    /// Such as `operator 3` or `meter 17`.
+    accused: String,
+    /// The evidence in its binary encoding, as hex.
+    #[serde(with = "hex")]
+    proof: Vec<u8>,
+}
+
+impl From<Accusation> for Labelled {
+    fn from(Accusation(evidence): Accusation) -> Self {
+        Self {
+            interval: evidence.interval(),
+            kind: evidence.kind().into(),
+            accused: evidence.accused().to_string(),
+            proof: wire::encode_versioned(&evidence),
+        }
+    }
+}
+
+impl TryFrom<Labelled> for Accusation {
+    type Error = DecodeError;
+
+    fn try_from(labelled: Labelled) -> Result<Self, DecodeError> {
+        let accusation = Self(wire::decode_versioned(&labelled.proof)?);
+        if Labelled::from(accusation.clone()) != labelled {
+            return Err(DecodeError::Malformed("the interval, kind or accused is not the one in the proof".into()));
+        }
+        Ok(accusation)
+    }
 }
 
 /// Who broke the protocol.

@@ -17,6 +17,7 @@ pub mod receipt;
 pub mod rehearsal;
 pub mod report;
 pub mod roster;
+pub mod row;
 pub mod schedule;
 pub mod sums;
 pub mod totals;

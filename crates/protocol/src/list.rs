@@ -15,6 +15,7 @@ pub const PAGE_ENTRIES: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Listed {
     /// The meter.
+    #[serde(with = "crate::wire::decimal")]
     pub meter: MeterId,
     /// Its report.
     pub report: Hash,

@@ -42,6 +42,21 @@ pub fn digest(tag: &str, value: &(impl BorshSerialize + ?Sized)) -> Hash {
     hash(tag, &[&encode(value)])
 }
 
+/// Writes a 64-bit number in JSON as a string of digits, because JavaScript rounds numbers above 2^53.
+pub mod decimal {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    /// For `#[serde(with)]`.
+    pub fn serialize<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(number)
+    }
+
+    /// For `#[serde(with)]`.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+    }
+}
+
 pub(crate) fn after_version(bytes: &[u8]) -> Result<&[u8], DecodeError> {
     match bytes {
         [VERSION, rest @ ..] => Ok(rest),

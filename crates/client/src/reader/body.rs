@@ -1,6 +1,6 @@
 //! Reading a response from a server that may send too much, or too slowly.
 
-use super::Failure;
+use super::error::{Failure, printable};
 use bytes::Bytes;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
@@ -70,8 +70,7 @@ fn too_slow() -> Failure {
     Failure::Unreachable("timed out".into())
 }
 
-/// The text of a problem document, without anything that could steer a terminal.
 fn detail(problem: &[u8]) -> Option<String> {
     let problem: serde_json::Value = serde_json::from_slice(problem).ok()?;
-    Some(problem.get("detail")?.as_str()?.chars().filter(|c| !c.is_control()).take(300).collect())
+    problem.get("detail")?.as_str().map(printable)
 }

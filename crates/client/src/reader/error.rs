@@ -34,8 +34,13 @@ pub enum Failure {
 
 impl Failure {
     pub(super) fn wrong(reason: impl fmt::Display) -> Self {
-        Self::Wrong(reason.to_string())
+        Self::Wrong(printable(&reason.to_string()))
     }
+}
+
+/// A server's words, cut short and without anything that could steer a terminal.
+pub(super) fn printable(text: &str) -> String {
+    text.chars().filter(|c| !c.is_control()).take(300).collect()
 }
 
 impl From<reqwest::Error> for Failure {
@@ -53,6 +58,12 @@ impl Unanswered {
     /// Whether some operator said that there is no such thing (yet), as opposed to all being out of reach.
     pub fn is_absent(&self) -> bool {
         self.0.iter().any(|error| matches!(error.failure, Failure::Absent(_)))
+    }
+
+    /// Whether every operator that answered at all gave a wrong answer.
+    pub fn is_wrong(&self) -> bool {
+        let mut answers = self.0.iter().filter(|error| !matches!(error.failure, Failure::Unreachable(_))).peekable();
+        answers.peek().is_some() && answers.all(|error| matches!(error.failure, Failure::Wrong(_)))
     }
 
     pub(super) fn sorted(mut errors: Vec<ReadError>) -> Self {

@@ -3,12 +3,12 @@
 use super::body::Body;
 use super::{Failure, ReadError, Reader, Which};
 use borsh::BorshDeserialize;
-use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::list::{Listed, Page, Part};
 use gridsum_protocol::report::{STUB_BYTES_MAX, Stub};
 use gridsum_protocol::roster::{DISTRICTS_MAX, Roster};
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
-use gridsum_protocol::{Hash, Interval, Operator, Slice, wire};
+use gridsum_protocol::{Hash, Interval, Operator, Slice};
 use std::time::Duration;
 
 /// The longest that a worker holds a request for totals that are not published yet.
@@ -123,15 +123,10 @@ impl Source {
 
     /// The accusations that this worker holds. [`Evidence::verify`] says which are true.
     pub async fn evidence(&self) -> Result<Vec<Evidence>, ReadError> {
-        #[derive(serde::Deserialize)]
-        struct Item {
-            #[serde(with = "hex")]
-            proof: Vec<u8>,
-        }
         self.blame(async {
             let body = Body::open(self.get("evidence")?, Duration::ZERO, EVIDENCE_BYTES_MAX).await?;
-            let items: Vec<Item> = body.json().await?;
-            items.iter().map(|item| wire::decode_versioned(&item.proof).map_err(Failure::wrong)).collect()
+            let accusations: Vec<Accusation> = body.json().await?;
+Ok(accusations.into_iter().map(|accusation| accusation.0).collect())
         })
         .await
     }

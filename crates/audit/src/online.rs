@@ -1,0 +1,150 @@
+//! Feeds an audit from the operators, going round any that is down or lies.
+
+use crate::{Audit, Published, bundle};
+use futures::future::{join_all, try_join, try_join_all};
+use gridsum_client::reader::{Failure, ReadError, Reader, Source, Unanswered};
+use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::report::Stub;
+use gridsum_protocol::totals::Publication;
+use gridsum_protocol::Slice;
+use std::io::{self, Write};
+use std::time::Duration;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+/// Stubs that are checked together while the next run downloads: about 10 MB.
+const RUN_STUBS: usize = 32_768;
+/// Every worker is asked for evidence, and one that hangs must not hold up the audit for long.
+const EVIDENCE_PATIENCE: Duration = Duration::from_secs(3);
+
+/// An audit that has been given all that the operators have.
+#[derive(Debug)]
+pub struct Fetched {
+    /// Ready for receipts, and to conclude.
+    pub audit: Audit,
+    /// Workers that failed or lied on the way. That is no flaw in the totals.
+    pub complaints: Vec<ReadError>,
+}
+
+/// Why an audit could not be carried out.
+#[derive(Debug, thiserror::Error)]
+pub enum FetchError {
+    /// Nobody serves a piece.
+    #[error("cannot fetch the {0}")]
+    Unanswered(&'static str, #[source] Unanswered),
+    /// The bundle's file.
+    #[error("cannot write the bundle")]
+    Bundle(#[from] io::Error),
+}
+
+/// Fetches and checks everything under a verified publication, and writes it to `bundle` if there is one.
+///
+/// This blocks, and needs a runtime with threads of its own. From async code, call it in `spawn_blocking`.
+pub fn audit(runtime: &Handle, reader: &Reader, publication: &Publication, bundle: Option<&mut dyn Write>) -> Result<Fetched, FetchError> {
+    let slices = 0..reader.committee().slices();
+    let sources = slices.clone().flat_map(|slice| reader.sources(slice));
+    let accusers: Vec<_> = sources.map(|source| runtime.spawn(evidence(source))).collect();
+
+    let published = runtime.block_on(published(reader, publication))?;
+    let bundle = bundle.map(|output| bundle::Writer::new(output, &published)).transpose()?;
+    let audit = Audit::new(reader.committee(), published);
+    let mut download = Download { runtime, publication, bundle, audit, complaints: Vec::new() };
+    for slice in slices {
+        download.stubs(reader, slice)?;
+    }
+    download.finish(runtime.block_on(join_all(accusers)).into_iter().flatten())
+}
+
+async fn published(reader: &Reader, publication: &Publication) -> Result<Published, FetchError> {
+    let roster = async { reader.roster(publication).await.map_err(|error| FetchError::Unanswered("roster", error)) };
+    let list = async |slice| reader.list(publication, slice).await.map_err(|error| FetchError::Unanswered("list", error));
+    let (roster, lists) = try_join(roster, try_join_all((0..reader.committee().slices()).map(list))).await?;
+    Ok(Published { publication: publication.clone(), roster, lists })
+}
+
+async fn evidence(source: Source) -> (Source, Result<Vec<Evidence>, ReadError>) {
+    let late = || source.error(Failure::Unreachable("timed out".into()));
+    let evidence = timeout(EVIDENCE_PATIENCE, source.evidence()).await.unwrap_or_else(|_| Err(late()));
+    (source, evidence)
+}
+
+struct Download<'a, W> {
+    runtime: &'a Handle,
+    publication: &'a Publication,
+    bundle: Option<bundle::Writer<W>>,
+    audit: Audit,
+    complaints: Vec<ReadError>,
+}
+
+impl<W: Write> Download<'_, W> {
+    /// Asks one operator after another until every report on the slice's list has been seen.
+    fn stubs(&mut self, reader: &Reader, slice: Slice) -> Result<(), FetchError> {
+        let mut errors = Vec::new();
+        for source in reader.sources(slice) {
+            if !self.audit.lacks_stubs(slice) {
+                break;
+            }
+            errors.extend(self.stubs_from(source, slice)?.err());
+        }
+        // An honest worker serves all or nothing. Unless more than `f` served too few, it may be the liars' doing.
+        let short = errors.iter().filter(|error| matches!(error.failure, Failure::Wrong(_))).count();
+        let witnesses = reader.committee().threshold().witnesses().min(errors.len());
+        if self.audit.lacks_stubs(slice) && short < witnesses {
+            return Err(FetchError::Unanswered("reports", Unanswered(errors)));
+        }
+        self.complaints.extend(errors);
+        Ok(())
+    }
+
+    fn stubs_from(&mut self, source: Source, slice: Slice) -> io::Result<Result<(), ReadError>> {
+        let (sender, mut runs) = mpsc::channel(1);
+        let download = self.runtime.spawn(send_runs(source.clone(), self.publication.clone(), sender));
+        while let Some(run) = runs.blocking_recv() {
+            let taken = self.audit.add_stubs(&run);
+            self.bundle.as_mut().map_or(Ok(()), |bundle| bundle.add_stubs(&taken))?;
+        }
+        let outcome = self.runtime.block_on(download)?;
+        let short = || source.error(Failure::Wrong("it left out or changed some listed reports".into()));
+        Ok(outcome.and_then(|()| if self.audit.lacks_stubs(slice) { Err(short()) } else { Ok(()) }))
+    }
+
+    fn finish(mut self, served: impl Iterator<Item = (Source, Result<Vec<Evidence>, ReadError>)>) -> Result<Fetched, FetchError> {
+        let mut proofs = std::collections::BTreeMap::new();
+        for (source, evidence) in served {
+            let evidence = evidence.map_err(|error| self.complaints.push(error)).unwrap_or_default();
+            for evidence in evidence.into_iter().filter(|e| e.interval() == self.publication.interval()) {
+                let offence = (evidence.accused(), evidence.kind());
+                if proofs.contains_key(&offence) {
+                    continue;
+                }
+                if !self.audit.upholds(&evidence) {
+                    self.complaints.push(source.error(Failure::Wrong(format!("it accuses {} falsely", offence.0))));
+                    break;
+                }
+                self.audit.add_evidence(&evidence);
+                proofs.insert(offence, evidence);
+            }
+        }
+        if let Some(bundle) = self.bundle {
+            bundle.finish(&proofs.into_values().collect::<Vec<_>>())?;
+        }
+        self.complaints.sort_by_key(|error| (error.operator, error.slice));
+        self.complaints.dedup();
+        Ok(Fetched { audit: self.audit, complaints: self.complaints })
+    }
+}
+
+async fn send_runs(source: Source, publication: Publication, runs: mpsc::Sender<Vec<Stub>>) -> Result<(), ReadError> {
+    let mut stubs = source.stubs(&publication).await?;
+    let mut run = Vec::new();
+    while let Some(more) = stubs.next().await? {
+        run.extend(more);
+        if run.len() >= RUN_STUBS && runs.send(std::mem::take(&mut run)).await.is_err() {
+            return Ok(());
+        }
+    }
+    // Nobody listens only if the audit has already failed.
+    let _ = runs.send(run).await;
+    Ok(())
+}

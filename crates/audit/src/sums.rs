@@ -1,0 +1,61 @@
+//! Adding up the listed reports' commitments, and checking that each total opens its sum.
+
+use crate::finding::{Findings, Flaw};
+use crate::statements::Coverage;
+use gridsum_crypto::{RistrettoPoint, Scalar, commit, scalar_from_i64};
+use gridsum_protocol::totals::{Outcome, Publication, Statement};
+
+/// The sum of some reports' first commitments.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sum {
+    pub commitment: RistrettoPoint,
+    /// What their meters added to their readings. The roster's size keeps it far inside 64 bits.
+    pub shift: i64,
+}
+
+impl Sum {
+    fn opens_to(&self, wh: i64, blinding: [u8; 32]) -> bool {
+        let value = scalar_from_i64(wh) + scalar_from_i64(self.shift);
+        let blinding: Option<Scalar> = Scalar::from_canonical_bytes(blinding).into();
+        blinding.is_some_and(|blinding| commit(&value, &blinding) == self.commitment)
+    }
+}
+
+impl std::ops::Add for Sum {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { commitment: self.commitment + other.commitment, shift: self.shift + other.shift }
+    }
+}
+
+/// Checks every total. A district has no sum if a finding already explains why it cannot be added up.
+pub fn check(publication: &Publication, sums: &[Option<Sum>], coverage: &Coverage, findings: &mut Findings) {
+    let Some((system, districts)) = publication.statements.split_last() else { return };
+    for (statement, sum) in districts.iter().zip(sums) {
+        if let (Outcome::Published { wh, blinding }, Some(sum)) = (statement.outcome, sum)
+            && !sum.opens_to(wh, blinding)
+        {
+            findings.flaw(statement, Flaw::Sum { wh });
+        }
+    }
+    if let Some(flaw) = system_flaw(system, districts, sums, coverage) {
+        findings.flaw(system, flaw);
+    }
+}
+
+fn system_flaw(system: &Statement, districts: &[Statement], sums: &[Option<Sum>], coverage: &Coverage) -> Option<Flaw> {
+    let Outcome::Published { wh, blinding } = system.outcome else { return None };
+    let opens = |with_pool: bool| {
+        let mut covered = sums.iter().zip(&coverage.districts).filter(|(_, alone)| **alone || with_pool);
+        Some(covered.try_fold(Sum::default(), |all, (sum, _)| Some(all + (*sum)?))?.opens_to(wh, blinding))
+    };
+    if opens(coverage.pool)? {
+        return None;
+    }
+    if opens(!coverage.pool) == Some(true) {
+        return Some(if coverage.pool { Flaw::PoolLeftOut } else { Flaw::PoolOpened });
+    }
+    let actual = districts.iter().filter_map(Statement::wh).map(i128::from).sum();
+    Some(if !coverage.pool && actual != i128::from(wh) { Flaw::Districts { stated: wh, actual } } else { Flaw::Sum { wh } })
+}

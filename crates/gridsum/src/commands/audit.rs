@@ -1,0 +1,123 @@
+//! `gridsum audit`.
+
+use crate::remote::{self, Remote};
+use anyhow::Context;
+use gridsum_audit::online::{self, Fetched};
+use gridsum_audit::{Conclusion, bundle};
+use gridsum_client::reader::ReadError;
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::evidence::Accusation;
+use gridsum_protocol::receipt::Receipt;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+/// Check one interval from public data: signatures, lists, every listed report, and every sum
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    remote: Remote,
+    /// Audit a file from `gridsum export`, with no network
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["interval", "wait", "operator"])]
+    bundle: Option<PathBuf>,
+    /// Check a meter's receipt (JSON) against the list; may be repeated. Its interval is the default one
+    #[arg(long, value_name = "FILE")]
+    receipt: Vec<PathBuf>,
+    /// Check accusations saved from an operator's /v1/evidence
+    #[arg(long, value_name = "FILE")]
+    evidence: Option<PathBuf>,
+    /// Print the conclusion as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
+    let receipts = args.receipt.iter().map(|path| read_json(path, "a receipt"));
+    let receipts: Vec<Receipt> = receipts.collect::<Result<_, _>>()?;
+    let accusations = args.evidence.as_deref().map(|path| read_json::<Vec<Accusation>>(path, "evidence"));
+    let accusations = accusations.transpose()?.unwrap_or_default();
+
+    let Fetched { mut audit, complaints } = if let Some(path) = &args.bundle {
+        let committee = args.remote.committee()?;
+        let read = || anyhow::Ok(bundle::audit(&committee, BufReader::new(File::open(path)?))?);
+        let audit = read().with_context(|| format!("cannot audit {}", path.display()))?;
+        Fetched { audit, complaints: Vec::new() }
+    } else {
+        args.remote.default_to(receipts.first().map(|receipt| receipt.interval));
+        let (reader, runtime) = (args.remote.reader()?, tokio::runtime::Runtime::new()?);
+        match runtime.block_on(args.remote.publication(&reader)) {
+            Ok(publication) => online::audit(runtime.handle(), &reader, &publication, None)?,
+            Err(error) => return remote::no_totals(error),
+        }
+    };
+    receipts.iter().for_each(|receipt| audit.add_receipt(receipt));
+    accusations.iter().for_each(|accusation| audit.add_evidence(&accusation.0));
+    Ok(print(&audit.conclude(), &complaints, args.json))
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {what} from {}", path.display()))
+}
+
+/// Prints a conclusion, and returns the exit code that goes with it.
+pub fn print(conclusion: &Conclusion, complaints: &[ReadError], json: bool) -> ExitCode {
+    if json {
+        println!("{:#}", to_json(conclusion, complaints));
+    } else {
+        complaints.iter().for_each(|complaint| eprintln!("note: {complaint}"));
+        print_text(conclusion);
+    }
+    if conclusion.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn print_text(conclusion: &Conclusion) {
+    let Conclusion { publication, signers, reports, .. } = conclusion;
+    for (meter, verdict) in &conclusion.receipts {
+        match verdict {
+            Verdict::Saved => println!("Receipt: meter {meter}'s report was saved, and is on the list."),
+            _ => println!("Receipt: meter {meter}'s report was rejected ({verdict:?}), and is not on the list."),
+        }
+    }
+    for offence in &conclusion.offences {
+        println!("Evidence: {} broke the protocol in interval {} ({}).", offence.culprit, offence.interval, offence.kind);
+    }
+    conclusion.findings.iter().for_each(|finding| println!("Wrong: {finding}."));
+    if conclusion.findings_omitted > 0 {
+        println!("... and {} more.", conclusion.findings_omitted);
+    }
+
+    let interval = publication.interval();
+    if !conclusion.passed() {
+        return println!("Interval {interval} FAILED the audit.");
+    }
+    let refused = publication.districts().iter().filter(|statement| statement.wh().is_none()).count();
+    let system = publication.statements.last().and_then(|statement| statement.wh());
+    println!("Interval {interval} passed the audit.");
+    println!("  signatures  {} operators signed the totals", signers.len());
+    println!("  reports     {reports} listed, each once, enrolled, and signed by its meter");
+    println!("  districts   {} add up, {refused} rightly refused", publication.districts().len() - refused);
+    println!("  system      {}", system.map_or("rightly refused".into(), |wh| format!("adds up to {wh} Wh")));
+}
+
+fn to_json(conclusion: &Conclusion, complaints: &[ReadError]) -> serde_json::Value {
+    let receipts = conclusion.receipts.iter().map(|(meter, verdict)| json!({ "meter": meter.to_string(), "outcome": verdict }));
+    let evidence = conclusion.offences.iter().map(|offence| {
+        json!({ "interval": offence.interval, "kind": offence.kind, "accused": offence.culprit.to_string() })
+    });
+    json!({
+        "interval": conclusion.publication.interval(),
+        "passed": conclusion.passed(),
+        "signers": conclusion.signers.iter().collect::<Vec<_>>(),
+        "reports": conclusion.reports,
+        "system_net_wh": conclusion.publication.statements.last().and_then(|statement| statement.wh()),
+        "receipts": receipts.collect::<Vec<_>>(),
+        "evidence": evidence.collect::<Vec<_>>(),
+        "findings": conclusion.findings.iter().map(ToString::to_string).collect::<Vec<_>>(),
+        "findings_omitted": conclusion.findings_omitted,
+        "notes": complaints.iter().map(ToString::to_string).collect::<Vec<_>>(),
+    })
+}

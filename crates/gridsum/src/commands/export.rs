@@ -1,0 +1,40 @@
+//! `gridsum export`.
+
+use crate::remote::{self, Remote};
+use anyhow::Context;
+use gridsum_audit::online;
+use std::io::BufWriter;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+/// Audit one interval and save all its public data, for `gridsum audit --bundle` to check at any later time
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    remote: Remote,
+    /// Where to write the bundle. One that fails the audit is written too: it is the proof
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Print the audit's conclusion as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (reader, runtime) = (args.remote.reader()?, tokio::runtime::Runtime::new()?);
+    let cannot_write = || format!("cannot write {}", args.out.display());
+    // The bundle takes its name only when it is whole, so an archive never holds half of one.
+    let folder = args.out.parent().unwrap_or(Path::new(""));
+    let create = |path: &Path| std::fs::File::create_new(path);
+    let mut file = tempfile::Builder::new().make_in(folder, create).with_context(cannot_write)?;
+
+    let publication = match runtime.block_on(args.remote.publication(&reader)) {
+        Ok(publication) => publication,
+        Err(error) => return remote::no_totals(error),
+    };
+    let fetched = online::audit(runtime.handle(), &reader, &publication, Some(&mut BufWriter::new(&mut file)))?;
+    file.as_file().sync_all().with_context(cannot_write)?;
+    file.persist(&args.out).with_context(cannot_write)?;
+    eprintln!("Wrote {}.", args.out.display());
+    Ok(super::audit::print(&fetched.audit.conclude(), &fetched.complaints, args.json))
+}

@@ -1,0 +1,99 @@
+//! `gridsum totals`.
+
+use crate::remote::{self, Remote};
+use anyhow::Context;
+use gridsum_client::reader::Which;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::row::Row;
+use gridsum_protocol::totals::Publication;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+/// Fetch an interval's totals, verify their signatures, and print them
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    remote: Remote,
+    /// Print only this district; may be repeated
+    #[arg(long, value_name = "NAME")]
+    district: Vec<String>,
+    /// Go on to print each later interval as it is published
+    #[arg(long)]
+    follow: bool,
+    /// Print one line of JSON for each interval
+    #[arg(long)]
+    json: bool,
+    /// Print CSV
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (reader, runtime) = (args.remote.reader()?, tokio::runtime::Runtime::new()?);
+    let mut fetched = runtime.block_on(args.remote.publication(&reader));
+    let mut first = true;
+    loop {
+        let publication = match fetched {
+            Ok(publication) => publication,
+            Err(error) => return remote::no_totals(error),
+        };
+        let text = args.render(reader.committee(), &publication, std::mem::take(&mut first))?;
+        match io::stdout().write_all(&text) {
+            // Whoever reads the output, such as `head`, has had enough.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(ExitCode::SUCCESS),
+            written => written?,
+        }
+        if !args.follow {
+            return Ok(ExitCode::SUCCESS);
+        }
+        let next = Which::Interval(publication.interval() + 1);
+        fetched = runtime.block_on(remote::wait_for(&reader, next, Duration::MAX));
+    }
+}
+
+impl Args {
+    fn render(&self, committee: &Committee, publication: &Publication, first: bool) -> anyhow::Result<Vec<u8>> {
+        let interval = publication.interval();
+        let signers: Vec<_> = publication.verify(committee)?.iter().collect();
+        let rows = self.rows(committee, publication)?;
+        let mut out = Vec::new();
+        if self.json {
+            writeln!(out, "{}", serde_json::json!({ "interval": interval, "signers": signers, "totals": rows }))?;
+        } else if self.csv {
+            let mut csv = csv::WriterBuilder::new().has_headers(first).from_writer(&mut out);
+            rows.iter().try_for_each(|row| csv.serialize(row))?;
+        } else {
+            let signers: Vec<_> = signers.iter().map(ToString::to_string).collect();
+            write_table(&mut out, &rows, &signers.join(", "))?;
+        }
+        Ok(out)
+    }
+
+    fn rows(&self, committee: &Committee, publication: &Publication) -> anyhow::Result<Vec<Row>> {
+        let row = |statement| Row::new(committee.schedule(), publication.interval(), statement);
+        if self.district.is_empty() {
+            return Ok(publication.statements.iter().map(row).collect());
+        }
+        let named = |name: &String| {
+            let position = publication.position(Some(name));
+            let position = position.with_context(|| format!("there is no district {name:?}; leave out --district to see all"))?;
+            Ok(row(&publication.statements[position]))
+        };
+        self.district.iter().map(named).collect()
+    }
+}
+
+fn write_table(out: &mut impl Write, rows: &[Row], signers: &str) -> io::Result<()> {
+    let Some(Row { interval, start_utc, end_utc, .. }) = rows.first() else { return Ok(()) };
+    writeln!(out, "Interval {interval}, {start_utc} to {end_utc}. Verified: signed by operators {signers}.\n")?;
+    let name = |row: &Row| row.district.as_deref().map_or("(system)".into(), |name| name.replace(char::is_control, " "));
+    let width = rows.iter().map(|row| name(row).chars().count()).fold("district".len(), usize::max);
+    writeln!(out, "{:width$}  {:>14}  {:>9}  {:>9}", "district", "net Wh", "counted", "enrolled")?;
+    for row in rows {
+        let wh = row.net_wh.map_or("refused".into(), |wh| wh.to_string());
+        let why = row.refusal.map(|reason| format!("  {reason}")).unwrap_or_default();
+        writeln!(out, "{:width$}  {wh:>14}  {:>9}  {:>9}{why}", name(row), row.counted_meters, row.enrolled_meters)?;
+    }
+    Ok(())
+}

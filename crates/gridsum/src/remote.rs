@@ -1,0 +1,85 @@
+//! The options of every command that reads from a committee.
+
+use anyhow::{Context, ensure};
+use gridsum_client::access::Access;
+use gridsum_client::reader::{Reader, Unanswered, WAIT_MAX, Which};
+use gridsum_protocol::{Interval, Operator};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::totals::Publication;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// Keeps a wait from hammering operators that fail at once.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Remote {
+    /// The committee file. Everything is verified against it, so get it from a source that you trust
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_COMMITTEE")]
+    committee: PathBuf,
+    /// The interval's number, or `latest` (the default)
+    #[arg(long, value_name = "K")]
+    interval: Option<Which>,
+    /// Wait this long for the totals to be published
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    wait: u32,
+    /// Ask only this operator, instead of any that answers truthfully
+    #[arg(long, value_name = "N")]
+    operator: Option<u8>,
+    /// Trust these certificate authorities (PEM) for https, instead of the system's
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_CA")]
+    ca: Option<PathBuf>,
+    /// A bearer token to show to the operators
+    #[arg(long, env = "GRIDSUM_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+impl Remote {
+    pub fn committee(&self) -> anyhow::Result<Committee> {
+        let read = || anyhow::Ok(Committee::from_toml(&std::fs::read_to_string(&self.committee)?)?);
+        read().with_context(|| format!("cannot use the committee file {}", self.committee.display()))
+    }
+
+    pub fn reader(&self) -> anyhow::Result<Reader> {
+        let read = |path| std::fs::read(path).with_context(|| format!("cannot read the CA file {path:?}"));
+        let access = Access { ca_pem: self.ca.as_ref().map(read).transpose()?, token: self.token.clone() };
+        let reader = Reader::new(Arc::new(self.committee()?), &access)?;
+        let Some(operator) = self.operator.map(Operator) else { return Ok(reader) };
+        let size = reader.committee().threshold().size();
+        ensure!(reader.committee().member(operator).is_some(), "--operator must be 1 to {size}");
+        Ok(reader.only(operator))
+    }
+
+    /// Chooses the interval, unless the command line has.
+    pub fn default_to(&mut self, interval: Option<Interval>) {
+        self.interval = self.interval.or(interval.map(Which::Interval));
+    }
+
+    /// The totals that the options ask for.
+    pub async fn publication(&self, reader: &Reader) -> Result<Publication, Unanswered> {
+        wait_for(reader, self.interval.unwrap_or(Which::Latest), Duration::from_secs(self.wait.into())).await
+    }
+}
+
+/// Asks for an interval's totals again and again until `patience` has run out.
+pub async fn wait_for(reader: &Reader, which: Which, patience: Duration) -> Result<Publication, Unanswered> {
+    let start = Instant::now();
+    loop {
+        match reader.publication(which, patience.saturating_sub(start.elapsed()).min(WAIT_MAX)).await {
+            Err(_) if start.elapsed() < patience => tokio::time::sleep(RETRY_PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Totals that do not verify are a failed check. Totals that cannot be had are an error.
+pub fn no_totals(error: Unanswered) -> anyhow::Result<ExitCode> {
+    if error.is_wrong() {
+        eprintln!("FAILED: {error}");
+        return Ok(ExitCode::FAILURE);
+    }
+    let hint = if error.is_absent() { "the totals are not published; --wait waits for them" } else { "cannot fetch the totals" };
+    Err(error).context(hint)
+}

@@ -1,0 +1,56 @@
+//! A total as one row of a table, for people and spreadsheets. A row carries no proof.
+
+use crate::schedule::Schedule;
+use crate::totals::{Outcome, Refusal, Statement};
+use crate::{Interval, UnixMs};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+/// One district's total in one interval, or the system's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// The interval's number.
+    pub interval: Interval,
+    /// When the interval starts.
+    pub start_utc: Timestamp,
+    /// When it ends.
+    pub end_utc: Timestamp,
+    /// The district's name; none for the system.
+    pub district: Option<String>,
+    /// Net energy in watt-hours, negative for export; none if the total was refused.
+    pub net_wh: Option<i64>,
+    /// Why the total was refused, if it was.
+    pub refusal: Option<Refusal>,
+    /// How many meters were counted.
+    pub counted_meters: u64,
+    /// How many are enrolled.
+    pub enrolled_meters: u64,
+}
+
+impl Row {
+    /// The names of the fields, in order.
+    pub const COLUMNS: [&str; 8] =
+        ["interval", "start_utc", "end_utc", "district", "net_wh", "refusal", "counted_meters", "enrolled_meters"];
+
+    /// Flattens a statement.
+    pub fn new(schedule: &Schedule, interval: Interval, statement: &Statement) -> Self {
+        Self {
+            interval,
+            start_utc: utc(schedule.start(interval)),
+            end_utc: utc(schedule.close(interval)),
+            district: statement.district.clone(),
+            net_wh: statement.wh(),
+            refusal: match statement.outcome {
+                Outcome::Published { .. } => None,
+                Outcome::Refused { reason } => Some(reason),
+            },
+            counted_meters: statement.counted,
+            enrolled_meters: statement.enrolled,
+        }
+    }
+}
+
+/// A moment as a date and time. Those after the year 9999 become its end.
+pub fn utc(moment: UnixMs) -> Timestamp {
+    i64::try_from(moment).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok()).unwrap_or(Timestamp::MAX)
+}
