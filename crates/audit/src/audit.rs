@@ -125,7 +125,8 @@ impl Audit {
         for entry in self.unshown() {
             unshown[usize::from(entry.district)].get_or_insert((0, entry.meter)).0 += 1;
         }
-        for ((statement, sum), unshown) in self.publication.statements.iter().zip(&mut self.sums).zip(unshown) {
+        for ((statement, sum), unshown) in self.publication.statements.iter().zip(&mut self.sums).zip(unshown)
+        {
             if let Some((count, meter)) = unshown {
                 self.findings.flaw(statement, Flaw::Unshown { count, meter });
                 *sum = None;
@@ -199,7 +200,10 @@ pub struct Published {
 
 impl Published {
     pub(crate) fn list(&self, slice: Slice, district: usize) -> &[Listed] {
-        self.lists.get(usize::from(slice)).and_then(|districts| districts.get(district)).map_or(&[], Vec::as_slice)
+        self.lists
+            .get(usize::from(slice))
+            .and_then(|districts| districts.get(district))
+            .map_or(&[], Vec::as_slice)
     }
 }
 

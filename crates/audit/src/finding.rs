@@ -73,7 +73,9 @@ pub enum Flaw {
     Stranger { meter: MeterId },
     #[error("meter {meter} is listed in slice {slice}, which does not serve it")]
     OtherSlice { slice: Slice, meter: MeterId },
-    #[error("no report with the listed id was shown for {count} of its meters, such as meter {meter}, so its total is unchecked")]
+    #[error(
+        "no report with the listed id was shown for {count} of its meters, such as meter {meter}, so its total is unchecked"
+    )]
     Unshown { count: u64, meter: MeterId },
 
     #[error("the listed reports' commitments do not add up to the total of {wh} Wh")]

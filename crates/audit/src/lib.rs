@@ -12,5 +12,5 @@ pub mod online;
 mod statements;
 mod sums;
 
-pub use audit::{Offence, Audit, Conclusion, Published};
+pub use audit::{Audit, Conclusion, Offence, Published};
 pub use finding::{FINDINGS_MAX, Finding, Flaw, Subject};

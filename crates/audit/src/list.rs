@@ -36,7 +36,8 @@ impl List {
     /// The statements must be laid out as the roster is.
     pub fn check(committee: &Committee, published: &Published, findings: &mut Findings) -> Self {
         let districts = 0..published.roster.districts().len();
-        let checked: Vec<_> = districts.into_par_iter().map(|d| check_district(committee, published, d)).collect();
+        let checked: Vec<_> =
+            districts.into_par_iter().map(|d| check_district(committee, published, d)).collect();
         let mut list = Self::default();
         for (entries, found) in checked {
             list.entries.extend(entries);

@@ -3,10 +3,10 @@
 use crate::{Audit, Published, bundle};
 use futures::future::{join_all, try_join, try_join_all};
 use gridsum_client::reader::{Failure, ReadError, Reader, Source, Unanswered};
+use gridsum_protocol::Slice;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::report::Stub;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::Slice;
 use std::io::{self, Write};
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -41,7 +41,12 @@ pub enum FetchError {
 /// Fetches and checks everything under a verified publication, and writes it to `bundle` if there is one.
 ///
 /// This blocks, and needs a runtime with threads of its own. From async code, call it in `spawn_blocking`.
-pub fn audit(runtime: &Handle, reader: &Reader, publication: &Publication, bundle: Option<&mut dyn Write>) -> Result<Fetched, FetchError> {
+pub fn audit(
+    runtime: &Handle,
+    reader: &Reader,
+    publication: &Publication,
+    bundle: Option<&mut dyn Write>,
+) -> Result<Fetched, FetchError> {
     let slices = 0..reader.committee().slices();
     let sources = slices.clone().flat_map(|slice| reader.sources(slice));
     let accusers: Vec<_> = sources.map(|source| runtime.spawn(evidence(source))).collect();
@@ -57,8 +62,11 @@ pub fn audit(runtime: &Handle, reader: &Reader, publication: &Publication, bundl
 }
 
 async fn published(reader: &Reader, publication: &Publication) -> Result<Published, FetchError> {
-    let roster = async { reader.roster(publication).await.map_err(|error| FetchError::Unanswered("roster", error)) };
-    let list = async |slice| reader.list(publication, slice).await.map_err(|error| FetchError::Unanswered("list", error));
+    let roster =
+        async { reader.roster(publication).await.map_err(|error| FetchError::Unanswered("roster", error)) };
+    let list = async |slice| {
+        reader.list(publication, slice).await.map_err(|error| FetchError::Unanswered("list", error))
+    };
     let (roster, lists) = try_join(roster, try_join_all((0..reader.committee().slices()).map(list))).await?;
     Ok(Published { publication: publication.clone(), roster, lists })
 }
@@ -109,7 +117,10 @@ impl<W: Write> Download<'_, W> {
         Ok(outcome.and_then(|()| if self.audit.lacks_stubs(slice) { Err(short()) } else { Ok(()) }))
     }
 
-    fn finish(mut self, served: impl Iterator<Item = (Source, Result<Vec<Evidence>, ReadError>)>) -> Result<Fetched, FetchError> {
+    fn finish(
+        mut self,
+        served: impl Iterator<Item = (Source, Result<Vec<Evidence>, ReadError>)>,
+    ) -> Result<Fetched, FetchError> {
         let mut proofs = std::collections::BTreeMap::new();
         for (source, evidence) in served {
             let evidence = evidence.map_err(|error| self.complaints.push(error)).unwrap_or_default();
@@ -119,7 +130,8 @@ impl<W: Write> Download<'_, W> {
                     continue;
                 }
                 if !self.audit.upholds(&evidence) {
-                    self.complaints.push(source.error(Failure::Wrong(format!("it accuses {} falsely", offence.0))));
+                    self.complaints
+                        .push(source.error(Failure::Wrong(format!("it accuses {} falsely", offence.0))));
                     break;
                 }
                 self.audit.add_evidence(&evidence);
@@ -135,7 +147,11 @@ impl<W: Write> Download<'_, W> {
     }
 }
 
-async fn send_runs(source: Source, publication: Publication, runs: mpsc::Sender<Vec<Stub>>) -> Result<(), ReadError> {
+async fn send_runs(
+    source: Source,
+    publication: Publication,
+    runs: mpsc::Sender<Vec<Stub>>,
+) -> Result<(), ReadError> {
     let mut stubs = source.stubs(&publication).await?;
     let mut run = Vec::new();
     while let Some(more) = stubs.next().await? {

@@ -16,13 +16,20 @@ pub fn check_layout(publication: &Publication, roster: &Roster) -> Result<(), Fi
     if stated != actual {
         return Err(Finding::StatementCount { stated, actual });
     }
-    let subjects = roster.districts().iter().map(|d| Subject::District(d.name.clone())).chain([Subject::System]);
-    let misplaced = subjects.enumerate().find(|(i, expected)| Subject::of(&publication.statements[*i]) != *expected);
+    let subjects =
+        roster.districts().iter().map(|d| Subject::District(d.name.clone())).chain([Subject::System]);
+    let misplaced =
+        subjects.enumerate().find(|(i, expected)| Subject::of(&publication.statements[*i]) != *expected);
     misplaced.map_or(Ok(()), |(position, expected)| Err(Finding::Misplaced { position, expected }))
 }
 
 /// Checks each statement's counts, and that it is refused exactly if the rules demand it.
-pub fn check(committee: &Committee, publication: &Publication, roster: &Roster, findings: &mut Findings) -> Coverage {
+pub fn check(
+    committee: &Committee,
+    publication: &Publication,
+    roster: &Roster,
+    findings: &mut Findings,
+) -> Coverage {
     let terms = committee.terms();
     let (mut opened, mut pool) = (Count::default(), Count::default());
     let mut districts = Vec::new();
@@ -45,7 +52,13 @@ pub fn check(committee: &Committee, publication: &Publication, roster: &Roster, 
     coverage
 }
 
-fn check_one(statement: &Statement, count: Count, parts: usize, ruling: Result<(), Refusal>, findings: &mut Findings) {
+fn check_one(
+    statement: &Statement,
+    count: Count,
+    parts: usize,
+    ruling: Result<(), Refusal>,
+    findings: &mut Findings,
+) {
     let mut flaw = |flaw| findings.flaw(statement, flaw);
     if statement.list.len() != parts {
         flaw(Flaw::Parts { stated: statement.list.len(), actual: parts });

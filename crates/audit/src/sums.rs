@@ -44,7 +44,12 @@ pub fn check(publication: &Publication, sums: &[Option<Sum>], coverage: &Coverag
     }
 }
 
-fn system_flaw(system: &Statement, districts: &[Statement], sums: &[Option<Sum>], coverage: &Coverage) -> Option<Flaw> {
+fn system_flaw(
+    system: &Statement,
+    districts: &[Statement],
+    sums: &[Option<Sum>],
+    coverage: &Coverage,
+) -> Option<Flaw> {
     let Outcome::Published { wh, blinding } = system.outcome else { return None };
     let opens = |with_pool: bool| {
         let mut covered = sums.iter().zip(&coverage.districts).filter(|(_, alone)| **alone || with_pool);
@@ -57,5 +62,9 @@ fn system_flaw(system: &Statement, districts: &[Statement], sums: &[Option<Sum>]
         return Some(if coverage.pool { Flaw::PoolLeftOut } else { Flaw::PoolOpened });
     }
     let actual = districts.iter().filter_map(Statement::wh).map(i128::from).sum();
-    Some(if !coverage.pool && actual != i128::from(wh) { Flaw::Districts { stated: wh, actual } } else { Flaw::Sum { wh } })
+    Some(if !coverage.pool && actual != i128::from(wh) {
+        Flaw::Districts { stated: wh, actual }
+    } else {
+        Flaw::Sum { wh }
+    })
 }

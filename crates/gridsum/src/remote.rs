@@ -3,9 +3,9 @@
 use anyhow::{Context, ensure};
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, Unanswered, WAIT_MAX, Which};
-use gridsum_protocol::{Interval, Operator};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::totals::Publication;
+use gridsum_protocol::{Interval, Operator};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -80,6 +80,10 @@ pub fn no_totals(error: Unanswered) -> anyhow::Result<ExitCode> {
         eprintln!("FAILED: {error}");
         return Ok(ExitCode::FAILURE);
     }
-    let hint = if error.is_absent() { "the totals are not published; --wait waits for them" } else { "cannot fetch the totals" };
+    let hint = if error.is_absent() {
+        "the totals are not published; --wait waits for them"
+    } else {
+        "cannot fetch the totals"
+    };
     Err(error).context(hint)
 }

@@ -154,7 +154,9 @@ impl TryFrom<Labelled> for Accusation {
     fn try_from(labelled: Labelled) -> Result<Self, DecodeError> {
         let accusation = Self(wire::decode_versioned(&labelled.proof)?);
         if Labelled::from(accusation.clone()) != labelled {
-            return Err(DecodeError::Malformed("the interval, kind or accused is not the one in the proof".into()));
+            return Err(DecodeError::Malformed(
+                "the interval, kind or accused is not the one in the proof".into(),
+            ));
         }
         Ok(accusation)
     }

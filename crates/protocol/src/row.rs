@@ -29,8 +29,16 @@ pub struct Row {
 
 impl Row {
     /// The names of the fields, in order.
-    pub const COLUMNS: [&str; 8] =
-        ["interval", "start_utc", "end_utc", "district", "net_wh", "refusal", "counted_meters", "enrolled_meters"];
+    pub const COLUMNS: [&str; 8] = [
+        "interval",
+        "start_utc",
+        "end_utc",
+        "district",
+        "net_wh",
+        "refusal",
+        "counted_meters",
+        "enrolled_meters",
+    ];
 
     /// Flattens a statement.
     pub fn new(schedule: &Schedule, interval: Interval, statement: &Statement) -> Self {

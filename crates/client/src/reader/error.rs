@@ -62,7 +62,8 @@ impl Unanswered {
 
     /// Whether every operator that answered at all gave a wrong answer.
     pub fn is_wrong(&self) -> bool {
-        let mut answers = self.0.iter().filter(|error| !matches!(error.failure, Failure::Unreachable(_))).peekable();
+        let mut answers =
+            self.0.iter().filter(|error| !matches!(error.failure, Failure::Unreachable(_))).peekable();
         answers.peek().is_some() && answers.all(|error| matches!(error.failure, Failure::Wrong(_)))
     }
 

@@ -126,7 +126,7 @@ impl Source {
         self.blame(async {
             let body = Body::open(self.get("evidence")?, Duration::ZERO, EVIDENCE_BYTES_MAX).await?;
             let accusations: Vec<Accusation> = body.json().await?;
-Ok(accusations.into_iter().map(|accusation| accusation.0).collect())
+            Ok(accusations.into_iter().map(|accusation| accusation.0).collect())
         })
         .await
     }

@@ -15,7 +15,6 @@ use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-/// Check one interval from public data: signatures, lists, every listed report, and every sum
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -79,11 +78,16 @@ fn print_text(conclusion: &Conclusion) {
     for (meter, verdict) in &conclusion.receipts {
         match verdict {
             Verdict::Saved => println!("Receipt: meter {meter}'s report was saved, and is on the list."),
-            _ => println!("Receipt: meter {meter}'s report was rejected ({verdict:?}), and is not on the list."),
+            _ => println!(
+                "Receipt: meter {meter}'s report was rejected ({verdict:?}), and is not on the list."
+            ),
         }
     }
     for offence in &conclusion.offences {
-        println!("Evidence: {} broke the protocol in interval {} ({}).", offence.culprit, offence.interval, offence.kind);
+        println!(
+            "Evidence: {} broke the protocol in interval {} ({}).",
+            offence.culprit, offence.interval, offence.kind
+        );
     }
     conclusion.findings.iter().for_each(|finding| println!("Wrong: {finding}."));
     if conclusion.findings_omitted > 0 {
@@ -104,7 +108,10 @@ fn print_text(conclusion: &Conclusion) {
 }
 
 fn to_json(conclusion: &Conclusion, complaints: &[ReadError]) -> serde_json::Value {
-    let receipts = conclusion.receipts.iter().map(|(meter, verdict)| json!({ "meter": meter.to_string(), "outcome": verdict }));
+    let receipts = conclusion
+        .receipts
+        .iter()
+        .map(|(meter, verdict)| json!({ "meter": meter.to_string(), "outcome": verdict }));
     let evidence = conclusion.offences.iter().map(|offence| {
         json!({ "interval": offence.interval, "kind": offence.kind, "accused": offence.culprit.to_string() })
     });

@@ -7,7 +7,6 @@ use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-/// Audit one interval and save all its public data, for `gridsum audit --bundle` to check at any later time
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -32,7 +31,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Ok(publication) => publication,
         Err(error) => return remote::no_totals(error),
     };
-    let fetched = online::audit(runtime.handle(), &reader, &publication, Some(&mut BufWriter::new(&mut file)))?;
+    let fetched =
+        online::audit(runtime.handle(), &reader, &publication, Some(&mut BufWriter::new(&mut file)))?;
     file.as_file().sync_all().with_context(cannot_write)?;
     file.persist(&args.out).with_context(cannot_write)?;
     eprintln!("Wrote {}.", args.out.display());

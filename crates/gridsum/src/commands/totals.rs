@@ -10,7 +10,6 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::Duration;
 
-/// Fetch an interval's totals, verify their signatures, and print them
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -53,13 +52,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Args {
-    fn render(&self, committee: &Committee, publication: &Publication, first: bool) -> anyhow::Result<Vec<u8>> {
+    fn render(
+        &self,
+        committee: &Committee,
+        publication: &Publication,
+        first: bool,
+    ) -> anyhow::Result<Vec<u8>> {
         let interval = publication.interval();
         let signers: Vec<_> = publication.verify(committee)?.iter().collect();
         let rows = self.rows(committee, publication)?;
         let mut out = Vec::new();
         if self.json {
-            writeln!(out, "{}", serde_json::json!({ "interval": interval, "signers": signers, "totals": rows }))?;
+            writeln!(
+                out,
+                "{}",
+                serde_json::json!({ "interval": interval, "signers": signers, "totals": rows })
+            )?;
         } else if self.csv {
             let mut csv = csv::WriterBuilder::new().has_headers(first).from_writer(&mut out);
             rows.iter().try_for_each(|row| csv.serialize(row))?;
@@ -77,7 +85,8 @@ impl Args {
         }
         let named = |name: &String| {
             let position = publication.position(Some(name));
-            let position = position.with_context(|| format!("there is no district {name:?}; leave out --district to see all"))?;
+            let position = position
+                .with_context(|| format!("there is no district {name:?}; leave out --district to see all"))?;
             Ok(row(&publication.statements[position]))
         };
         self.district.iter().map(named).collect()
@@ -86,14 +95,25 @@ impl Args {
 
 fn write_table(out: &mut impl Write, rows: &[Row], signers: &str) -> io::Result<()> {
     let Some(Row { interval, start_utc, end_utc, .. }) = rows.first() else { return Ok(()) };
-    writeln!(out, "Interval {interval}, {start_utc} to {end_utc}. Verified: signed by operators {signers}.\n")?;
-    let name = |row: &Row| row.district.as_deref().map_or("(system)".into(), |name| name.replace(char::is_control, " "));
+    writeln!(
+        out,
+        "Interval {interval}, {start_utc} to {end_utc}. Verified: signed by operators {signers}.\n"
+    )?;
+    let name = |row: &Row| {
+        row.district.as_deref().map_or("(system)".into(), |name| name.replace(char::is_control, " "))
+    };
     let width = rows.iter().map(|row| name(row).chars().count()).fold("district".len(), usize::max);
     writeln!(out, "{:width$}  {:>14}  {:>9}  {:>9}", "district", "net Wh", "counted", "enrolled")?;
     for row in rows {
         let wh = row.net_wh.map_or("refused".into(), |wh| wh.to_string());
         let why = row.refusal.map(|reason| format!("  {reason}")).unwrap_or_default();
-        writeln!(out, "{:width$}  {wh:>14}  {:>9}  {:>9}{why}", name(row), row.counted_meters, row.enrolled_meters)?;
+        writeln!(
+            out,
+            "{:width$}  {wh:>14}  {:>9}  {:>9}{why}",
+            name(row),
+            row.counted_meters,
+            row.enrolled_meters
+        )?;
     }
     Ok(())
 }

@@ -1,0 +1,10 @@
+//! Audits of an interval that is made up here, honestly or with one thing tampered with.
+
+#![allow(clippy::unwrap_used)]
+
+mod bundle;
+mod online;
+mod receipts;
+mod server;
+mod tampering;
+mod world;

@@ -1,0 +1,87 @@
+//! Reading and auditing over HTTP while operators are down or lie.
+
+use crate::server::Conduct::{self, Flooding, Hanging, Honest, Lacking, Stale, Tampering};
+use crate::server::serve;
+use crate::world::{INTERVAL, LARGE_POOL, World, in_district, meter};
+use gridsum_audit::online::{self, FetchError};
+use gridsum_audit::{Flaw, bundle};
+use gridsum_client::reader::{Failure, ReadError, Which};
+use gridsum_protocol::Operator;
+use gridsum_protocol::evidence::Culprit;
+use std::time::Duration;
+use tokio::runtime::Runtime;
+
+const WHICH: Which = Which::Interval(INTERVAL);
+const NOW: Duration = Duration::ZERO;
+
+fn is_wrong<T>(read: Result<T, ReadError>) -> bool {
+    matches!(read, Err(ReadError { failure: Failure::Wrong(_), .. }))
+}
+
+#[tokio::test]
+async fn no_changed_or_endless_answer_is_believed() {
+    let (world, reader) =
+        serve(World::new(LARGE_POOL), [Tampering, Flooding, Honest, Honest, Honest, Honest, Honest]).await;
+    let publication = &world.published.publication;
+    for (operator, lies) in [(1, true), (2, true), (3, false)] {
+        let source = reader.source(Operator(operator), 1);
+        assert_eq!(is_wrong(source.publication(WHICH, NOW).await), lies);
+        assert_eq!(is_wrong(source.total(WHICH, Some("D0")).await), lies);
+        assert_eq!(is_wrong(source.list(publication).await), lies);
+        assert_eq!(is_wrong(source.page(INTERVAL, &publication.statements[0], 0).await), lies);
+        assert_eq!(is_wrong(source.roster(publication.signed.summary.roster, 164).await), lies);
+    }
+}
+
+#[tokio::test]
+async fn one_honest_operator_is_enough_to_read() {
+    let conduct = [Hanging, Tampering, Stale, Honest, Flooding, Lacking, Hanging];
+    let (world, reader) = serve(World::new(LARGE_POOL), conduct).await;
+    let publication = &world.published.publication;
+    assert_eq!(&reader.publication(WHICH, NOW).await.unwrap(), publication);
+    assert_eq!(reader.total(WHICH, None).await.ok(), publication.total(4));
+    let page = reader.page(INTERVAL, &publication.statements[1], 1, 0).await.unwrap();
+    assert_eq!(page.entries, world.published.lists[1][1]);
+}
+
+#[tokio::test]
+async fn old_totals_do_not_pass_for_the_ones_asked_for_or_the_latest() {
+    let (_, reader) = serve(World::new(&[50]), [Stale, Stale, Stale, Stale, Honest, Honest, Honest]).await;
+    assert!(reader.only(Operator(1)).publication(WHICH, NOW).await.unwrap_err().is_wrong());
+    assert!(reader.only(Operator(1)).total(WHICH, None).await.unwrap_err().is_wrong());
+    assert_eq!(reader.publication(Which::Latest, NOW).await.unwrap().interval(), INTERVAL);
+}
+
+#[test]
+fn audit_and_export_go_round_liars() {
+    let runtime = Runtime::new().unwrap();
+    let conduct = [Tampering, Tampering, Flooding, Honest, Lacking, Tampering, Tampering];
+    let (world, reader) = runtime.block_on(serve(World::new(LARGE_POOL), conduct));
+    let mut file = Vec::new();
+    let fetched =
+        online::audit(runtime.handle(), &reader, &world.published.publication, Some(&mut file)).unwrap();
+    assert!(fetched.complaints.iter().any(|error| error.operator == Operator(1)));
+    assert!(fetched.complaints.iter().all(|error| error.operator != Operator(4)));
+
+    for audit in [fetched.audit, bundle::audit(&world.committee, &file[..]).unwrap()] {
+        let conclusion = audit.conclude();
+        assert_eq!((&conclusion.findings[..], conclusion.reports), (&[][..], 160));
+        let culprits: Vec<_> = conclusion.offences.iter().map(|offence| offence.culprit).collect();
+        assert_eq!(culprits, [Culprit::Operator(Operator(7))]);
+    }
+}
+
+#[test]
+fn missing_report_is_a_finding_only_if_more_than_two_operators_leave_it_out() {
+    let runtime = Runtime::new().unwrap();
+    let audit = |conduct: [Conduct; 7]| {
+        let mut world = World::new(&[50]);
+        world.stubs.remove(&meter(0, 1));
+        let (world, reader) = runtime.block_on(serve(world, conduct));
+        online::audit(runtime.handle(), &reader, &world.published.publication, None)
+    };
+    let two = audit([Honest, Honest, Lacking, Lacking, Lacking, Lacking, Lacking]);
+    assert!(matches!(two, Err(FetchError::Unanswered("reports", _))));
+    let three = audit([Honest, Honest, Honest, Lacking, Lacking, Lacking, Lacking]).unwrap().audit.conclude();
+    assert_eq!(three.findings, [in_district(0, Flaw::Unshown { count: 1, meter: meter(0, 1) })]);
+}
