@@ -21,6 +21,7 @@ use zeroize::{Zeroize, Zeroizing};
     Serialize,
     Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String, pattern = "^[0-9a-f]{64}$"))]
 pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
 
 /// Returns `BLAKE3(tag || 0x00 || parts...)`.

@@ -7,7 +7,7 @@
 //!
 //! Nothing here does I/O or needs `std`. Randomness comes in as a parameter.
 
-#![no_std]
+#![cfg_attr(not(feature = "openapi"), no_std)]
 
 extern crate alloc;
 

@@ -129,6 +129,7 @@ impl Committee {
 
 /// A committee file as it is stored: the terms, and every member's signature on their fingerprint.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct CommitteeFile {
     /// One for each member, in order.
@@ -139,6 +140,7 @@ pub struct CommitteeFile {
 
 /// What the members of a committee agree to for one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Terms {
     /// The format's version.
@@ -153,6 +155,7 @@ pub struct Terms {
     pub first_roster: Hash,
     /// An amendment decided in interval `k` holds from `k + notice_intervals`. So this is also how many
     /// intervals may be undecided at once before operators stop taking reports.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub notice_intervals: Interval,
     /// The fewest meters that a total may cover: at least [`METERS_MIN`].
     pub meters_min: u32,
@@ -235,6 +238,7 @@ impl Terms {
 
 /// One operator.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     /// For people to read.
@@ -247,6 +251,7 @@ pub struct Member {
 
 /// One process of an operator.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Worker {
     /// Authenticates its links and signs its votes.

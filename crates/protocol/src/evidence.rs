@@ -125,8 +125,10 @@ pub struct Accusation(pub Evidence);
 
 /// An accusation, and its proof.
 #[derive(PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Labelled {
     /// The interval that it is about.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     interval: Interval,
     /// `fork`, `bad_sums`, `two_roots`, `false_root` or `two_readings`.
     kind: String,
@@ -134,6 +136,7 @@ pub struct Labelled {
     accused: String,
     /// The evidence in its binary encoding, as hex.
     #[serde(with = "hex")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
     proof: Vec<u8>,
 }
 

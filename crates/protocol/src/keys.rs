@@ -26,6 +26,7 @@ use zeroize::Zeroizing;
     Serialize,
     Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String, pattern = "^[0-9a-f]{64}$"))]
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl PublicKey {
@@ -46,10 +47,12 @@ impl PublicKey {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String, pattern = "^[0-9a-f]{128}$"))]
 pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
 
 /// A signature, with the operator who made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Endorsement {
     /// Who signed.
     pub operator: Operator,

@@ -13,9 +13,11 @@ pub const PAGE_ENTRIES: usize = 256;
 
 /// One counted report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Listed {
-    /// The meter.
+    /// The meter. In JSON it is a string of digits.
     #[serde(with = "crate::wire::decimal")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
     pub meter: MeterId,
     /// Its report.
     pub report: Hash,
@@ -30,6 +32,7 @@ impl Listed {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Part {
     /// How many entries.
     pub count: u32,
@@ -57,6 +60,7 @@ impl Part {
 
 /// One page of a part, with its proof. It also proves that each meter on it was counted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Page {
     /// Its position in the part.
     pub index: u32,

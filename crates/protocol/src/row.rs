@@ -8,12 +8,16 @@ use serde::{Deserialize, Serialize};
 
 /// One district's total in one interval, or the system's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Row {
     /// The interval's number.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub interval: Interval,
     /// When the interval starts.
+    #[cfg_attr(feature = "openapi", schema(value_type = String, format = DateTime))]
     pub start_utc: Timestamp,
     /// When it ends.
+    #[cfg_attr(feature = "openapi", schema(value_type = String, format = DateTime))]
     pub end_utc: Timestamp,
     /// The district's name; none for the system.
     pub district: Option<String>,

@@ -6,9 +6,11 @@ use serde::{Deserialize, Serialize};
 
 /// The timetable. It is the same in every epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Schedule {
     /// When interval 0 closes.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub first_close_ms: UnixMs,
     /// The length of an interval: 900,000 in production.
     pub interval_ms: u64,
@@ -48,5 +50,43 @@ impl Schedule {
     /// The newest interval for which operators take reports at `now`, if there is one.
     pub fn last_opened(&self, now: UnixMs) -> Option<Interval> {
         self.last_closed(now.saturating_add(Self::EARLY_MS))
+    }
+}
+
+/// Which interval is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub enum Which {
+    /// The newest that is published.
+    Latest,
+    /// This one.
+    Interval(Interval),
+}
+
+impl std::fmt::Display for Which {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Latest => f.write_str("latest"),
+            Self::Interval(interval) => interval.fmt(f),
+        }
+    }
+}
+
+impl std::str::FromStr for Which {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "latest" => Ok(Self::Latest),
+            _ => text.parse().map(Self::Interval).map_err(|_| "expected an interval's number, or `latest`"),
+        }
+    }
+}
+
+impl TryFrom<String> for Which {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 /// Everything that is published for one interval.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Publication {
     /// The root, and the signatures on it.
     pub signed: SignedSummary,
@@ -55,6 +56,7 @@ impl Publication {
 
 /// One total with its proof.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct SignedTotal {
     /// The total.
     pub statement: Statement,
@@ -81,6 +83,7 @@ impl SignedTotal {
 
 /// A summary with the signatures that publish it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct SignedSummary {
     /// What was signed.
     pub summary: Summary,
@@ -110,12 +113,14 @@ impl SignedSummary {
 
 /// What operators sign to publish an interval.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Summary {
     /// The committee's fingerprint.
     pub committee: Hash,
     /// The committee's epoch.
     pub epoch: u32,
     /// The interval.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub interval: Interval,
     /// The digest of the interval's roster.
     pub roster: Hash,
@@ -136,6 +141,7 @@ impl Summary {
 
 /// The total of one district, or of the system.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Statement {
     /// `None` for the system, which covers the published districts, and the refused ones too if together
     /// they are large enough to open.
@@ -171,6 +177,7 @@ impl Statement {
 
 /// A total, or a refusal to give one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "status", rename_all = "lowercase")]
 pub enum Outcome {
     /// The listed `C_0` add up to `(wh + the listed meters' shifts) G + blinding H`.
@@ -179,6 +186,7 @@ pub enum Outcome {
         wh: i64,
         /// A scalar.
         #[serde(with = "hex")]
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
         blinding: [u8; 32],
     },
     /// The sum was never opened.
@@ -201,6 +209,7 @@ pub enum Outcome {
     Deserialize,
     thiserror::Error,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Refusal {
     /// Under the committee's minimum.

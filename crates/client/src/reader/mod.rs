@@ -8,6 +8,7 @@ mod error;
 mod source;
 
 pub use error::{Failure, ReadError, Unanswered};
+pub use gridsum_protocol::schedule::Which;
 pub use source::{Source, Stubs, WAIT_MAX};
 
 use crate::access::{Access, AccessError};
@@ -155,45 +156,5 @@ impl Reader {
             }
         }
         answers.into_iter().max_by_key(interval).ok_or_else(|| Unanswered::sorted(errors))
-    }
-}
-
-/// Which interval is wanted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Which {
-    /// The newest that is published.
-    Latest,
-    /// This one.
-    Interval(Interval),
-}
-
-impl Which {
-    fn check(self, given: Interval) -> Result<(), Failure> {
-        match self {
-            Self::Interval(wanted) if wanted != given => {
-                Err(Failure::Wrong(format!("it is for interval {given}, not {wanted}")))
-            }
-            _ => Ok(()),
-        }
-    }
-}
-
-impl std::fmt::Display for Which {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Latest => f.write_str("latest"),
-            Self::Interval(interval) => interval.fmt(f),
-        }
-    }
-}
-
-impl std::str::FromStr for Which {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "latest" => Ok(Self::Latest),
-            _ => text.parse().map(Self::Interval).map_err(|_| "expected an interval's number, or `latest`"),
-        }
     }
 }

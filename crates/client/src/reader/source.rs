@@ -43,7 +43,7 @@ impl Source {
             let bytes_max = (DISTRICTS_MAX + 1) * (1024 + 128 * usize::from(committee.slices()));
             let publication: Publication = Body::open(request, wait, bytes_max).await?.json().await?;
             publication.verify(committee).map_err(Failure::wrong)?;
-            which.check(publication.interval())?;
+            check_interval(which, publication.interval())?;
             Ok(publication)
         })
         .await
@@ -56,7 +56,7 @@ impl Source {
             let total: SignedTotal =
                 Body::open(request, Duration::ZERO, SMALL_BYTES_MAX).await?.json().await?;
             total.verify(self.reader.committee()).map_err(Failure::wrong)?;
-            which.check(total.signed.summary.interval)?;
+            check_interval(which, total.signed.summary.interval)?;
             if total.statement.district.as_deref() != district {
                 return Err(Failure::wrong("it is another district's total"));
             }
@@ -152,6 +152,15 @@ impl Source {
 
     fn listed(&self, publication: &Publication) -> usize {
         publication.districts().iter().map(|statement| self.part(statement).count as usize).sum()
+    }
+}
+
+fn check_interval(which: Which, given: Interval) -> Result<(), Failure> {
+    match which {
+        Which::Interval(wanted) if wanted != given => {
+            Err(Failure::Wrong(format!("it is for interval {given}, not {wanted}")))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -1,0 +1,102 @@
+//! Totals as they are published, as server-sent events.
+
+use crate::intervals::{Whose, no_district, signed_total};
+use crate::service::Service;
+use crate::totals::SignedRow;
+use crate::{Archive, Missing, Problem};
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use futures::{Stream, StreamExt, stream};
+use gridsum_protocol::Interval;
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use tokio::sync::{OwnedSemaphorePermit, watch};
+
+/// How far behind the latest interval a stream looks for totals that it has not sent: a day of quarter hours.
+const BACKLOG_MAX: Interval = 96;
+
+/// Totals as they are published
+///
+/// Server-sent events named `total`, whose id is the interval and whose data is a `SignedRow`. The stream starts
+/// with the latest interval, or after the one in `Last-Event-ID` (at most 96 back).
+#[utoipa::path(
+    get, path = "/v1/events", tag = "signed",
+    params(Whose, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "The last interval received.")),
+    responses((status = OK, description = "An endless stream.", body = String, content_type = "text/event-stream")),
+)]
+pub async fn events(
+    State(service): State<Service>,
+    headers: HeaderMap,
+    Query(whose): Query<Whose>,
+) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Problem> {
+    let parse = |id: &axum::http::HeaderValue| {
+        let received = id.to_str().ok().and_then(|id| id.parse::<Interval>().ok());
+        received.ok_or_else(|| Problem::bad_request("Last-Event-ID must be an interval's number"))
+    };
+    let received = headers.get("last-event-id").map(parse).transpose()?;
+    let published = service.archive.published();
+    let start = received.map_or(published.borrow().unwrap_or(0), |received| received.saturating_add(1));
+
+    let _place = service.watcher()?;
+    let mut subscriber =
+        Subscriber { service, published, district: whose.district, start, sent: BTreeSet::new(), _place };
+    let first = subscriber.news().await?;
+    // On any failure the stream ends, and the client connects again with the last id that it has.
+    let later = stream::unfold(subscriber, async |mut subscriber| {
+        subscriber.published.changed().await.ok()?;
+        Some((stream::iter(subscriber.news().await.ok()?), subscriber))
+    });
+    Ok(Sse::new(stream::iter(first).chain(later.flatten()).map(Ok)).keep_alive(KeepAlive::default()))
+}
+
+struct Subscriber {
+    service: Service,
+    published: watch::Receiver<Option<Interval>>,
+    district: Option<String>,
+    /// No earlier interval is sent.
+    start: Interval,
+    /// Those sent since then. After a partition, intervals may be published out of order.
+    sent: BTreeSet<Interval>,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Subscriber {
+    async fn news(&mut self) -> Result<Vec<Event>, Problem> {
+        let Some(latest) = *self.published.borrow_and_update() else { return Ok(Vec::new()) };
+        self.start = self.start.max(latest.saturating_sub(BACKLOG_MAX - 1));
+        self.sent = self.sent.split_off(&self.start);
+        let unsent: Vec<_> = (self.start..=latest).filter(|interval| !self.sent.contains(interval)).collect();
+        let district = self.district.clone();
+        let news =
+            self.service.read(move |archive| read(archive, &unsent, latest, district.as_deref())).await?;
+        self.sent.extend(news.iter().map(|(interval, _)| interval));
+        Ok(news.into_iter().map(|(_, event)| event).collect())
+    }
+}
+
+fn read(
+    archive: &dyn Archive,
+    intervals: &[Interval],
+    latest: Interval,
+    district: Option<&str>,
+) -> Result<Vec<(Interval, Event)>, Problem> {
+    let mut events = Vec::new();
+    for &interval in intervals {
+        let total = match archive.publication(interval) {
+            Ok(publication) => signed_total(&publication, district),
+            Err(Missing::Absent | Missing::Pruned) => continue,
+            Err(missing) => return Err(missing.problem(format_args!("the totals of interval {interval}"))),
+        };
+        match total {
+            Some(total) => {
+                let event = Event::default().event("total").id(interval.to_string());
+                let row = SignedRow::new(archive.committee().schedule(), total);
+                events.push((interval, event.json_data(row).map_err(Problem::internal)?));
+            }
+            None if interval == latest => return Err(no_district(district)),
+            None => {}
+        }
+    }
+    Ok(events)
+}

@@ -1,0 +1,82 @@
+//! The HTTP API through which anyone reads what a committee has published.
+//!
+//! It serves an [`Archive`], and knows nothing else of the node that keeps one. Each handler is declared once,
+//! and both the router and the OpenAPI document at `/openapi.json` are made from those declarations.
+
+mod archive;
+mod documents;
+mod events;
+mod green_button;
+mod intervals;
+mod lists;
+mod problem;
+mod selection;
+mod service;
+mod totals;
+
+pub use archive::{Archive, Missing, Seekable};
+pub use problem::Problem;
+
+use axum::http::Method;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HeaderName, LINK};
+use axum::{Json, Router, middleware, routing};
+use service::Service;
+use std::sync::Arc;
+use std::time::Duration;
+use tower_http::cors::{Any, CorsLayer};
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+/// Serves `archive`, beside the node's `own` routes. Every error of either becomes a [`Problem`].
+pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> Router {
+    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(totals::json))
+        .routes(routes!(totals::csv))
+        .routes(routes!(totals::green_button))
+        .routes(routes!(totals::signed))
+        .routes(routes!(events::events))
+        .routes(routes!(intervals::publication))
+        .routes(routes!(intervals::total))
+        .routes(routes!(lists::page))
+        .routes(routes!(lists::inclusion))
+        .routes(routes!(lists::entries))
+        .routes(routes!(lists::stubs))
+        .routes(routes!(documents::committee))
+        .routes(routes!(documents::roster))
+        .routes(routes!(documents::evidence))
+        .with_state(Service::new(archive))
+        .merge(own)
+        .split_for_parts();
+    problem::document(&mut document);
+    router
+        .route("/openapi.json", routing::get(async || Json(document)))
+        .layer(middleware::map_response(problem::wrap_errors))
+        .layer(any_origin())
+}
+
+/// A page that verifies totals is best served from a host that its reader trusts, which need not be an operator.
+fn any_origin() -> CorsLayer {
+    CorsLayer::new()
+        .allow_origin(Any)
+        .allow_methods([Method::GET, Method::HEAD])
+        .allow_headers([AUTHORIZATION, CONTENT_TYPE, HeaderName::from_static("last-event-id")])
+        .expose_headers([LINK])
+        .max_age(Duration::from_secs(3600))
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "gridsum",
+        description = "Exact energy totals while no party sees one household's reading. One operator may lie: \
+            believe a total only once its signatures verify against a committee file that you trust.",
+    ),
+    components(schemas(Problem, selection::Scope)),
+    tags(
+        (name = "tables", description = "Totals as rows, on this operator's word alone."),
+        (name = "signed", description = "Totals with all that is needed to verify them."),
+        (name = "audit", description = "The public data under the totals."),
+    )
+)]
+struct Document;

@@ -1,0 +1,112 @@
+//! Errors, as problem documents (RFC 9457).
+
+use crate::Missing;
+use axum::Json;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use std::fmt::Display;
+use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
+
+const MEDIA_TYPE: &str = "application/problem+json";
+/// An error's text that is longer than this is dropped.
+const DETAIL_BYTES_MAX: usize = 4096;
+
+/// What went wrong.
+#[derive(Debug, Serialize, utoipa::ToSchema)]
+pub struct Problem {
+    /// The name of the HTTP status.
+    title: &'static str,
+    /// The HTTP status.
+    status: u16,
+    /// What happened and what to do about it, for people.
+    detail: String,
+}
+
+impl Problem {
+    /// A problem with this status.
+    pub fn new(status: StatusCode, detail: impl Into<String>) -> Self {
+        Self {
+            title: status.canonical_reason().unwrap_or("Error"),
+            status: status.as_u16(),
+            detail: detail.into(),
+        }
+    }
+
+    pub(crate) fn not_found(detail: impl Into<String>) -> Self {
+        Self::new(StatusCode::NOT_FOUND, detail)
+    }
+
+    pub(crate) fn bad_request(detail: impl Into<String>) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, detail)
+    }
+
+    pub(crate) fn busy() -> Self {
+        Self::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "too many readers; try again shortly, or ask another operator",
+        )
+    }
+
+    /// The cause goes to the log only: it may name paths on this machine.
+    pub(crate) fn internal(cause: impl Display) -> Self {
+        tracing::error!(%cause, "cannot answer a reader");
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "this worker cannot read its data; ask another operator")
+    }
+}
+
+impl Missing {
+    /// The problem of a reader who asked for `what`.
+    pub(crate) fn problem(self, what: impl Display) -> Problem {
+        match self {
+            Self::Absent => Problem::not_found(format!(
+                "this worker does not have {what}; ask later, or ask another operator"
+            )),
+            Self::Pruned => Problem::new(StatusCode::GONE, format!("this worker no longer keeps {what}")),
+            Self::Io(error) => Problem::internal(format_args!("reading {what}: {error}")),
+        }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let retry = (status == StatusCode::SERVICE_UNAVAILABLE).then_some([(RETRY_AFTER, "1")]);
+        (status, retry, [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
+    }
+}
+
+/// Turns every other error into a problem: the router's own, and those of extractors. Their text is the detail.
+pub async fn wrap_errors(response: Response) -> Response {
+    let status = response.status();
+    if status.as_u16() < 400 || response.headers().get(CONTENT_TYPE).is_some_and(|given| given == MEDIA_TYPE)
+    {
+        return response;
+    }
+    let (mut parts, body) = response.into_parts();
+    let text = axum::body::to_bytes(body, DETAIL_BYTES_MAX).await.unwrap_or_default();
+    let detail = match &text[..] {
+        [] => "this request is not one that /openapi.json describes".into(),
+        text => String::from_utf8_lossy(text),
+    };
+    parts.headers.remove(CONTENT_LENGTH);
+    parts.headers.insert(CONTENT_TYPE, HeaderValue::from_static(MEDIA_TYPE));
+    Response::from_parts(parts, Problem::new(status, detail).into_response().into_body())
+}
+
+/// Says of every operation that its errors are problems.
+pub fn document(document: &mut OpenApi) {
+    let classes = [
+        ("4XX", "400: a malformed request. 404: no such thing, or not here yet. 410: too old to be kept."),
+        ("5XX", "503: busy or not ready. Try again shortly, or ask another operator."),
+    ];
+    let paths = document.paths.paths.values_mut();
+    for operation in paths.flat_map(|path| path.get.iter_mut().chain(&mut path.post)) {
+        for (class, description) in classes {
+            let content = Content::new(Some(Ref::from_schema_name("Problem")));
+            let response = ResponseBuilder::new().description(description).content(MEDIA_TYPE, content);
+            operation.responses.responses.insert(class.into(), response.into());
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Totals by district and time, in each format.
+
+use crate::selection::{Scope, Selection, Totals};
+use crate::service::Service;
+use crate::{Archive, Problem};
+use axum::Json;
+use axum::extract::{Query, State};
+use axum::http::Uri;
+use axum::http::header::{CONTENT_TYPE, LINK};
+use axum::response::{IntoResponse, Response};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::row::Row;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::totals::{Publication, SignedTotal};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// Totals as JSON
+///
+/// With no parameters: the latest interval, for every district and the system.
+#[utoipa::path(
+    get, path = "/v1/totals", tag = "tables", operation_id = "totals", params(Selection),
+    responses((status = OK, description = "One page of rows.", body = Totals<Row>)),
+)]
+pub async fn json(
+    State(service): State<Service>,
+    uri: Uri,
+    Query(selection): Query<Selection>,
+) -> Result<Response, Problem> {
+    table(service, uri, selection, |page, _| Ok(Json(page))).await
+}
+
+/// Totals as CSV
+///
+/// The columns are the fields of a row in JSON. The `Link` header names the next page, if there is one.
+#[utoipa::path(
+    get, path = "/v1/totals.csv", tag = "tables", operation_id = "totals_csv", params(Selection),
+    responses((status = OK, description = "A header, and one page of rows.", body = String, content_type = "text/csv")),
+)]
+pub async fn csv(
+    State(service): State<Service>,
+    uri: Uri,
+    Query(selection): Query<Selection>,
+) -> Result<Response, Problem> {
+    let render = |page: Totals<Row>, _: &Committee| {
+        let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+        writer.write_record(Row::COLUMNS).map_err(Problem::internal)?;
+        page.totals.iter().try_for_each(|row| writer.serialize(row)).map_err(Problem::internal)?;
+        Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], writer.into_inner().map_err(Problem::internal)?))
+    };
+    table(service, uri, selection, render).await
+}
+
+/// Totals as Green Button XML
+///
+/// One usage point for each district, with readings of net flow in Wh. A refused total has no reading.
+#[utoipa::path(
+    get, path = "/v1/totals.xml", tag = "tables", operation_id = "totals_xml", params(Selection),
+    responses((status = OK, description = "One page, as an ESPI feed.", body = String, content_type = "application/atom+xml")),
+)]
+pub async fn green_button(
+    State(service): State<Service>,
+    uri: Uri,
+    Query(selection): Query<Selection>,
+) -> Result<Response, Problem> {
+    let render = |page: Totals<Row>, committee: &Committee| {
+        let feed = crate::green_button::Feed { page: &page, committee };
+        Ok(([(CONTENT_TYPE, "application/atom+xml; charset=utf-8")], feed.to_string()))
+    };
+    table(service, uri, selection, render).await
+}
+
+/// One district's totals over time, or the system's, each with its proof
+///
+/// Without `district`, the system's. For all districts at once, fetch each interval's totals.
+#[utoipa::path(
+    get, path = "/v1/signed-totals", tag = "signed", operation_id = "signed_totals", params(Selection),
+    responses((status = OK, description = "One page of rows with proofs.", body = Totals<SignedRow>)),
+)]
+pub async fn signed(
+    State(service): State<Service>,
+    uri: Uri,
+    Query(mut selection): Query<Selection>,
+) -> Result<Response, Problem> {
+    if selection.district.is_none() && *selection.scope.get_or_insert(Scope::System) != Scope::System {
+        return Err(Problem::bad_request(
+            "name one district; /v1/intervals/latest proves all of them at once",
+        ));
+    }
+    let answer = move |archive: &dyn Archive| {
+        let schedule = *archive.committee().schedule();
+        let item = |publication: &Publication, position| {
+            Some(SignedRow::new(&schedule, publication.total(position)?))
+        };
+        let page = selection.page(archive, uri.path(), item)?;
+        Ok((link(&page), Json(page)).into_response())
+    };
+    service.read(answer).await
+}
+
+/// A row with its proof. Only the proof is signed, so whoever verifies it should read the figures from it too.
+#[derive(Serialize, ToSchema)]
+pub struct SignedRow {
+    #[serde(flatten)]
+    row: Row,
+    proof: SignedTotal,
+}
+
+impl SignedRow {
+    pub fn new(schedule: &Schedule, proof: SignedTotal) -> Self {
+        Self { row: Row::new(schedule, proof.signed.summary.interval, &proof.statement), proof }
+    }
+}
+
+async fn table<R: IntoResponse>(
+    service: Service,
+    uri: Uri,
+    selection: Selection,
+    render: impl FnOnce(Totals<Row>, &Committee) -> Result<R, Problem> + Send + 'static,
+) -> Result<Response, Problem> {
+    let answer = move |archive: &dyn Archive| {
+        let committee = archive.committee();
+        let row = |publication: &Publication, position: usize| {
+            Some(Row::new(
+                committee.schedule(),
+                publication.interval(),
+                publication.statements.get(position)?,
+            ))
+        };
+        let page = selection.page(archive, uri.path(), row)?;
+        Ok((link(&page), render(page, &committee)?).into_response())
+    };
+    service.read(answer).await
+}
+
+fn link<T>(page: &Totals<T>) -> Option<[(axum::http::HeaderName, String); 1]> {
+    page.next.as_ref().map(|next| [(LINK, format!("<{next}>; rel=\"next\""))])
+}
