@@ -1,6 +1,7 @@
 //! The `gridsum` program. Each command parses its arguments, calls a library and prints the result.
 
 mod commands;
+mod lab;
 mod remote;
 
 use clap::Parser;

@@ -2,7 +2,12 @@
 
 mod audit;
 mod check;
+mod demo;
 mod export;
+mod fleet;
+mod lab;
+mod run;
+mod scenario;
 mod totals;
 
 use std::process::ExitCode;
@@ -15,6 +20,16 @@ pub enum Command {
     Audit(audit::Args),
     /// Audit one interval, and save its public data to be audited again at any later time.
     Export(export::Args),
+    /// Watch seven aggregators total a small town, on this machine and with no set-up.
+    Demo(demo::Args),
+    /// Generate a scenario: meters, their readings and behaviour, and faults.
+    Scenario(scenario::Args),
+    /// Play a scenario against a committee of real processes on this machine, and record what happens.
+    Run(run::Args),
+    /// Play a scenario's meters, or a part of them, against a lab committee that is already running.
+    Fleet(fleet::Args),
+    /// Prepare and observe a run on many machines.
+    Lab(lab::Args),
     /// Judge the record of a run against each promise.
     Check(check::Args),
 }
@@ -25,6 +40,11 @@ impl Command {
             Self::Totals(args) => totals::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Export(args) => export::run(args),
+            Self::Demo(args) => demo::run(args),
+            Self::Scenario(args) => scenario::run(args),
+            Self::Run(args) => run::run(args),
+            Self::Fleet(args) => fleet::run(args),
+            Self::Lab(args) => lab::run(args),
             Self::Check(args) => check::run(args),
         }
     }

@@ -1,0 +1,64 @@
+//! `gridsum fleet`.
+
+use crate::lab::{self, KeyArgs};
+use gridsum_lab::cache::Cache;
+use gridsum_lab::fleet::{Fleet, Part};
+use gridsum_lab::remote::{self, Detachment};
+use gridsum_lab::scenario::Scenario;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A folder with scenario.toml, meters.csv and readings.csv. Its faults are not applied
+    scenario_dir: PathBuf,
+    /// The committee file, or the URL of a node to fetch it from
+    #[arg(long, value_name = "FILE|URL", required_unless_present = "prepare_only")]
+    committee: Option<String>,
+    /// The folder for outcomes.csv, or with --part outcomes-I.csv
+    #[arg(long, value_name = "RECORD_DIR", required_unless_present = "prepare_only")]
+    out: Option<PathBuf>,
+    /// Play only every Nth meter. I may count from 0 or from 1
+    #[arg(long, value_name = "I/N")]
+    part: Option<Part>,
+    /// Keep the reports here, so that later runs start at once
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
+    /// Make the reports and stop. No committee need be running
+    #[arg(long, requires = "state")]
+    prepare_only: bool,
+    /// Also send the outcomes to `gridsum lab observe --gather` at this URL
+    #[arg(long, value_name = "URL")]
+    upload: Option<String>,
+    /// Send each report to each aggregator as a request of its own, with no gateway to batch them
+    #[arg(long)]
+    direct: bool,
+    #[command(flatten)]
+    keys: KeyArgs,
+    /// Print the figures as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    lab::log();
+    let keys = args.keys.keys()?;
+    let scenario = Scenario::load(&args.scenario_dir, keys.threshold)?;
+    let cache = args.state.as_deref().map(Cache::open).transpose()?;
+    let fleet = Fleet::prepare(&scenario, args.part.unwrap_or(Part::WHOLE), keys, cache.as_ref())?;
+    let (Some(committee), Some(out), false) = (&args.committee, &args.out, args.prepare_only) else {
+        println!("{} reports are ready.", fleet.readings());
+        return Ok(ExitCode::SUCCESS);
+    };
+    let upload = args.upload.as_deref();
+    let detachment = Detachment { scenario: &scenario, part: args.part, direct: args.direct, upload };
+    lab::until_interrupted(async {
+        let figures = detachment.play(fleet, remote::committee(committee).await?, out).await?;
+        if args.json {
+            println!("{}", serde_json::to_string(&figures)?);
+        } else {
+            lab::print_fleet(&figures);
+        }
+        Ok(ExitCode::SUCCESS)
+    })
+}

@@ -1,0 +1,69 @@
+//! Simulated meters, up to millions in a process, each with its own keys, proofs and retries.
+
+mod hostile;
+mod plan;
+mod reports;
+mod sortie;
+
+pub use sortie::Sortie;
+
+use crate::cache::Cache;
+use crate::keys::Keys;
+use crate::scenario::Scenario;
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use plan::{Reading, Send};
+
+/// The meters of a scenario, or of a part of it, with all their reports made.
+pub struct Fleet {
+    keys: Keys,
+    readings: Vec<Reading>,
+    /// One for each reading.
+    reports: Vec<Bytes>,
+    sends: Vec<Send>,
+}
+
+impl Fleet {
+    /// Makes the part's reports on all cores, or takes them from the cache. It needs no other part's keys.
+    pub fn prepare(scenario: &Scenario, part: Part, keys: Keys, cache: Option<&Cache>) -> Result<Self> {
+        let (readings, sends) = plan::plan(scenario, part, keys.threshold);
+        let kind = format!("reports-{}-of-{}", part.index, part.count);
+        let reports = reports::prepare(&readings, keys, cache.map(|cache| (cache, kind.as_str())))?;
+        Ok(Self { keys, readings, reports, sends })
+    }
+
+    /// How many distinct readings it will send.
+    pub fn readings(&self) -> usize {
+        self.readings.len()
+    }
+}
+
+/// One of several equal shares of a scenario's meters, written `I/N`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// Which. Part 0 is another name for the last, so machines may count from 0 or from 1.
+    pub index: usize,
+    /// Of how many.
+    pub count: usize,
+}
+
+impl Part {
+    /// All of the meters.
+    pub const WHOLE: Self = Self { index: 1, count: 1 };
+
+    /// Whether it has the meter at this position of `meters.csv`.
+    fn has(self, position: usize) -> bool {
+        (position + 1) % self.count == self.index % self.count
+    }
+}
+
+impl std::str::FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (index, count) = text.split_once('/').context("expected I/N, as in 2/5")?;
+        let part = Self { index: index.parse()?, count: count.parse()? };
+        ensure!(part.count > 0 && part.index <= part.count, "there is no part {index} of {count}");
+        Ok(part)
+    }
+}

@@ -1,0 +1,101 @@
+//! Making every report before time zero. A proof takes milliseconds, and a burst has microseconds for each.
+
+use super::hostile;
+use super::plan::{Flaw, Reading};
+use crate::cache::Cache;
+use crate::keys::Keys;
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use gridsum_meter::{Dealer, Recipient};
+use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
+use gridsum_protocol::{Hash, OperatorSet, wire};
+use rayon::prelude::*;
+use std::fs::{self, File};
+use std::io::Write;
+
+/// Reports share their memory in runs of this many.
+const RUN_REPORTS: usize = 64;
+
+/// The bytes of each reading's report.
+pub(super) fn prepare(readings: &[Reading], keys: Keys, cache: Option<(&Cache, &str)>) -> Result<Vec<Bytes>> {
+    let Some((cache, kind)) = cache else {
+        return split(make(readings, keys)?, readings.len());
+    };
+    let path = cache.entry(kind, digest(readings, keys)?, |draft| {
+        let mut file = File::create(draft)?;
+        make(readings, keys)?.iter().try_for_each(|run| file.write_all(run))?;
+        Ok(file.sync_all()?)
+    })?;
+    let read = || split(vec![fs::read(&path)?], readings.len());
+    read().with_context(|| format!("cannot use {}; delete it", path.display()))
+}
+
+/// Returns runs of reports, each report behind its length.
+fn make(readings: &[Reading], keys: Keys) -> Result<Vec<Vec<u8>>> {
+    tracing::info!("making {} reports, each with its proof", readings.len());
+    let maker = Maker::new(keys)?;
+    readings.par_chunks(RUN_REPORTS).map(|readings| maker.run(readings)).collect()
+}
+
+fn split(runs: Vec<Vec<u8>>, count: usize) -> Result<Vec<Bytes>> {
+    let mut reports = Vec::with_capacity(count);
+    for mut run in runs.into_iter().map(Bytes::from) {
+        while let Some(&length) = run.first_chunk() {
+            let end = 2 + usize::from(u16::from_le_bytes(length));
+            ensure!(end <= run.len(), "a report is cut short");
+            reports.push(run.split_to(end).slice(2..));
+        }
+    }
+    ensure!(reports.len() == count, "there are {} reports, not {count}", reports.len());
+    Ok(reports)
+}
+
+/// Names the reports. It covers a real one, so a change to how reports are made cannot leave stale ones in use.
+fn digest(readings: &[Reading], keys: Keys) -> Result<Hash> {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&Maker::new(keys)?.run(&readings[..readings.len().min(1)])?);
+    for &Reading { meter, class, interval, wh, flaw } in readings {
+        let flaw = match flaw {
+            Flaw::None => (0u8, OperatorSet::default()),
+            Flaw::BadShare(victims) => (1, victims),
+            Flaw::Forged => (2, OperatorSet::default()),
+        };
+        hasher.update(&wire::encode(&(meter, class, interval, wh, flaw)));
+    }
+    Ok(Hash(hasher.finalize().into()))
+}
+
+struct Maker {
+    keys: Keys,
+    keyset: Hash,
+    recipient: Recipient,
+}
+
+impl Maker {
+    fn new(keys: Keys) -> Result<Self> {
+        Ok(Self { keys, keyset: keys.keyset(), recipient: keys.recipient()? })
+    }
+
+    fn run(&self, readings: &[Reading]) -> Result<Vec<u8>> {
+        let mut run = Vec::with_capacity(readings.len() * (2 + REPORT_BYTES_MAX));
+        let signer = |reading: &Reading| (reading.meter, reading.flaw == Flaw::Forged);
+        for readings in readings.chunk_by(|a, b| signer(a) == signer(b)) {
+            let (meter, forged) = signer(&readings[0]);
+            let secret = if forged { self.keys.forger(meter) } else { self.keys.meter(meter) };
+            let dealer = Dealer::new(meter, readings[0].class, secret, &self.recipient);
+            for reading in readings {
+                let report = self.report(&dealer, reading)?;
+                run.extend((report.bytes().len() as u16).to_le_bytes());
+                run.extend_from_slice(report.bytes());
+            }
+        }
+        Ok(run.as_slice().into())
+    }
+
+    fn report(&self, dealer: &Dealer, reading: &Reading) -> Result<Report> {
+        if matches!(reading.flaw, Flaw::BadShare(_)) || !reading.class.range().contains(&reading.wh) {
+            return hostile::report(dealer, reading, self.keys.threshold, &self.keyset);
+        }
+        Ok(dealer.report(reading.interval, reading.wh)?)
+    }
+}

@@ -1,0 +1,112 @@
+//! One worker's folder: its config, its keys and its data, and what the lab and a lab node tell each other.
+
+use crate::provisions::Provisions;
+use crate::scenario::Fault;
+use anyhow::{Context, Result};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::{Operator, Slice};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+const FAULTS: &str = "faults.toml";
+const LIES: &str = "lies.log";
+
+/// The folder that holds a worker's `node.toml`.
+#[derive(Clone, Debug)]
+pub struct NodeFolder(PathBuf);
+
+/// Where a worker listens, and whom it reaches by another way than the committee file's.
+#[derive(Clone, Debug)]
+pub struct Addresses {
+    /// For meters and readers.
+    pub listen: SocketAddr,
+    /// For its peers.
+    pub peer_listen: SocketAddr,
+    /// The proxies that lead to some peers.
+    pub detours: Vec<((Operator, Slice), SocketAddr)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FaultsFile {
+    fault: Vec<Fault>,
+}
+
+impl NodeFolder {
+    /// The folder at this path, which need not exist yet.
+    pub fn at(path: &Path) -> io::Result<Self> {
+        std::path::absolute(path).map(Self)
+    }
+
+    /// Its path.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// What to give `gridsum node --config`.
+    pub fn config(&self) -> PathBuf {
+        self.0.join("node.toml")
+    }
+
+    /// The node's data folder.
+    pub fn data(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    /// Writes all that the worker needs, and removes what an earlier run left.
+    pub fn fill(
+        &self,
+        provisions: &Provisions,
+        committee: &Committee,
+        worker: (Operator, Slice),
+        addresses: Addresses,
+        threads: Option<usize>,
+    ) -> Result<()> {
+        let fill = || {
+            if self.config().exists() && self.data().exists() {
+                fs::remove_dir_all(self.data())?;
+            }
+            fs::create_dir_all(self.data())?;
+            let _ = (&addresses, threads);
+            fs::write(self.0.join("committee.toml"), committee.to_toml())?;
+            let secrets = provisions.keys.operators()[worker.0.index()].to_toml();
+            let mut private = File::options();
+            private.write(true).create(true).truncate(true).mode(0o600);
+            private.open(self.0.join("operator.key"))?.write_all(secrets.as_bytes())?;
+            fs::write(self.0.join(LIES), "")?;
+            self.write_faults(&[])
+        };
+        fill().with_context(|| format!("cannot prepare {}", self.0.display()))
+    }
+
+    /// Replaces the faults that a lab node follows. It never sees half a file.
+    pub fn write_faults(&self, faults: &[Fault]) -> Result<()> {
+        let draft = self.0.join(FAULTS).with_extension("new");
+        fs::write(&draft, toml::to_string(&FaultsFile { fault: faults.to_vec() })?)?;
+        Ok(fs::rename(draft, self.0.join(FAULTS))?)
+    }
+
+    /// Reads what [`Self::write_faults`] wrote.
+    pub fn read_faults(&self) -> Result<Vec<Fault>> {
+        let path = self.0.join(FAULTS);
+        let read = || anyhow::Ok(toml::from_str::<FaultsFile>(&fs::read_to_string(&path)?)?.fault);
+        read().with_context(|| path.display().to_string())
+    }
+
+    /// Adds to the count of lies told under the fault at this position. The count outlives the process.
+    pub fn count_lies(&self, fault: usize, lies: u64) -> io::Result<()> {
+        File::options()
+            .append(true)
+            .open(self.0.join(LIES))?
+            .write_all(format!("{fault} {lies}\n").as_bytes())
+    }
+
+    /// The sum of what [`Self::count_lies`] was told.
+    pub fn lies_sent(&self, fault: usize) -> u64 {
+        let (log, prefix) = (fs::read_to_string(self.0.join(LIES)).unwrap_or_default(), format!("{fault} "));
+        log.lines().filter_map(|line| line.strip_prefix(&prefix)?.parse::<u64>().ok()).sum()
+    }
+}

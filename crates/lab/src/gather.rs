@@ -1,0 +1,133 @@
+//! Bringing the outcomes of a fleet's parts to one machine, over plain HTTP.
+//!
+//! A part is one `PUT /outcomes/I` whose body is its `outcomes-I.csv`. There is no authentication: like all of
+//! the lab, this is for a network of your own.
+
+use crate::record::{FleetFigures, OUTCOMES_HEADER, Percentiles};
+use anyhow::{Context, Result, ensure};
+use axum::body::Body;
+use axum::extract::{Path as Segment, State};
+use axum::http::StatusCode;
+use futures::StreamExt;
+use gridsum_client::access::Access;
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+const PART_BYTES_MAX: usize = 16 << 30;
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Receives parts until it is dropped.
+pub struct Gatherer {
+    inbox: Arc<Inbox>,
+    _server: JoinSet<std::io::Result<()>>,
+}
+
+struct Inbox {
+    folder: PathBuf,
+    parts: usize,
+    /// Keyed by the part's number modulo `parts`, since 0 and `parts` name the same one.
+    received: watch::Sender<BTreeMap<usize, PathBuf>>,
+}
+
+impl Gatherer {
+    /// Listens for `parts` parts, and stores them in `folder`.
+    pub async fn start(address: SocketAddr, parts: usize, folder: &Path) -> Result<Self> {
+        ensure!(parts > 0, "a fleet has at least one part");
+        let listener = tokio::net::TcpListener::bind(address).await;
+        let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+        let inbox = Arc::new(Inbox { folder: folder.to_owned(), parts, received: watch::Sender::default() });
+        let routes = axum::Router::new().route("/outcomes/{part}", axum::routing::put(receive));
+        let mut server = JoinSet::new();
+        server.spawn(axum::serve(listener, routes.with_state(inbox.clone())).into_future());
+        Ok(Self { inbox, _server: server })
+    }
+
+    /// Waits until every part has come.
+    pub async fn complete(&self) {
+        let _ = self.inbox.received.subscribe().wait_for(|received| received.len() == self.inbox.parts).await;
+    }
+
+    /// The parts that have not come, counted from 1.
+    pub fn missing(&self) -> Vec<usize> {
+        let received = self.inbox.received.borrow();
+        (1..=self.inbox.parts).filter(|part| !received.contains_key(&(part % self.inbox.parts))).collect()
+    }
+
+    /// The figures that follow from the outcomes received.
+    pub fn figures(&self) -> Result<FleetFigures> {
+        let (mut readings, mut waits) = (0, Vec::new());
+        for path in self.inbox.received.borrow().values() {
+            for row in csv::Reader::from_path(path)?.deserialize::<Timing>() {
+                let row = row.with_context(|| path.display().to_string())?;
+                readings += 1;
+                waits.extend(
+                    row.outcome_ms
+                        .filter(|_| row.outcome == "saved")
+                        .map(|ms| ms.saturating_sub(row.sent_ms)),
+                );
+            }
+        }
+        Ok(FleetFigures { readings, saved: waits.len(), ack_ms: Percentiles::of(waits), own: None })
+    }
+}
+
+#[derive(serde::Deserialize)]
+struct Timing {
+    sent_ms: i64,
+    outcome: String,
+    outcome_ms: Option<i64>,
+}
+
+async fn receive(
+    State(inbox): State<Arc<Inbox>>,
+    Segment(part): Segment<usize>,
+    body: Body,
+) -> (StatusCode, String) {
+    match inbox.store(part, body).await {
+        Ok(()) => (StatusCode::OK, String::new()),
+        Err(error) => (StatusCode::BAD_REQUEST, format!("{error:#}")),
+    }
+}
+
+impl Inbox {
+    async fn store(&self, part: usize, body: Body) -> Result<()> {
+        ensure!(part <= self.parts, "there is no part {part} of {}", self.parts);
+        let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
+        let (mut chunks, mut bytes, mut head) = (body.into_data_stream(), 0, Vec::<u8>::new());
+        while let Some(chunk) = chunks.next().await.transpose()? {
+            bytes += chunk.len();
+            ensure!(bytes <= PART_BYTES_MAX, "the part is too large");
+            head.extend(chunk.iter().take(OUTCOMES_HEADER.len() - head.len()));
+            draft.write_all(&chunk)?;
+        }
+        ensure!(head == OUTCOMES_HEADER.as_bytes(), "this is not a table of outcomes");
+        let path = self.folder.join(format!("outcomes-{part}.csv"));
+        draft.persist(&path)?;
+        self.received.send_modify(|received| _ = received.insert(part % self.parts, path));
+        Ok(())
+    }
+}
+
+/// Sends a part's outcomes to the gatherer at `url`, retrying for a while if it cannot be reached.
+pub async fn upload(url: &str, part: usize, file: &Path) -> Result<()> {
+    let (http, body) =
+        (Access::default().client()?.build()?, bytes::Bytes::from(tokio::fs::read(file).await?));
+    let url = format!("{}/outcomes/{part}", url.trim_end_matches('/'));
+    let deadline = Instant::now() + UPLOAD_PATIENCE;
+    loop {
+        match http.put(&url).body(body.clone()).timeout(UPLOAD_PATIENCE).send().await {
+            Ok(response) if response.status().is_success() => return Ok(()),
+            Ok(response) => anyhow::bail!("{url} refused the outcomes: {}", response.text().await?),
+            Err(error) if Instant::now() > deadline => {
+                return Err(error).context("cannot upload the outcomes");
+            }
+            Err(_) => tokio::time::sleep(Duration::from_millis(rand::random_range(200..1000))).await,
+        }
+    }
+}

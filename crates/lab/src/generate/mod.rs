@@ -1,0 +1,237 @@
+//! Making scenarios. The same recipe always gives the same files.
+
+mod loads;
+mod population;
+
+use crate::clock::{Ms, ms_from_seconds};
+use crate::scenario::{Behaviour, Fault, Meter, Row, Scenario, Script};
+use anyhow::{Result, ensure};
+use gridsum_protocol::{Interval, OperatorSet, Threshold};
+use loads::Loads;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::path::PathBuf;
+
+/// What to put in a scenario. Shares are fractions of the meters, drawn anew for each interval.
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Recipe {
+    /// How many meters [default: 10000, or one for each home in --from-csv].
+    #[arg(long)]
+    pub meters: Option<usize>,
+    /// How many districts. Their sizes are very uneven, and a few are too small to publish
+    /// [default: one for 250 meters, from 4 to 400].
+    #[arg(long)]
+    pub districts: Option<usize>,
+    /// Picks the meters, their readings and their behaviour.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Takes readings from a table with a time column and one column of Wh for each home. With more meters
+    /// than homes, each further copy of the homes starts a row later.
+    #[arg(long, value_name = "FILE")]
+    pub from_csv: Option<PathBuf>,
+    /// The row of --from-csv that interval 0 uses, counted from 0.
+    #[arg(long, default_value_t = 0, requires = "from_csv")]
+    pub first_row: usize,
+    /// How many intervals.
+    #[arg(long, default_value_t = 1)]
+    pub intervals: Interval,
+    /// Seconds from one close to the next.
+    #[arg(long, default_value_t = 60.0)]
+    pub interval_s: f64,
+    /// Readings are on time until this many seconds after the close.
+    #[arg(long, default_value_t = 20.0)]
+    pub cutoff_s: f64,
+    /// When meters send.
+    #[arg(long, value_enum, default_value_t = Burst::Early)]
+    pub burst: Burst,
+    /// How long the burst lasts [default: early 10, spread 50, last 5; less if the cutoff is short].
+    #[arg(long)]
+    pub window_s: Option<f64>,
+    /// The share that dies after sending to some aggregators.
+    #[arg(long, default_value_t = 0.005)]
+    pub dying: f64,
+    /// The share that misbehaves, taking turns at repeat, conflict, amend, bad-share, out-of-range and forged.
+    #[arg(long, default_value_t = 0.0)]
+    pub hostile: f64,
+    /// The share that sends 1 to 5 s after the cutoff.
+    #[arg(long, default_value_t = 0.0)]
+    pub late: f64,
+    /// The share that sends nothing.
+    #[arg(long, default_value_t = 0.0)]
+    pub silent: f64,
+    /// Raises --dying, --hostile, --late and --silent until every behaviour appears in every interval.
+    #[arg(long)]
+    pub all_behaviours: bool,
+    /// Adds a fault, as in 'kind="kill", nodes=[3,6], at_s=2.5, until_s=40'. May be repeated.
+    #[arg(long = "fault", value_name = "FIELDS")]
+    pub faults: Vec<Fault>,
+    /// How many aggregators the behaviours may name: 4, 7 or 10.
+    #[arg(long, default_value_t = 7)]
+    pub operators: usize,
+}
+
+/// When meters send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Burst {
+    /// Right after the close.
+    Early,
+    /// Over most of the time until the cutoff.
+    Spread,
+    /// Just before the cutoff.
+    Last,
+}
+
+/// What a meter is picked to do in one interval.
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Plain,
+    Dying,
+    Hostile(usize),
+    Late,
+    Silent,
+}
+
+impl Default for Recipe {
+    fn default() -> Self {
+        clap::Parser::parse_from(["recipe"])
+    }
+}
+
+impl Recipe {
+    /// Makes the scenario.
+    pub fn generate(&self) -> Result<Scenario> {
+        self.generate_for(0..self.intervals)
+    }
+
+    /// Makes the same meters, with readings for these intervals only.
+    pub fn generate_for(&self, intervals: std::ops::Range<Interval>) -> Result<Scenario> {
+        let script = Script::new(self.interval_s, self.cutoff_s, self.intervals, self.faults.clone())?;
+        let threshold = Threshold::new(self.operators)?;
+        let window = self.window(script.cutoff_ms)?;
+        let rng = &mut ChaCha8Rng::seed_from_u64(self.seed);
+        let loads = match &self.from_csv {
+            Some(path) => Loads::read(path, self.first_row)?,
+            None => Loads::Synthetic { seed: self.seed },
+        };
+        let count = self.meters.unwrap_or(loads.homes().unwrap_or(10_000));
+        let district_count = self.districts.unwrap_or((count / 250).clamp(4, 400).min(count));
+        let (districts, meters) = population::make(count, district_count, &loads, self.intervals, rng)?;
+
+        let mut rows = Vec::new();
+        for interval in intervals {
+            rng.set_stream(interval + 1);
+            rng.set_word_pos(0);
+            for (position, role) in self.roles(count, rng)?.into_iter().enumerate() {
+                let (wh, send_ms) = (loads.wh(position, interval), rng.random_range(window.clone()));
+                let row = Row { meter: position, interval, wh, send_ms, behaviour: Behaviour::Ok };
+                match role {
+                    Role::Plain => rows.push(row),
+                    Role::Silent => {}
+                    Role::Late => {
+                        rows.push(Row { send_ms: script.cutoff_ms + rng.random_range(1000..5000), ..row });
+                    }
+                    Role::Dying => {
+                        rows.push(Row { behaviour: Behaviour::Partial(some(threshold, rng)), ..row })
+                    }
+                    Role::Hostile(turn) => rows.extend(hostile(turn, row, &meters[position], threshold, rng)),
+                }
+            }
+        }
+        Ok(Scenario { script, districts, meters, rows })
+    }
+
+    fn window(&self, cutoff_ms: Ms) -> Result<std::ops::Range<Ms>> {
+        let usual_ms = match self.burst {
+            Burst::Early => (cutoff_ms / 2).min(10_000),
+            Burst::Spread => (cutoff_ms * 5 / 6).min(50_000),
+            Burst::Last => (cutoff_ms / 2).min(5_000),
+        };
+        let length_ms = self.window_s.map_or(Ok(usual_ms), |s| ms_from_seconds("--window-s", s))?.max(1);
+        ensure!(length_ms <= cutoff_ms, "--window-s must not be longer than --cutoff-s");
+        Ok(if self.burst == Burst::Last { cutoff_ms - length_ms..cutoff_ms } else { 0..length_ms })
+    }
+
+    /// Deals out exact numbers of each role, so that a small scenario has what was asked for too.
+    fn roles(&self, meters: usize, rng: &mut ChaCha8Rng) -> Result<Vec<Role>> {
+        let shares = [self.dying, self.hostile, self.late, self.silent];
+        ensure!(shares.iter().all(|share| (0.0..=1.0).contains(share)), "a share must be between 0 and 1");
+        let count = |share: f64, least: usize| {
+            let least = if self.all_behaviours { least.max(meters / 1000) } else { 0 };
+            0..((share * meters as f64).round() as usize).max(least)
+        };
+        let mut roles: Vec<_> = (count(self.dying, 6).map(|_| Role::Dying))
+            .chain(count(self.hostile, 12).map(Role::Hostile))
+            .chain(count(self.late, 2).map(|_| Role::Late))
+            .chain(count(self.silent, 2).map(|_| Role::Silent))
+            .collect();
+        ensure!(roles.len() <= meters, "the shares ask for {} meters, of {meters}", roles.len());
+        roles.resize(meters, Role::Plain);
+        rand::seq::SliceRandom::shuffle(roles.as_mut_slice(), rng);
+        Ok(roles)
+    }
+}
+
+fn hostile(turn: usize, row: Row, meter: &Meter, threshold: Threshold, rng: &mut ChaCha8Rng) -> Vec<Row> {
+    let other_wh = row.wh + rng.random_range(1..1000) * if row.wh > 0 { -1 } else { 1 };
+    let with = |behaviour| vec![Row { behaviour, ..row }];
+    match turn % 6 {
+        0 => with(Behaviour::Repeat(rng.random_range(1..=3))),
+        1 => with(Behaviour::Conflict(some(threshold, rng), other_wh)),
+        2 => with(Behaviour::Amend(rng.random_range(1..2000), other_wh)),
+        3 => with(Behaviour::BadShare(some(threshold, rng))),
+        4 => {
+            let range = meter.class.range();
+            let wh = [range.end() + 1, range.start() - 1, i64::MAX, -1 << 40][turn / 6 % 4];
+            vec![Row { wh, behaviour: Behaviour::OutOfRange, ..row }]
+        }
+        _ => vec![Row { wh: other_wh, send_ms: row.send_ms / 2, behaviour: Behaviour::Forged, ..row }, row],
+    }
+}
+
+/// At least one operator, and not all.
+fn some(threshold: Threshold, rng: &mut ChaCha8Rng) -> OperatorSet {
+    let count = rng.random_range(1..threshold.size());
+    threshold.operators().sample(rng, count).into_iter().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn a_scenario_is_uneven_complete_and_repeatable() {
+        let recipe = Recipe { meters: Some(20_000), all_behaviours: true, ..Recipe::default() };
+        let scenario = recipe.generate().unwrap();
+        assert_eq!(scenario, recipe.generate().unwrap());
+        assert_ne!(scenario, Recipe { seed: 1, ..recipe }.generate().unwrap());
+
+        let mut sizes = vec![0; scenario.districts.len()];
+        scenario.meters.iter().for_each(|meter| sizes[meter.district] += 1);
+        assert!(sizes.iter().all(|&size| size > 0) && sizes[0] > 2000);
+        assert!(sizes.iter().filter(|&&size| size < 50).sum::<usize>() > 50, "the small ones form a pool");
+        let name = |row: &Row| row.behaviour.to_string().split(':').next().unwrap().to_owned();
+        assert_eq!(scenario.rows.iter().map(name).collect::<BTreeSet<_>>().len(), 8);
+
+        let folder = tempfile::tempdir().unwrap();
+        scenario.write(folder.path()).unwrap();
+        assert_eq!(Scenario::load(folder.path(), Threshold::new(7).unwrap()).unwrap().rows, scenario.rows);
+    }
+
+    #[test]
+    fn any_number_of_meters_fits_any_number_of_districts() {
+        for (meters, districts) in [(1, 1), (5, 5), (60, 4), (100, 99), (537, 4), (1000, 400)] {
+            let recipe = Recipe { meters: Some(meters), districts: Some(districts), ..Recipe::default() };
+            let scenario = recipe.generate().unwrap();
+            let used: BTreeSet<_> = scenario.meters.iter().map(|meter| meter.district).collect();
+            assert_eq!((scenario.meters.len(), used.len()), (meters, districts));
+        }
+    }
+
+    #[test]
+    fn the_last_burst_ends_at_the_cutoff() {
+        let recipe = Recipe { meters: Some(500), cutoff_s: 60.0, burst: Burst::Last, ..Recipe::default() };
+        assert!(recipe.generate().unwrap().rows.iter().all(|row| (55_000..60_000).contains(&row.send_ms)));
+    }
+}

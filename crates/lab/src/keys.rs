@@ -1,0 +1,83 @@
+//! Lab keys. All follow from one seed, so machines that share nothing else agree on them.
+//!
+//! Whoever knows the seed can open every reading. They are for experiments and nothing else.
+
+use crate::scenario::Script;
+use anyhow::Result;
+use gridsum_crypto::hash;
+use gridsum_meter::{MeterSecret, Recipient};
+use gridsum_protocol::committee::{Committee, Terms};
+use gridsum_protocol::keys::OperatorSecrets;
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::{Hash, MeterId, Operator, Slice, Threshold, UnixMs};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+/// Every secret of a committee and of its meters.
+#[derive(Clone, Copy, Debug)]
+pub struct Keys {
+    /// Where they all come from.
+    pub seed: u64,
+    /// The size of the committee.
+    pub threshold: Threshold,
+}
+
+impl Keys {
+    /// One meter's secret.
+    pub fn meter(&self, meter: MeterId) -> MeterSecret {
+        self.meter_secret("gridsum/1 lab meter", meter)
+    }
+
+    /// The secret of someone who poses as this meter.
+    pub fn forger(&self, meter: MeterId) -> MeterSecret {
+        self.meter_secret("gridsum/1 lab forger", meter)
+    }
+
+    /// Each operator's secrets, operator 1 first.
+    pub fn operators(&self) -> Vec<OperatorSecrets> {
+        self.unplaced().operators
+    }
+
+    /// See [`Committee::keyset`]. It is the same for every roster, schedule and address.
+    pub fn keyset(&self) -> Hash {
+        self.terms().keyset()
+    }
+
+    /// What meters need to make reports before there is a committee file.
+    pub fn recipient(&self) -> Result<Recipient> {
+        Ok(Recipient::new(&self.terms())?)
+    }
+
+    /// Terms with the real keys, and placeholders for all else.
+    pub fn terms(&self) -> Terms {
+        self.unplaced().terms
+    }
+
+    /// Signs the committee file. `addresses` gives each worker's peer address and URL.
+    pub fn committee(
+        &self,
+        script: &Script,
+        zero: UnixMs,
+        roster: Hash,
+        slices: Slice,
+        addresses: impl Fn(Operator, Slice) -> (String, String),
+    ) -> Result<Committee> {
+        let mut rehearsal = Rehearsal::new(self.threshold, slices, roster, addresses, &mut self.rng());
+        rehearsal.terms.schedule = script.schedule(zero);
+        // A partition may leave all of a scenario's intervals undecided at once.
+        rehearsal.terms.notice_intervals = rehearsal.terms.notice_intervals.max(script.intervals + 1);
+        Ok(rehearsal.sign()?)
+    }
+
+    fn unplaced(&self) -> Rehearsal {
+        Rehearsal::new(self.threshold, 1, Hash::default(), |_, _| Default::default(), &mut self.rng())
+    }
+
+    fn rng(&self) -> ChaCha20Rng {
+        ChaCha20Rng::from_seed(hash("gridsum/1 lab committee", &[&self.seed.to_le_bytes()]).0)
+    }
+
+    fn meter_secret(&self, tag: &str, meter: MeterId) -> MeterSecret {
+        MeterSecret::from_bytes(hash(tag, &[&self.seed.to_le_bytes(), &meter.to_le_bytes()]).0)
+    }
+}

@@ -1,0 +1,25 @@
+//! The lab: everything that is needed to put a committee to work, and to make its life hard.
+//!
+//! A [`scenario`] says what meters do and which faults strike; [`generate`] makes one. From one seed come all
+//! the [`keys`], and from those the nodes' [`provisions`] and the reports of a [`fleet`]. A [`testbed`] runs the
+//! nodes, each in its [`folder`], and strikes them; those that skew or lie are [`tapped`]. An [`observer`]
+//! fetches the totals, and what happened goes in a [`record`].
+//!
+//! [`run`] does all this on one machine, [`remote`] on many, and the [`demo`] for show.
+
+pub mod cache;
+pub mod clock;
+pub mod demo;
+pub mod fleet;
+pub mod folder;
+pub mod gather;
+pub mod generate;
+pub mod keys;
+pub mod observer;
+pub mod provisions;
+pub mod record;
+pub mod remote;
+pub mod run;
+pub mod scenario;
+pub mod tapped;
+pub mod testbed;

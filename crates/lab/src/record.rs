@@ -1,0 +1,247 @@
+//! The record of a run: plain files that anyone can check.
+
+use crate::clock::Ms;
+use crate::observer::Observed;
+use crate::scenario::digits;
+use anyhow::{Context, Result};
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::{Hash, Interval, MeterId, OperatorSet};
+use serde::Serialize;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+/// The first line of `outcomes.csv`.
+pub const OUTCOMES_HEADER: &str = "meter,interval,wh,report_id,sent_ms,outcome,outcome_ms,ackers";
+
+/// One row of `outcomes.csv`. Its times count from the interval's close.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The meter.
+    pub meter: MeterId,
+    /// The interval.
+    pub interval: Interval,
+    /// The reading.
+    pub wh: i64,
+    /// The report's id.
+    pub report: Hash,
+    /// When it was first sent.
+    pub sent_ms: Ms,
+    /// The final answer and when it came, if one did.
+    pub verdict: Option<(Verdict, Ms)>,
+    /// Whose acks verified.
+    pub ackers: OperatorSet,
+}
+
+impl Outcome {
+    /// The time from the first send to the ack that saved it.
+    pub fn ack_ms(&self) -> Option<Ms> {
+        self.verdict.filter(|(verdict, _)| *verdict == Verdict::Saved).map(|(_, time)| time - self.sent_ms)
+    }
+}
+
+/// `summary.json`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Summary {
+    /// What the meters saw.
+    #[serde(flatten)]
+    pub fleet: FleetFigures,
+    /// For each interval, from its close to the first verified system total.
+    pub publish_ms: Vec<Option<Ms>>,
+    /// Operator 1 first. Empty when the committee ran elsewhere.
+    pub aggregators: Vec<Usage>,
+    /// From the start of the command to time zero.
+    pub setup_s: f64,
+    /// In the scenario's order.
+    pub faults: Vec<Struck>,
+}
+
+/// What a fleet saw.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct FleetFigures {
+    /// Distinct readings sent.
+    pub readings: usize,
+    /// How many of them were saved.
+    pub saved: usize,
+    /// From the first send to the fifth ack.
+    pub ack_ms: Percentiles,
+    /// What cannot be worked out from the outcomes, so is missing if they were gathered from other machines.
+    #[serde(flatten)]
+    pub own: Option<OwnFigures>,
+}
+
+/// What a fleet knows of itself.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct OwnFigures {
+    /// The furthest that a send fell behind its time. If this is large, the fleet needs more machine.
+    pub send_lag_ms_max: Ms,
+    /// Reports that were both saved and rejected, on different sends. Any is a broken promise.
+    pub contradictions: usize,
+    /// Bytes from meters to aggregators.
+    pub meter_bytes_out: u64,
+    /// Bytes from aggregators to meters.
+    pub meter_bytes_in: u64,
+}
+
+/// The spread of some waits. All zero if there are none.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Percentiles {
+    /// The median.
+    pub p50: Ms,
+    /// Only one in a hundred is longer.
+    pub p99: Ms,
+    /// The longest.
+    pub max: Ms,
+}
+
+impl Percentiles {
+    /// By nearest rank.
+    pub fn of(mut waits: Vec<Ms>) -> Self {
+        waits.sort_unstable();
+        let rank = |percent: usize| (waits.len() * percent).div_ceil(100).saturating_sub(1);
+        let at = |percent| waits.get(rank(percent)).copied().unwrap_or_default();
+        Self { p50: at(50), p99: at(99), max: at(100) }
+    }
+}
+
+/// What one aggregator used, over all its workers and restarts.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Usage {
+    /// Processor time after time zero.
+    pub cpu_s: f64,
+    /// The sum of its workers' peaks.
+    pub peak_rss_mb: f64,
+    /// Received over TCP after time zero.
+    pub bytes_in: u64,
+    /// Sent over TCP after time zero.
+    pub bytes_out: u64,
+    /// The sum of the largest sizes of its data folders.
+    pub disk_bytes: u64,
+}
+
+impl std::ops::Add for Usage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let round = |value: f64| (value * 1000.0).round() / 1000.0;
+        Self {
+            cpu_s: round(self.cpu_s + other.cpu_s),
+            peak_rss_mb: round(self.peak_rss_mb + other.peak_rss_mb),
+            bytes_in: self.bytes_in + other.bytes_in,
+            bytes_out: self.bytes_out + other.bytes_out,
+            disk_bytes: self.disk_bytes + other.disk_bytes,
+        }
+    }
+}
+
+/// What became of a fault.
+#[derive(Clone, Debug, Serialize)]
+pub struct Struck {
+    /// Its kind.
+    pub kind: &'static str,
+    /// Its victims.
+    pub nodes: Vec<u8>,
+    /// When it really struck, unless the run ended first.
+    pub struck_s: Option<f64>,
+    /// When it really ended, if it did.
+    pub ended_s: Option<f64>,
+    /// For liars, how many lies they told.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lies_sent: Option<u64>,
+}
+
+/// Writes `outcomes.csv`, or a part of it.
+pub fn write_outcomes(path: &Path, outcomes: impl Iterator<Item = Outcome>) -> Result<()> {
+    write(path, |file| {
+        writeln!(file, "{OUTCOMES_HEADER}")?;
+        for Outcome { meter, interval, wh, report, sent_ms, verdict, ackers } in outcomes {
+            let name = match verdict {
+                Some((Verdict::Saved, _)) => "saved",
+                Some((Verdict::Late, _)) => "late",
+                Some((Verdict::Conflict, _)) => "conflict",
+                Some((Verdict::Invalid, _)) => "invalid",
+                None => "none",
+            };
+            let time = verdict.map(|(_, time)| time.to_string()).unwrap_or_default();
+            let (report, ackers) = (hex::encode(report.0), digits(ackers));
+            writeln!(file, "{meter},{interval},{wh},{report},{sent_ms},{name},{time},{ackers}")?;
+        }
+        Ok(())
+    })
+}
+
+/// Writes `totals.jsonl` and `included.csv`.
+pub fn write_observed(folder: &Path, intervals: &[Observed]) -> Result<()> {
+    write(&folder.join("totals.jsonl"), |file| write_totals(file, intervals))?;
+    write(&folder.join("included.csv"), |file| write_included(file, intervals))
+}
+
+/// Writes `summary.json`.
+pub fn write_summary(folder: &Path, summary: &Summary) -> Result<()> {
+    write(&folder.join("summary.json"), |file| {
+        Ok(writeln!(file, "{}", serde_json::to_string_pretty(summary)?)?)
+    })
+}
+
+fn write_totals(file: &mut impl Write, intervals: &[Observed]) -> Result<()> {
+    #[derive(Serialize)]
+    struct Line<'a> {
+        interval: Interval,
+        district: Option<&'a str>,
+        status: &'static str,
+        wh: Option<i64>,
+        meters: u64,
+        signers: &'a [u8],
+        from: u8,
+        seen_ms: Ms,
+    }
+    for sighting in intervals.iter().flat_map(|observed| &observed.sightings) {
+        let signatures = &sighting.publication.signed.signatures;
+        let mut signers: Vec<_> = signatures.iter().map(|signature| signature.operator.0).collect();
+        signers.sort_unstable();
+        for statement in &sighting.publication.statements {
+            let line = Line {
+                interval: sighting.publication.interval(),
+                district: statement.district.as_deref(),
+                status: if statement.wh().is_some() { "published" } else { "refused" },
+                wh: statement.wh(),
+                meters: statement.counted,
+                signers: &signers,
+                from: sighting.from.0,
+                seen_ms: sighting.seen_ms,
+            };
+            serde_json::to_writer(&mut *file, &line)?;
+            writeln!(file)?;
+        }
+    }
+    Ok(())
+}
+
+fn write_included(file: &mut impl Write, intervals: &[Observed]) -> Result<()> {
+    let mut writer = csv::Writer::from_writer(file);
+    writer.write_record(["interval", "district", "meter", "report_id"])?;
+    for observed in intervals {
+        let Some(first) = observed.sightings.first() else { continue };
+        for (position, statement) in first.publication.districts().iter().enumerate() {
+            for listed in observed.lists.iter().filter_map(|districts| districts.get(position)).flatten() {
+                let interval = first.publication.interval();
+                writer.serialize((
+                    interval,
+                    &statement.district,
+                    listed.meter,
+                    hex::encode(listed.report.0),
+                ))?;
+            }
+        }
+    }
+    Ok(writer.flush()?)
+}
+
+fn write(path: &Path, fill: impl FnOnce(&mut BufWriter<File>) -> Result<()>) -> Result<()> {
+    let write = || {
+        let mut file = BufWriter::with_capacity(1 << 20, File::create(path)?);
+        fill(&mut file)?;
+        anyhow::Ok(file.flush()?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

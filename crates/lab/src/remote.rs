@@ -1,0 +1,201 @@
+//! A run on many machines that share no disk. Each derives what it needs from the scenario and the seed.
+
+use crate::cache::Cache;
+use crate::clock::{Clock, Ms};
+use crate::fleet::{Fleet, Part, Sortie};
+use crate::folder::{Addresses, NodeFolder};
+use crate::gather::{self, Gatherer};
+use crate::keys::Keys;
+use crate::observer::{Observed, Observer};
+use crate::provisions::Provisions;
+use crate::record::{self, FleetFigures, Summary};
+use crate::run::Ending;
+use crate::scenario::Scenario;
+use anyhow::{Context, Result, ensure};
+use gridsum_client::access::Access;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::{Operator, OperatorSet, Slice, UnixMs};
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::time::timeout;
+
+/// How long a node that is still starting has to serve its committee file.
+const COMMITTEE_PATIENCE: Duration = Duration::from_secs(300);
+/// How long the observer waits for operators that lag. It cannot know which of them are meant to be down.
+const STRAGGLERS: Duration = Duration::from_secs(10);
+const UPLOAD_DELAY_MS: Ms = 3000;
+/// Parts give up at the deadline, and then still have to upload.
+const UPLOADS: Duration = Duration::from_secs(60);
+
+/// Where a worker runs: `HOST[:PORT[:PEER_PORT]]`. It serves HTTP on 7400, and its peers on the port after that.
+#[derive(Clone, Debug)]
+pub struct Host {
+    name: String,
+    port: u16,
+    peer_port: u16,
+}
+
+impl std::str::FromStr for Host {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut fields = text.splitn(3, ':');
+        let name = fields.next().unwrap_or_default().to_owned();
+        let port = fields.next().map_or(Ok(7400), str::parse::<u16>).context("bad port")?;
+        let peer_port =
+            fields.next().map_or(Ok(port.wrapping_add(1)), str::parse).context("bad peer port")?;
+        Ok(Self { name, port, peer_port })
+    }
+}
+
+/// One worker's place in a committee that is spread over machines.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    /// Every worker's host: operator 1's workers in order, then operator 2's, and so on.
+    pub hosts: Vec<Host>,
+    /// This worker's position among them.
+    pub position: usize,
+}
+
+impl Placement {
+    /// The slow step: the roster and this worker's pads, unless the cache has them.
+    pub fn provision(&self, scenario: &Scenario, keys: Keys, cache: &Cache) -> Result<Provisions> {
+        let (hosts, operators) = (self.hosts.len(), keys.threshold.size());
+        ensure!(
+            hosts > 0 && hosts % operators == 0,
+            "{hosts} hosts cannot be shared by {operators} operators"
+        );
+        ensure!(self.position < hosts, "there is no host {} among {hosts}; they count from 0", self.position);
+        let slices = Slice::try_from(hosts / operators)?;
+        Provisions::prepare(scenario, keys, slices, Some(self.worker(slices)), cache)
+    }
+
+    /// The quick step: signs the committee file for this time zero, and fills the worker's folder afresh.
+    pub fn install(
+        &self,
+        folder: &NodeFolder,
+        provisions: &Provisions,
+        scenario: &Scenario,
+        zero: UnixMs,
+        threads: Option<usize>,
+    ) -> Result<Committee> {
+        let committee = provisions.committee(&scenario.script, zero, |operator, slice| {
+            let Host { name, port, peer_port } =
+                &self.hosts[operator.index() * usize::from(provisions.slices) + usize::from(slice)];
+            (format!("{name}:{peer_port}"), format!("http://{name}:{port}"))
+        })?;
+        let Host { port, peer_port, .. } = self.hosts[self.position];
+        let [listen, peer_listen] =
+            [port, peer_port].map(|port| SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)));
+        let addresses = Addresses { listen, peer_listen, detours: Vec::new() };
+        folder.fill(provisions, &committee, self.worker(provisions.slices), addresses, threads)?;
+        folder.write_faults(&scenario.script.faults)?;
+        Ok(committee)
+    }
+
+    fn worker(&self, slices: Slice) -> (Operator, Slice) {
+        let slices = usize::from(slices);
+        (Operator((self.position / slices + 1) as u8), (self.position % slices) as Slice)
+    }
+}
+
+/// Reads a committee file, or fetches it if `source` is a node's URL.
+pub async fn committee(source: &str) -> Result<Arc<Committee>> {
+    if !source.contains("://") {
+        let read = || anyhow::Ok(Committee::from_toml(&fs::read_to_string(source)?)?);
+        return Ok(Arc::new(read().with_context(|| source.to_owned())?));
+    }
+    let http = Access::default().client()?.timeout(Duration::from_secs(10)).build()?;
+    let url = format!("{}/v1/committee", source.trim_end_matches('/'));
+    let deadline = Instant::now() + COMMITTEE_PATIENCE;
+    loop {
+        match async { http.get(&url).send().await?.error_for_status()?.bytes().await }.await {
+            Ok(body) => return Ok(Arc::new(Committee::new(serde_json::from_slice(&body).context(url)?)?)),
+            Err(error) if error.is_builder() || Instant::now() > deadline => return Err(error).context(url),
+            Err(_) => tokio::time::sleep(Duration::from_millis(rand::random_range(100..500))).await,
+        }
+    }
+}
+
+/// One part of a fleet, ready to meet a committee that is already running.
+pub struct Detachment<'a> {
+    /// The scenario that it is a part of.
+    pub scenario: &'a Scenario,
+    /// Which part, unless it is the whole.
+    pub part: Option<Part>,
+    /// Whether each report goes to each operator as a request of its own.
+    pub direct: bool,
+    /// The gatherer's URL, if there is one.
+    pub upload: Option<&'a str>,
+}
+
+impl Detachment<'_> {
+    /// Plays the part and writes its outcomes.
+    pub async fn play(&self, fleet: Fleet, committee: Arc<Committee>, out: &Path) -> Result<FleetFigures> {
+        let clock = clock(&committee, self.scenario)?;
+        if clock.now() > 0 {
+            tracing::warn!("time zero was {} ms ago, so the first sends are behind their time", clock.now());
+        }
+        fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
+        let sortie = Sortie::launch(fleet, committee, self.direct)?;
+        if timeout(clock.until(self.scenario.deadline_ms()), sortie.finished()).await.is_err() {
+            tracing::warn!("some meters had no final answer by the deadline");
+        }
+        let path =
+            out.join(self.part.map_or("outcomes.csv".into(), |part| format!("outcomes-{}.csv", part.index)));
+        record::write_outcomes(&path, sortie.outcomes())?;
+        if let Some(url) = self.upload {
+            // Any sooner, it would compete with what is being measured.
+            clock.sleep_until(self.scenario.last_work_ms() + UPLOAD_DELAY_MS).await;
+            gather::upload(url, self.part.unwrap_or(Part::WHOLE).index, &path).await?;
+        }
+        let _ = timeout(STRAGGLERS, sortie.idle()).await;
+        Ok(sortie.figures())
+    }
+}
+
+/// Watches a committee and writes the rest of the record. With `gather`, it also receives that many parts.
+pub async fn observe(
+    scenario: &Scenario,
+    committee: Arc<Committee>,
+    gather: Option<(SocketAddr, usize)>,
+    out: &Path,
+) -> Result<Ending> {
+    fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
+    fs::write(out.join("committee.toml"), committee.to_toml())?;
+    let clock = clock(&committee, scenario)?;
+    let gatherer = match gather {
+        Some((address, parts)) => Some(Gatherer::start(address, parts, out).await?),
+        None => None,
+    };
+    let (everyone, deadline_ms) = (committee.threshold().operators().collect(), scenario.deadline_ms());
+    let observer = Observer::start(committee, scenario.script.intervals)?;
+    let mut complete =
+        timeout(clock.until(deadline_ms), observer.complete(OperatorSet::default())).await.is_ok();
+    let mut fleet = FleetFigures::default();
+    if let Some(gatherer) = gatherer {
+        if timeout(clock.until(deadline_ms) + UPLOADS, gatherer.complete()).await.is_err() {
+            tracing::error!("parts {:?} never sent their outcomes", gatherer.missing());
+            complete = false;
+        }
+        fleet = gatherer.figures()?;
+    }
+    let _ = timeout(STRAGGLERS, observer.complete(everyone)).await;
+
+    let observed = observer.finish();
+    let publish_ms = observed.iter().map(Observed::publish_ms).collect();
+    let summary = Summary { fleet, publish_ms, aggregators: Vec::new(), setup_s: 0.0, faults: Vec::new() };
+    record::write_observed(out, &observed)?;
+    record::write_summary(out, &summary)?;
+    Ok(Ending { summary, complete })
+}
+
+fn clock(committee: &Committee, scenario: &Scenario) -> Result<Clock> {
+    let zero = committee.schedule().first_close_ms;
+    let same = *committee.schedule() == scenario.script.schedule(zero);
+    ensure!(same, "the committee's interval or cutoff is not the scenario's");
+    Ok(Clock { zero })
+}

@@ -1,0 +1,93 @@
+//! A scenario: a folder that says what every meter does and which faults strike.
+
+mod behaviour;
+mod fault;
+mod script;
+mod tables;
+
+pub use behaviour::{Behaviour, digits};
+pub use fault::{Fault, FaultKind, Strategy};
+pub use script::Script;
+
+use crate::clock::Ms;
+use anyhow::{Context, Result};
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::{Interval, MeterId, Threshold};
+use std::fs;
+use std::path::Path;
+
+/// The three files of a scenario, in memory.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scenario {
+    /// The timetable and the faults.
+    pub script: Script,
+    /// The districts' names.
+    pub districts: Vec<String>,
+    /// The meters, each once.
+    pub meters: Vec<Meter>,
+    /// What they send. A meter may have any number of rows for an interval.
+    pub rows: Vec<Row>,
+}
+
+/// One row of `meters.csv`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Meter {
+    /// Its number.
+    pub id: MeterId,
+    /// A position in [`Scenario::districts`].
+    pub district: usize,
+    /// What it may report.
+    pub class: Class,
+}
+
+/// One row of `readings.csv`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Row {
+    /// A position in [`Scenario::meters`].
+    pub meter: usize,
+    /// The interval.
+    pub interval: Interval,
+    /// Net energy, negative for export.
+    pub wh: i64,
+    /// When the meter first sends, counted from the interval's close.
+    pub send_ms: Ms,
+    /// How it sends.
+    pub behaviour: Behaviour,
+}
+
+impl Scenario {
+    /// Reads a folder, for a committee of the given size.
+    pub fn load(folder: &Path, threshold: Threshold) -> Result<Self> {
+        let script = Script::load(&folder.join("scenario.toml"), threshold)?;
+        let (districts, meters) = tables::read_meters(&folder.join("meters.csv"))?;
+        let rows = tables::read_rows(&folder.join("readings.csv"), &meters, script.intervals, threshold)?;
+        Ok(Self { script, districts, meters, rows })
+    }
+
+    /// Writes a folder.
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        let write = || {
+            fs::create_dir_all(folder)?;
+            fs::write(folder.join("scenario.toml"), self.script.to_toml())?;
+            tables::write_meters(&folder.join("meters.csv"), self)?;
+            tables::write_rows(&folder.join("readings.csv"), self)
+        };
+        write().with_context(|| format!("cannot write the scenario to {}", folder.display()))
+    }
+
+    /// The last cutoff or send, counted from time zero.
+    pub fn last_work_ms(&self) -> Ms {
+        let last_send =
+            |row: &Row| self.script.close_ms(row.interval) + row.send_ms + row.behaviour.last_send_ms();
+        let last_cutoff = self.script.close_ms(self.script.intervals - 1) + self.script.cutoff_ms;
+        self.rows.iter().map(last_send).fold(last_cutoff, Ms::max)
+    }
+
+    /// When a run stops waiting: three minutes after the last cutoff, send or change of fault.
+    pub fn deadline_ms(&self) -> Ms {
+        self.script.faults.iter().flat_map(Fault::changes).fold(self.last_work_ms(), Ms::max) + 180_000
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,131 @@
+//! `meters.csv` and `readings.csv`.
+
+use super::behaviour::milliseconds;
+use super::{Behaviour, Meter, Row, Scenario};
+use anyhow::{Context, Result, bail, ensure};
+use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, DISTRICTS_MAX};
+use gridsum_protocol::{Interval, Threshold};
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
+use std::str::FromStr;
+
+const METERS: [&str; 3] = ["meter", "district", "class"];
+const READINGS: [&str; 5] = ["meter", "interval", "wh", "send_ms", "behaviour"];
+
+pub(super) fn read_meters(path: &Path) -> Result<(Vec<String>, Vec<Meter>)> {
+    let (mut names, mut meters) = (Vec::new(), Vec::new());
+    let mut positions = HashMap::new();
+    let mut seen = HashSet::new();
+    read_table(path, METERS, |[meter, name, class]| {
+        let id = number("meter", meter)?;
+        ensure!(seen.insert(id), "meter {id} is listed twice");
+        let class = match class.trim() {
+            "household" => Class::Household,
+            "industrial" => Class::Industrial,
+            other => bail!("class {other:?} is neither household nor industrial"),
+        };
+        if !positions.contains_key(name) {
+            let fits = (1..=DISTRICT_NAME_MAX).contains(&name.len());
+            ensure!(fits, "a district's name must be 1 to {DISTRICT_NAME_MAX} bytes long");
+            ensure!(names.len() < DISTRICTS_MAX, "there may be at most {DISTRICTS_MAX} districts");
+            positions.insert(name.to_owned(), names.len());
+            names.push(name.to_owned());
+        }
+        meters.push(Meter { id, district: positions[name], class });
+        Ok(())
+    })?;
+    Ok((names, meters))
+}
+
+pub(super) fn read_rows(
+    path: &Path,
+    meters: &[Meter],
+    intervals: Interval,
+    threshold: Threshold,
+) -> Result<Vec<Row>> {
+    let positions: HashMap<_, _> = meters.iter().map(|meter| meter.id).zip(0..).collect();
+    let mut rows = Vec::new();
+    read_table(path, READINGS, |[meter, interval, wh, send_ms, behaviour]| {
+        let id = number("meter", meter)?;
+        let row = Row {
+            meter: *positions.get(&id).with_context(|| format!("meter {id} is not in meters.csv"))?,
+            interval: number("interval", interval)?,
+            wh: number("wh", wh)?,
+            send_ms: milliseconds(send_ms.trim()).context("send_ms")?,
+            behaviour: behaviour.trim().parse().with_context(|| format!("behaviour {behaviour:?}"))?,
+        };
+        ensure!(row.interval < intervals, "interval {interval} is not played: intervals = {intervals}");
+        if let Some(node) = row.behaviour.named().iter().find(|&node| !threshold.has(node)) {
+            bail!("{behaviour} names aggregator {node}, but there are {}", threshold.size());
+        }
+        check_range(&row, meters[row.meter].class)?;
+        rows.push(row);
+        Ok(())
+    })?;
+    Ok(rows)
+}
+
+fn check_range(row: &Row, class: Class) -> Result<()> {
+    let range = class.range();
+    let outside = [row.wh].into_iter().chain(row.behaviour.second_wh()).find(|wh| !range.contains(wh));
+    match (row.behaviour, outside) {
+        (Behaviour::OutOfRange, None) => bail!("{} Wh is inside the meter's class, not out of range", row.wh),
+        (Behaviour::OutOfRange | Behaviour::Forged | Behaviour::BadShare(_), _) | (_, None) => Ok(()),
+        (_, Some(wh)) => bail!(
+            "{wh} Wh is outside the meter's class ({} to {}); change the class, or mark it out-of-range",
+            range.start(),
+            range.end()
+        ),
+    }
+}
+
+/// Hands `each` the named columns of every row, and puts the place in front of any error.
+fn read_table<const N: usize>(
+    path: &Path,
+    columns: [&str; N],
+    mut each: impl FnMut([&str; N]) -> Result<()>,
+) -> Result<()> {
+    let place = |line: u64| format!("{}, line {line}", path.display());
+    let mut reader = csv::ReaderBuilder::new()
+        .flexible(true)
+        .from_path(path)
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    let header = reader.headers().with_context(|| place(1))?.clone();
+    let mut positions = [0; N];
+    for (position, column) in positions.iter_mut().zip(columns) {
+        *position = header.iter().position(|name| name.trim() == column).with_context(|| {
+            format!("{}: no column {column:?}; the header must be {}", place(1), columns.join(","))
+        })?;
+    }
+    let mut record = csv::StringRecord::new();
+    while reader.read_record(&mut record).with_context(|| path.display().to_string())? {
+        let place = || place(record.position().map_or(0, csv::Position::line));
+        ensure!(record.len() == header.len(), "{}: {} fields, not {}", place(), record.len(), header.len());
+        each(positions.map(|position| &record[position])).with_context(place)?;
+    }
+    Ok(())
+}
+
+fn number<T: FromStr>(column: &str, text: &str) -> Result<T> {
+    let number = text.trim().parse().ok();
+    number.with_context(|| format!("{column} {text:?} is not a whole number that fits the column"))
+}
+
+pub(super) fn write_meters(path: &Path, scenario: &Scenario) -> Result<()> {
+    let mut writer = csv::Writer::from_path(path)?;
+    writer.write_record(METERS)?;
+    for meter in &scenario.meters {
+        writer.serialize((meter.id, &scenario.districts[meter.district], meter.class))?;
+    }
+    Ok(writer.flush()?)
+}
+
+pub(super) fn write_rows(path: &Path, scenario: &Scenario) -> Result<()> {
+    let mut writer = csv::Writer::from_path(path)?;
+    writer.write_record(READINGS)?;
+    for row in &scenario.rows {
+        let meter = scenario.meters[row.meter].id;
+        writer.serialize((meter, row.interval, row.wh, row.send_ms, row.behaviour.to_string()))?;
+    }
+    Ok(writer.flush()?)
+}

@@ -1,0 +1,53 @@
+//! Ports for processes that have to find them free again after a restart.
+
+use anyhow::{Result, bail};
+use rand::RngExt;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+
+const PORT_MIN: u16 = 10_000;
+
+/// A TCP port on loopback that is ours until this is dropped.
+///
+/// It lies outside the range from which the kernel picks, so no outgoing connection lands on it. Other runs
+/// keep off it because we hold the UDP port of the same number: a lock that even SIGKILL releases.
+#[derive(Debug)]
+pub struct Port {
+    address: SocketAddr,
+    _lock: UdpSocket,
+}
+
+impl Port {
+    /// Finds and reserves one.
+    pub fn reserve() -> Result<Self> {
+        let ephemeral = ephemeral_range().unwrap_or(32_768..=60_999);
+        for attempt in 0..20_000 {
+            let address =
+                SocketAddr::from((Ipv4Addr::LOCALHOST, rand::rng().random_range(PORT_MIN..=u16::MAX)));
+            // Some machines make every port ephemeral, and then one of those has to do.
+            if ephemeral.contains(&address.port()) && attempt < 10_000 {
+                continue;
+            }
+            if let Ok(lock) = UdpSocket::bind(address)
+                && is_free(address)
+            {
+                return Ok(Self { address, _lock: lock });
+            }
+        }
+        bail!("cannot find a free port on 127.0.0.1")
+    }
+
+    /// Its address.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+fn is_free(address: SocketAddr) -> bool {
+    TcpListener::bind(address).is_ok()
+}
+
+fn ephemeral_range() -> Option<std::ops::RangeInclusive<u16>> {
+    let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let mut bounds = text.split_whitespace().map(|bound| bound.parse().ok());
+    Some(bounds.next()??..=bounds.next()??)
+}

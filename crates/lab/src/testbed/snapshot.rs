@@ -1,0 +1,96 @@
+//! A copy of a running node's data folder, as a crash would have left it.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
+
+/// Larger files are logs that only grow, or caches that are replaced whole, so an open handle and a length pin
+/// their contents. Smaller ones may be rewritten in place.
+const COPY_AT_ONCE_BYTES_MAX: u64 = 4 << 20;
+
+/// A copy that may still be in the making.
+pub(super) struct Snapshot {
+    folder: PathBuf,
+    copier: JoinHandle<io::Result<()>>,
+}
+
+impl Snapshot {
+    /// Starts to copy `source`, which must not change during this call. However large it is, that is a moment.
+    pub fn take(source: &Path, folder: PathBuf) -> io::Result<Self> {
+        let mut later = Vec::new();
+        fs::create_dir_all(&folder)?;
+        walk(source, &mut |path, metadata| {
+            let target = folder.join(path.strip_prefix(source).map_err(io::Error::other)?);
+            match metadata.len() {
+                _ if metadata.is_dir() => fs::create_dir(target)?,
+                ..=COPY_AT_ONCE_BYTES_MAX => _ = fs::copy(path, target)?,
+                length => later.push((File::open(path)?.take(length), target)),
+            }
+            Ok(())
+        })?;
+        let copy = |(mut file, target): (io::Take<File>, _)| {
+            io::copy(&mut file, &mut File::create(target)?).map(drop)
+        };
+        Ok(Self { folder, copier: std::thread::spawn(move || later.into_iter().try_for_each(copy)) })
+    }
+
+    /// Moves the copy to `target`, which must not exist.
+    pub fn restore(self, target: &Path) -> io::Result<()> {
+        self.copier.join().map_err(|_| io::Error::other("the copy failed"))??;
+        fs::rename(self.folder, target)
+    }
+}
+
+/// The bytes in a folder, as far as they can be counted while it changes.
+pub(super) fn size(folder: &Path) -> u64 {
+    let mut bytes = 0;
+    let _ = walk(folder, &mut |_, metadata| {
+        bytes += if metadata.is_file() { metadata.len() } else { 0 };
+        Ok(())
+    });
+    bytes
+}
+
+/// Visits each folder before what is in it. A folder that does not exist is empty.
+fn walk(folder: &Path, visit: &mut impl FnMut(&Path, &fs::Metadata) -> io::Result<()>) -> io::Result<()> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        entries => entries?,
+    };
+    for entry in entries {
+        let path = entry?.path();
+        let metadata = fs::metadata(&path)?;
+        visit(&path, &metadata)?;
+        if metadata.is_dir() {
+            walk(&path, visit)?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::Write;
+
+    #[test]
+    fn later_writes_and_deletions_do_not_reach_the_copy() {
+        let root = tempfile::tempdir().unwrap();
+        let (data, restored) = (root.path().join("data"), root.path().join("restored"));
+        let log = vec![7; COPY_AT_ONCE_BYTES_MAX as usize + 1];
+        fs::create_dir_all(data.join("logs")).unwrap();
+        fs::write(data.join("logs/0"), &log).unwrap();
+        fs::write(data.join("state"), "old").unwrap();
+
+        let snapshot = Snapshot::take(&data, root.path().join("copy")).unwrap();
+        File::options().append(true).open(data.join("logs/0")).unwrap().write_all(b"more").unwrap();
+        fs::write(data.join("state"), "new").unwrap();
+        fs::remove_dir_all(&data).unwrap();
+
+        snapshot.restore(&restored).unwrap();
+        assert!(fs::read(restored.join("logs/0")).unwrap() == log);
+        assert_eq!(fs::read(restored.join("state")).unwrap(), b"old");
+        assert_eq!(size(&restored), log.len() as u64 + 3);
+    }
+}
