@@ -1,0 +1,43 @@
+//! Reports on disk. A round remembers only where each one is, so a backlog costs disk and not memory.
+
+use bytes::Bytes;
+use gridsum_protocol::report::Report;
+
+/// The most reports in a chunk: few enough that reading a chunk for one report is cheap.
+pub(crate) const CHUNK_REPORTS: usize = u32::BITS as usize;
+
+/// Counts a round's chunks from 0.
+pub type ChunkId = u32;
+
+/// Reports, each behind its length as a `u16`.
+#[derive(Clone, Debug)]
+pub struct Chunk(pub Bytes);
+
+impl Chunk {
+    pub(crate) fn new<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> Self {
+        let mut bytes = Vec::with_capacity(reports.clone().map(|report| 2 + report.bytes().len()).sum());
+        for report in reports {
+            bytes.extend_from_slice(&(report.bytes().len() as u16).to_le_bytes());
+            bytes.extend_from_slice(report.bytes());
+        }
+        Self(bytes.into())
+    }
+
+    /// The report at a position, if the chunk has a well-formed one there.
+    pub fn report(&self, position: usize) -> Option<Report> {
+        let mut rest = &self.0[..];
+        let mut reports = std::iter::from_fn(|| {
+            let (length, after) = rest.split_first_chunk()?;
+            rest = after;
+            rest.split_off(..usize::from(u16::from_le_bytes(*length)))
+        });
+        Report::decode(self.0.slice_ref(reports.nth(position)?)).ok()
+    }
+}
+
+/// Where one report is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    pub chunk: ChunkId,
+    pub position: u8,
+}

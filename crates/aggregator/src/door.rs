@@ -1,0 +1,217 @@
+//! The door: reports waiting to have their signatures checked, and the rule for when no more may join them.
+//!
+//! Nothing is known about a report until its signature is checked, so this is where floods land. Arrivals
+//! queue in flows that take turns, and a flow that is mostly forgeries is slowed to a trickle.
+
+use crate::{Source, Ticket, Tuning};
+use gridsum_protocol::UnixMs;
+use gridsum_protocol::lane::{Entry, Slot};
+use gridsum_protocol::report::Report;
+use std::collections::{BTreeMap, VecDeque};
+
+/// Enough to make a batch check cheap, and about as much work as one job of judging.
+const JOB_REPORTS: usize = 2048;
+/// How many one flow gives to a job before the next has its turn.
+const TURN_REPORTS: usize = 256;
+/// Some 400 MB. Past this, senders are told to try again.
+const DOOR_REPORTS_MAX: usize = 400_000;
+const FLOW_REPORTS_MAX: usize = DOOR_REPORTS_MAX / 4;
+/// Finding forgeries costs several times as much as checking good reports, so suspects get small jobs.
+const SUSPECT_JOB_REPORTS: usize = 128;
+const SUSPECT_REPORTS_MAX: usize = 8 * SUSPECT_JOB_REPORTS;
+/// How many flows' forgeries are remembered.
+const RECORDS_MAX: usize = 16_384;
+
+/// A report at the door.
+#[derive(Debug)]
+pub(crate) struct Arrival {
+    pub ticket: Ticket,
+    pub position: u16,
+    pub flow: Flow,
+    pub slot: Slot,
+    pub report: Report,
+}
+
+impl Arrival {
+    pub fn entry(&self) -> Entry {
+        Entry { slot: self.slot, id: self.report.id() }
+    }
+}
+
+/// A source has two flows, so that forgeries in a few meters' names do not slow the rest of a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Flow {
+    source: Source,
+    impersonated: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Door {
+    trusted: Line,
+    suspect: Line,
+    records: BTreeMap<Flow, Record>,
+    /// By slot: whether someone has forged a report in this meter's name.
+    impersonated: Vec<bool>,
+    /// Arrivals in jobs.
+    checking: usize,
+    checking_suspects: bool,
+    /// How long after the cutoff the current stretch ends, and how many new reports it has brought.
+    stretch: Option<(u64, usize)>,
+    shut: bool,
+}
+
+impl Door {
+    pub fn flow(&self, source: Source, slot: Slot) -> Flow {
+        Flow { source, impersonated: self.impersonated.get(slot as usize) == Some(&true) }
+    }
+
+    /// Queues an arrival. Returns false if there is no room.
+    pub fn push(&mut self, now: UnixMs, arrival: Arrival) -> bool {
+        if self.is_suspect(arrival.flow) {
+            self.suspect.push(now, arrival, SUSPECT_REPORTS_MAX, 8 * SUSPECT_REPORTS_MAX)
+        } else {
+            self.trusted.push(now, arrival, FLOW_REPORTS_MAX, DOOR_REPORTS_MAX)
+        }
+    }
+
+    /// Takes the arrivals for one job, and says whether they are suspects. Those have one job at a time.
+    pub fn take(&mut self, now: UnixMs, linger_ms: u64) -> Option<(Vec<Arrival>, bool)> {
+        let suspects = self.suspect.len > 0 && !self.checking_suspects;
+        let ready = self.trusted.len >= JOB_REPORTS / 2
+            || (self.trusted.len > 0 && now >= self.trusted.since + linger_ms);
+        let arrivals = match (suspects, ready) {
+            (true, _) => self.suspect.take(SUSPECT_JOB_REPORTS),
+            (false, true) => self.trusted.take(JOB_REPORTS),
+            (false, false) => return None,
+        };
+        self.checking += arrivals.len();
+        self.checking_suspects |= suspects;
+        Some((arrivals, suspects))
+    }
+
+    /// Notes that arrivals from [`Self::take`] have been dealt with.
+    pub fn release(&mut self, count: usize, suspects: bool) {
+        self.checking -= count;
+        self.checking_suspects &= !suspects;
+    }
+
+    /// Notes a good signature.
+    pub fn credit(&mut self, flow: Flow) {
+        if let Some(record) = self.records.get_mut(&flow) {
+            record.signed += 1;
+        }
+    }
+
+    /// Notes a forgery. If that makes its flow a suspect, returns what the flow had queued, to be turned away.
+    pub fn blame(&mut self, flow: Flow, slot: Slot) -> VecDeque<Arrival> {
+        if self.impersonated.len() <= slot as usize {
+            self.impersonated.resize(slot as usize + 1, false);
+        }
+        self.impersonated[slot as usize] = true;
+        if self.records.len() >= RECORDS_MAX {
+            self.records.pop_first();
+        }
+        self.records.entry(flow).or_default().forged += 1;
+        if self.is_suspect(flow) { self.trusted.remove(flow) } else { VecDeque::new() }
+    }
+
+    /// Notes a signed report that this worker had not seen.
+    pub fn note_fresh(&mut self) {
+        if let Some((_, fresh)) = &mut self.stretch {
+            *fresh += 1;
+        }
+    }
+
+    /// Shuts the door at the first lull after the cutoff.
+    ///
+    /// Reports sent just before the cutoff are still on their way at it, and for seconds if links are full.
+    /// Only new, signed reports hold the door, and it takes many, so neither junk nor a few meters can.
+    /// A large backlog holds it too, at no cost: the lane could not end yet anyway.
+    pub fn watch(&mut self, overtime_ms: u64, meters: usize, backlog: usize, tuning: &Tuning) {
+        let (ends, fresh) = *self.stretch.get_or_insert((overtime_ms + tuning.lull_ms, 0));
+        if overtime_ms >= ends {
+            self.shut |= fresh < (meters / 2000).max(16) && backlog < 4 * JOB_REPORTS;
+            self.stretch = Some((overtime_ms + tuning.lull_ms, 0));
+        }
+        self.shut |= overtime_ms >= tuning.overtime_ms;
+    }
+
+    pub fn shut(&mut self) {
+        self.shut = true;
+    }
+
+    pub fn is_shut(&self) -> bool {
+        self.shut
+    }
+
+    /// Arrivals that are queued or in jobs.
+    pub fn len(&self) -> usize {
+        self.trusted.len + self.suspect.len + self.checking
+    }
+
+    fn is_suspect(&self, flow: Flow) -> bool {
+        self.records.get(&flow).is_some_and(|record| record.forged >= 64 && record.forged > record.signed)
+    }
+}
+
+/// A flow's signatures since its first forgery.
+#[derive(Default)]
+struct Record {
+    signed: u64,
+    forged: u64,
+}
+
+/// Flows that take turns.
+#[derive(Default)]
+struct Line {
+    queues: BTreeMap<Flow, VecDeque<Arrival>>,
+    turns: VecDeque<Flow>,
+    len: usize,
+    /// When it was last empty.
+    since: UnixMs,
+}
+
+impl Line {
+    fn push(&mut self, now: UnixMs, arrival: Arrival, flow_max: usize, line_max: usize) -> bool {
+        let queued = self.queues.get(&arrival.flow).map_or(0, VecDeque::len);
+        // When the line is half full, only short queues may grow, so a few senders cannot fill it.
+        let flow_max = if self.len < line_max / 2 { flow_max } else { flow_max / 8 };
+        if queued >= flow_max || self.len >= line_max {
+            return false;
+        }
+        if self.len == 0 {
+            self.since = now;
+        }
+        if queued == 0 {
+            self.turns.push_back(arrival.flow);
+        }
+        self.queues.entry(arrival.flow).or_default().push_back(arrival);
+        self.len += 1;
+        true
+    }
+
+    fn take(&mut self, wanted: usize) -> Vec<Arrival> {
+        let mut arrivals = Vec::with_capacity(wanted.min(self.len));
+        while arrivals.len() < wanted
+            && let Some(flow) = self.turns.pop_front()
+            && let Some(queue) = self.queues.get_mut(&flow)
+        {
+            let count = queue.len().min(TURN_REPORTS).min(wanted - arrivals.len());
+            arrivals.extend(queue.drain(..count));
+            if queue.is_empty() {
+                self.queues.remove(&flow);
+            } else {
+                self.turns.push_back(flow);
+            }
+        }
+        self.len -= arrivals.len();
+        arrivals
+    }
+
+    fn remove(&mut self, flow: Flow) -> VecDeque<Arrival> {
+        let Some(queue) = self.queues.remove(&flow) else { return VecDeque::new() };
+        self.turns.retain(|other| *other != flow);
+        self.len -= queue.len();
+        queue
+    }
+}

@@ -1,0 +1,100 @@
+//! Asking peers for reports that their lanes mention.
+//!
+//! Each peer is asked only for what it mentioned itself, so a liar's phantoms delay nothing but its own lane.
+
+use crate::message::FETCH_REPORTS_MAX;
+use crate::table::{Key, Table};
+use gridsum_protocol::UnixMs;
+use std::collections::{BTreeMap, VecDeque};
+
+/// What one peer is being asked for.
+#[derive(Default)]
+pub(crate) struct Fetcher {
+    wants: VecDeque<Want>,
+    /// Wants that had to wait. They have their own queue, so that they hold up no new ones.
+    retries: VecDeque<Want>,
+    requests: BTreeMap<u32, Request>,
+    next_request: u32,
+}
+
+struct Want {
+    key: Key,
+    since: UnixMs,
+}
+
+struct Request {
+    keys: Vec<Key>,
+    /// `None` once the reply has come, and is being checked.
+    sent: Option<UnixMs>,
+}
+
+/// When, and how much, to ask.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    pub delay_ms: u64,
+    pub retry_ms: u64,
+    pub requests_max: usize,
+    /// After the decision, nothing else matters.
+    pub listed_only: bool,
+}
+
+impl Fetcher {
+    pub fn want(&mut self, now: UnixMs, key: Key) {
+        self.wants.push_back(Want { key, since: now });
+    }
+
+    /// Makes the next request, if one is due.
+    pub fn request(&mut self, now: UnixMs, table: &mut Table, pace: Pace) -> Option<(u32, &[Key])> {
+        // Replies are large and links may be full, so they get longer than other messages.
+        let overdue = |request: &Request| request.sent.is_some_and(|sent| sent + 4 * pace.retry_ms <= now);
+        while let Some((&number, _)) = self.requests.iter().find(|(_, request)| overdue(request)) {
+            self.finish(now, number, table);
+        }
+        if self.requests.len() >= pace.requests_max {
+            return None;
+        }
+        let needed =
+            |table: &Table, key: Key| table[key].is_lacking() && (table[key].listed || !pace.listed_only);
+        let mut keys = Vec::new();
+        while keys.len() < FETCH_REPORTS_MAX
+            && let Some(Want { key, .. }) = self.wants.pop_front_if(|want| want.since + pace.delay_ms <= now)
+        {
+            // Another peer gets one chance to deliver. Only one: it may be a liar that never will.
+            match (needed(table, key), table[key].asked) {
+                (true, true) => self.retries.push_back(Want { key, since: now }),
+                (true, false) => keys.push(key),
+                (false, _) => {}
+            }
+        }
+        while keys.len() < FETCH_REPORTS_MAX
+            && let Some(Want { key, .. }) =
+                self.retries.pop_front_if(|want| want.since + pace.retry_ms <= now)
+        {
+            keys.extend(needed(table, key).then_some(key));
+        }
+        if keys.is_empty() {
+            return None;
+        }
+        keys.iter().for_each(|&key| table[key].asked = true);
+        self.next_request = self.next_request.wrapping_add(1);
+        let request = self.requests.entry(self.next_request).or_insert(Request { keys, sent: Some(now) });
+        Some((self.next_request, &request.keys))
+    }
+
+    /// Whether a reply with this number and size is expected. Only the first is.
+    pub fn accept(&mut self, number: u32, reports: usize) -> bool {
+        self.requests
+            .get_mut(&number)
+            .is_some_and(|request| reports <= request.keys.len() && request.sent.take().is_some())
+    }
+
+    /// Ends a request. What it did not bring is asked for again later.
+    pub fn finish(&mut self, now: UnixMs, number: u32, table: &mut Table) {
+        for key in self.requests.remove(&number).map(|request| request.keys).unwrap_or_default() {
+            table[key].asked = false;
+            if table[key].is_lacking() {
+                self.retries.push_back(Want { key, since: now });
+            }
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! The heavy arithmetic, packed so that it can run on any thread.
+
+use crate::chunk::Place;
+use crate::door::Arrival;
+use crate::table::Key;
+use crate::tally::Sum;
+use crate::{Chunk, ChunkId, Seat};
+use bytes::Bytes;
+use gridsum_crypto::{check, schnorr};
+use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::lane::{Entry, Slot};
+use gridsum_protocol::report::Report;
+use gridsum_protocol::{Interval, Operator};
+use rand_chacha::ChaCha20Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Work that a round wants done. Every job must be run, and its result handed back as [`crate::Event::Done`].
+pub struct Job {
+    pub(crate) seat: Arc<Seat>,
+    pub(crate) interval: Interval,
+    pub(crate) task: Task,
+    /// Draws the weights of batch checks, which senders must not be able to predict.
+    pub(crate) rng: ChaCha20Rng,
+}
+
+pub(crate) enum Task {
+    /// Check the signatures of reports at the door.
+    Admit { arrivals: Vec<Arrival>, suspects: bool },
+    /// Check the signatures of reports from a peer.
+    Receive { from: Operator, request: u32, reports: Vec<Bytes> },
+    /// Check shares, and perhaps proofs.
+    Judge { reports: Vec<Located>, proofs: bool },
+    /// Extract shares and commitments from reports that the sums should, or should not, have.
+    Weigh(Vec<Located>),
+    /// Turn one meter's reports into evidence.
+    Expose(Vec<Located>),
+    /// Read reports for a peer.
+    Serve { to: Operator, request: u32, reports: Vec<Located> },
+}
+
+/// A held report.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Located {
+    pub key: Key,
+    pub entry: Entry,
+    pub place: Place,
+}
+
+/// The result of a [`Job`].
+#[derive(Debug)]
+pub struct Done {
+    pub(crate) outcome: Outcome,
+    /// Reports that were not where they should be. They are left out of the outcome.
+    pub(crate) unreadable: Vec<Located>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    Admitted {
+        arrivals: Vec<Arrival>,
+        signed: Vec<bool>,
+        suspects: bool,
+    },
+    Received {
+        from: Operator,
+        request: u32,
+        reports: Vec<(Slot, Report)>,
+        signed: Vec<bool>,
+    },
+    /// A bad report has no sum.
+    Judged(Vec<(Key, Option<Sum>)>),
+    Weighed(Vec<(Key, Option<Sum>)>),
+    Exposed(Option<Evidence>),
+    Served {
+        to: Operator,
+        request: u32,
+        reports: Vec<Bytes>,
+    },
+}
+
+impl Job {
+    /// The chunks to read for [`Self::run`].
+    pub fn chunks(&self) -> BTreeSet<ChunkId> {
+        self.task.located().iter().map(|located| located.place.chunk).collect()
+    }
+
+    /// Does the work. A chunk that could not be read is simply left out: its reports will be fetched again.
+    pub fn run(self, chunks: &BTreeMap<ChunkId, Chunk>) -> Done {
+        let Self { seat, interval, task, mut rng } = self;
+        let (loaded, unreadable) = load(task.located(), chunks);
+        let outcome = match task {
+            Task::Admit { arrivals, suspects } => {
+                let signed = authenticate(
+                    &seat,
+                    arrivals.iter().map(|arrival| (arrival.slot, &arrival.report)),
+                    &mut rng,
+                );
+                Outcome::Admitted { arrivals, signed, suspects }
+            }
+            Task::Receive { from, request, reports } => {
+                let screened = |report: Report| Some((seat.screen(interval, report.header()).ok()?, report));
+                let reports: Vec<_> =
+                    reports.into_iter().filter_map(|bytes| screened(Report::decode(bytes).ok()?)).collect();
+                let signed =
+                    authenticate(&seat, reports.iter().map(|(slot, report)| (*slot, report)), &mut rng);
+                Outcome::Received { from, request, reports, signed }
+            }
+            Task::Judge { proofs, .. } => Outcome::Judged(judge(&seat, &loaded, proofs, &mut rng)),
+            Task::Weigh(_) => Outcome::Weighed(weigh(&seat, &loaded)),
+            Task::Expose(_) => {
+                let stubs =
+                    loaded.first_chunk().map(|pair| pair.each_ref().map(|(_, report)| report.stub().clone()));
+                Outcome::Exposed(stubs.map(|stubs| Evidence::TwoReadings(Box::new(stubs))))
+            }
+            Task::Serve { to, request, .. } => {
+                let reports = loaded.iter().map(|(_, report)| report.bytes().clone()).collect();
+                Outcome::Served { to, request, reports }
+            }
+        };
+        Done { outcome, unreadable }
+    }
+}
+
+impl Task {
+    fn located(&self) -> &[Located] {
+        match self {
+            Self::Judge { reports, .. }
+            | Self::Weigh(reports)
+            | Self::Expose(reports)
+            | Self::Serve { reports, .. } => reports,
+            Self::Admit { .. } | Self::Receive { .. } => &[],
+        }
+    }
+}
+
+/// Checks each report against its id, so that a bad disk is never blamed on a meter.
+fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<(Located, Report)>, Vec<Located>) {
+    let (mut loaded, mut unreadable) = (Vec::with_capacity(wanted.len()), Vec::new());
+    for located in wanted {
+        let report =
+            chunks.get(&located.place.chunk).and_then(|chunk| chunk.report(located.place.position.into()));
+        match report.filter(|report| report.id() == located.entry.id) {
+            Some(report) => loaded.push((*located, report)),
+            None => unreadable.push(*located),
+        }
+    }
+    (loaded, unreadable)
+}
+
+fn authenticate<'a>(
+    seat: &Seat,
+    reports: impl Iterator<Item = (Slot, &'a Report)>,
+    rng: &mut ChaCha20Rng,
+) -> Vec<bool> {
+    let claims: Vec<_> =
+        reports.map(|(slot, report)| report.claim(seat.roll.meter(slot).signing_key)).collect();
+    schnorr::verify_all(&seat.committee.keyset(), &claims, rng)
+}
+
+fn weigh(seat: &Seat, reports: &[(Located, Report)]) -> Vec<(Key, Option<Sum>)> {
+    let sum = |slot, report: &Report| {
+        seat.extract(slot, report.header()).map(|(share, commitments)| Sum { share, commitments })
+    };
+    reports.iter().map(|(located, report)| (located.key, sum(located.entry.slot, report))).collect()
+}
+
+fn judge(
+    seat: &Seat,
+    reports: &[(Located, Report)],
+    proofs: bool,
+    rng: &mut ChaCha20Rng,
+) -> Vec<(Key, Option<Sum>)> {
+    let mut sums = weigh(seat, reports);
+    let keyset = seat.committee.keyset();
+    let items = sums.iter().zip(reports).filter_map(|((_, sum), (_, report))| {
+        let Sum { share, commitments } = sum.as_ref()?;
+        let proof = proofs.then(|| (report.header().range_statement(&keyset), report.proof()));
+        Some(check::Item { share, commitments, proof })
+    });
+    let good = check::dealings(seat.me.operator, &items.collect::<Vec<_>>(), rng);
+    for ((_, sum), good) in sums.iter_mut().filter(|(_, sum)| sum.is_some()).zip(good) {
+        sum.take_if(|_| !good);
+    }
+    sums
+}

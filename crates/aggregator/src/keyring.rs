@@ -1,0 +1,43 @@
+//! The pads that a worker shares with its meters.
+
+use crate::Seat;
+use gridsum_crypto::pad::{Pad, operator_pads};
+use gridsum_protocol::lane::Slot;
+use std::sync::OnceLock;
+
+/// Each meter's pads, derived on first use. Deriving costs ten times as much as judging a report, so the
+/// node fills this ahead of time and keeps a copy on disk.
+pub struct Keyring(Vec<OnceLock<Box<[Pad]>>>);
+
+impl Keyring {
+    pub(crate) fn new(meters: usize) -> Self {
+        Self((0..meters).map(|_| OnceLock::new()).collect())
+    }
+
+    /// A meter's pads, if they are known. They are empty if its key is not a group element.
+    pub fn get(&self, slot: Slot) -> Option<&[Pad]> {
+        self.0.get(slot as usize)?.get().map(|pads| &**pads)
+    }
+
+    /// Supplies pads that were derived earlier, for the same meter key and the same keyset.
+    pub fn restore(&self, slot: Slot, pads: Box<[Pad]>) {
+        if let Some(cell) = self.0.get(slot as usize) {
+            cell.get_or_init(|| pads);
+        }
+    }
+
+    pub(crate) fn pads(&self, seat: &Seat, slot: Slot) -> Option<&[Pad]> {
+        let pads = self.0.get(slot as usize)?.get_or_init(|| {
+            let meter = seat.roll.meter(slot);
+            operator_pads(
+                &seat.committee.keyset(),
+                meter.meter,
+                &meter.exchange_key,
+                &seat.secrets.coalitions,
+            )
+            .unwrap_or_default()
+            .into()
+        });
+        (!pads.is_empty()).then_some(pads)
+    }
+}

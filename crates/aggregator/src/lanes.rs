@@ -1,0 +1,204 @@
+//! The batches that a round holds: one followed branch of each lane, and whatever else seals reach.
+
+use crate::message::{RUN_BATCHES_MAX, RUN_ENTRIES_MAX};
+use crate::table::{Key, Table};
+use gridsum_protocol::keys::Signature;
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Head};
+use gridsum_protocol::{Operator, OperatorSet, Threshold};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) struct Lanes {
+    threshold: Threshold,
+    meters: usize,
+    batches: BTreeMap<Head, Kept>,
+    lanes: Vec<Lane>,
+}
+
+/// One operator's lane, as this operator follows it.
+#[derive(Clone, Default)]
+pub(crate) struct Lane {
+    /// The head after each batch. It only ever grows, since acks and the seal must rest on the same passes.
+    followed: Vec<Head>,
+    /// Its author has cheated, and is followed no further. That keeps forks short.
+    pub frozen: bool,
+    pub sealed: bool,
+    /// The index of the batch that ended it.
+    end: Option<usize>,
+    /// Every pass before this batch, and this position in it, is settled.
+    settled: (usize, usize),
+}
+
+impl Lane {
+    pub fn head(&self) -> Head {
+        self.followed.last().copied().unwrap_or_default()
+    }
+
+    /// The head after this many batches, if the branch is that long.
+    pub fn head_after(&self, batches: u32) -> Option<Head> {
+        batches
+            .checked_sub(1)
+            .map_or(Some(Head::default()), |index| self.followed.get(index as usize).copied())
+    }
+
+    pub fn contains(&self, head: &Head) -> bool {
+        self.head_after(head.batches) == Some(*head)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.end.is_some()
+    }
+
+    /// Whether it has ended, with every pass before the end settled.
+    pub fn is_settled(&self) -> bool {
+        self.end == Some(self.settled.0)
+    }
+}
+
+/// A batch, with its entries reduced to keys.
+pub(crate) struct Kept {
+    pub author: Operator,
+    pub previous: Head,
+    pub passes: Vec<Key>,
+    pub fails: Vec<Key>,
+    /// The body, if it is not a list of entries.
+    mark: Option<Body>,
+    signature: Signature,
+}
+
+impl Lanes {
+    pub fn new(threshold: Threshold, meters: usize) -> Self {
+        Self { threshold, meters, batches: BTreeMap::new(), lanes: vec![Lane::default(); threshold.size()] }
+    }
+
+    /// The rules that a batch must keep on any branch. They bound how much a liar can make others store.
+    pub fn is_well_formed(&self, batch: &Batch) -> bool {
+        let entries = batch.body.entries();
+        let body = match &batch.body {
+            Body::Judged { passes, fails } => {
+                passes.iter().chain(fails).all(|entry| (entry.slot as usize) < self.meters)
+            }
+            Body::End => true,
+            Body::Seal(heads) => heads.len() == self.threshold.size(),
+        };
+        // One pass and one fail for each meter, the end and the seal.
+        let fits = batch.previous.entries as usize + entries <= 2 * self.meters + 2;
+        body && fits && self.threshold.has(batch.author) && (1..=BATCH_ENTRIES_MAX).contains(&entries)
+    }
+
+    /// The caller has checked that the operator is a member.
+    pub fn lane(&self, author: Operator) -> &Lane {
+        &self.lanes[author.index()]
+    }
+
+    pub fn freeze(&mut self, author: Operator) {
+        self.lanes[author.index()].frozen = true;
+    }
+
+    pub fn heads(&self) -> Vec<Head> {
+        self.lanes.iter().map(Lane::head).collect()
+    }
+
+    /// The operators whose lanes pass a test.
+    pub fn those(&self, test: impl Fn(&Lane) -> bool) -> OperatorSet {
+        self.threshold.operators().filter(|&operator| test(self.lane(operator))).collect()
+    }
+
+    pub fn get(&self, head: &Head) -> Option<&Kept> {
+        self.batches.get(head)
+    }
+
+    /// Keeps a well-formed batch without following it.
+    pub fn keep(&mut self, head: Head, batch: &Batch, table: &mut Table) {
+        self.batches.entry(head).or_insert_with(|| {
+            let mut keys = |entries: &[_]| entries.iter().map(|entry| table.intern(entry)).collect();
+            let (passes, fails, mark) = match &batch.body {
+                Body::Judged { passes, fails } => (keys(passes), keys(fails), None),
+                mark => (Vec::new(), Vec::new(), Some(mark.clone())),
+            };
+            Kept {
+                author: batch.author,
+                previous: batch.previous,
+                passes,
+                fails,
+                mark,
+                signature: batch.signature,
+            }
+        });
+    }
+
+    /// Keeps a well-formed batch that extends its lane, and follows it.
+    pub fn follow(&mut self, head: Head, batch: &Batch, table: &mut Table) {
+        self.keep(head, batch, table);
+        let lane = &mut self.lanes[batch.author.index()];
+        match batch.body {
+            Body::End => lane.end = lane.end.or(Some(lane.followed.len())),
+            Body::Seal(_) => lane.sealed = true,
+            Body::Judged { .. } => {}
+        }
+        lane.followed.push(head);
+    }
+
+    /// Moves each lane's mark past the passes that have settled.
+    pub fn settle(&mut self, table: &Table) {
+        for lane in &mut self.lanes {
+            while !lane.is_settled()
+                && let Some(batch) = lane.followed.get(lane.settled.0).and_then(|head| self.batches.get(head))
+            {
+                let rest = &batch.passes[lane.settled.1..];
+                if let Some(stuck) = rest.iter().position(|&key| !table.is_settled(key, self.threshold)) {
+                    lane.settled.1 += stuck;
+                    break;
+                }
+                lane.settled = (lane.settled.0 + 1, 0);
+            }
+        }
+    }
+
+    /// For each key, who passed it in the batches that these heads reach, on any branch.
+    pub fn passers(&self, heads: impl Iterator<Item = Head>, table: &Table) -> Vec<OperatorSet> {
+        let mut passers = vec![OperatorSet::default(); table.len()];
+        let mut seen = BTreeSet::new();
+        for head in heads {
+            for (_, batch) in self.branch(head).take_while(|(head, _)| seen.insert(*head)) {
+                batch.passes.iter().for_each(|key| passers[key.0 as usize].insert(batch.author));
+            }
+        }
+        passers
+    }
+
+    /// One message's worth of a followed branch, oldest first.
+    pub fn run_after(&self, author: Operator, after: u32, table: &Table) -> Vec<Batch> {
+        let heads = self.lane(author).followed.iter().skip(after as usize);
+        run(heads.filter_map(|head| self.batches.get(head)), table)
+    }
+
+    /// One message's worth of any branch, newest first.
+    pub fn run_before(&self, head: Head, after: u32, table: &Table) -> Vec<Batch> {
+        run(self.branch(head).take_while(|(head, _)| head.batches > after).map(|(_, batch)| batch), table)
+    }
+
+    fn branch(&self, head: Head) -> impl Iterator<Item = (Head, &Kept)> {
+        let step = |head: Head| Some((head, self.batches.get(&head)?));
+        std::iter::successors(step(head), move |(_, batch)| step(batch.previous))
+    }
+}
+
+impl Kept {
+    /// The batch as its author signed it.
+    pub fn restore(&self, table: &Table) -> Batch {
+        let entries = |keys: &[Key]| keys.iter().map(|&key| table[key].entry()).collect();
+        let judged = || Body::Judged { passes: entries(&self.passes), fails: entries(&self.fails) };
+        let body = self.mark.clone().unwrap_or_else(judged);
+        Batch { author: self.author, previous: self.previous, body, signature: self.signature }
+    }
+}
+
+fn run<'a>(batches: impl Iterator<Item = &'a Kept>, table: &Table) -> Vec<Batch> {
+    let mut entries = 0;
+    let has_room = |batch: &&Kept| {
+        let room = entries < RUN_ENTRIES_MAX;
+        entries += batch.passes.len() + batch.fails.len();
+        room
+    };
+    batches.take(RUN_BATCHES_MAX).take_while(has_room).map(|batch| batch.restore(table)).collect()
+}

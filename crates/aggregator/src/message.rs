@@ -1,0 +1,129 @@
+//! What workers say to each other about one interval.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use gridsum_crypto::Point;
+use gridsum_protocol::keys::Signature;
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Entry, Head, Link, Proposal};
+use gridsum_protocol::list::Part;
+use gridsum_protocol::sums::PartialSums;
+use gridsum_protocol::totals::Summary;
+use gridsum_protocol::{Hash, Operator};
+
+/// No honest message is longer. The longest is a tally of the most districts that a roster may have.
+pub const MESSAGE_BYTES_MAX: usize = 2 << 20;
+/// The most batches in one message.
+pub const RUN_BATCHES_MAX: usize = 128;
+/// A run of batches stops growing once it has this many entries.
+pub const RUN_ENTRIES_MAX: usize = 2 * BATCH_ENTRIES_MAX;
+/// The most reports in one request.
+pub const FETCH_REPORTS_MAX: usize = 512;
+
+/// A message between workers. Only [`Message::Sums`] and [`Message::Tally`] carry anything secret.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Where the sender stands.
+    Status(Status),
+    /// A new batch of the sender's, or the reply to a [`Message::Pull`] or [`Message::Trace`].
+    Batches(Vec<Batch>),
+    /// Asks for a lane as the receiver follows it, oldest batch first.
+    Pull {
+        /// Whose lane.
+        author: Operator,
+        /// How many batches the sender has.
+        after: u32,
+    },
+    /// Asks for the branch that ends in a given head, newest batch first.
+    Trace {
+        /// The head.
+        head: Head,
+        /// How many of the branch's first batches to leave out.
+        after: u32,
+    },
+    /// Proof that a lane has forked, so that nobody follows it further.
+    Fork(Box<[Link; 2]>),
+    /// Asks for reports that the receiver's lane mentions.
+    Fetch {
+        /// Comes back with the reply.
+        request: u32,
+        /// Which reports.
+        entries: Vec<Entry>,
+    },
+    /// The reply to a [`Message::Fetch`].
+    Reports {
+        /// Which request.
+        request: u32,
+        /// As many of the reports as the sender has.
+        reports: Vec<Bytes>,
+    },
+    /// A proposal that the engine is voting on.
+    Proposal(Proposal),
+    /// Asks for a proposal by its digest.
+    WantProposal(Hash),
+    /// The engine's certificate, for a peer that has not decided.
+    Certificate(Bytes),
+    /// From a worker to its own operator's lead, and to nobody else.
+    Tally(Tally),
+    /// The sender's sums over the decided sets.
+    Sums(PartialSums),
+    /// The sender's signature on the totals.
+    Endorsed(Summary, Signature),
+}
+
+impl Message {
+    /// Roughly how many microseconds of the round's thread this message takes, at worst.
+    ///
+    /// The node gives each peer a budget of these, so that a liar cannot crowd out the others.
+    pub fn cost_us(&self) -> u64 {
+        const SIGNATURE: usize = 60;
+        let cost = match self {
+            Self::Batches(batches) => batches.iter().map(|batch| SIGNATURE + batch.body.entries() / 8).sum(),
+            Self::Pull { .. } | Self::Trace { .. } => RUN_ENTRIES_MAX / 8,
+            Self::Fetch { entries, .. } => 4 * entries.len(),
+            Self::Reports { reports, .. } => reports.len(),
+            Self::Proposal(proposal) => {
+                proposal.seals.iter().map(|seal| SIGNATURE + seal.body.entries()).sum()
+            }
+            Self::Certificate(_) => 10 * SIGNATURE,
+            Self::Sums(sums) => SIGNATURE + 20 * sums.shares.len(),
+            Self::Tally(tally) => 20 * tally.0.len(),
+            Self::Fork(_) | Self::Endorsed(..) => 2 * SIGNATURE,
+            Self::Status(_) | Self::WantProposal(_) => 0,
+        };
+        20 + cost as u64
+    }
+}
+
+/// Where a worker stands. Nothing is believed because of it: it only prompts requests and resends.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    /// The head of each lane as the sender follows it.
+    pub heads: Vec<Head>,
+    /// Whether it has the decision.
+    pub decided: bool,
+    /// The operators whose sums it has.
+    pub sums: gridsum_protocol::OperatorSet,
+    /// The operators whose signatures on the totals it has.
+    pub endorsements: gridsum_protocol::OperatorSet,
+}
+
+/// One worker's sums for each district. They may cover a single home, so they never leave the operator.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tally(pub(crate) Vec<DistrictTally>);
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, zeroize::ZeroizeOnDrop)]
+pub(crate) struct DistrictTally {
+    #[zeroize(skip)]
+    pub part: Part,
+    /// The sum of the listed meters' class shifts.
+    pub shift: i64,
+    pub share: [[u8; 32]; 2],
+    #[zeroize(skip)]
+    pub commitments: Vec<Point>,
+}
+
+impl std::fmt::Debug for Tally {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Tally(..)")
+    }
+}

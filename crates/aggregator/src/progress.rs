@@ -1,0 +1,72 @@
+//! How far a round has got, for operators. Nothing here is about a single meter.
+
+use gridsum_protocol::OperatorSet;
+
+/// A snapshot of one round.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// The step that it is on.
+    pub phase: Phase,
+    /// The operators that this step still waits for. It may need only some of them.
+    pub waiting_for: OperatorSet,
+    /// Reports that have arrived and are not yet judged.
+    pub backlog: usize,
+    /// The length of each lane, in entries, as this worker follows it.
+    pub lane_entries: Vec<u32>,
+    /// What has happened so far.
+    pub counters: Counters,
+}
+
+/// The steps of a round, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    /// Restarted, and waiting to hear from enough peers.
+    Recovering,
+    /// Taking reports.
+    Collecting,
+    /// The door is shut, and what came through it is being judged.
+    Judging,
+    /// Waiting for a quorum of lanes to end and settle.
+    Settling,
+    /// Sealed, and waiting for a quorum of seals.
+    Sealed,
+    /// The engine is voting.
+    Deciding,
+    /// Decided, and fetching or adding up what the list needs.
+    Counting,
+    /// Waiting for other workers' tallies, or other operators' sums.
+    Opening,
+    /// Waiting for other operators' signatures.
+    Signing,
+    /// Nothing is left to do but help peers.
+    Done,
+}
+
+/// Running counts for one round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Signed reports that came through the door.
+    pub admitted: u64,
+    /// Signed reports that came from peers.
+    pub fetched: u64,
+    /// Reports whose signatures did not verify.
+    pub forged: u64,
+    /// Range proofs checked here, and not taken on the word of other passers.
+    pub proofs_checked: u64,
+    /// Reports with a bad proof or share.
+    pub invalid: u64,
+    /// Reports that have a quorum of passes.
+    pub certified: u64,
+    /// Meters seen to sign two reports.
+    pub conflicts: u64,
+    /// Lanes seen to fork.
+    pub forks: u64,
+    /// Batches fetched off the followed branches.
+    pub batches_traced: u64,
+    /// Requests for batches that were missed.
+    pub pulls: u64,
+    /// Spooled reports that could not be read back.
+    pub unreadable: u64,
+    /// Reports added to the sums, or taken out, after the decision.
+    pub corrections: u64,
+}

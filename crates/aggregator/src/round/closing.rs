@@ -1,0 +1,55 @@
+//! From the cutoff to the seal.
+
+use super::Round;
+use crate::lanes::Lane;
+use gridsum_protocol::lane::Body;
+
+impl Round {
+    pub(super) fn watch_door(&mut self) {
+        let cutoff = self.seat.committee.schedule().cutoff(self.scope.interval);
+        if let Some(overtime_ms) = self.wall.checked_sub(cutoff) {
+            self.door.watch(overtime_ms, self.seat.roll.len(), self.due, &self.tuning);
+        }
+    }
+
+    pub(super) fn advance_close(&mut self) {
+        let ended = self.lanes.those(Lane::has_ended);
+        // Among `2f` ended lanes some are honest, so the cutoff has passed whatever this clock says.
+        if ended.contains(self.me)
+            || ended.len() >= 2 * self.threshold.faults()
+            || self.vote.decision.is_some()
+        {
+            self.door.shut();
+        }
+        if !self.door.is_shut() || !self.recovered || self.vote.decision.is_some() {
+            return;
+        }
+        // Every message now lies on the way to the totals, so none waits for a tick.
+        if self.due == 0 {
+            self.flush_judgements();
+        }
+        if !ended.contains(self.me) {
+            if self.door.len() > 0 || self.due > 0 {
+                return;
+            }
+            self.append(Body::End);
+        }
+        if !self.lanes.lane(self.me).sealed && self.is_ready_to_seal() {
+            self.append(Body::Seal(self.lanes.heads()));
+        }
+    }
+
+    /// A report that reached `f + 1` honest operators on time is in one of any `2f + 1` ended lanes. Waiting
+    /// for those to settle therefore puts its certificate under this seal, whatever the liars do.
+    fn is_ready_to_seal(&mut self) -> bool {
+        self.lanes.settle(&self.table);
+        let settled = self.lanes.those(Lane::is_settled);
+        if settled.len() < self.threshold.quorum() {
+            return false;
+        }
+        let since = *self.settled_at.get_or_insert(self.now);
+        let awaited =
+            self.alive().iter().any(|peer| !settled.contains(peer) && !self.lanes.lane(peer).frozen);
+        !awaited || self.now >= since + self.tuning.grace_ms
+    }
+}

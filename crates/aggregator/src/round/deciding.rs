@@ -1,0 +1,182 @@
+//! What the engine needs from a round: proposals to make, and opinions on those of others.
+
+use super::Round;
+use crate::lanes::Lanes;
+use crate::message::Message;
+use crate::reach::{self, Reach};
+use crate::{Action, Decision, Record};
+use bytes::Bytes;
+use gridsum_protocol::lane::{Batch, Head, Proposal};
+use gridsum_protocol::{Hash, Operator, OperatorSet, UnixMs};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(super) struct Vote {
+    pub started: bool,
+    pub decision: Option<Decision>,
+    pub amendments: Vec<Hash>,
+    /// The seals of the followed lanes and of the proposals.
+    reaches: BTreeMap<Head, Reach>,
+    /// Proposals on disk, each with the heads of its seals.
+    proposals: BTreeMap<Hash, (Proposal, Vec<Head>)>,
+    /// The proposal on which the engine awaits an opinion. It asks about one at a time.
+    examining: Option<Hash>,
+    next_request: UnixMs,
+}
+
+impl Vote {
+    /// Whether some seal waits for this batch.
+    pub fn lacks(&self, author: Operator, head: &Head) -> bool {
+        self.reaches.values().any(|reach| reach.lacks(author, head))
+    }
+
+    pub fn advance_reaches(&mut self, lanes: &Lanes) {
+        self.reaches.values_mut().for_each(|reach| reach.advance(lanes));
+    }
+
+    /// A proposal, if it and every batch that it reaches are at hand.
+    pub fn resolved(&self, digest: &Hash) -> Option<&Proposal> {
+        let (proposal, seals) = self.proposals.get(digest)?;
+        seals.iter().all(|seal| self.reaches.get(seal).is_some_and(Reach::is_resolved)).then_some(proposal)
+    }
+}
+
+impl Round {
+    /// Starts fetching what a seal reaches. That begins as soon as it arrives, since liars can make it large.
+    pub(super) fn resolve(&mut self, head: Head, seal: &Batch) {
+        self.vote
+            .reaches
+            .entry(head)
+            .or_insert_with(|| Reach::new(seal.clone(), self.threshold, &self.lanes));
+    }
+
+    pub(super) fn advance_vote(&mut self) {
+        if self.count.is_some() || (self.vote.reaches.is_empty() && self.wanted().is_none()) {
+            return;
+        }
+        self.obtain_proposal();
+        self.vote.advance_reaches(&self.lanes);
+        let (now, retry_ms) = (self.now, self.tuning.retry_ms);
+        let requests =
+            |reach: &mut Reach| reach.requests(now, retry_ms, self.me, self.threshold, &self.lanes);
+        for (peer, request) in self.vote.reaches.values_mut().flat_map(requests).collect::<Vec<_>>() {
+            self.send(peer, request);
+        }
+        if !self.recovered || self.vote.decision.is_some() {
+            return;
+        }
+        if !self.vote.started && self.choose_seals().is_some() {
+            self.vote.started = true;
+            self.actions.push_back(Action::StartEngine);
+        }
+        let acceptable = |proposal: &Proposal| {
+            proposal.amendment.is_none_or(|amendment| self.vote.amendments.contains(&amendment))
+        };
+        if let Some(digest) =
+            self.vote.examining.filter(|digest| self.vote.resolved(digest).is_some_and(acceptable))
+        {
+            self.vote.examining = None;
+            self.actions.push_back(Action::Approve(digest));
+        }
+    }
+
+    pub(super) fn lead(&mut self) {
+        let Some(seals) = self.choose_seals() else { return };
+        let amendment = self.vote.amendments.first().copied().filter(|_| self.scope.slice == 0);
+        let proposal = Proposal { seals, amendment };
+        let digest = proposal.digest(&self.scope);
+        self.record(Record::Proposed(proposal.clone()));
+        self.broadcast(Message::Proposal(proposal.clone()));
+        self.keep_proposal(proposal);
+        self.actions.push_back(Action::Propose(digest));
+    }
+
+    /// A quorum of resolved seals, preferring those that will cost the voters no fetching.
+    fn choose_seals(&self) -> Option<Vec<Batch>> {
+        let mut resolved: Vec<_> = self.vote.reaches.values().filter(|reach| reach.is_resolved()).collect();
+        if resolved.len() < self.threshold.quorum() {
+            return None;
+        }
+        resolved.sort_by_key(|reach| (self.lanes.lane(reach.seal.author).frozen, reach.strays));
+        let mut by_author = BTreeMap::new();
+        for reach in resolved {
+            by_author.entry(reach.seal.author).or_insert(&reach.seal);
+            if by_author.len() == self.threshold.quorum() {
+                return Some(by_author.into_values().cloned().collect());
+            }
+        }
+        None
+    }
+
+    pub(super) fn examine(&mut self, digest: Hash) {
+        self.vote.examining = Some(digest);
+        self.vote.next_request = 0;
+    }
+
+    pub(super) fn decide(&mut self, decision: Decision) {
+        if self.vote.decision.is_none() {
+            self.record(Record::Decided(decision.clone()));
+            self.actions.push_back(Action::StopEngine);
+            self.vote.decision = Some(decision);
+            self.vote.next_request = 0;
+        }
+    }
+
+    pub(super) fn receive_certificate(&mut self, certificate: Bytes) {
+        if self.vote.decision.is_none() {
+            self.actions.push_back(Action::CheckCertificate(certificate));
+        }
+    }
+
+    /// A proposal is only written down once the engine names it, so liars cannot fill the disk with them.
+    pub(super) fn receive_proposal(&mut self, from: Operator, proposal: Proposal) {
+        if self.count.is_none() && self.is_valid(&proposal) {
+            self.peers[from.index()].proposal = Some((proposal.digest(&self.scope), proposal));
+        }
+    }
+
+    pub(super) fn serve_proposal(&mut self, to: Operator, digest: &Hash) {
+        if let Some((proposal, _)) = self.vote.proposals.get(digest) {
+            self.send(to, Message::Proposal(proposal.clone()));
+        }
+    }
+
+    /// The proposal that matters now, if it is not at hand.
+    fn wanted(&self) -> Option<Hash> {
+        let digest = self.vote.decision.as_ref().map(|decision| decision.proposal).or(self.vote.examining);
+        digest.filter(|digest| !self.vote.proposals.contains_key(digest))
+    }
+
+    fn obtain_proposal(&mut self) {
+        let Some(wanted) = self.wanted() else { return };
+        let sent =
+            self.peers.iter_mut().find_map(|peer| peer.proposal.take_if(|(digest, _)| *digest == wanted));
+        if let Some((_, proposal)) = sent {
+            self.record(Record::Proposed(proposal.clone()));
+            self.keep_proposal(proposal);
+        } else if self.now >= self.vote.next_request {
+            self.vote.next_request = self.now + self.tuning.status_ms;
+            self.broadcast(Message::WantProposal(wanted));
+        }
+    }
+
+    pub(super) fn keep_proposal(&mut self, proposal: Proposal) {
+        let heads: Vec<_> = proposal.seals.iter().map(|seal| seal.head(&self.scope)).collect();
+        heads.iter().zip(&proposal.seals).for_each(|(head, seal)| self.resolve(*head, seal));
+        self.vote.proposals.insert(proposal.digest(&self.scope), (proposal, heads));
+    }
+
+    /// Any `2f + 1` seals include one of the `f + 1` honest operators that acked a saved report.
+    pub(super) fn is_valid(&self, proposal: &Proposal) -> bool {
+        let is_seal = |seal: &Batch| {
+            self.lanes.is_well_formed(seal)
+                && !reach::heads(seal).is_empty()
+                && self.seat.committee.signed_by(seal.author, &seal.head(&self.scope).digest, &seal.signature)
+        };
+        let sealers: OperatorSet = proposal.seals.iter().map(|seal| seal.author).collect();
+        proposal.seals.len() == self.threshold.quorum()
+            && sealers.len() == proposal.seals.len()
+            && (proposal.amendment.is_none() || self.scope.slice == 0)
+            && proposal.seals.iter().all(is_seal)
+    }
+}

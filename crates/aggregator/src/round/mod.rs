@@ -1,0 +1,286 @@
+//! The state machine. This file holds its state and routes events; each step has a file beside it.
+
+mod closing;
+mod counting;
+mod deciding;
+mod fetching;
+mod intake;
+mod syncing;
+mod vouching;
+
+use crate::agenda::Agenda;
+use crate::door::Door;
+use crate::job::{Outcome, Task};
+use crate::lanes::{Lane, Lanes};
+use crate::message::Message;
+use crate::opening::Opening;
+use crate::table::Table;
+use crate::tally::Sum;
+use crate::waiters::Waiters;
+use crate::{Action, ChunkId, Counters, Done, Event, Job, Peer, Phase, Progress, Record, Seat, Tuning};
+use gridsum_protocol::lane::{Entry, Scope};
+use gridsum_protocol::{Operator, OperatorSet, Threshold, UnixMs};
+use rand_chacha::ChaCha20Rng;
+use rand_core::{CryptoRng, SeedableRng};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// One worker's part in one interval.
+pub struct Round {
+    seat: Arc<Seat>,
+    scope: Scope,
+    me: Operator,
+    threshold: Threshold,
+    tuning: Tuning,
+    rng: ChaCha20Rng,
+    /// For the schedule.
+    wall: UnixMs,
+    /// For timers.
+    now: UnixMs,
+    actions: VecDeque<Action>,
+    counters: Counters,
+
+    door: Door,
+    waiters: Waiters,
+    table: Table,
+    next_chunk: ChunkId,
+    agenda: Agenda,
+    /// How many candidates are `due`.
+    due: usize,
+    /// Whether the door has the next free core, if it and the agenda both have work.
+    door_is_next: bool,
+    /// Judgements for the next batch of this operator's lane.
+    passes: Vec<Entry>,
+    fails: Vec<Entry>,
+    /// Running sums by district, so that the work after the decision follows the stragglers.
+    sums: Vec<Sum>,
+
+    lanes: Lanes,
+    /// By operator. This operator's own is unused.
+    peers: Vec<syncing::Counterpart>,
+    /// Jobs for peers, and for what they sent.
+    errands: VecDeque<Task>,
+    /// False from a restart until enough peers have confirmed that the disk has forgotten nothing.
+    recovered: bool,
+    next_status: UnixMs,
+
+    /// When a quorum of lanes was first found settled.
+    settled_at: Option<UnixMs>,
+    vote: deciding::Vote,
+    count: Option<counting::Count>,
+    /// Only the lead worker has one.
+    opening: Option<Opening>,
+}
+
+impl Round {
+    /// Starts a round. If it has a ledger, [`Self::replay`] comes next.
+    ///
+    /// `restarted` says that an earlier run of this worker may have taken part in the interval, whatever its
+    /// disk now says. The round then does nothing in its own name until it has heard from its peers.
+    pub fn new(
+        seat: Arc<Seat>,
+        interval: u64,
+        restarted: bool,
+        tuning: Tuning,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let (me, threshold, meters) = (seat.me.operator, seat.threshold(), seat.roll.len());
+        Self {
+            scope: seat.scope(interval),
+            me,
+            threshold,
+            tuning,
+            rng: ChaCha20Rng::from_rng(rng),
+            wall: 0,
+            now: 0,
+            actions: VecDeque::new(),
+            counters: Counters::default(),
+            door: Door::default(),
+            waiters: Waiters::default(),
+            table: Table::new(meters),
+            next_chunk: 0,
+            agenda: Agenda::new(threshold, me, interval),
+            due: 0,
+            door_is_next: true,
+            passes: Vec::new(),
+            fails: Vec::new(),
+            sums: vec![Sum::default(); seat.roll.districts().len()],
+            lanes: Lanes::new(threshold, meters),
+            peers: threshold.operators().map(|_| syncing::Counterpart::default()).collect(),
+            errands: VecDeque::new(),
+            recovered: !restarted,
+            next_status: 0,
+            settled_at: None,
+            vote: deciding::Vote::default(),
+            count: None,
+            opening: (seat.me.slice == 0).then(|| Opening::new(seat.clone(), interval)),
+            seat,
+        }
+    }
+
+    /// Applies the next record of the ledger. One that does not fit, as after damage, is passed over.
+    pub fn replay(&mut self, record: Record) {
+        self.recovered = false;
+        match record {
+            Record::Spooled { chunk, on_time, reports } => self.replay_chunk(chunk, on_time, &reports),
+            Record::Followed(batch) if self.lanes.is_well_formed(&batch) => {
+                if self.lanes.lane(batch.author).head() == batch.previous {
+                    self.apply(batch.head(&self.scope), &batch);
+                }
+            }
+            Record::Reached(batch) if self.lanes.is_well_formed(&batch) => {
+                self.lanes.keep(batch.head(&self.scope), &batch, &mut self.table);
+            }
+            Record::Proposed(proposal) if self.is_valid(&proposal) => self.keep_proposal(proposal),
+            Record::Decided(decision) => self.vote.decision = Some(decision),
+            Record::Followed(_) | Record::Reached(_) | Record::Proposed(_) => {}
+        }
+    }
+
+    /// Takes in an event. Afterwards, drain [`Self::poll_action`].
+    pub fn handle(&mut self, now: UnixMs, event: Event) {
+        self.set_clock(now);
+        match event {
+            // An upload changes nothing until its signatures are checked, and there may be millions.
+            Event::Upload(ticket, source, upload) => return self.receive_upload(ticket, source, upload),
+            Event::Tick => self.tick(),
+            Event::Message(from, message) => self.receive(from, message),
+            Event::Done(done) => self.finish(done),
+            Event::Lead => self.lead(),
+            Event::Examine(digest) => self.examine(digest),
+            Event::Decided(decision) => self.decide(decision),
+            Event::Amendments(amendments) => self.vote.amendments = amendments,
+        }
+        self.advance_close();
+        self.advance_vote();
+        self.advance_count();
+        if let Some(opening) = &mut self.opening {
+            opening.advance(&mut self.rng, &mut self.actions);
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// The most useful work for a free core. Ask only when one is free: reports wait here, in the right order.
+    pub fn poll_job(&mut self, now: UnixMs) -> Option<Job> {
+        self.set_clock(now);
+        self.door_is_next = !self.door_is_next;
+        // Taking turns keeps a flood from starving the judging, and a backlog from overflowing the door.
+        let task = self.errands.pop_front().or_else(|| self.next_weighing()).or_else(|| {
+            match self.door_is_next {
+                true => self.next_admission().or_else(|| self.next_judging()),
+                false => self.next_judging().or_else(|| self.next_admission()),
+            }
+        })?;
+        let rng = ChaCha20Rng::from_rng(&mut self.rng);
+        Some(Job { seat: self.seat.clone(), interval: self.scope.interval, task, rng })
+    }
+
+    /// Where the round stands, and whom it waits for.
+    pub fn progress(&self) -> Progress {
+        let (phase, done) = self.phase();
+        Progress {
+            phase,
+            waiting_for: self.threshold.operators().filter(|&operator| !done.contains(operator)).collect(),
+            backlog: self.door.len() + self.due,
+            lane_entries: self.lanes.heads().iter().map(|head| head.entries).collect(),
+            counters: self.counters,
+        }
+    }
+
+    /// The current step, and the operators that have done their part in it.
+    fn phase(&self) -> (Phase, OperatorSet) {
+        let others = self.seat.counterparts().map(|peer| peer.operator).collect();
+        let everyone = self.threshold.operators().collect();
+        let mine = self.lanes.lane(self.me);
+        match &self.count {
+            Some(count) if count.is_complete() => {
+                self.opening.as_ref().map_or((Phase::Done, everyone), Opening::phase)
+            }
+            _ if self.vote.decision.is_some() => (Phase::Counting, others),
+            _ if !self.recovered => (Phase::Recovering, self.confirmers()),
+            _ if self.vote.started => (Phase::Deciding, self.alive()),
+            _ if mine.sealed => (Phase::Sealed, self.lanes.those(|lane| lane.sealed)),
+            _ if mine.has_ended() => (Phase::Settling, self.lanes.those(Lane::is_settled)),
+            _ if self.door.is_shut() => (Phase::Judging, others),
+            _ => (Phase::Collecting, everyone),
+        }
+    }
+
+    /// A wall clock can be set back, which would stall every timer. So timers run on a time that only rises.
+    fn set_clock(&mut self, wall: UnixMs) {
+        self.now += wall.saturating_sub(std::mem::replace(&mut self.wall, wall));
+    }
+
+    fn tick(&mut self) {
+        self.flush_judgements();
+        self.lanes.settle(&self.table);
+        self.watch_door();
+        self.request_reports();
+        self.send_status();
+        for (ticket, answers) in self.waiters.take_answers() {
+            self.actions.push_back(Action::Answer(ticket, answers));
+        }
+    }
+
+    fn receive(&mut self, from: Peer, message: Message) {
+        if from.operator == self.me {
+            if let (Message::Tally(tally), Some(opening), 1..) = (message, &mut self.opening, from.slice)
+                && from.slice < self.seat.committee.slices()
+            {
+                opening.add_tally(from.slice, tally, None);
+            }
+            return;
+        }
+        if from.slice != self.scope.slice || !self.threshold.has(from.operator) {
+            return;
+        }
+        let from = from.operator;
+        match (message, &mut self.opening) {
+            (Message::Status(status), _) => self.receive_status(from, status),
+            (Message::Batches(batches), _) => self.receive_batches(from, batches),
+            (Message::Pull { author, after }, _) => self.serve_pull(from, author, after),
+            (Message::Trace { head, after }, _) => self.serve_trace(from, head, after),
+            (Message::Fork(links), _) => self.receive_fork(links),
+            (Message::Fetch { request, entries }, _) => self.serve_fetch(from, request, &entries),
+            (Message::Reports { request, reports }, _) => self.receive_reports(from, request, reports),
+            (Message::Proposal(proposal), _) => self.receive_proposal(from, proposal),
+            (Message::WantProposal(digest), _) => self.serve_proposal(from, &digest),
+            (Message::Certificate(certificate), _) => self.receive_certificate(certificate),
+            (Message::Sums(sums), Some(opening)) => opening.add_sums(from, sums),
+            (Message::Endorsed(summary, signature), Some(opening)) => {
+                opening.add_endorsement(from, summary, signature, &mut self.actions);
+            }
+            (Message::Tally(_) | Message::Sums(_) | Message::Endorsed(..), _) => {}
+        }
+    }
+
+    fn finish(&mut self, Done { outcome, unreadable }: Done) {
+        unreadable.iter().for_each(|located| self.lose(located));
+        match outcome {
+            Outcome::Admitted { arrivals, signed, suspects } => self.admit(arrivals, &signed, suspects),
+            Outcome::Received { from, request, reports, signed } => {
+                self.take_fetched(from, request, reports, &signed)
+            }
+            Outcome::Judged(judgements) => self.take_judgements(judgements),
+            Outcome::Weighed(weights) => self.correct_sums(weights),
+            Outcome::Exposed(evidence) => self.actions.extend(evidence.map(Action::Accuse)),
+            Outcome::Served { to, request, reports } => self.send_reports(to, request, reports),
+        }
+    }
+
+    fn record(&mut self, record: Record) {
+        self.actions.push_back(Action::Record(record));
+    }
+
+    fn send(&mut self, operator: Operator, message: Message) {
+        self.actions.push_back(Action::Send(vec![Peer { operator, slice: self.scope.slice }], message));
+    }
+
+    fn broadcast(&mut self, message: Message) {
+        self.actions.push_back(Action::Send(self.seat.counterparts().collect(), message));
+    }
+}

@@ -1,0 +1,197 @@
+//! Judging reports, writing the judgements into this operator's lane, and following the other lanes.
+
+use super::Round;
+use crate::Record;
+use crate::chunk::Place;
+use crate::job::{Located, Task};
+use crate::message::Message;
+use crate::table::{Judgement, Key};
+use crate::tally::Sum;
+use gridsum_protocol::Operator;
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head, Slot};
+
+/// Each proof takes two reads, and a few make the point. Every such meter is still counted in `conflicts`.
+const CONFLICTS_EXPOSED_MAX: u64 = 64;
+
+impl Round {
+    /// Notes that a signed report is on disk.
+    pub(super) fn hold(&mut self, key: Key, place: Place, on_time: bool) {
+        let open =
+            self.table[key].judgement == Judgement::None && !self.table.has_passed(self.table[key].slot);
+        let candidate = &mut self.table[key];
+        candidate.place = Some(place);
+        if let Some(count) = &mut self.count {
+            count.enqueue(key, candidate);
+        } else if open {
+            if on_time && !std::mem::replace(&mut candidate.due, true) {
+                self.due += 1;
+            }
+            self.agenda.push(self.now, key, &self.table);
+        }
+    }
+
+    /// If a report that was just spooled is its meter's second, has the pair turned into evidence.
+    pub(super) fn expose_conflict(&mut self, key: Key) {
+        let slot = self.table[key].slot;
+        if self.table.has_conflict(slot) {
+            self.counters.conflicts += 1;
+            if self.counters.conflicts <= CONFLICTS_EXPOSED_MAX {
+                self.errands.push_back(Task::Expose(self.locate(self.table.keys_of(slot))));
+            }
+        }
+    }
+
+    pub(super) fn next_judging(&mut self) -> Option<Task> {
+        if !self.recovered || self.count.is_some() {
+            return None;
+        }
+        let (keys, proofs) = self.agenda.take(self.now, &mut self.table, &self.tuning)?;
+        self.counters.proofs_checked += if proofs { keys.len() as u64 } else { 0 };
+        Some(Task::Judge { reports: self.locate(keys), proofs })
+    }
+
+    /// Where those of these candidates are that are held.
+    pub(super) fn locate(&self, keys: impl IntoIterator<Item = Key>) -> Vec<Located> {
+        let located =
+            |key: Key| Some(Located { key, entry: self.table[key].entry(), place: self.table[key].place? });
+        keys.into_iter().filter_map(located).collect()
+    }
+
+    pub(super) fn take_judgements(&mut self, judgements: Vec<(Key, Option<Sum>)>) {
+        if self.count.is_some() {
+            return;
+        }
+        for (key, sum) in judgements {
+            if self.table[key].judgement != Judgement::Pending {
+                continue;
+            }
+            let slot = self.table[key].slot;
+            match sum {
+                Some(_) if self.table.has_passed(slot) => self.table[key].judgement = Judgement::None,
+                Some(sum) => {
+                    self.choose(key);
+                    self.passes.push(self.table[key].entry());
+                    self.sums[self.seat.roll.district_of(slot)] += &sum;
+                    self.table[key].summed = true;
+                }
+                None => {
+                    self.counters.invalid += 1;
+                    self.table[key].judgement = Judgement::Bad;
+                    self.excuse(key);
+                    self.fail_if_passed(key);
+                    self.review(slot);
+                }
+            }
+        }
+    }
+
+    /// Writes the judgements made since the last tick into this operator's lane.
+    pub(super) fn flush_judgements(&mut self) {
+        while self.recovered && !(self.passes.is_empty() && self.fails.is_empty()) {
+            let take = |entries: &mut Vec<Entry>| {
+                entries.drain(..entries.len().min(BATCH_ENTRIES_MAX / 2)).collect()
+            };
+            let body = Body::Judged { passes: take(&mut self.passes), fails: take(&mut self.fails) };
+            self.append(body);
+        }
+    }
+
+    /// Adds a batch to this operator's lane.
+    pub(super) fn append(&mut self, body: Body) {
+        let previous = self.lanes.lane(self.me).head();
+        let (batch, head) = Batch::sign(&self.scope, self.me, previous, body, &self.seat.secrets.signing);
+        self.follow(head, batch.clone());
+        self.broadcast(Message::Batches(vec![batch]));
+    }
+
+    /// Follows a verified batch that extends its lane.
+    pub(super) fn follow(&mut self, head: Head, batch: Batch) {
+        self.apply(head, &batch);
+        self.record(Record::Followed(batch));
+    }
+
+    /// What following a batch does in memory, now or on replay.
+    pub(super) fn apply(&mut self, head: Head, batch: &Batch) {
+        let author = batch.author;
+        let first_seal = matches!(batch.body, Body::Seal(_)) && !self.lanes.lane(author).sealed;
+        self.lanes.follow(head, batch, &mut self.table);
+        let Some((passes, fails)) =
+            self.lanes.get(&head).map(|kept| (kept.passes.clone(), kept.fails.clone()))
+        else {
+            return;
+        };
+        passes.into_iter().for_each(|key| self.count_pass(author, key));
+        fails.into_iter().for_each(|key| self.count_fail(author, key));
+        if first_seal {
+            self.resolve(head, batch);
+        }
+    }
+
+    fn count_pass(&mut self, author: Operator, key: Key) {
+        let slot = self.table[key].slot;
+        if self.table.of(slot).any(|candidate| candidate.passes.contains(author)) {
+            return self.lanes.freeze(author);
+        }
+        self.table[key].passes.insert(author);
+        if author == self.me {
+            self.choose(key);
+        }
+        self.want_from(author, key);
+        self.fail_if_passed(key);
+        let candidate = &self.table[key];
+        let passes = candidate.passes.len();
+        if passes == self.threshold.witnesses()
+            && candidate.is_held()
+            && candidate.judgement == Judgement::None
+        {
+            self.agenda.push(self.now, key, &self.table);
+        }
+        if passes == self.threshold.quorum() {
+            self.counters.certified += 1;
+            self.review(slot);
+        }
+    }
+
+    fn count_fail(&mut self, author: Operator, key: Key) {
+        let slot = self.table[key].slot;
+        if author != self.me && self.has_failed(author, slot) {
+            return self.lanes.freeze(author);
+        }
+        self.table[key].fails.insert(author);
+        self.want_from(author, key);
+        self.review(slot);
+    }
+
+    /// Uses this operator's one pass for a meter. Its other reports then need no judging: every peer will see
+    /// this pass, fetch the report, and so have the conflict that settles them.
+    fn choose(&mut self, key: Key) {
+        self.table[key].judgement = Judgement::Passed;
+        let mut next = self.table.keys_of(self.table[key].slot).next();
+        while let Some(key) = next {
+            self.excuse(key);
+            next = self.table.after(key);
+        }
+    }
+
+    /// The lane need no longer wait for this report to be judged.
+    pub(super) fn excuse(&mut self, key: Key) {
+        self.due -= usize::from(std::mem::take(&mut self.table[key].due));
+    }
+
+    /// Up to `f` shares can fit a bad report, and their holders need to hear from the others that it is bad.
+    /// One fail for each meter is enough: if they passed another report, fetching this one shows the conflict.
+    fn fail_if_passed(&mut self, key: Key) {
+        let candidate = &self.table[key];
+        if candidate.judgement == Judgement::Bad
+            && !candidate.passes.is_empty()
+            && !self.has_failed(self.me, candidate.slot)
+        {
+            self.fails.push(candidate.entry());
+            self.table[key].fails.insert(self.me);
+        }
+    }
+
+    fn has_failed(&self, operator: Operator, slot: Slot) -> bool {
+        self.table.of(slot).any(|candidate| candidate.fails.contains(operator))
+    }
+}

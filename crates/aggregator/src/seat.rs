@@ -1,0 +1,174 @@
+//! Who this worker is, and whom it serves.
+
+use crate::{Keyring, Peer};
+use foldhash::fast::FixedState;
+use gridsum_crypto::{Commitments, Scalar, Share, ShareKey};
+use gridsum_protocol::answer::Notice;
+use gridsum_protocol::committee::{Committee, CommitteeError};
+use gridsum_protocol::keys::OperatorSecrets;
+use gridsum_protocol::lane::{Scope, Slot};
+use gridsum_protocol::report::Header;
+use gridsum_protocol::roster::{Enrolment, Roster};
+use gridsum_protocol::{Hash, Interval, MeterId, Slice, Threshold};
+use std::collections::HashMap;
+use std::ops::Range;
+
+/// One worker's place under one committee and one roster. Rounds and their jobs share it.
+pub struct Seat {
+    /// The committee.
+    pub committee: Committee,
+    /// This worker.
+    pub me: Peer,
+    /// Its operator's secrets.
+    pub secrets: OperatorSecrets,
+    /// The meters of its slice.
+    pub roll: Roll,
+    /// The pads that it shares with them.
+    pub keyring: Keyring,
+    share_key: ShareKey,
+}
+
+impl Seat {
+    /// Checks that the secrets are a member's, and picks this worker's meters out of the roster.
+    pub fn new(
+        committee: Committee,
+        roster: &Roster,
+        secrets: OperatorSecrets,
+        slice: Slice,
+    ) -> Result<Self, CommitteeError> {
+        let operator = committee.identify(&secrets)?;
+        if slice >= committee.slices() {
+            return Err(CommitteeError::Rule("the committee file lists no worker with this number"));
+        }
+        let roll = Roll::new(roster, |meter| committee.slice_of(meter) == slice);
+        let keyring = Keyring::new(roll.len());
+        let share_key = ShareKey::new(committee.threshold(), operator);
+        Ok(Self { committee, me: Peer { operator, slice }, secrets, roll, keyring, share_key })
+    }
+
+    /// `n` and `f`.
+    pub fn threshold(&self) -> Threshold {
+        self.committee.threshold()
+    }
+
+    /// The same slice's workers at the other operators.
+    pub fn counterparts(&self) -> impl Iterator<Item = Peer> + Clone + use<> {
+        let me = self.me;
+        self.threshold()
+            .operators()
+            .map(move |operator| Peer { operator, ..me })
+            .filter(move |peer| *peer != me)
+    }
+
+    /// Names this worker's lanes for an interval.
+    pub fn scope(&self, interval: Interval) -> Scope {
+        Scope {
+            committee: self.committee.fingerprint(),
+            roster: self.roll.roster,
+            interval,
+            slice: self.me.slice,
+        }
+    }
+
+    /// Finds the meter of a report that belongs here, by the checks that need no cryptography.
+    pub fn screen(&self, interval: Interval, header: &Header) -> Result<Slot, Notice> {
+        if header.interval != interval {
+            return Err(Notice::WrongInterval);
+        }
+        if header.epoch != self.committee.terms().epoch {
+            return Err(Notice::WrongEpoch);
+        }
+        let Some(slot) = self.roll.slot(header.meter) else {
+            let slice = self.committee.slice_of(header.meter);
+            return Err(if slice == self.me.slice {
+                Notice::UnknownMeter
+            } else {
+                Notice::WrongWorker(slice)
+            });
+        };
+        if self.roll.meter(slot).class == header.class { Ok(slot) } else { Err(Notice::WrongClass) }
+    }
+
+    /// Derives a meter's pads now, if they are not yet known, so that its report need not wait for it.
+    pub fn warm(&self, slot: Slot) {
+        self.keyring.pads(self, slot);
+    }
+
+    /// This operator's share of a report, and the report's commitments. `None` if either is malformed.
+    pub(crate) fn extract(&self, slot: Slot, header: &Header) -> Option<(Share, Commitments)> {
+        if header.commitments.len() != self.threshold().witnesses() {
+            return None;
+        }
+        let offset = Option::from(Scalar::from_canonical_bytes(header.offset))?;
+        let share =
+            self.share_key.share(self.keyring.pads(self, slot)?, header.interval, &header.nonce, offset);
+        Some((share, Commitments::decode(&header.commitments)?))
+    }
+}
+
+/// The meters of one slice, in roster order, so that each district is one range of slots.
+pub struct Roll {
+    roster: Hash,
+    meters: Vec<Enrolment>,
+    slots: HashMap<MeterId, Slot, FixedState>,
+    districts: Vec<RollDistrict>,
+}
+
+pub(crate) struct RollDistrict {
+    pub name: String,
+    /// In all slices together.
+    pub enrolled: u64,
+    pub slots: Range<Slot>,
+}
+
+impl Roll {
+    /// Takes from the roster the meters that `serves` accepts.
+    pub fn new(roster: &Roster, serves: impl Fn(MeterId) -> bool) -> Self {
+        let (mut meters, mut districts) = (Vec::new(), Vec::new());
+        for district in roster.districts() {
+            let start = meters.len() as Slot;
+            meters.extend(district.meters.iter().filter(|enrolment| serves(enrolment.meter)));
+            let (name, enrolled) = (district.name.clone(), district.meters.len() as u64);
+            districts.push(RollDistrict { name, enrolled, slots: start..meters.len() as Slot });
+        }
+        meters.shrink_to_fit();
+        let slots = meters
+            .iter()
+            .zip(0..)
+            .map(|(enrolment, slot): (&Enrolment, _)| (enrolment.meter, slot))
+            .collect();
+        Self { roster: roster.digest(), meters, slots, districts }
+    }
+
+    /// The digest of the whole roster.
+    pub fn roster(&self) -> Hash {
+        self.roster
+    }
+
+    /// The meters, by slot.
+    pub fn meters(&self) -> &[Enrolment] {
+        &self.meters
+    }
+
+    /// Finds a meter.
+    pub fn slot(&self, meter: MeterId) -> Option<Slot> {
+        self.slots.get(&meter).copied()
+    }
+
+    /// The index of a slot's district.
+    pub fn district_of(&self, slot: Slot) -> usize {
+        self.districts.partition_point(|district| district.slots.end <= slot)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.meters.len()
+    }
+
+    pub(crate) fn meter(&self, slot: Slot) -> &Enrolment {
+        &self.meters[slot as usize]
+    }
+
+    pub(crate) fn districts(&self) -> &[RollDistrict] {
+        &self.districts
+    }
+}

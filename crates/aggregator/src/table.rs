@@ -1,0 +1,175 @@
+//! All that a round knows about each report that it has heard of.
+
+use crate::chunk::Place;
+use gridsum_protocol::lane::{Entry, Slot};
+use gridsum_protocol::{Hash, OperatorSet, Threshold};
+use std::num::NonZeroU32;
+use std::ops::{Index, IndexMut};
+
+/// Names a [`Candidate`] in four bytes, where an [`Entry`] takes 36.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key(pub u32);
+
+/// A report that may come to be counted.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Candidate {
+    pub id: Hash,
+    pub slot: Slot,
+    /// Where it is on disk. Only reports that their meter signed for this interval are held.
+    pub place: Option<Place>,
+    /// Who passed it, on the branches that this operator follows.
+    pub passes: OperatorSet,
+    /// Who failed it, likewise.
+    pub fails: OperatorSet,
+    pub judgement: Judgement,
+    /// It came through the door, and the lane may not end until it is judged.
+    pub due: bool,
+    /// Some peer has been asked for it.
+    pub asked: bool,
+    /// It is in the running sums.
+    pub summed: bool,
+    /// It is on the inclusion list.
+    pub listed: bool,
+    known: bool,
+    /// The same meter's next candidate.
+    next: Option<NonZeroU32>,
+}
+
+impl Candidate {
+    pub fn entry(&self) -> Entry {
+        Entry { slot: self.slot, id: self.id }
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.place.is_some()
+    }
+
+    /// Worth asking a peer for.
+    pub fn is_lacking(&self) -> bool {
+        !self.is_held() && self.judgement != Judgement::Forged
+    }
+
+    /// A quorum passed it, so it is valid, can be fetched, and is its meter's only such report.
+    pub fn is_certified(&self, threshold: Threshold) -> bool {
+        self.passes.len() >= threshold.quorum()
+    }
+
+    /// An honest operator found it bad. Then at most `f` shares fit, and no quorum can ever pass it.
+    pub fn is_invalid(&self, threshold: Threshold) -> bool {
+        self.judgement == Judgement::Bad || self.fails.len() >= threshold.witnesses()
+    }
+}
+
+/// This operator's own opinion of a report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Judgement {
+    #[default]
+    None,
+    /// A job is working on it.
+    Pending,
+    /// Good, and chosen as this meter's one pass.
+    Passed,
+    /// A bad proof or share.
+    Bad,
+    /// Its meter did not sign it.
+    Forged,
+}
+
+/// Candidates by meter. Nearly every meter has one, which sits at the index of its slot; the rest follow.
+pub(crate) struct Table {
+    meters: usize,
+    /// Empty until the first report, so that idle intervals cost nothing.
+    firsts: Vec<Candidate>,
+    others: Vec<Candidate>,
+}
+
+impl Table {
+    pub fn new(meters: usize) -> Self {
+        Self { meters, firsts: Vec::new(), others: Vec::new() }
+    }
+
+    /// One more than the highest key.
+    pub fn len(&self) -> usize {
+        self.firsts.len() + self.others.len()
+    }
+
+    pub fn find(&self, entry: &Entry) -> Option<Key> {
+        self.keys_of(entry.slot).find(|&key| self[key].id == entry.id)
+    }
+
+    /// Finds a candidate, or adds it. The caller has checked that the slot exists.
+    pub fn intern(&mut self, entry: &Entry) -> Key {
+        if let Some(key) = self.find(entry) {
+            return key;
+        }
+        if self.firsts.is_empty() {
+            self.firsts.resize(self.meters, Candidate::default());
+        }
+        let candidate = Candidate { id: entry.id, slot: entry.slot, known: true, ..Candidate::default() };
+        let Some(last) = self.keys_of(entry.slot).last() else {
+            self[Key(entry.slot)] = candidate;
+            return Key(entry.slot);
+        };
+        let key = Key(self.len() as u32);
+        self.others.push(candidate);
+        self[last].next = NonZeroU32::new(key.0);
+        key
+    }
+
+    /// The keys of one meter's candidates.
+    pub fn keys_of(&self, slot: Slot) -> impl Iterator<Item = Key> {
+        let first = self.firsts.get(slot as usize).filter(|first| first.known).map(|_| Key(slot));
+        std::iter::successors(first, |&key| self.after(key))
+    }
+
+    /// The same meter's next candidate.
+    pub fn after(&self, key: Key) -> Option<Key> {
+        self[key].next.map(|next| Key(next.get()))
+    }
+
+    /// One meter's candidates.
+    pub fn of(&self, slot: Slot) -> impl Iterator<Item = &Candidate> {
+        self.keys_of(slot).map(|key| &self[key])
+    }
+
+    /// Whether this operator holds two reports that the meter signed.
+    pub fn has_conflict(&self, slot: Slot) -> bool {
+        self.of(slot).filter(|candidate| candidate.is_held()).nth(1).is_some()
+    }
+
+    /// Whether this operator has used its one pass for the meter.
+    pub fn has_passed(&self, slot: Slot) -> bool {
+        self.of(slot).any(|candidate| candidate.judgement == Judgement::Passed)
+    }
+
+    /// Whether nothing more need be learnt about a pass before sealing.
+    ///
+    /// Every pass of an honest lane gets here: the other honest operators fetch the report, and then pass it,
+    /// fail it, or mention another report of the same meter, which this operator fetches in turn.
+    pub fn is_settled(&self, key: Key, threshold: Threshold) -> bool {
+        let candidate = &self[key];
+        candidate.is_certified(threshold)
+            || candidate.is_invalid(threshold)
+            || self.has_conflict(candidate.slot)
+    }
+}
+
+impl Index<Key> for Table {
+    type Output = Candidate;
+
+    fn index(&self, key: Key) -> &Candidate {
+        match (key.0 as usize).checked_sub(self.meters) {
+            None => &self.firsts[key.0 as usize],
+            Some(index) => &self.others[index],
+        }
+    }
+}
+
+impl IndexMut<Key> for Table {
+    fn index_mut(&mut self, key: Key) -> &mut Candidate {
+        match (key.0 as usize).checked_sub(self.meters) {
+            None => &mut self.firsts[key.0 as usize],
+            Some(index) => &mut self.others[index],
+        }
+    }
+}

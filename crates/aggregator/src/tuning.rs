@@ -1,0 +1,40 @@
+//! Every timer of a round. None affects what is counted safely, only how soon and at what cost.
+
+/// How long a round waits for things, in milliseconds.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// How often batches and answers go out. Shorter means quicker acks, and more signatures and syncs.
+    pub tick_ms: u64,
+    /// How often peers hear where this worker stands, which is how losses and forks are noticed.
+    pub status_ms: u64,
+    /// How long a request may go unanswered before it is sent again, perhaps to another peer.
+    pub retry_ms: u64,
+    /// How long a few reports wait for company, since checking many at once is much cheaper.
+    pub linger_ms: u64,
+    /// How long each operator in line waits for those before it to check a proof, before it does so itself.
+    pub patience_ms: u64,
+    /// How long a report that a peer mentions may take to arrive from its meter, before it is fetched.
+    pub fetch_delay_ms: u64,
+    /// The door shuts after the first stretch this long, past the cutoff, in which few new reports came.
+    pub lull_ms: u64,
+    /// The door shuts this long after the cutoff, however many reports are still coming.
+    pub overtime_ms: u64,
+    /// How long to wait, once five lanes are settled, for the lanes of other peers that show signs of life.
+    pub grace_ms: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            tick_ms: 20,
+            status_ms: 100,
+            retry_ms: 500,
+            linger_ms: 20,
+            patience_ms: 250,
+            fetch_delay_ms: 1_000,
+            lull_ms: 200,
+            overtime_ms: 20_000,
+            grace_ms: 150,
+        }
+    }
+}
