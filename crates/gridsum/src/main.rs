@@ -3,6 +3,8 @@
 mod commands;
 mod lab;
 mod remote;
+mod sending;
+mod service;
 
 use clap::Parser;
 use std::process::ExitCode;

@@ -6,7 +6,7 @@ use gridsum_client::reader::{Reader, Unanswered, WAIT_MAX, Which};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, Operator};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -38,13 +38,12 @@ pub struct Remote {
 
 impl Remote {
     pub fn committee(&self) -> anyhow::Result<Committee> {
-        let read = || anyhow::Ok(Committee::from_toml(&std::fs::read_to_string(&self.committee)?)?);
-        read().with_context(|| format!("cannot use the committee file {}", self.committee.display()))
+        read_committee(&self.committee)
     }
 
     pub fn reader(&self) -> anyhow::Result<Reader> {
-        let read = |path| std::fs::read(path).with_context(|| format!("cannot read the CA file {path:?}"));
-        let access = Access { ca_pem: self.ca.as_ref().map(read).transpose()?, token: self.token.clone() };
+        let access =
+            Access { ca_pem: self.ca.as_deref().map(read_ca).transpose()?, token: self.token.clone() };
         let reader = Reader::new(Arc::new(self.committee()?), &access)?;
         let Some(operator) = self.operator.map(Operator) else { return Ok(reader) };
         let size = reader.committee().threshold().size();
@@ -61,6 +60,15 @@ impl Remote {
     pub async fn publication(&self, reader: &Reader) -> Result<Publication, Unanswered> {
         wait_for(reader, self.interval.unwrap_or(Which::Latest), Duration::from_secs(self.wait.into())).await
     }
+}
+
+pub fn read_committee(path: &Path) -> anyhow::Result<Committee> {
+    let read = || anyhow::Ok(Committee::from_toml(&std::fs::read_to_string(path)?)?);
+    read().with_context(|| format!("cannot use the committee file {}", path.display()))
+}
+
+pub fn read_ca(path: &Path) -> anyhow::Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read the CA file {path:?}"))
 }
 
 /// Asks for an interval's totals again and again until `patience` has run out.

@@ -101,8 +101,8 @@ impl Recipient {
 }
 
 /// The seed of all of a meter's keys.
-#[derive(Clone, ZeroizeOnDrop)]
-pub struct MeterSecret([u8; 32]);
+#[derive(Clone, ZeroizeOnDrop, serde::Serialize, serde::Deserialize)]
+pub struct MeterSecret(#[serde(with = "hex")] [u8; 32]);
 
 impl MeterSecret {
     /// Makes a new secret.

@@ -2,7 +2,7 @@
 
 use super::batch::{Batch, BatchKey};
 use super::{Depot, Route, now_ms};
-use crate::link::{LinkError, Response, request_cost};
+use crate::link::{LinkError, request_cost};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use gridsum_meter::{Attempt, Backoff, Delivery, Tracker};
@@ -105,7 +105,8 @@ impl Shipment {
             let Some(chunk) = chunk else { return Ok(()) };
             self.update(|open| open.tracker.handle_response(attempt, &chunk, now_ms())).transpose()?;
         }
-        Box::pin(timeout(grace, discard(response, cost))).await.map_err(|_| LinkError::Timeout)?
+        // The rest is not needed, but servers take a stream of cancelled requests for an attack.
+        Box::pin(timeout(grace, response.whole(cost))).await.map_err(|_| LinkError::Timeout)?.map(drop)
     }
 
     /// Changes the open state, if there still is any, and tells whoever waits for a report that this finished.
@@ -125,14 +126,6 @@ impl Shipment {
         }
         Some(result)
     }
-}
-
-/// Reads a response that is no longer needed. Servers take a stream of cancelled requests for an attack.
-async fn discard(mut response: Response, mut bytes_left: usize) -> Result<(), LinkError> {
-    while let Some(chunk) = response.chunk().await? {
-        bytes_left = bytes_left.checked_sub(chunk.len()).ok_or(gridsum_meter::Misconduct::Unasked)?;
-    }
-    Ok(())
 }
 
 struct Open {

@@ -22,12 +22,26 @@ pub enum LinkError {
     /// Silence.
     #[error("no answer in time")]
     Timeout,
-    /// A response other than 200.
-    #[error("it answered {0}")]
-    Status(StatusCode),
+    /// A response other than 200, and the reason that it gave.
+    #[error("it answered {0} ({1})")]
+    Status(StatusCode, String),
+    /// A response that goes on and on.
+    #[error("its response is too long")]
+    TooLong,
     /// A response that no honest server gives.
     #[error(transparent)]
     Misconduct(#[from] gridsum_meter::Misconduct),
+}
+
+impl LinkError {
+    /// Takes the reason from a body in `application/problem+json`, less anything that could upset a terminal.
+    pub(super) fn status(status: StatusCode, body: &[u8]) -> Self {
+        let problem: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
+        Self::Status(
+            status,
+            problem["detail"].as_str().unwrap_or("no reason given").replace(char::is_control, " "),
+        )
+    }
 }
 
 impl From<std::io::Error> for LinkError {

@@ -21,6 +21,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
+const PROBLEM_BYTES_MAX: usize = 1024;
+const PROBLEM_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Requests fail at once for this long after a failed connect, so a dead server costs next to nothing.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
@@ -61,10 +63,17 @@ impl Link {
     pub async fn post(&self, body: Bytes) -> Result<Response, LinkError> {
         let connection = self.dial().await.map_err(|(_, error)| error)?;
         let response = connection.send(self.request(body.len()), body).await?;
-        match response.status() {
-            StatusCode::OK => Ok(Response(response.into_body())),
-            status => Err(LinkError::Status(status)),
+        let (status, response) = (response.status(), Response(response.into_body()));
+        if status == StatusCode::OK {
+            return Ok(response);
         }
+        let problem = Box::pin(timeout(PROBLEM_TIMEOUT, response.whole(PROBLEM_BYTES_MAX))).await;
+        Err(LinkError::status(status, &problem.ok().and_then(Result::ok).unwrap_or_default()))
+    }
+
+    /// Posts `body`, and reads a response of at most `bytes_max`.
+    pub async fn fetch(&self, body: Bytes, bytes_max: usize) -> Result<Vec<u8>, LinkError> {
+        self.post(body).await?.whole(bytes_max).await
     }
 
     fn request(&self, length: usize) -> Request<()> {
@@ -109,6 +118,18 @@ impl Response {
         let Some(chunk) = self.0.data().await.transpose()? else { return Ok(None) };
         self.0.flow_control().release_capacity(chunk.len())?;
         Ok(Some(chunk))
+    }
+
+    /// Reads to the end, which must come within `bytes_max`.
+    pub async fn whole(mut self, bytes_max: usize) -> Result<Vec<u8>, LinkError> {
+        let mut body = Vec::new();
+        while let Some(chunk) = self.chunk().await? {
+            if body.len() + chunk.len() > bytes_max {
+                return Err(LinkError::TooLong);
+            }
+            body.extend_from_slice(&chunk);
+        }
+        Ok(body)
     }
 }
 

@@ -5,7 +5,9 @@ mod check;
 mod demo;
 mod export;
 mod fleet;
+mod gateway;
 mod lab;
+mod meter;
 mod run;
 mod scenario;
 mod totals;
@@ -14,6 +16,10 @@ use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Be a meter: make its key, send one reading, or follow a real meter's P1 port.
+    Meter(meter::Args),
+    /// Take one upload from each meter, batch them to the operators, and hand back receipts.
+    Gateway(gateway::Args),
     /// Fetch an interval's totals, verify their signatures, and print them.
     Totals(totals::Args),
     /// Check one interval from public data: signatures, lists, every listed report, and every sum.
@@ -37,6 +43,8 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Meter(args) => meter::run(args),
+            Self::Gateway(args) => gateway::run(args),
             Self::Totals(args) => totals::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Export(args) => export::run(args),

@@ -1,0 +1,125 @@
+//! `POST /v1/relay`: one report in, one receipt out.
+
+use crate::Limits;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Json, Response};
+use gridsum_client::courier::now_ms;
+use gridsum_client::{Courier, SendOptions};
+use gridsum_protocol::answer::Notice;
+use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
+use gridsum_protocol::upload::Upload;
+use gridsum_protocol::{UnixMs, wire};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+/// One report, with room to spare for the upload's header.
+const BODY_BYTES_MAX: usize = REPORT_BYTES_MAX + 64;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct Relay {
+    courier: Courier,
+    room: Arc<Semaphore>,
+    patience: Duration,
+}
+
+impl Relay {
+    pub fn new(courier: Courier, limits: &Limits) -> Self {
+        Self {
+            courier,
+            room: Arc::new(Semaphore::new(limits.reports_max as usize)),
+            patience: limits.patience,
+        }
+    }
+
+    pub async fn handle(
+        State(relay): State<Self>,
+        headers: HeaderMap,
+        body: Body,
+    ) -> Result<Response, Problem> {
+        let body = timeout(BODY_TIMEOUT, axum::body::to_bytes(body, BODY_BYTES_MAX))
+            .await
+            .map_err(|_| Problem::new(StatusCode::REQUEST_TIMEOUT, "the upload did not arrive in time"))?
+            .map_err(|_| {
+                Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "a gateway takes one report at a time")
+            })?;
+        // A slice of the request would keep the connection's whole read buffer alive while the report waits.
+        let upload =
+            Upload::decode(&body.to_vec().into()).map_err(|e| Problem::new(StatusCode::BAD_REQUEST, e))?;
+        drop(body);
+        let (report, sent_ms) = relay.admit(upload, now_ms())?;
+        let receipt = relay.pursue(report, sent_ms).await?;
+        let accept = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
+        Ok(match accept {
+            Some(accept) if accept.contains("application/json") => Json(receipt).into_response(),
+            _ => wire::encode_versioned(&receipt).into_response(),
+        })
+    }
+
+    /// Turns away what no operator would take. A meter's clock is believed only if it is behind ours.
+    fn admit(&self, upload: Upload, now: UnixMs) -> Result<(Report, UnixMs), Notice> {
+        let committee = self.courier.committee();
+        let Ok([Some(report)]) = <[_; 1]>::try_from(upload.reports) else { return Err(Notice::Malformed) };
+        if report.header().interval != upload.interval {
+            return Err(Notice::WrongInterval);
+        }
+        if report.header().epoch != committee.terms().epoch {
+            return Err(Notice::WrongEpoch);
+        }
+        if now < committee.schedule().opening(upload.interval) {
+            return Err(Notice::Future);
+        }
+        Ok((report, upload.sent_ms.min(now)))
+    }
+
+    /// The report goes on its way even if its meter hangs up: a meter on a battery may not wait.
+    async fn pursue(&self, report: Report, sent_ms: UnixMs) -> Result<Receipt, Problem> {
+        let full =
+            |_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the gateway is full; try again shortly");
+        let place = self.room.clone().try_acquire_owned().map_err(full)?;
+        let pending =
+            timeout(self.patience, self.courier.deliver(report, SendOptions::default().first_sent(sent_ms)));
+        let errand = tokio::spawn(async move {
+            let _place = place;
+            pending.await.ok()
+        });
+        let delivery = errand.await.ok().flatten().unwrap_or_default();
+        delivery.receipt().ok_or_else(|| match delivery.notices.main_refusal() {
+            Some(notice) => notice.into(),
+            None => {
+                Problem::new(StatusCode::GATEWAY_TIMEOUT, "the operators have no final answer yet; ask again")
+            }
+        })
+    }
+}
+
+/// An error, sent as `application/problem+json`.
+pub struct Problem(StatusCode, String);
+
+impl Problem {
+    pub fn new(status: StatusCode, detail: impl ToString) -> Self {
+        Self(status, detail.to_string())
+    }
+}
+
+impl From<Notice> for Problem {
+    fn from(notice: Notice) -> Self {
+        Self::new(
+            if notice.is_passing() { StatusCode::TOO_EARLY } else { StatusCode::UNPROCESSABLE_ENTITY },
+            notice,
+        )
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let Self(status, detail) = self;
+        let body = serde_json::json!({"title": status.canonical_reason(), "status": status.as_u16(), "detail": detail});
+        (status, [(header::CONTENT_TYPE, "application/problem+json")], body.to_string()).into_response()
+    }
+}

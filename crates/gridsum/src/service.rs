@@ -1,0 +1,40 @@
+//! What the commands that run for months have in common: a log, and a way to be stopped.
+
+use std::io::{self, IsTerminal};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+pub struct Log {
+    /// What to log on standard error: `warn`, `debug`, or a filter in the syntax of `RUST_LOG`
+    #[arg(long, value_name = "FILTER", env = "GRIDSUM_LOG", default_value = "info")]
+    log: String,
+    /// Log one JSON object on each line
+    #[arg(long, env = "GRIDSUM_LOG_JSON")]
+    log_json: bool,
+}
+
+impl Log {
+    pub fn start(&self) -> anyhow::Result<()> {
+        let filter = EnvFilter::try_new(&self.log).map_err(|error| anyhow::anyhow!("--log: {error}"))?;
+        let format =
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_target(false);
+        if self.log_json {
+            format.json().init();
+        } else {
+            format.with_ansi(io::stderr().is_terminal()).init();
+        }
+        Ok(())
+    }
+}
+
+/// Completes on Ctrl-C or SIGTERM. Call it inside a runtime.
+pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,202 @@
+//! From cumulative registers to each interval's net energy. Nothing here does I/O.
+//!
+//! A reading is the difference between two real samples, one at each boundary of its interval. Nothing is
+//! interpolated or spread over a gap. The sample that ends one interval starts the next, so no Wh is lost or
+//! counted twice, wherever near the boundary it was taken.
+
+use crate::sample::Sample;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Interval, UnixMs};
+use serde::{Deserialize, Serialize};
+
+pub(crate) struct Ledger {
+    schedule: Schedule,
+    tolerance_ms: u64,
+    /// Where the current interval started, if that is known.
+    mark: Option<Mark>,
+    last: Option<Sample>,
+}
+
+/// The sample that stands for a boundary. It is all that has to outlast a restart.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    boundary_ms: UnixMs,
+    sample: Sample,
+}
+
+/// What a sample led to.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Entry {
+    Reading {
+        interval: Interval,
+        wh: i64,
+    },
+    /// An interval gets no reading.
+    Lost(Loss),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Loss {
+    #[error("no sample came near its boundary")]
+    Gap,
+    #[error("the clock was changed")]
+    Clock,
+    #[error("the meter was replaced, or its registers went backwards")]
+    Swap,
+}
+
+impl Ledger {
+    pub fn new(schedule: Schedule, tolerance_ms: u64, mark: Option<Mark>) -> Self {
+        // One sample must never stand for two boundaries.
+        let tolerance_ms = tolerance_ms.min(schedule.interval_ms.saturating_sub(1) / 2);
+        Self { schedule, tolerance_ms, last: None, mark }
+    }
+
+    pub fn mark(&self) -> Option<&Mark> {
+        self.mark.as_ref()
+    }
+
+    /// Forgets everything, since nothing to come can be compared with it.
+    pub fn reset(&mut self, loss: Loss) -> Option<Entry> {
+        self.last = None;
+        self.mark.take().map(|_| Entry::Lost(loss))
+    }
+
+    pub fn handle(&mut self, sample: Sample) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        if let Some(earlier) = self.last.as_ref().or(self.mark.as_ref().map(|mark| &mark.sample)) {
+            if sample.at_ms + self.tolerance_ms < earlier.at_ms {
+                entries.extend(self.reset(Loss::Clock));
+            } else if !sample.follows(earlier) {
+                entries.extend(self.reset(Loss::Swap));
+            } else if sample.at_ms < earlier.at_ms {
+                // The meter has corrected its clock a little. It must not cross a boundary twice.
+                return entries;
+            }
+        }
+        let Some(boundary_ms) = self.boundary_before(sample.at_ms) else {
+            self.last = Some(sample);
+            return entries;
+        };
+        let is_near = sample.at_ms - boundary_ms <= self.tolerance_ms;
+        // The first sample after a boundary stands for it. If that is too late, the last one before it may.
+        if let Some(last) = self.last.take() {
+            let passed_ms = self.boundary_before(last.at_ms + self.tolerance_ms).filter(|&b| b > last.at_ms);
+            if let Some(passed_ms) = passed_ms.filter(|&b| b < boundary_ms || (b == boundary_ms && !is_near))
+            {
+                entries.extend(self.advance(Mark { boundary_ms: passed_ms, sample: last }));
+            }
+        }
+        if self.mark.as_ref().is_none_or(|mark| mark.boundary_ms < boundary_ms) {
+            if is_near {
+                entries.extend(self.advance(Mark { boundary_ms, sample: sample.clone() }));
+            } else {
+                entries.extend(self.reset(Loss::Gap));
+            }
+        }
+        self.last = Some(sample);
+        entries
+    }
+
+    fn advance(&mut self, end: Mark) -> Option<Entry> {
+        let start = self.mark.replace(end.clone())?;
+        if start.boundary_ms + self.schedule.interval_ms != end.boundary_ms {
+            return Some(Entry::Lost(Loss::Gap));
+        }
+        let net = |mark: &Mark| i128::from(mark.sample.import_wh) - i128::from(mark.sample.export_wh);
+        let wh = i64::try_from(net(&end) - net(&start)).ok()?;
+        Some(Entry::Reading { interval: self.schedule.last_closed(end.boundary_ms)?, wh })
+    }
+
+    /// The last boundary at or before `at_ms`. The first is the start of interval 0.
+    fn boundary_before(&self, at_ms: UnixMs) -> Option<UnixMs> {
+        let closed = self.schedule.last_closed(at_ms).map(|interval| self.schedule.close(interval));
+        closed.or(Some(self.schedule.start(0)).filter(|&start| start <= at_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Interval 0 runs from second 900 to second 1800.
+    fn ledger(mark: Option<Mark>) -> Ledger {
+        Ledger::new(
+            Schedule { first_close_ms: 1_800_000, interval_ms: 900_000, cutoff_ms: 60_000 },
+            30_000,
+            mark,
+        )
+    }
+
+    fn sample(at_s: u64, import_wh: u64, export_wh: u64) -> Sample {
+        Sample { at_ms: at_s * 1000, import_wh, export_wh, device: "A".into() }
+    }
+
+    fn play(samples: &[(u64, u64)]) -> Vec<Entry> {
+        let mut ledger = ledger(None);
+        samples.iter().flat_map(|&(at_s, import_wh)| ledger.handle(sample(at_s, import_wh, 0))).collect()
+    }
+
+    fn reading(interval: Interval, wh: i64) -> Entry {
+        Entry::Reading { interval, wh }
+    }
+
+    #[test]
+    fn readings_add_up_to_the_change_in_the_registers() {
+        let mut ledger = ledger(None);
+        let entries: Vec<_> =
+            (3..3700).step_by(10).flat_map(|s| ledger.handle(sample(s, s, s / 1000 * 1000))).collect();
+        assert_eq!(entries, [reading(0, -100), reading(1, -100), reading(2, -100)]);
+    }
+
+    #[test]
+    fn the_interval_in_which_reading_starts_is_left_out() {
+        assert_eq!(play(&[(1000, 5), (1800, 10), (2700, 17)]), [reading(1, 7)]);
+    }
+
+    #[test]
+    fn a_gap_over_a_boundary_costs_both_its_intervals() {
+        let entries = play(&[(900, 0), (1700, 8), (1900, 11), (2700, 20), (3600, 24)]);
+        assert_eq!(entries, [Entry::Lost(Loss::Gap), reading(2, 4)]);
+        assert_eq!(play(&[(900, 0), (2700, 20), (3600, 24)]), [Entry::Lost(Loss::Gap), reading(2, 4)]);
+    }
+
+    #[test]
+    fn the_sample_just_before_a_gap_may_stand_for_the_boundary() {
+        assert_eq!(play(&[(900, 0), (1795, 8), (1900, 11), (2700, 20)]), [reading(0, 8), reading(1, 12)]);
+        assert_eq!(play(&[(900, 0), (1795, 8), (2700, 20)]), [reading(0, 8), reading(1, 12)]);
+    }
+
+    #[test]
+    fn a_restart_inside_an_interval_loses_nothing() {
+        let mut before = ledger(None);
+        before.handle(sample(901, 100, 0));
+        let mut after = ledger(before.mark().cloned());
+        assert_eq!(after.handle(sample(910, 101, 0)), []);
+        assert_eq!(after.handle(sample(1801, 130, 0)), [reading(0, 30)]);
+    }
+
+    #[test]
+    fn a_swapped_meter_costs_its_interval_even_across_a_restart() {
+        assert_eq!(
+            play(&[(900, 500), (1200, 2), (1800, 600), (2700, 610)]),
+            [Entry::Lost(Loss::Swap), reading(1, 10)]
+        );
+        let mut before = ledger(None);
+        before.handle(sample(900, 100, 0));
+        let replacement = Sample { device: "B".into(), ..sample(1800, 150, 0) };
+        assert_eq!(ledger(before.mark().cloned()).handle(replacement), [Entry::Lost(Loss::Swap)]);
+    }
+
+    #[test]
+    fn a_clock_set_back_costs_its_interval_but_a_small_correction_does_not() {
+        assert_eq!(
+            play(&[(900, 0), (1500, 5), (1200, 6), (1800, 9), (2700, 12)]),
+            [Entry::Lost(Loss::Clock), reading(1, 3)]
+        );
+        assert_eq!(
+            play(&[(900, 0), (1801, 5), (1799, 6), (1802, 7), (2700, 9)]),
+            [reading(0, 5), reading(1, 4)]
+        );
+    }
+}

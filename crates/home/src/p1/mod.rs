@@ -1,0 +1,172 @@
+//! Telegrams from a meter's P1 port: DSMR 2.2 to 5, and its relatives across Europe.
+//!
+//! They all share the line format of IEC 62056-21, and differ in which lines they send. So this reads the few lines
+//! that matter by their OBIS codes, and leaves the rest alone.
+
+mod framer;
+mod registers;
+#[cfg(test)]
+mod tests;
+
+pub use framer::Framer;
+
+use jiff::civil::DateTime;
+use registers::Registers;
+
+/// The codes under which meters give their serial number.
+const SERIAL_CODES: [&str; 5] = ["96.1.1", "96.1.0", "96.1.255", "42.0.0", "0.0.0"];
+/// Only the generations that always send a checksum send these.
+const VERSION_CODES: [&str; 2] = ["0.2.8", "96.1.4"];
+
+/// What a telegram says of the electricity meter.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Telegram {
+    /// The first line, which names the maker and the model.
+    pub model: String,
+    /// The serial number, as the meter writes it.
+    pub serial: Option<String>,
+    /// The meter's clock, if it sends it.
+    pub time: Option<LocalTime>,
+    /// All the energy ever taken from the grid, in whole Wh.
+    pub import_wh: u64,
+    /// All the energy ever fed into the grid, in whole Wh.
+    pub export_wh: u64,
+    /// Whether it came with a checksum. Old meters send none.
+    pub checked: bool,
+}
+
+impl Telegram {
+    /// Reads one telegram, from its `/` to the end of its `!` line.
+    pub fn parse(bytes: &[u8]) -> Result<Self, Unusable> {
+        let end = bytes.iter().rposition(|&byte| byte == b'!').ok_or(Unusable::CutShort)?;
+        let (body, trailer) = bytes.split_at(end + 1);
+        let checked = verify(body, trailer.trim_ascii())?;
+        let text = String::from_utf8_lossy(&body[..end]);
+        let mut lines = text.lines();
+        let model = lines.next().and_then(|line| line.strip_prefix('/')).ok_or(Unusable::NoTelegram)?;
+
+        let lines: Vec<_> = lines.filter_map(Line::parse).collect();
+        let value = |code: &str| lines.iter().find(|line| line.code == code).map(|line| line.value);
+        if !checked && VERSION_CODES.into_iter().any(|code| value(code).is_some()) {
+            return Err(Unusable::NoChecksum);
+        }
+        let (import, export) = (Registers::gather(&lines, "1.8.")?, Registers::gather(&lines, "2.8.")?);
+        if !checked && import.tariffs().zip(export.tariffs()).is_some_and(|(a, b)| a != b) {
+            return Err(Unusable::MissingTariff);
+        }
+        Ok(Self {
+            model: model.trim().into(),
+            serial: SERIAL_CODES.into_iter().filter_map(value).find(|id| !id.is_empty()).map(str::to_owned),
+            time: value("1.0.0").and_then(LocalTime::parse),
+            import_wh: import.total_wh()?.ok_or(Unusable::NoImport)?,
+            // A meter that cannot run backwards has no such register.
+            export_wh: export.total_wh()?.unwrap_or(0),
+            checked,
+        })
+    }
+}
+
+/// Returns whether there is a checksum. Some meters leave out its leading zeros.
+fn verify(body: &[u8], trailer: &[u8]) -> Result<bool, Unusable> {
+    const CRC: crc::Crc<u16> = crc::Crc::<u16>::new(&crc::CRC_16_ARC);
+    if trailer.is_empty() {
+        return Ok(false);
+    }
+    let stated = String::from_utf8_lossy(trailer);
+    let mut digest = CRC.digest();
+    for line in body.split_inclusive(|&byte| byte == b'\n') {
+        // The meter sent CR LF, whatever an editor or a terminal has made of it since.
+        match line.strip_suffix(b"\n").filter(|rest| !rest.ends_with(b"\r")) {
+            Some(rest) => [rest, b"\r\n"].into_iter().for_each(|part| digest.update(part)),
+            None => digest.update(line),
+        }
+    }
+    let computed = digest.finalize();
+    match u16::from_str_radix(&stated, 16) {
+        Ok(number) if number == computed => Ok(true),
+        _ => Err(Unusable::Checksum { stated: stated.chars().take(8).collect(), computed }),
+    }
+}
+
+/// `medium-channel:code*255(value)`, of which only the code and the value are always there.
+struct Line<'a> {
+    code: &'a str,
+    value: &'a str,
+}
+
+impl<'a> Line<'a> {
+    /// Returns `None` for lines about gas, water or past billing periods, and for those that hold no value.
+    fn parse(line: &'a str) -> Option<Self> {
+        let (name, rest) = line.trim().split_once('(')?;
+        let name = name.strip_suffix("*255").unwrap_or(name);
+        let (device, code) = name.split_once(':').unwrap_or(("1-0", name));
+        // Channels above 0 of medium 0 are other meters on the M-Bus. 1-1 is some makers' 1-0; 1-3 has the version.
+        let ours = matches!(device, "0-0" | "1-0" | "1-1") || (device, code) == ("1-3", "0.2.8");
+        (ours && !code.contains(['*', '&']))
+            .then_some(Self { code, value: rest.strip_suffix(')').unwrap_or(rest) })
+    }
+}
+
+/// A meter's clock: the local time, and whether summer time is in force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LocalTime {
+    /// What a clock on the wall shows.
+    pub wall: DateTime,
+    /// Tells the two passes of the repeated hour in autumn apart.
+    pub summer: bool,
+}
+
+impl LocalTime {
+    /// Reads `YYMMDDhhmmssX`. A time without its `S` or `W` is ambiguous, and so counts as none.
+    fn parse(text: &str) -> Option<Self> {
+        let (digits, season) = text.split_at_checked(12)?;
+        let wall = DateTime::strptime("%Y%m%d%H%M%S", format!("20{digits}")).ok()?;
+        matches!(season, "S" | "W").then_some(Self { wall, summer: season == "S" })
+    }
+
+    /// The instant, in a place whose winter time is this many hours ahead of UTC.
+    pub fn instant(&self, winter_offset_hours: i8) -> Option<jiff::Timestamp> {
+        let offset =
+            jiff::tz::Offset::from_hours(winter_offset_hours.checked_add(self.summer.into())?).ok()?;
+        offset.to_timestamp(self.wall).ok()
+    }
+}
+
+/// Why a telegram cannot be used. No message holds a register's value, since messages reach logs.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unusable {
+    /// Nothing starts like one.
+    #[error(
+        "there is no telegram here: one starts with a line like /ISk5; check the baud rate and the cable"
+    )]
+    NoTelegram,
+    /// A DLMS frame.
+    #[error("this is an encrypted frame; decrypt it first, with the key from the grid operator")]
+    Encrypted,
+    /// It starts, but does not end.
+    #[error("the telegram is cut short: its last line, which starts with !, is missing")]
+    CutShort,
+    /// Damaged on the way.
+    #[error("the checksum is wrong: the telegram says {stated:?}, but its content gives {computed:04X}")]
+    Checksum {
+        /// What follows the `!`.
+        stated: String,
+        /// The CRC of what came before.
+        computed: u16,
+    },
+    /// The checksum was lost.
+    #[error("the checksum is missing, though a meter of this version always sends one")]
+    NoChecksum,
+    /// Not an electricity meter's.
+    #[error("there is no import register (1-0:1.8.x)")]
+    NoImport,
+    /// A sum of the rest would be too low.
+    #[error("the register of one tariff is missing")]
+    MissingTariff,
+    /// Not an amount of energy.
+    #[error("register {0} does not hold a number with a unit of Wh, kWh or MWh")]
+    Value(String),
+    /// Perhaps two telegrams run together.
+    #[error("register {0} appears twice")]
+    Twice(String),
+}

@@ -1,0 +1,191 @@
+//! Samples of the registers, and how a telegram earns the right to be one.
+
+use crate::p1::{Telegram, Unusable};
+use gridsum_protocol::UnixMs;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Instant;
+
+/// This machine's clock counts as stepped when it moves this much more, or less, than time did.
+const STEP_MS: u64 = 2000;
+
+/// The registers of one meter at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub at_ms: UnixMs,
+    pub import_wh: u64,
+    pub export_wh: u64,
+    /// Whatever tells this meter from its replacement.
+    pub device: String,
+}
+
+impl Sample {
+    /// Whether the same meter could have given this sample after `earlier`.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.device == earlier.device
+            && self.import_wh >= earlier.import_wh
+            && self.export_wh >= earlier.export_wh
+    }
+}
+
+/// What a source has to tell.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Event {
+    Sample(Sample),
+    /// Times before this and after it cannot be compared.
+    ClockStepped,
+    /// Something was passed over, for this reason.
+    Skipped(String),
+}
+
+/// Which clock says when a telegram was measured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Clock {
+    /// The time in the telegram; in live telegrams that have none, this machine's.
+    Meter,
+    /// This machine's, when the telegram arrives.
+    Host,
+}
+
+/// How samples are placed in time.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// Whose clock to go by.
+    pub clock: Clock,
+    /// How many hours the meter's winter time is ahead of UTC.
+    pub winter_offset_hours: i8,
+    /// How far from a boundary a sample may be and still stand for it, and how far the two clocks may differ.
+    pub tolerance_ms: u64,
+}
+
+/// When a live telegram arrived, by the wall clock and by one that nobody can set.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub wall_ms: UnixMs,
+    pub steady: Instant,
+}
+
+/// Turns telegrams into samples.
+pub(crate) struct Sampler {
+    timing: Timing,
+    previous: Option<Arrival>,
+    /// The last samples that came without a checksum.
+    unconfirmed: VecDeque<Sample>,
+}
+
+impl Sampler {
+    pub fn new(timing: Timing) -> Self {
+        Self { timing, previous: None, unconfirmed: VecDeque::new() }
+    }
+
+    /// Takes the next telegram. Those from a recording have no `arrival`.
+    pub fn handle(
+        &mut self,
+        telegram: Result<Telegram, Unusable>,
+        arrival: Option<Arrival>,
+    ) -> Option<Event> {
+        let telegram = match telegram {
+            Ok(telegram) => telegram,
+            Err(unusable) => return Some(Event::Skipped(unusable.to_string())),
+        };
+        let stated = telegram.time.and_then(|time| time.instant(self.timing.winter_offset_hours));
+        let stated = stated.and_then(|instant| u64::try_from(instant.as_millisecond()).ok());
+        let at_ms = match (stated.filter(|_| self.timing.clock == Clock::Meter), arrival) {
+            (Some(stated), Some(arrival)) if stated.abs_diff(arrival.wall_ms) > self.timing.tolerance_ms => {
+                return Some(Event::Skipped(format!(
+                    "the meter's clock is {} s from this machine's; check this machine's time and --utc-offset, \
+                     or use --clock host",
+                    stated.abs_diff(arrival.wall_ms) / 1000
+                )));
+            }
+            (Some(stated), _) => stated,
+            (None, Some(arrival)) if self.has_stepped(arrival) => {
+                self.unconfirmed.clear();
+                return Some(Event::ClockStepped);
+            }
+            (None, Some(arrival)) => arrival.wall_ms,
+            (None, None) => {
+                return Some(Event::Skipped("a recorded telegram must carry its own time".into()));
+            }
+        };
+        let Telegram { model, serial, import_wh, export_wh, checked, .. } = telegram;
+        let sample = Sample { at_ms, import_wh, export_wh, device: serial.unwrap_or(model) };
+        if checked { Some(Event::Sample(sample)) } else { self.confirm(sample) }
+    }
+
+    fn has_stepped(&mut self, arrival: Arrival) -> bool {
+        self.previous.replace(arrival).is_some_and(|previous| {
+            let elapsed_ms = arrival.steady.duration_since(previous.steady).as_millis() as u64;
+            arrival.wall_ms.abs_diff(previous.wall_ms + elapsed_ms) > STEP_MS
+        })
+    }
+
+    /// Registers only rise, so a sample that lies between its neighbours cannot have been damaged by much.
+    fn confirm(&mut self, sample: Sample) -> Option<Event> {
+        self.unconfirmed.push_back(sample);
+        let [before, middle, after] = &*self.unconfirmed.make_contiguous() else { return None };
+        let event = if middle.follows(before) && after.follows(middle) {
+            Event::Sample(middle.clone())
+        } else {
+            Event::Skipped("a telegram without a checksum does not fit its neighbours".into())
+        };
+        self.unconfirmed.pop_front();
+        Some(event)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::p1::LocalTime;
+    use std::time::Duration;
+
+    const NOON_MS: UnixMs = 1_798_801_200_000;
+
+    fn sampler(clock: Clock) -> Sampler {
+        Sampler::new(Timing { clock, winter_offset_hours: 1, tolerance_ms: 30_000 })
+    }
+
+    fn telegram(import_wh: u64) -> Telegram {
+        let time = Some(LocalTime { wall: jiff::civil::date(2027, 1, 1).at(12, 0, 0, 0), summer: false });
+        Telegram { model: "ABC5".into(), serial: None, time, import_wh, export_wh: 0, checked: true }
+    }
+
+    fn time_of(event: Option<Event>) -> Option<UnixMs> {
+        if let Some(Event::Sample(sample)) = event { Some(sample.at_ms) } else { None }
+    }
+
+    #[test]
+    fn a_live_meters_clock_is_used_only_while_this_machine_agrees() {
+        let at = |wall_ms| Some(Arrival { wall_ms, steady: Instant::now() });
+        let time = |clock, arrival| time_of(sampler(clock).handle(Ok(telegram(1)), arrival));
+        assert_eq!(time(Clock::Meter, at(NOON_MS + 900)), Some(NOON_MS));
+        assert_eq!(time(Clock::Meter, at(NOON_MS + 3_600_000)), None);
+        assert_eq!(time(Clock::Host, at(NOON_MS + 3_600_000)), Some(NOON_MS + 3_600_000));
+        assert_eq!(time(Clock::Meter, None), Some(NOON_MS));
+    }
+
+    #[test]
+    fn a_step_of_this_machines_clock_is_noticed() {
+        let (mut sampler, start) = (sampler(Clock::Host), Instant::now());
+        let mut stepped = |wall_s: u64, steady_s| {
+            let arrival = Arrival { wall_ms: wall_s * 1000, steady: start + Duration::from_secs(steady_s) };
+            sampler.handle(Ok(telegram(1)), Some(arrival)) == Some(Event::ClockStepped)
+        };
+        let steps = [stepped(100, 0), stepped(110, 10), stepped(420, 20), stepped(430, 30), stepped(140, 40)];
+        assert_eq!(steps, [false, false, true, false, true]);
+    }
+
+    #[test]
+    fn a_damaged_digit_without_a_checksum_is_caught_by_its_neighbours() {
+        let mut sampler = sampler(Clock::Meter);
+        let mut passed = Vec::new();
+        for import_wh in [100, 101, 102, 903, 104, 105, 106, 7, 108, 109, 110] {
+            let event = sampler.handle(Ok(Telegram { checked: false, ..telegram(import_wh) }), None);
+            if let Some(Event::Sample(sample)) = event {
+                passed.push(sample.import_wh);
+            }
+        }
+        assert_eq!(passed, [101, 102, 105, 108, 109]);
+    }
+}

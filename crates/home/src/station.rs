@@ -1,0 +1,220 @@
+//! One meter at work: its folder, its outbox and its ways to the committee.
+
+use crate::bookkeeper::Bookkeeper;
+use crate::sample::Timing;
+use crate::source::Source;
+use futures::stream::{FuturesUnordered, StreamExt};
+use gridsum_client::courier::now_ms;
+use gridsum_client::uplink::{Undelivered, Uplink};
+use gridsum_meter::store::StoreError;
+use gridsum_meter::{Identity, IdentityError, Outbox, OutboxError};
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::{Hash, Interval, MeterId};
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+
+/// How many old readings are on their way at once. A new one never waits for them.
+const BACKLOG_SENDS_MAX: usize = 8;
+/// How often readings that still have no receipt are sent again.
+const RESEND_INTERVAL: Duration = Duration::from_secs(300);
+/// Older readings stay in the outbox, but only `submit` sends them again: operators prune their lists.
+const RESEND_AGE_MAX_MS: u64 = 24 * 3_600_000;
+
+/// One meter, ready to report.
+pub struct Station {
+    pub(crate) folder: PathBuf,
+    pub(crate) committee: Arc<Committee>,
+    pub(crate) outbox: Outbox,
+    uplink: Uplink,
+    patience: Duration,
+}
+
+/// How the sending of one reading ended.
+#[derive(Debug)]
+pub struct Outcome {
+    /// The meter.
+    pub meter: MeterId,
+    /// The interval.
+    pub interval: Interval,
+    /// The report's id.
+    pub report: Hash,
+    /// The final answer and the file that holds its receipt, or why there is none yet.
+    pub answer: Result<(Verdict, PathBuf), Undelivered>,
+}
+
+impl Station {
+    /// Opens a meter's folder. Each sending gives up after `patience`, and leaves its reading in the outbox.
+    pub fn open(
+        folder: &Path,
+        committee: Arc<Committee>,
+        uplink: Uplink,
+        patience: Duration,
+    ) -> Result<Self, StationError> {
+        let outbox = Outbox::open(folder, &Identity::load(folder)?, &committee)?;
+        Ok(Self { folder: folder.into(), committee, outbox, uplink, patience })
+    }
+
+    /// The interval that closed last, if any has.
+    pub fn last_closed(&self) -> Option<Interval> {
+        self.committee.schedule().last_closed(now_ms())
+    }
+
+    /// Signs one reading and sends it. The same reading may be submitted any number of times.
+    pub async fn submit(&self, interval: Interval, wh: i64) -> Result<Outcome, StationError> {
+        // A mistyped interval must not be signed: the real reading would be refused when its time came.
+        let early = self.time_to_opening(interval);
+        if early >= self.patience {
+            return Err(StationError::Future { interval, seconds: early.as_secs() });
+        }
+        tokio::time::sleep(early).await;
+        self.outbox.post(interval, wh, now_ms())?;
+        self.send(interval).await
+    }
+
+    /// Reports every interval that `source` covers, and whatever an earlier run left waiting.
+    ///
+    /// Returns when the source has ended and each reading has been sent. A live source never ends.
+    pub async fn run(
+        self: Arc<Self>,
+        source: Source,
+        timing: Timing,
+        mut tell: impl FnMut(Outcome),
+    ) -> Result<(), StationError> {
+        let _lock = self.lock()?;
+        let mut readings = self.clone().read(source, timing);
+        let (mut queued, mut on_the_way) = (self.backlog()?, BTreeSet::new());
+        let mut sends = FuturesUnordered::new();
+        let mut resend = tokio::time::interval(RESEND_INTERVAL);
+        resend.reset();
+        let mut reading = true;
+        while reading || !queued.is_empty() || !sends.is_empty() {
+            while let Some(&interval) = queued.last()
+                && (sends.len() < BACKLOG_SENDS_MAX || self.is_urgent(interval))
+            {
+                queued.remove(&interval);
+                if on_the_way.insert(interval) {
+                    let station = &self;
+                    sends.push(async move { (interval, station.send(interval).await) });
+                }
+            }
+            tokio::select! {
+                next = readings.recv(), if reading => match next {
+                    Some(interval) => queued.extend([interval?]),
+                    None => reading = false,
+                },
+                Some((interval, outcome)) = sends.next() => {
+                    on_the_way.remove(&interval);
+                    outcome.map_or_else(|error| tracing::error!(interval, "{error}"), &mut tell);
+                }
+                _ = resend.tick(), if reading => queued.extend(self.backlog()?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts the thread that reads the source, and returns the intervals that it puts in the outbox.
+    fn read(
+        self: Arc<Self>,
+        source: Source,
+        timing: Timing,
+    ) -> mpsc::Receiver<Result<Interval, StationError>> {
+        let (sender, receiver) = mpsc::channel(16);
+        std::thread::spawn(move || {
+            let work = || {
+                let mut books = Bookkeeper::open(&self, timing)?;
+                source.read(timing, |event| {
+                    let mut posted = books.handle(event)?.into_iter();
+                    posted
+                        .try_for_each(|interval| sender.blocking_send(Ok(interval)))
+                        .or(Err(StationError::Stopped))
+                })
+            };
+            if let Err(error) = work() {
+                let _ = sender.blocking_send(Err(error));
+            }
+        });
+        receiver
+    }
+
+    async fn send(&self, interval: Interval) -> Result<Outcome, StationError> {
+        let posted = self.outbox.posted(interval)?;
+        let (meter, report) = (posted.report.header().meter, posted.report.id());
+        // A kept receipt that is damaged, or for another report, is simply earned again.
+        let kept = self.outbox.receipt(interval).ok().flatten().filter(|receipt| receipt.report == report);
+        let verdict = match kept.and_then(|receipt| receipt.verify(&self.committee).ok()) {
+            Some(verdict) => Ok(verdict),
+            None => match self.uplink.send(&posted, self.patience).await {
+                Ok((verdict, receipt)) => self.outbox.keep(&receipt).map(|()| Ok(verdict))?,
+                Err(undelivered) => Err(undelivered),
+            },
+        };
+        let answer = verdict.map(|verdict| (verdict, self.outbox.receipt_path(interval)));
+        Ok(Outcome { meter, interval, report, answer })
+    }
+
+    fn backlog(&self) -> Result<BTreeSet<Interval>, StoreError> {
+        let oldest = self.committee.schedule().last_closed(now_ms().saturating_sub(RESEND_AGE_MAX_MS));
+        Ok(self.outbox.waiting(oldest.unwrap_or(0)..)?.into_iter().collect())
+    }
+
+    fn is_urgent(&self, interval: Interval) -> bool {
+        now_ms() <= self.committee.schedule().cutoff(interval)
+    }
+
+    pub(crate) fn time_to_opening(&self, interval: Interval) -> Duration {
+        Duration::from_millis(self.committee.schedule().opening(interval).saturating_sub(now_ms()))
+    }
+
+    /// Two runs on one folder would each move the other's place in the ledger.
+    fn lock(&self) -> Result<File, StationError> {
+        let folder = File::open(&self.folder).map_err(|error| StoreError::Io(self.folder.clone(), error))?;
+        match folder.try_lock() {
+            Ok(()) => Ok(folder),
+            Err(std::fs::TryLockError::WouldBlock) => Err(StationError::InUse(self.folder.clone())),
+            Err(std::fs::TryLockError::Error(error)) => {
+                Err(StoreError::Io(self.folder.clone(), error).into())
+            }
+        }
+    }
+}
+
+/// Why a meter cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum StationError {
+    /// No usable key.
+    #[error(transparent)]
+    Identity(#[from] IdentityError),
+    /// The outbox refused, or failed.
+    #[error(transparent)]
+    Outbox(#[from] OutboxError),
+    /// The disk failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// Too early.
+    #[error(
+        "operators take no readings for interval {interval} for another {seconds} s; check the number and the clock"
+    )]
+    Future {
+        /// The interval.
+        interval: Interval,
+        /// How long until it opens.
+        seconds: u64,
+    },
+    /// Another process runs this meter.
+    #[error("another `gridsum meter run` is using {0}")]
+    InUse(PathBuf),
+    /// A recording cannot be read.
+    #[error("cannot read {0}: {1}")]
+    Input(String, std::io::Error),
+    /// The CSV lacks a column.
+    #[error("the first line of the CSV must name the columns time, import_wh and export_wh")]
+    Header,
+    /// Nobody takes readings any more.
+    #[error("the meter was stopped")]
+    Stopped,
+}

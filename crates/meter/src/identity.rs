@@ -1,0 +1,76 @@
+//! Who a meter is: its key file.
+
+use crate::store::{self, StoreError};
+use crate::{Dealer, MeterSecret, Recipient};
+use gridsum_protocol::MeterId;
+use gridsum_protocol::roster::{Class, Enrolment};
+use serde::{Deserialize, Serialize};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+const KEY_FILE: &str = "key.json";
+
+/// A meter's number, place, class and secret.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Identity {
+    /// Its number.
+    pub meter: MeterId,
+    /// The district that it asks to be enrolled in.
+    pub district: String,
+    /// What it may report.
+    pub class: Class,
+    /// The seed of its keys.
+    pub secret: MeterSecret,
+}
+
+impl Identity {
+    /// Writes the key file into `folder`, unless one is there, and returns the identity that the folder now has.
+    ///
+    /// A key is never replaced. Asking again for the same meter returns the key made the first time.
+    pub fn establish(self, folder: &Path) -> Result<Self, IdentityError> {
+        store::create_folder(folder)?;
+        store::create(&folder.join(KEY_FILE), &self)?;
+        let stored = Self::load(folder)?;
+        if (stored.meter, &stored.district, stored.class) != (self.meter, &self.district, self.class) {
+            return Err(IdentityError::Taken(folder.into(), stored.meter));
+        }
+        Ok(stored)
+    }
+
+    /// Reads the key file in `folder`.
+    pub fn load(folder: &Path) -> Result<Self, IdentityError> {
+        let path = folder.join(KEY_FILE);
+        let identity = store::read(&path)?.ok_or_else(|| IdentityError::Missing(folder.into()))?;
+        if path.metadata().map_err(StoreError::at(&path))?.permissions().mode() & 0o077 != 0 {
+            return Err(IdentityError::Exposed(path));
+        }
+        Ok(identity)
+    }
+
+    /// What the utility puts in the roster.
+    pub fn enrolment(&self) -> Enrolment {
+        self.secret.enrolment(self.meter, self.class)
+    }
+
+    /// Prepares this meter to report to a committee.
+    pub fn dealer(&self, recipient: &Recipient) -> Dealer {
+        Dealer::new(self.meter, self.class, self.secret.clone(), recipient)
+    }
+}
+
+/// Why a meter's key cannot be made or used.
+#[derive(Debug, thiserror::Error)]
+pub enum IdentityError {
+    /// The file cannot be read or written.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// No key file.
+    #[error("{0} holds no meter's key; make one with `gridsum meter init`")]
+    Missing(PathBuf),
+    /// Another meter's key file.
+    #[error("{0} already holds the key of meter {1}, with other details; choose another folder")]
+    Taken(PathBuf, MeterId),
+    /// Readable by others.
+    #[error("other users can open {0}, and it opens every reading of this meter; run `chmod 600` on it")]
+    Exposed(PathBuf),
+}
