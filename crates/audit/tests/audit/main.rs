@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod bundle;
+mod cost;
 mod online;
 mod receipts;
 mod server;

@@ -34,7 +34,7 @@ pub struct World {
 }
 
 impl World {
-    /// District `d` is named `Dd`, and has `sizes[d]` meters that report and one that is silent.
+    /// District `d`, of at most ten, is named `Dd`. It has `sizes[d]` meters that report and one that is silent.
     pub fn new(sizes: &[u64]) -> Self {
         let names: Vec<_> = (0..sizes.len()).map(|d| format!("D{d}")).collect();
         let meters =

@@ -1,0 +1,9 @@
+//! The API over an archive in memory. The checks that need other tools are in `tests/` at the repository's root.
+
+#![allow(clippy::unwrap_used)]
+
+mod errors;
+mod lists;
+mod live;
+mod shelf;
+mod tables;

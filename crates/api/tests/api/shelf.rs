@@ -1,0 +1,163 @@
+//! An archive in memory, and a client for it. Its totals are signed, but no reports are behind them.
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
+use axum::response::Response;
+use gridsum_api::{Archive, Missing, Seekable};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::keys::Endorsement;
+use gridsum_protocol::list::{Listed, Part};
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
+use gridsum_protocol::{Hash, Interval, Slice, Threshold, wire};
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::io::{self, Cursor, Read};
+use std::sync::{Arc, Mutex};
+use tokio::sync::watch;
+use tower::ServiceExt;
+use utoipa_axum::router::OpenApiRouter;
+
+/// Each district, and how many meters it lists in each of two slices.
+pub const DISTRICTS: [(&str, usize); 3] = [("A & \"B\", <C>\u{1}", 3), ("Empty", 0), ("Nörd", 600)];
+/// The worker that the shelf stands for.
+pub const SLICE: Slice = 1;
+/// The list of this interval is pruned, and that of the next is on a broken disk.
+pub const PRUNED: Interval = 5000;
+
+pub struct Shelf {
+    pub committee: Arc<Committee>,
+    /// This slice's part of each district's list, the same in every interval.
+    pub lists: Vec<Vec<Listed>>,
+    rehearsal: Rehearsal,
+    publications: Mutex<BTreeMap<Interval, Arc<Publication>>>,
+    latest: watch::Sender<Option<Interval>>,
+}
+
+impl Shelf {
+    /// Interval 0 is the first quarter hour of 2027.
+    pub fn new(intervals: impl IntoIterator<Item = Interval>) -> (Arc<Self>, Client) {
+        let nowhere = |_, _| (String::new(), String::new());
+        let mut rehearsal =
+            Rehearsal::new(Threshold::new(4).unwrap(), 2, Hash::default(), nowhere, &mut rand::rng());
+        rehearsal.terms.schedule.first_close_ms = 1_798_761_600_000 + 900_000;
+        let committee = Arc::new(rehearsal.sign().unwrap());
+        let mut meters = (u64::MAX - 5000..).filter(|&meter| committee.slice_of(meter) == SLICE);
+        let listed = |meter| Listed { meter, report: wire::digest("test", &meter) };
+        let lists =
+            DISTRICTS.iter().map(|(_, count)| meters.by_ref().take(*count).map(listed).collect()).collect();
+        let shelf = Arc::new(Self {
+            committee,
+            lists,
+            rehearsal,
+            publications: Mutex::default(),
+            latest: watch::Sender::default(),
+        });
+        intervals.into_iter().for_each(|interval| shelf.publish(interval));
+        (shelf.clone(), Client(gridsum_api::router(shelf, OpenApiRouter::new())))
+    }
+
+    /// The one large district exports `interval` Wh, and so does the system.
+    pub fn publish(&self, interval: Interval) {
+        let published = Outcome::Published { wh: -interval.cast_signed(), blinding: [0; 32] };
+        let district = |((name, count), list): ((&str, usize), &Vec<Listed>)| Statement {
+            district: Some(name.into()),
+            outcome: if count < 25 { Outcome::Refused { reason: Refusal::TooFewMeters } } else { published },
+            counted: 2 * count as u64,
+            enrolled: 2000,
+            list: vec![Part { count: count as u32, root: Hash::default() }, Part::of(list)],
+        };
+        let system =
+            Statement { district: None, outcome: published, counted: 1200, enrolled: 6000, list: vec![] };
+        let statements: Vec<_> =
+            DISTRICTS.into_iter().zip(&self.lists).map(district).chain([system]).collect();
+        let summary = Summary {
+            committee: self.committee.fingerprint(),
+            epoch: 0,
+            interval,
+            roster: Hash::default(),
+            amendment: None,
+            statements: statements.len() as u32,
+            root: Statement::root(&statements),
+        };
+        let signers = self.committee.threshold().operators().zip(&self.rehearsal.operators);
+        let signatures = signers.map(|(operator, secrets)| Endorsement {
+            operator,
+            signature: secrets.signing.sign(&summary.digest()),
+        });
+        let publication =
+            Publication { signed: SignedSummary { summary, signatures: signatures.collect() }, statements };
+        self.publications.lock().unwrap().insert(interval, Arc::new(publication));
+        self.latest.send_modify(|latest| *latest = Some(interval).max(*latest));
+    }
+}
+
+impl Archive for Shelf {
+    fn committee(&self) -> Arc<Committee> {
+        self.committee.clone()
+    }
+
+    fn slice(&self) -> Slice {
+        SLICE
+    }
+
+    fn published(&self) -> watch::Receiver<Option<Interval>> {
+        self.latest.subscribe()
+    }
+
+    fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing> {
+        self.publications.lock().unwrap().get(&interval).cloned().ok_or(Missing::Absent)
+    }
+
+    fn roster(&self, _: &Hash) -> Result<Box<dyn Read + Send>, Missing> {
+        Err(Missing::Absent)
+    }
+
+    fn list(&self, interval: Interval) -> Result<Box<dyn Seekable>, Missing> {
+        match interval {
+            ..PRUNED => Ok(Box::new(Cursor::new(
+                self.lists.iter().flatten().flat_map(wire::encode).collect::<Vec<_>>(),
+            ))),
+            PRUNED => Err(Missing::Pruned),
+            _ => Err(io::Error::other("/secret/path").into()),
+        }
+    }
+
+    fn stubs(&self, _: Interval) -> Result<Box<dyn Read + Send>, Missing> {
+        Ok(Box::new(io::repeat(7).take(1_000_000)))
+    }
+
+    fn evidence(&self) -> Result<Vec<Evidence>, Missing> {
+        Ok(Vec::new())
+    }
+}
+
+#[derive(Clone)]
+pub struct Client(Router);
+
+impl Client {
+    pub async fn send(&self, request: axum::http::request::Builder) -> Response {
+        self.0.clone().oneshot(request.body(Body::empty()).unwrap()).await.unwrap()
+    }
+
+    pub async fn get(&self, path: &str) -> Response {
+        self.send(Request::get(path)).await
+    }
+
+    /// The body of a successful answer.
+    pub async fn text(&self, path: &str) -> String {
+        let response = self.get(path).await;
+        assert_eq!(response.status(), 200, "{path}");
+        String::from_utf8(bytes(response).await).unwrap()
+    }
+
+    pub async fn json(&self, path: &str) -> Value {
+        serde_json::from_str(&self.text(path).await).unwrap()
+    }
+}
+
+pub async fn bytes(response: Response) -> Vec<u8> {
+    to_bytes(response.into_body(), usize::MAX).await.unwrap().into()
+}

@@ -1,0 +1,96 @@
+//! Totals by district and time.
+
+use crate::shelf::{Client, Shelf};
+use gridsum_protocol::totals::SignedTotal;
+use serde_json::{Value, json};
+
+fn column(page: &Value, name: &str) -> Vec<Value> {
+    page["totals"].as_array().unwrap().iter().map(|row| row[name].clone()).collect()
+}
+
+async fn intervals(client: &Client, query: &str) -> Vec<Value> {
+    column(&client.json(&format!("/v1/totals?scope=system&{query}")).await, "interval")
+}
+
+#[tokio::test]
+async fn default_is_everything_in_the_latest_interval() {
+    let page = Shelf::new(0..3).1.json("/v1/totals").await;
+    assert_eq!(column(&page, "net_wh"), [json!(null), json!(null), json!(-2), json!(-2)]);
+    let system = json!({
+        "interval": 2, "start_utc": "2027-01-01T00:30:00Z", "end_utc": "2027-01-01T00:45:00Z", "district": null,
+        "net_wh": -2, "refusal": null, "counted_meters": 1200, "enrolled_meters": 6000,
+    });
+    assert_eq!((&page["totals"][3], &page["next"]), (&system, &Value::Null));
+}
+
+#[tokio::test]
+async fn a_range_holds_the_intervals_that_start_in_it() {
+    let (_, client) = Shelf::new([0, 1, 2, 4, 5]);
+    assert_eq!(intervals(&client, "from=2027-01-01T00:15:00Z&to=2027-01-01T01:15:00Z").await, [1, 2, 4]);
+    assert_eq!(
+        intervals(&client, "from=2027-01-01T00:15:00.000001Z&to=2027-01-01T01:15:00.001Z").await,
+        [2, 4, 5]
+    );
+    assert_eq!(intervals(&client, "from=2027-01-01T02:00:00%2B01:00").await, [4, 5]);
+    assert_eq!(
+        intervals(&client, "from=0001-01-01T00:00:00Z&to=9999-01-01T00:00:00Z").await,
+        [0, 1, 2, 4, 5]
+    );
+    assert_eq!(intervals(&client, "to=2027-01-01T00:45:00Z&last=2").await, [1, 2]);
+    assert_eq!(intervals(&client, "last=4000000000").await, [0, 1, 2, 4, 5]);
+    assert!(intervals(&client, "from=2028-01-01T00:00:00Z&to=2027-01-01T00:30:00Z").await.is_empty());
+}
+
+#[tokio::test]
+async fn pages_join_without_gap_or_overlap_while_more_is_published() {
+    let (shelf, client) = Shelf::new([0, 2999, 3000, 6000]);
+    let first = "/v1/totals?district=N%C3%B6rd&last=10000";
+    let link = client.get(first).await.headers()["link"].to_str().unwrap().to_owned();
+    let (mut page, mut seen) = (client.json(first).await, Vec::new());
+    assert_eq!(link, format!("<{}>; rel=\"next\"", page["next"].as_str().unwrap()));
+    shelf.publish(6001);
+    loop {
+        seen.extend(column(&page, "interval"));
+        let Some(next) = page["next"].as_str() else { break };
+        page = client.json(next).await;
+    }
+    assert_eq!(seen, [0, 2999, 3000, 6000]);
+}
+
+#[tokio::test]
+async fn csv_names_its_units_and_quotes_its_names() {
+    let (shelf, client) = Shelf::new([]);
+    let header = "interval,start_utc,end_utc,district,net_wh,refusal,counted_meters,enrolled_meters\n";
+    assert_eq!(client.text("/v1/totals.csv").await, header);
+    shelf.publish(1);
+    let rows = [
+        "\"A & \"\"B\"\", <C>\u{1}\",,too_few_meters,6,2000",
+        "Empty,,too_few_meters,0,2000",
+        "Nörd,-1,,1200,2000",
+    ];
+    let rows = rows.map(|row| format!("1,2027-01-01T00:15:00Z,2027-01-01T00:30:00Z,{row}\n"));
+    assert_eq!(client.text("/v1/totals.csv?scope=districts").await, header.to_owned() + &rows.concat());
+}
+
+#[tokio::test]
+async fn green_button_has_net_flow_and_no_reading_for_a_refusal() {
+    let feed = Shelf::new(1..3).1.text("/v1/totals.xml?scope=districts&last=2").await;
+    assert!(feed.contains("<flowDirection>4</flowDirection>"));
+    assert!(feed.contains("<title>A &#38; &#34;B&#34;, &#60;C&#62;\u{fffd}</title>"));
+    assert!(feed.contains("<duration>900</duration><start>1798763400</start></timePeriod><value>-2</value>"));
+    assert_eq!((feed.matches("<UsagePoint ").count(), feed.matches("<IntervalReading>").count()), (3, 2));
+}
+
+#[tokio::test]
+async fn signed_rows_verify() {
+    let (shelf, client) = Shelf::new(0..3);
+    for (query, district) in [("", None), ("&district=Empty", Some("Empty"))] {
+        let proofs = column(&client.json(&format!("/v1/signed-totals?last=3{query}")).await, "proof");
+        assert_eq!(proofs.len(), 3);
+        for proof in proofs {
+            let total: SignedTotal = serde_json::from_value(proof).unwrap();
+            total.verify(&shelf.committee).unwrap();
+            assert_eq!(total.statement.district.as_deref(), district);
+        }
+    }
+}
