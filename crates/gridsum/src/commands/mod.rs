@@ -8,6 +8,7 @@ mod fleet;
 mod gateway;
 mod lab;
 mod meter;
+mod node;
 mod run;
 mod scenario;
 mod totals;
@@ -20,6 +21,8 @@ pub enum Command {
     Meter(meter::Args),
     /// Take one upload from each meter, batch them to the operators, and hand back receipts.
     Gateway(gateway::Args),
+    /// Run one aggregator, or one worker of one.
+    Node(node::Args),
     /// Fetch an interval's totals, verify their signatures, and print them.
     Totals(totals::Args),
     /// Check one interval from public data: signatures, lists, every listed report, and every sum.
@@ -45,6 +48,7 @@ impl Command {
         match self {
             Self::Meter(args) => meter::run(args),
             Self::Gateway(args) => gateway::run(args),
+            Self::Node(args) => node::run(args),
             Self::Totals(args) => totals::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Export(args) => export::run(args),

@@ -1,0 +1,88 @@
+//! The hooks through which Simplex asks what to propose and what to vote for.
+
+use commonware_actor::Feedback;
+use commonware_consensus::simplex::Plan;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::{Activity, Context, Finalization};
+use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::sha256::Digest;
+use gridsum_protocol::Hash;
+use tokio::sync::{mpsc, oneshot};
+
+/// What an instance asks or reports.
+pub(super) enum Signal {
+    Lead(oneshot::Sender<Digest>),
+    /// There is no "no": a proposal that is never approved costs its leader the view.
+    Examine(Hash, oneshot::Sender<bool>),
+    Finalized(Box<Finalization<Scheme, Digest>>),
+    ViewFailed,
+}
+
+#[derive(Clone)]
+pub(super) struct Application(mpsc::Sender<Signal>);
+
+impl Application {
+    pub fn new() -> (Self, mpsc::Receiver<Signal>) {
+        let (sender, receiver) = mpsc::channel(256);
+        (Self(sender), receiver)
+    }
+}
+
+/// The proposal that a block must repeat, unless it is the first of its chain.
+fn inherited(context: &Context<Digest, PublicKey>) -> Option<Digest> {
+    let (view, digest) = context.parent;
+    (!view.is_zero()).then_some(digest)
+}
+
+impl Automaton for Application {
+    type Context = Context<Digest, PublicKey>;
+    type Digest = Digest;
+
+    async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Digest> {
+        let (reply, receiver) = oneshot::channel();
+        match inherited(&context) {
+            Some(digest) => drop(reply.send(digest)),
+            None => drop(self.0.send(Signal::Lead(reply)).await),
+        }
+        receiver
+    }
+
+    async fn verify(&mut self, context: Self::Context, payload: Digest) -> oneshot::Receiver<bool> {
+        let (reply, receiver) = oneshot::channel();
+        match inherited(&context) {
+            // A quorum voted for the parent, so `f + 1` honest operators already hold all that it reaches.
+            Some(digest) => drop(reply.send(digest == payload)),
+            None => drop(self.0.send(Signal::Examine(Hash(payload.0), reply)).await),
+        }
+        receiver
+    }
+}
+
+impl CertifiableAutomaton for Application {}
+
+/// Rounds pass proposals around themselves.
+impl Relay for Application {
+    type Digest = Digest;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    fn broadcast(&mut self, _: Digest, _: Self::Plan) -> Feedback {
+        Feedback::Ok
+    }
+}
+
+impl Reporter for Application {
+    type Activity = Activity<Scheme, Digest>;
+
+    /// A signal that finds no room is no loss, since the next view brings another.
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let signal = match activity {
+            Activity::Finalization(finalization) => Signal::Finalized(Box::new(finalization)),
+            Activity::Nullification(_) => Signal::ViewFailed,
+            _ => return Feedback::Ok,
+        };
+        let _ = self.0.try_send(signal);
+        Feedback::Ok
+    }
+}

@@ -1,0 +1,108 @@
+//! The network as one Simplex instance sees it: three channels inside the worker's envelopes.
+
+use crate::net::links::link_key;
+use crate::net::{EngineChannel, Envelope, Outbox};
+use bytes::Bytes;
+use commonware_actor::{Feedback, Unreliable};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{BlockedSubscription, Blocker, CheckedSender, LimitedSender, Message, Recipients};
+use commonware_runtime::IoBufs;
+use commonware_utils::NZUsize;
+use commonware_utils::channel::ring;
+use commonware_utils::ordered::Set;
+use gridsum_protocol::Interval;
+use parking_lot::Mutex;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::SystemTime;
+use tokio::sync::mpsc;
+
+const CAPACITY: NonZeroUsize = NZUsize!(1024);
+
+#[derive(Clone)]
+pub(super) struct Sender {
+    outbox: Outbox,
+    interval: Interval,
+    channel: EngineChannel,
+    recipients: Vec<PublicKey>,
+}
+
+impl Sender {
+    pub fn new(
+        outbox: Outbox,
+        interval: Interval,
+        channel: EngineChannel,
+        recipients: Vec<PublicKey>,
+    ) -> Self {
+        Self { outbox, interval, channel, recipients }
+    }
+}
+
+impl LimitedSender for Sender {
+    type PublicKey = PublicKey;
+    type Checked<'a> = Self;
+
+    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Self, SystemTime> {
+        let mut checked = self.clone();
+        checked.recipients.retain(|peer| match &recipients {
+            Recipients::All => true,
+            Recipients::Some(peers) => peers.contains(peer),
+            Recipients::One(one) => one == peer,
+        });
+        Ok(checked)
+    }
+}
+
+impl CheckedSender for Sender {
+    type PublicKey = PublicKey;
+
+    fn recipients(&self) -> Vec<PublicKey> {
+        self.recipients.clone()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
+        let envelope = Envelope::Engine(self.interval, self.channel, message.into().coalesce().into());
+        self.outbox.send(self.recipients.iter().map(link_key), &envelope);
+        Unreliable::Outcome(Feedback::Ok)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Receiver(mpsc::Receiver<(PublicKey, Bytes)>);
+
+pub(super) fn receiver() -> (mpsc::Sender<(PublicKey, Bytes)>, Receiver) {
+    let (sender, receiver) = mpsc::channel(CAPACITY.get());
+    (sender, Receiver(receiver))
+}
+
+impl commonware_p2p::Receiver for Receiver {
+    type Error = super::Stopped;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, Self::Error> {
+        self.0.recv().await.map(|(from, bytes)| (from, bytes.into())).ok_or(super::Stopped)
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        CAPACITY
+    }
+}
+
+/// Blocks nobody. A peer that lost its disk may vote twice once, and is needed again in the next interval;
+/// what a liar can cost is already bounded by its budget in the inbox.
+#[derive(Clone, Default)]
+pub(super) struct Forgiving(Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>);
+
+impl Blocker for Forgiving {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, _: PublicKey) -> Feedback {
+        Feedback::Ok
+    }
+
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        let (sender, receiver) = ring::channel(NZUsize!(1));
+        self.0.lock().push(sender);
+        receiver
+    }
+}

@@ -1,0 +1,277 @@
+//! Agreement: one short-lived instance of Commonware's Simplex for each interval.
+//!
+//! The instance starts when there is something to decide and stops once that is decided, so it never idles
+//! and its timeouts can be short. Its first block names a proposal, and every later block must repeat its
+//! parent's. All finalized blocks lie on one chain, so any one finalization proves the decision by itself.
+
+mod application;
+mod channels;
+
+use crate::Runtime;
+use crate::net::links::{link_key, private_key, public_key};
+use crate::net::{EngineChannel, Outbox};
+use crate::store::Folder;
+use application::{Application, Signal};
+use bytes::Bytes;
+use channels::{Forgiving, Sender};
+use commonware_codec::{Decode, Encode};
+use commonware_consensus::simplex::elector::RoundRobin;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::Finalization;
+use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
+use commonware_consensus::types::{Epoch, ViewDelta};
+use commonware_cryptography::ed25519;
+use commonware_cryptography::sha256::{Digest, Sha256};
+use commonware_parallel::Sequential;
+use commonware_runtime::Handle;
+use commonware_runtime::buffer::paged::CacheRef;
+use commonware_utils::ordered::Set;
+use commonware_utils::{NZDuration, NZU16, NZUsize};
+use gridsum_aggregator::{Decision, Event, Seat};
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::lane::Scope;
+use gridsum_protocol::{Hash, wire};
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::discriminant;
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot};
+
+/// A dead leader costs this long, and a stalling one twice as long. It allows for two syncs and a round trip.
+const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Simplex never lengthens its timeouts. If every leader has failed, links are slower than they allow, so the
+/// instance is restarted with twice as long, up to this many times.
+const DOUBLINGS_MAX: u32 = 6;
+/// How many of a peer's messages are kept for an instance that has not started yet.
+const EARLY_MESSAGES_MAX: usize = 32;
+
+/// What the round, and peers, tell an interval's engine.
+#[derive(Debug)]
+pub(crate) enum Command {
+    Start,
+    Propose(Hash),
+    Approve(Hash),
+    CheckCertificate(Bytes),
+    Stop,
+    Message(PublicKey, EngineChannel, Bytes),
+}
+
+/// Runs the instance for one interval, on behalf of its round.
+pub(crate) struct Engine<E> {
+    context: E,
+    scope: Scope,
+    scheme: Scheme,
+    participants: Set<ed25519::PublicKey>,
+    me: PublicKey,
+    outbox: Outbox,
+    instance: Option<Instance>,
+    doublings: u32,
+    early: BTreeMap<PublicKey, VecDeque<(EngineChannel, Bytes)>>,
+    proposing: Option<oneshot::Sender<Digest>>,
+    examining: Option<(Hash, oneshot::Sender<bool>)>,
+}
+
+struct Instance {
+    task: Handle<()>,
+    channels: [mpsc::Sender<(ed25519::PublicKey, Bytes)>; 3],
+    signals: mpsc::Receiver<Signal>,
+    failed_views: usize,
+}
+
+/// The instance stopped by itself, which it does when it cannot use its journal.
+#[derive(Debug, thiserror::Error)]
+#[error("the engine stopped; is the disk full?")]
+pub(crate) struct Stopped;
+
+impl<E: Runtime> Engine<E> {
+    pub fn new(context: E, seat: &Seat, scope: Scope, outbox: Outbox) -> Self {
+        let workers =
+            seat.threshold().operators().filter_map(|operator| seat.committee.worker(operator, scope.slice));
+        let participants = Set::from_iter_dedup(workers.filter_map(|worker| public_key(&worker.link_key)));
+        let key = seat.secrets.signing.link_key(scope.slice);
+        let scheme = Scheme::signer(&namespace(&scope).0, participants.clone(), private_key(&key))
+            .expect("a seat's link key is in its committee file");
+        let (me, early) = (key.public(), BTreeMap::new());
+        Self {
+            context,
+            scope,
+            scheme,
+            participants,
+            me,
+            outbox,
+            instance: None,
+            doublings: 0,
+            early,
+            proposing: None,
+            examining: None,
+        }
+    }
+
+    /// Carries out commands, and passes the instance's questions to the round, until it is told to stop.
+    pub async fn run(
+        mut self,
+        mut commands: mpsc::Receiver<Command>,
+        round: mpsc::Sender<Event>,
+    ) -> Result<(), Stopped> {
+        // The round may be waiting for its writer, and the writer for this task, so this task never waits.
+        let mut unsent = VecDeque::new();
+        loop {
+            let event = tokio::select! {
+                biased;
+                Ok(room) = round.reserve(), if !unsent.is_empty() => {
+                    unsent.pop_front().into_iter().zip([room]).for_each(|(event, room)| room.send(event));
+                    None
+                }
+                signal = next_signal(&mut self.instance) => self.react(signal?).await,
+                command = commands.recv() => match command {
+                    None | Some(Command::Stop) => break,
+                    Some(command) => self.obey(command),
+                },
+            };
+            // A newer event of the same kind makes an older one moot, which bounds the queue.
+            if let Some(event) = event {
+                unsent.retain(|older| discriminant(older) != discriminant(&event));
+                unsent.push_back(event);
+            }
+        }
+        self.stop().await;
+        Ok(())
+    }
+
+    fn obey(&mut self, command: Command) -> Option<Event> {
+        match command {
+            Command::Start if self.instance.is_none() => self.start(),
+            Command::Propose(digest) => drop(self.proposing.take()?.send(Digest(digest.0))),
+            Command::Approve(digest) => {
+                drop(self.examining.take_if(|(asked, _)| *asked == digest)?.1.send(true))
+            }
+            Command::CheckCertificate(certificate) => return self.check(certificate),
+            Command::Message(from, channel, bytes) => self.deliver(from, channel, bytes),
+            Command::Start | Command::Stop => {}
+        }
+        None
+    }
+
+    async fn react(&mut self, signal: Signal) -> Option<Event> {
+        match signal {
+            Signal::Lead(reply) => {
+                self.proposing = Some(reply);
+                Some(Event::Lead)
+            }
+            Signal::Examine(digest, reply) => {
+                self.examining = Some((digest, reply));
+                Some(Event::Examine(digest))
+            }
+            Signal::Finalized(finalization) => Some(decided(&finalization)),
+            Signal::ViewFailed => {
+                let instance = self.instance.as_mut()?;
+                instance.failed_views += 1;
+                tracing::info!(interval = self.scope.interval, "a leader failed; trying the next");
+                if instance.failed_views > self.participants.len() && self.doublings < DOUBLINGS_MAX {
+                    self.doublings += 1;
+                    self.stop().await;
+                    // Its tasks have been told to end, and need a moment to let go of the journal.
+                    self.context.sleep(LEADER_TIMEOUT).await;
+                    self.start();
+                }
+                None
+            }
+        }
+    }
+
+    fn check(&mut self, certificate: Bytes) -> Option<Event> {
+        let finalization =
+            Finalization::<Scheme, Digest>::decode_cfg(certificate, &self.participants.len()).ok()?;
+        finalization.verify(&mut self.context, &self.scheme, &Sequential).then(|| decided(&finalization))
+    }
+
+    fn deliver(&mut self, from: PublicKey, channel: EngineChannel, bytes: Bytes) {
+        let Some(instance) = &self.instance else {
+            let early = self.early.entry(from).or_default();
+            early.push_back((channel, bytes));
+            if early.len() > EARLY_MESSAGES_MAX {
+                early.pop_front();
+            }
+            return;
+        };
+        if let Some(from) = self.participants.iter().find(|key| link_key(key) == from) {
+            let _ = instance.channels[channel as usize].try_send((from.clone(), bytes));
+        }
+    }
+
+    fn start(&mut self) {
+        let (application, signals) = Application::new();
+        let timeout = LEADER_TIMEOUT * (1 << self.doublings);
+        let config = simplex::Config {
+            scheme: self.scheme.clone(),
+            // The epoch shifts the order, so each interval has another first leader.
+            epoch: Epoch::new(self.scope.interval),
+            elector: RoundRobin::<Sha256>::default(),
+            floor: Floor::Genesis(Digest(namespace(&self.scope).0)),
+            blocker: Forgiving::default(),
+            automaton: application.clone(),
+            relay: application.clone(),
+            reporter: application,
+            leader_timeout: timeout,
+            certification_timeout: 2 * timeout,
+            timeout_retry: LEADER_TIMEOUT,
+            skip: SkipPolicy::Enabled { timeout: 3 * timeout, budget: SkipBudget::Participants },
+            fetch_timeout: NZDuration!(2 * timeout),
+            fetch_retry_delay: Duration::from_millis(100),
+            view_retention: ViewDelta::new(4),
+            forward: ForwardPolicy::Disabled,
+            track_historical_votes: false,
+            strategy: Sequential,
+            partition: Folder::Votes.name(self.scope.interval),
+            mailbox_size: NZUsize!(256),
+            replay_buffer: NZUsize!(1 << 14),
+            write_buffer: NZUsize!(1 << 14),
+            page_cache: CacheRef::new(NZU16!(4084), NZUsize!(8)),
+        };
+        let others: Vec<_> =
+            self.participants.iter().filter(|key| link_key(key) != self.me).cloned().collect();
+        let open = |channel| {
+            let (inlet, receiver) = channels::receiver();
+            (
+                inlet,
+                (Sender::new(self.outbox.clone(), self.scope.interval, channel, others.clone()), receiver),
+            )
+        };
+        let [votes, certificates, repair] =
+            [EngineChannel::Votes, EngineChannel::Certificates, EngineChannel::Repair].map(open);
+        let context = self.context.child("simplex").with_attribute("doublings", self.doublings);
+        let task = simplex::Engine::new(context, config).start(votes.1, certificates.1, repair.1);
+        self.instance =
+            Some(Instance { task, channels: [votes.0, certificates.0, repair.0], signals, failed_views: 0 });
+        for (from, messages) in std::mem::take(&mut self.early) {
+            messages.into_iter().for_each(|(channel, bytes)| self.deliver(from, channel, bytes));
+        }
+    }
+
+    async fn stop(&mut self) {
+        if let Some(instance) = self.instance.take() {
+            instance.task.abort();
+            let _ = instance.task.await;
+        }
+    }
+}
+
+async fn next_signal(instance: &mut Option<Instance>) -> Result<Signal, Stopped> {
+    let Some(instance) = instance else { return std::future::pending().await };
+    tokio::select! {
+        biased;
+        Some(signal) = instance.signals.recv() => Ok(signal),
+        _ = &mut instance.task => Err(Stopped),
+    }
+}
+
+fn decided(finalization: &Finalization<Scheme, Digest>) -> Event {
+    Event::Decided(Decision {
+        proposal: Hash(finalization.proposal.payload.0),
+        certificate: finalization.encode(),
+    })
+}
+
+/// Keeps the votes of each committee, interval and slice apart.
+fn namespace(scope: &Scope) -> Hash {
+    wire::digest("gridsum/1 votes", scope)
+}

@@ -1,0 +1,30 @@
+//! An aggregator process: everything around the state machine that touches the world.
+//!
+//! - [`worker`] opens a round for each interval and drives it. It is written against a [`Runtime`], so the
+//!   same code runs on real sockets and disks, and in a deterministic simulation.
+//! - [`store`] is the disk, [`net`] the links to peers, and `engine` the BFT agreement.
+//! - `http` is the door for meters and the window for readers.
+//! - [`serve`] puts them together from a [`Config`].
+
+mod config;
+mod cores;
+mod engine;
+mod http;
+pub mod net;
+pub mod pads;
+mod serve;
+pub mod store;
+mod tap;
+pub mod worker;
+
+pub use config::{Config, Retention};
+pub use cores::Cores;
+pub use serve::serve;
+pub use tap::{NoTap, Tap};
+
+use commonware_runtime::{Clock, Metrics, Spawner, Storage};
+
+/// Where time, tasks, files and randomness come from.
+pub trait Runtime: Clock + Spawner + Storage + Metrics + rand_core::CryptoRng {}
+
+impl<E: Clock + Spawner + Storage + Metrics + rand_core::CryptoRng> Runtime for E {}

@@ -1,0 +1,128 @@
+//! Messages between workers, and the links that carry them.
+
+mod inbox;
+pub(crate) mod links;
+
+pub use inbox::Inbox;
+
+use crate::Tap;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use gridsum_aggregator::message::{MESSAGE_BYTES_MAX, Message};
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::totals::Publication;
+use gridsum_protocol::{Interval, wire};
+use std::sync::Arc;
+
+/// Carries bytes to workers, named by their link keys. It authenticates and encrypts, and may lose anything.
+pub trait Transport: Send + Sync + 'static {
+    /// Sends at most [`MESSAGE_BYTES_MAX`] bytes without waiting. Urgent ones may overtake others.
+    fn send(&self, to: &[PublicKey], bytes: Bytes, urgent: bool);
+}
+
+/// Everything that one worker says to another.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Envelope {
+    /// Between the state machines of an interval.
+    Round(Interval, Message),
+    /// Between the engines of an interval.
+    Engine(Interval, EngineChannel, Bytes),
+    /// About intervals that are over.
+    Archive(ArchiveMessage),
+}
+
+impl Envelope {
+    /// The bytes that travel.
+    pub fn encode(&self) -> Bytes {
+        wire::encode_versioned(self).into()
+    }
+
+    /// Reads what [`Self::encode`] wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self, wire::DecodeError> {
+        wire::decode_versioned(bytes)
+    }
+
+    /// Roughly how many microseconds it takes to deal with, at worst.
+    fn cost_us(&self) -> u64 {
+        match self {
+            Self::Round(_, message) => message.cost_us(),
+            Self::Engine(..) => 300,
+            Self::Archive(ArchiveMessage::Holdings { .. } | ArchiveMessage::ListPiece { .. }) => 100,
+            Self::Archive(ArchiveMessage::WantTotals(_) | ArchiveMessage::Totals(_)) => 1_000,
+            Self::Archive(ArchiveMessage::WantList { .. }) => 5_000,
+        }
+    }
+
+    /// Votes run against timeouts, so they do not queue behind bulk.
+    fn is_urgent(&self) -> bool {
+        matches!(self, Self::Engine(..) | Self::Round(_, Message::Proposal(_)))
+    }
+}
+
+/// The engine's three kinds of traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum EngineChannel {
+    /// One node's votes.
+    Votes,
+    /// Quorums of votes.
+    Certificates,
+    /// Requests for missed certificates, and their replies.
+    Repair,
+}
+
+/// How a worker that was away gets what was published without it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ArchiveMessage {
+    /// Whose totals the sender has.
+    Holdings {
+        /// Every interval before this one.
+        below: Interval,
+        /// And these.
+        others: Vec<Interval>,
+    },
+    /// Asks for an interval's totals.
+    WantTotals(Interval),
+    /// The reply.
+    Totals(Publication),
+    /// Asks for a piece of the receiver's list.
+    WantList {
+        /// The interval.
+        interval: Interval,
+        /// How many entries the sender has.
+        after: u32,
+    },
+    /// The reply.
+    ListPiece {
+        /// The interval.
+        interval: Interval,
+        /// How many entries come before these.
+        after: u32,
+        /// The entries.
+        entries: Vec<gridsum_protocol::list::Listed>,
+    },
+}
+
+/// The way out to peers.
+#[derive(Clone)]
+pub(crate) struct Outbox {
+    pub transport: Arc<dyn Transport>,
+    pub tap: Arc<dyn Tap>,
+}
+
+impl Outbox {
+    pub fn send(&self, to: impl IntoIterator<Item = PublicKey>, envelope: &Envelope) {
+        let to: Vec<_> = to.into_iter().filter(|peer| self.tap.outbound(peer, envelope)).collect();
+        if to.is_empty() {
+            return;
+        }
+        match envelope.encode() {
+            bytes if bytes.len() <= MESSAGE_BYTES_MAX => {
+                self.transport.send(&to, bytes, envelope.is_urgent())
+            }
+            bytes => tracing::error!(
+                bytes = bytes.len(),
+                "a message is too long to send; use fewer districts or workers"
+            ),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The pad cache: a worker's copy of what it derived from each meter's key, which takes minutes to redo.
+//!
+//! It is as secret as the key file. A wrong pad would make a good report look bad, so each block of the file
+//! carries a checksum that also ties it to its keys, roster and position.
+
+use gridsum_aggregator::Seat;
+use gridsum_crypto::pad::Pad;
+use gridsum_protocol::lane::Slot;
+use gridsum_protocol::{Hash, Operator, Slice, wire};
+use rayon::prelude::*;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use zeroize::Zeroizing;
+
+const BLOCK_METERS: usize = 4096;
+
+/// Names one worker's cache.
+#[derive(Clone, Copy, Debug, borsh::BorshSerialize)]
+pub struct Cache {
+    /// The committee's keyset.
+    pub keyset: Hash,
+    /// The roster's digest.
+    pub roster: Hash,
+    /// The operator.
+    pub operator: Operator,
+    /// The worker.
+    pub slice: Slice,
+    /// How many workers each operator has.
+    pub slices: Slice,
+}
+
+impl Cache {
+    /// The cache for a seat.
+    pub fn of(seat: &Seat) -> Self {
+        let (keyset, slices) = (seat.committee.keyset(), seat.committee.slices());
+        Self { keyset, roster: seat.roll.roster(), operator: seat.me.operator, slice: seat.me.slice, slices }
+    }
+
+    /// Where it is in a data folder.
+    pub fn path(&self, data_dir: &Path) -> PathBuf {
+        data_dir.join("pads").join(self.digest().to_string())
+    }
+
+    /// Writes it, given the pads of the slice's meters in roster order: for each, those of the coalitions
+    /// that the operator is not in.
+    pub fn write<P: AsRef<[Pad]>>(
+        &self,
+        data_dir: &Path,
+        mut meters: impl Iterator<Item = P>,
+    ) -> io::Result<()> {
+        let path = self.path(data_dir);
+        let draft = path.with_extension("draft");
+        fs::create_dir_all(data_dir.join("pads"))?;
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        for index in 0u32.. {
+            let block: Vec<_> = meters.by_ref().take(BLOCK_METERS).collect();
+            if block.is_empty() {
+                break;
+            }
+            let bytes =
+                Zeroizing::new(wire::encode_versioned(&block.iter().map(AsRef::as_ref).collect::<Vec<_>>()));
+            file.write_all(&wire::encode(&(self.checksum(index, &bytes), bytes.len() as u32)))?;
+            file.write_all(&bytes)?;
+        }
+        file.sync_all()?;
+        fs::rename(draft, path)
+    }
+
+    /// Fills a seat's keyring from the cache, as far as it is sound. Returns whether that was all of it.
+    pub(crate) fn load(&self, data_dir: &Path, seat: &Seat) -> bool {
+        let Ok(mut file) = File::open(self.path(data_dir)).map(BufReader::new) else { return false };
+        let mut slots = 0..seat.roll.meters().len() as Slot;
+        for index in 0.. {
+            let Some(block) = self.read_block(&mut file, index) else { break };
+            block
+                .into_iter()
+                .zip(&mut slots)
+                .for_each(|(pads, slot)| seat.keyring.restore(slot, pads.into()));
+        }
+        slots.is_empty()
+    }
+
+    /// Derives every pad that the seat lacks, on the current thread pool, and writes the cache.
+    pub(crate) fn rebuild(&self, data_dir: &Path, seat: &Seat) -> io::Result<()> {
+        let slots = 0..seat.roll.meters().len() as Slot;
+        slots.clone().into_par_iter().for_each(|slot| seat.warm(slot));
+        self.write(data_dir, slots.map(|slot| seat.keyring.get(slot).unwrap_or_default()))
+    }
+
+    fn read_block(&self, file: &mut impl io::Read, index: u32) -> Option<Vec<Vec<Pad>>> {
+        let (checksum, bytes): (Hash, Vec<u8>) = borsh::BorshDeserialize::deserialize_reader(file).ok()?;
+        let bytes = Zeroizing::new(bytes);
+        (checksum == self.checksum(index, &bytes)).then(|| wire::decode_versioned(&bytes).ok())?
+    }
+
+    fn checksum(&self, index: u32, block: &[u8]) -> Hash {
+        gridsum_crypto::hash("gridsum/1 pad block", &[&self.digest().0, &index.to_le_bytes(), block])
+    }
+
+    fn digest(&self) -> Hash {
+        wire::digest("gridsum/1 pad cache", self)
+    }
+}

@@ -1,0 +1,332 @@
+//! What outlives a round: totals, lists, reports and evidence.
+//!
+//! All of it proves itself, so it is served from memory as soon as it is known and written afterwards.
+
+use super::shelf::Shelf;
+use super::{Extent, Folder, Spool, StoreError};
+use crate::{Retention, Runtime};
+use gridsum_aggregator::{ChunkId, Counted, List};
+use gridsum_protocol::Interval;
+use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::list::Listed;
+use gridsum_protocol::report::Stub;
+use gridsum_protocol::totals::Publication;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use tokio::sync::watch;
+
+const TOTALS_CACHED: usize = 32;
+/// A list is 80 MB at two million meters.
+const LISTS_CACHED: usize = 2;
+/// Enough for every operator and a sample of meters.
+const EVIDENCE_PER_INTERVAL_MAX: usize = 128;
+
+/// One worker's record of past intervals.
+pub struct Archive<E: Runtime> {
+    context: E,
+    totals: Shelf<E>,
+    lists: Shelf<E>,
+    /// For each chunk of the spool that has listed reports: where it is, and which those are.
+    listed: Shelf<E>,
+    evidence: Shelf<E>,
+    /// An empty file for each interval that has folders of its own, since folders cannot be listed.
+    rounds: Shelf<E>,
+    held: watch::Sender<Held>,
+    recent_totals: Mutex<BTreeMap<Interval, Arc<Publication>>>,
+    /// Also held while a list is read, so that many readers load it once.
+    recent_lists: tokio::sync::Mutex<Vec<(Interval, Arc<List>)>>,
+    spools: tokio::sync::Mutex<BTreeMap<Interval, Weak<Spool<E>>>>,
+    unsaved: Mutex<Unsaved>,
+}
+
+/// The intervals whose totals are at hand.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Held {
+    /// Every interval before this one.
+    pub below: Interval,
+    /// And these.
+    pub others: BTreeSet<Interval>,
+}
+
+impl Held {
+    /// Whether an interval's totals are at hand.
+    pub fn contains(&self, interval: Interval) -> bool {
+        interval < self.below || self.others.contains(&interval)
+    }
+
+    /// The newest of them.
+    pub fn latest(&self) -> Option<Interval> {
+        self.others.last().copied().or(self.below.checked_sub(1))
+    }
+
+    fn insert(&mut self, interval: Interval) -> bool {
+        let new = !self.contains(interval) && self.others.insert(interval);
+        while self.others.remove(&self.below) {
+            self.below += 1;
+        }
+        new
+    }
+}
+
+/// What [`Archive::save`] has yet to write.
+#[derive(Default)]
+struct Unsaved {
+    totals: BTreeMap<Interval, Arc<Publication>>,
+    lists: BTreeMap<Interval, Arc<List>>,
+    listed: BTreeMap<Interval, Arc<Vec<(Extent, u32)>>>,
+    evidence: BTreeMap<Interval, Vec<Evidence>>,
+}
+
+impl<E: Runtime> Archive<E> {
+    pub(crate) async fn open(context: E) -> Result<Self, StoreError> {
+        let shelf = |name| Shelf::open(context.child(name), name);
+        let totals = shelf("totals").await?;
+        let mut held = Held::default();
+        for interval in totals.index(Clone::clone) {
+            held.insert(interval);
+        }
+        Ok(Self {
+            totals,
+            lists: shelf("lists").await?,
+            listed: shelf("listed").await?,
+            evidence: shelf("evidence").await?,
+            rounds: shelf("rounds").await?,
+            held: watch::Sender::new(held),
+            recent_totals: Mutex::default(),
+            recent_lists: Default::default(),
+            spools: Default::default(),
+            unsaved: Mutex::default(),
+            context,
+        })
+    }
+
+    /// Which intervals are published, now and as that changes.
+    pub fn held(&self) -> watch::Receiver<Held> {
+        self.held.subscribe()
+    }
+
+    /// Whether an interval's totals are at hand.
+    pub fn is_published(&self, interval: Interval) -> bool {
+        self.held.borrow().contains(interval)
+    }
+
+    /// An interval's totals.
+    pub async fn totals(&self, interval: Interval) -> Option<Arc<Publication>> {
+        let unsaved = self.unsaved.lock().totals.get(&interval).cloned();
+        if let Some(totals) = unsaved.or_else(|| self.recent_totals.lock().get(&interval).cloned()) {
+            return Some(totals);
+        }
+        let totals = self.totals.get(interval).await.map(Arc::new);
+        if totals.is_none()
+            && self.is_published(interval)
+            && !self.unsaved.lock().totals.contains_key(&interval)
+        {
+            self.held.send_modify(|held| {
+                held.others.extend(interval..held.below);
+                held.others.remove(&interval);
+                held.below = held.below.min(interval);
+            });
+        }
+        totals
+    }
+
+    /// Whether this worker has its part of an interval's list.
+    pub fn has_list(&self, interval: Interval) -> bool {
+        self.unsaved.lock().lists.contains_key(&interval) || self.lists.has(interval)
+    }
+
+    /// This worker's part of an interval's list.
+    pub async fn list(&self, interval: Interval) -> Option<Arc<List>> {
+        if let Some(list) = self.unsaved.lock().lists.get(&interval) {
+            return Some(list.clone());
+        }
+        if !self.lists.has(interval) {
+            return None;
+        }
+        let mut recent = self.recent_lists.lock().await;
+        if let Some((_, list)) = recent.iter().find(|(cached, _)| *cached == interval) {
+            return Some(list.clone());
+        }
+        let mut list = List::default();
+        self.lists
+            .get::<Vec<Vec<Listed>>>(interval)
+            .await?
+            .into_iter()
+            .for_each(|entries| list.push(entries));
+        Some(remember(&mut recent, interval, Arc::new(list)))
+    }
+
+    /// The stubs of the listed reports, a few at a time. An item is `None` if the disk has lost some.
+    pub async fn stubs(
+        &self,
+        interval: Interval,
+    ) -> Option<impl futures::Stream<Item = Option<Vec<Stub>>> + use<E>> {
+        use futures::StreamExt;
+        let unsaved = self.unsaved.lock().listed.get(&interval).cloned();
+        let listed = match unsaved {
+            Some(listed) => listed.to_vec(),
+            None => self.listed.get::<Vec<(Extent, u32)>>(interval).await?,
+        };
+        let spool = self.spool(interval).await.ok()?;
+        let read = move |(extent, members): (Extent, u32)| {
+            let spool = spool.clone();
+            async move {
+                let chunk = spool.read_extent(extent).await?;
+                let positions = (0..u32::BITS as usize).filter(|position| members >> position & 1 == 1);
+                positions.map(|position| Some(chunk.report(position)?.stub().clone())).collect()
+            }
+        };
+        Some(futures::stream::iter(listed).map(read).buffered(8))
+    }
+
+    /// The evidence about these intervals.
+    pub async fn evidence(&self, intervals: impl std::ops::RangeBounds<Interval> + Clone) -> Vec<Evidence> {
+        let mut evidence = Vec::new();
+        for interval in self.evidence.index(|index| index.range(intervals).copied().collect::<Vec<_>>()) {
+            evidence.extend(self.evidence.get::<Vec<Evidence>>(interval).await.unwrap_or_default());
+        }
+        evidence
+    }
+
+    /// Takes totals that have been verified.
+    pub(crate) fn add_totals(&self, totals: Publication) {
+        let (interval, totals) = (totals.interval(), Arc::new(totals));
+        if self.is_published(interval) {
+            return;
+        }
+        self.unsaved.lock().totals.insert(interval, totals.clone());
+        let mut recent = self.recent_totals.lock();
+        recent.insert(interval, totals);
+        if recent.len() > TOTALS_CACHED {
+            recent.pop_first();
+        }
+        self.held.send_if_modified(|held| held.insert(interval));
+    }
+
+    /// Takes a list that came from a peer and matches the totals.
+    pub(crate) fn add_list(&self, interval: Interval, list: Arc<List>) {
+        self.unsaved.lock().lists.insert(interval, list);
+    }
+
+    /// Takes a list that this worker counted itself, and so has the reports for.
+    pub(crate) fn add_counted(&self, interval: Interval, counted: Counted, spool: &Spool<E>) {
+        let chunks =
+            counted.listed.into_iter().zip(0..).filter(|(members, _): &(u32, ChunkId)| *members != 0);
+        if let Some(listed) = chunks.map(|(members, chunk)| Some((spool.extent(chunk)?, members))).collect() {
+            self.unsaved.lock().listed.insert(interval, Arc::new(listed));
+        }
+        self.add_list(interval, counted.list);
+    }
+
+    pub(crate) fn add_evidence(&self, evidence: Evidence) {
+        let mut unsaved = self.unsaved.lock();
+        let kept = unsaved.evidence.entry(evidence.interval()).or_default();
+        if kept.len() < EVIDENCE_PER_INTERVAL_MAX {
+            kept.push(evidence);
+        }
+    }
+
+    /// Writes what has been added. What fails stays, to be tried again.
+    pub(crate) async fn save(&self) -> Result<(), StoreError> {
+        while let Some((interval, totals)) = self.first_unsaved(|unsaved| &unsaved.totals) {
+            self.totals.put(interval, &*totals).await?;
+            self.unsaved.lock().totals.remove(&interval);
+        }
+        while let Some((interval, listed)) = self.first_unsaved(|unsaved| &unsaved.listed) {
+            self.listed.put(interval, &*listed).await?;
+            self.unsaved.lock().listed.remove(&interval);
+        }
+        while let Some((interval, list)) = self.first_unsaved(|unsaved| &unsaved.lists) {
+            self.lists
+                .put(interval, &list.districts().iter().map(|(_, entries)| entries).collect::<Vec<_>>())
+                .await?;
+            remember(&mut *self.recent_lists.lock().await, interval, list);
+            self.unsaved.lock().lists.remove(&interval);
+        }
+        while let Some((interval, fresh)) = self.first_unsaved(|unsaved| &unsaved.evidence) {
+            let mut all: Vec<Evidence> = self.evidence.get(interval).await.unwrap_or_default();
+            all.extend(fresh.iter().cloned());
+            all.sort_by_key(|evidence| (evidence.accused(), evidence.kind()));
+            all.dedup_by_key(|evidence| (evidence.accused(), evidence.kind()));
+            all.truncate(EVIDENCE_PER_INTERVAL_MAX);
+            self.evidence.put(interval, &all).await?;
+            self.unsaved.lock().evidence.retain(|other, now| *other != interval || now.len() > fresh.len());
+        }
+        Ok(())
+    }
+
+    /// Whether the totals and the list are on disk, so that the round's ledger is no longer needed.
+    pub(crate) fn is_saved(&self, interval: Interval) -> bool {
+        self.totals.has(interval) && self.lists.has(interval)
+    }
+
+    /// The intervals that have a ledger.
+    pub(crate) async fn unfinished(&self) -> Vec<Interval> {
+        let mut unfinished = Vec::new();
+        for interval in self.rounds.index(Clone::clone) {
+            if Folder::Ledger.exists(&self.context, interval).await {
+                unfinished.push(interval);
+            }
+        }
+        unfinished
+    }
+
+    /// Notes that an interval is about to get folders. Returns whether it has had them before.
+    pub(crate) async fn begin(&self, interval: Interval) -> Result<bool, StoreError> {
+        if self.rounds.has(interval) {
+            return Ok(true);
+        }
+        self.rounds.put(interval, &()).await.map(|()| false)
+    }
+
+    /// Removes what only an open round needs.
+    pub(crate) async fn finish(&self, interval: Interval) -> Result<(), StoreError> {
+        Folder::Votes.remove(&self.context, interval).await?;
+        Folder::Ledger.remove(&self.context, interval).await
+    }
+
+    /// An interval's spool, shared by its round and its auditors.
+    pub(crate) async fn spool(&self, interval: Interval) -> Result<Arc<Spool<E>>, StoreError> {
+        let mut spools = self.spools.lock().await;
+        spools.retain(|_, spool| spool.strong_count() > 0);
+        if let Some(spool) = spools.get(&interval).and_then(Weak::upgrade) {
+            return Ok(spool);
+        }
+        let spool = Arc::new(
+            Spool::open(self.context.child("spool").with_attribute("interval", interval), interval).await?,
+        );
+        spools.insert(interval, Arc::downgrade(&spool));
+        Ok(spool)
+    }
+
+    /// The oldest interval whose list is kept.
+    pub fn lists_floor(&self, retention: &Retention) -> Interval {
+        self.held.borrow().below.saturating_sub(retention.lists.max(1))
+    }
+
+    /// Removes what is past its time, from before the oldest round that is open.
+    pub(crate) async fn prune(&self, retention: &Retention, oldest_open: Interval) -> Result<(), StoreError> {
+        let floor = self.held.borrow().below.saturating_sub(retention.reports).min(oldest_open);
+        self.listed.remove_below(floor).await?;
+        for interval in self.rounds.index(|index| index.range(..floor).copied().collect::<Vec<_>>()) {
+            self.finish(interval).await?;
+            Folder::Spool.remove(&self.context, interval).await?;
+            self.rounds.remove(interval).await?;
+        }
+        self.lists.remove_below(self.lists_floor(retention)).await
+    }
+
+    fn first_unsaved<T: Clone>(
+        &self,
+        kind: impl Fn(&Unsaved) -> &BTreeMap<Interval, T>,
+    ) -> Option<(Interval, T)> {
+        kind(&self.unsaved.lock()).first_key_value().map(|(interval, value)| (*interval, value.clone()))
+    }
+}
+
+fn remember(recent: &mut Vec<(Interval, Arc<List>)>, interval: Interval, list: Arc<List>) -> Arc<List> {
+    recent.insert(0, (interval, list.clone()));
+    recent.truncate(LISTS_CACHED);
+    list
+}

@@ -1,0 +1,98 @@
+//! A folder of files, one for each interval, each written whole.
+
+use super::StoreError;
+use crate::Runtime;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_runtime::{Blob, Error, ReadOptions, WriteOptions};
+use gridsum_protocol::{Interval, wire};
+use std::collections::BTreeSet;
+use tokio::sync::Mutex;
+
+/// Each file starts with the hash of the rest, so one that is torn or damaged reads as absent.
+pub(crate) struct Shelf<E> {
+    /// Locked while a file is open, since the runtime allows one handle to each.
+    storage: Mutex<E>,
+    name: &'static str,
+    intervals: parking_lot::Mutex<BTreeSet<Interval>>,
+}
+
+impl<E: Runtime> Shelf<E> {
+    pub async fn open(storage: E, name: &'static str) -> Result<Self, StoreError> {
+        let files = match storage.scan(name).await {
+            Err(Error::PartitionMissing(_)) => Vec::new(),
+            files => files?,
+        };
+        let intervals: BTreeSet<_> =
+            files.iter().filter_map(|file| Some(u64::from_be_bytes(*file.first_chunk()?))).collect();
+        Ok(Self { storage: Mutex::new(storage), name, intervals: intervals.into() })
+    }
+
+    pub fn has(&self, interval: Interval) -> bool {
+        self.intervals.lock().contains(&interval)
+    }
+
+    /// Looks at the intervals that have a file.
+    pub fn index<T>(&self, look: impl FnOnce(&BTreeSet<Interval>) -> T) -> T {
+        look(&self.intervals.lock())
+    }
+
+    pub async fn put(
+        &self,
+        interval: Interval,
+        value: &(impl BorshSerialize + Sync),
+    ) -> Result<(), StoreError> {
+        let bytes = Bytes::from(wire::encode_versioned(value));
+        let checksum = Bytes::copy_from_slice(blake3::hash(&bytes).as_bytes());
+        let storage = self.storage.lock().await;
+        self.delete(&storage, interval).await?;
+        let (file, _) = storage.open(self.name, &interval.to_be_bytes()).await?;
+        file.write_at(0, checksum, WriteOptions::default()).await?;
+        file.write_at(blake3::OUT_LEN as u64, bytes, WriteOptions::default()).await?;
+        file.sync().await?;
+        self.intervals.lock().insert(interval);
+        Ok(())
+    }
+
+    /// A file that turns out to be damaged leaves the index, so that it is fetched again.
+    pub async fn get<T: BorshDeserialize>(&self, interval: Interval) -> Option<T> {
+        let storage = self.storage.lock().await;
+        if !self.has(interval) {
+            return None;
+        }
+        let read = async {
+            let (file, size) = storage.open(self.name, &interval.to_be_bytes()).await?;
+            let bytes = file.read_at(0, size as usize, ReadOptions::default()).await?.coalesce();
+            match bytes.as_ref().split_first_chunk::<{ blake3::OUT_LEN }>() {
+                Some((checksum, value)) if blake3::hash(value) == *checksum => {
+                    anyhow::Ok(wire::decode_versioned(value)?)
+                }
+                _ => anyhow::bail!("its checksum is wrong"),
+            }
+        };
+        let forget = |error: &anyhow::Error| {
+            tracing::warn!(shelf = self.name, interval, %error, "a file cannot be read, and is treated as missing");
+            self.intervals.lock().remove(&interval);
+        };
+        read.await.inspect_err(forget).ok()
+    }
+
+    pub async fn remove(&self, interval: Interval) -> Result<(), StoreError> {
+        self.delete(&*self.storage.lock().await, interval).await
+    }
+
+    pub async fn remove_below(&self, floor: Interval) -> Result<(), StoreError> {
+        for interval in self.index(|intervals| intervals.range(..floor).copied().collect::<Vec<_>>()) {
+            self.remove(interval).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete(&self, storage: &E, interval: Interval) -> Result<(), StoreError> {
+        self.intervals.lock().remove(&interval);
+        match storage.remove(self.name, Some(&interval.to_be_bytes())).await {
+            Ok(()) | Err(Error::PartitionMissing(_) | Error::BlobMissing(..)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+}

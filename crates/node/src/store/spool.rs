@@ -1,0 +1,127 @@
+//! An interval's reports: written once, and read by many jobs at a time.
+
+use super::{Folder, SECTION, StoreError};
+use crate::Runtime;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_storage::journal::segmented::glob::{Config, Glob};
+use commonware_utils::NZUsize;
+use gridsum_aggregator::{Chunk, ChunkId};
+use gridsum_protocol::Interval;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use tokio::sync::RwLock;
+
+const READS_AT_ONCE: usize = 24;
+
+pub(crate) struct Spool<E: Runtime> {
+    /// `None` once a write has failed.
+    glob: RwLock<Option<Glob<E, Bytes>>>,
+    chunks: Mutex<BTreeMap<ChunkId, Whereabouts>>,
+}
+
+#[derive(Clone)]
+enum Whereabouts {
+    /// On its way to the disk.
+    Memory(Chunk),
+    Disk(Extent),
+}
+
+/// Where in the spool's file a chunk is.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Extent {
+    offset: u64,
+    size: u32,
+}
+
+impl<E: Runtime> Spool<E> {
+    pub async fn open(context: E, interval: Interval) -> Result<Self, StoreError> {
+        let config = Config {
+            partition: Folder::Spool.name(interval),
+            compression: None,
+            codec_config: (..=1 << 20).into(),
+            write_buffer: NZUsize!(1 << 20),
+        };
+        let glob = match Glob::init(context.child("glob"), config.clone()).await {
+            Ok(glob) => glob,
+            Err(
+                error @ commonware_storage::journal::Error::Runtime(
+                    commonware_runtime::Error::BlobAlreadyOpen(..),
+                ),
+            ) => {
+                return Err(error.into());
+            }
+            Err(error) => {
+                tracing::warn!(interval, %error, "the spool is damaged; its reports will be fetched from peers");
+                Folder::Spool.remove(&context, interval).await?;
+                Glob::init(context.child("fresh"), config).await?
+            }
+        };
+        Ok(Self { glob: RwLock::new(Some(glob)), chunks: Mutex::default() })
+    }
+
+    /// Lets jobs read a chunk before it is written.
+    pub fn stage(&self, id: ChunkId, chunk: Chunk) {
+        self.chunks.lock().insert(id, Whereabouts::Memory(chunk));
+    }
+
+    /// Notes where a chunk is on disk.
+    pub fn locate(&self, id: ChunkId, extent: Extent) {
+        self.chunks.lock().insert(id, Whereabouts::Disk(extent));
+    }
+
+    pub fn extent(&self, id: ChunkId) -> Option<Extent> {
+        match self.chunks.lock().get(&id)? {
+            Whereabouts::Disk(extent) => Some(*extent),
+            Whereabouts::Memory(_) => None,
+        }
+    }
+
+    pub async fn append(&self, id: ChunkId, chunk: &Chunk) -> Result<Extent, StoreError> {
+        let mut slot = self.glob.write().await;
+        let (glob, offset, size) = slot.take().ok_or_else(broken)?.append(SECTION, &chunk.0).await?;
+        *slot = Some(glob);
+        self.locate(id, Extent { offset, size });
+        Ok(Extent { offset, size })
+    }
+
+    /// Readers wait only for the buffer to be handed over, and not for the disk.
+    pub async fn sync(&self) -> Result<(), StoreError> {
+        let mut slot = self.glob.write().await;
+        let (glob, synced) = slot.take().ok_or_else(broken)?.start_sync(SECTION).await?;
+        *slot = Some(glob);
+        drop(slot);
+        Ok(synced.await?)
+    }
+
+    pub async fn read_extent(&self, Extent { offset, size }: Extent) -> Option<Chunk> {
+        self.glob.read().await.as_ref()?.get(SECTION, offset, size).await.ok().map(Chunk)
+    }
+
+    /// Reads those of these chunks that can be read.
+    pub async fn read(&self, ids: impl IntoIterator<Item = ChunkId>) -> BTreeMap<ChunkId, Chunk> {
+        let ids: Vec<_> = ids.into_iter().collect();
+        let mut chunks = BTreeMap::new();
+        for ids in ids.chunks(READS_AT_ONCE) {
+            chunks.extend(
+                futures::future::join_all(ids.iter().map(|id| self.read_one(*id)))
+                    .await
+                    .into_iter()
+                    .flatten(),
+            );
+        }
+        chunks
+    }
+
+    async fn read_one(&self, id: ChunkId) -> Option<(ChunkId, Chunk)> {
+        let whereabouts = self.chunks.lock().get(&id)?.clone();
+        match whereabouts {
+            Whereabouts::Memory(chunk) => Some((id, chunk)),
+            Whereabouts::Disk(extent) => Some((id, self.read_extent(extent).await?)),
+        }
+    }
+}
+
+fn broken() -> StoreError {
+    StoreError("an earlier write to the spool failed".into())
+}

@@ -1,0 +1,38 @@
+//! The boundary between a worker and the world, where a test can listen in or interfere.
+
+use crate::net::Envelope;
+use gridsum_protocol::answer::Answer;
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::upload::Upload;
+use std::sync::Arc;
+
+/// Sees everything that crosses the boundary. By default it changes nothing.
+pub trait Tap: Send + Sync + 'static {
+    /// Called once at the start, with the means to send peers anything at any time.
+    fn attach(&self, _transport: Arc<dyn crate::net::Transport>) {}
+
+    /// How far ahead the worker's clock is.
+    fn clock_offset_ms(&self) -> i64 {
+        0
+    }
+
+    /// Whether a message is to be sent as it is.
+    fn outbound(&self, _to: &PublicKey, _envelope: &Envelope) -> bool {
+        true
+    }
+
+    /// Whether a message is to be received.
+    fn inbound(&self, _from: &PublicKey, _envelope: &Envelope) -> bool {
+        true
+    }
+
+    /// May edit an upload, and answer some of its reports in the worker's place.
+    fn upload(&self, _upload: &mut Upload) -> Vec<(u16, Answer)> {
+        Vec::new()
+    }
+}
+
+/// What every real node has.
+pub struct NoTap;
+
+impl Tap for NoTap {}

@@ -1,0 +1,216 @@
+//! Getting the totals and lists of intervals that were published without this worker, and giving them.
+//!
+//! Totals carry a quorum's signatures and name their lists, so any one peer can supply either. A worker that
+//! missed an interval never needs its shares.
+
+use super::{Contact, Worker, neighbours};
+use crate::Runtime;
+use crate::net::{ArchiveMessage, Envelope};
+use crate::store::Held;
+use gridsum_aggregator::List;
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::list::Listed;
+use gridsum_protocol::totals::Publication;
+use gridsum_protocol::{Interval, UnixMs};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+
+const PERIOD: Duration = Duration::from_millis(500);
+const RETRY_MS: u64 = 1_000;
+/// How many intervals' totals are asked for at once.
+const TOTALS_WINDOW: usize = 16;
+/// How many scattered intervals a worker says that it holds.
+const HOLDINGS_MAX: usize = 256;
+/// A megabyte.
+const PIECE_ENTRIES: usize = 25_000;
+/// How long a worker's own round has to produce the list, before a peer is asked for it.
+const OWN_LIST_MS: u64 = 3_000;
+
+struct CatchUp<E: Runtime> {
+    worker: Arc<Worker<E>>,
+    /// Who has been asked for which totals, and when.
+    asked: BTreeMap<(Interval, PublicKey), UnixMs>,
+    /// Published intervals without a list, and when to ask for it next.
+    listless: BTreeMap<Interval, UnixMs>,
+    download: Option<Download>,
+    /// Counts downloads, so that each tries another peer.
+    attempts: usize,
+}
+
+struct Download {
+    totals: Arc<Publication>,
+    from: PublicKey,
+    entries: Vec<Listed>,
+    asked_ms: UnixMs,
+}
+
+pub(super) async fn run<E: Runtime>(
+    context: E,
+    worker: Arc<Worker<E>>,
+    mut messages: mpsc::Receiver<(PublicKey, ArchiveMessage)>,
+) {
+    let mut held = worker.archive.held();
+    let mut catch_up =
+        CatchUp { worker, asked: BTreeMap::new(), listless: BTreeMap::new(), download: None, attempts: 0 };
+    let mut tick = Box::pin(context.sleep(Duration::ZERO));
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut tick => {
+                tick.set(context.sleep(PERIOD));
+                catch_up.announce();
+                catch_up.ask_for_list().await;
+            }
+            Some((from, message)) = messages.recv() => catch_up.receive(from, message).await,
+            Ok(()) = held.changed() => catch_up.announce(),
+        }
+    }
+}
+
+impl<E: Runtime> CatchUp<E> {
+    fn announce(&self) {
+        let held = self.worker.archive.held().borrow().clone();
+        let holdings = ArchiveMessage::Holdings {
+            below: held.below,
+            others: held.others.into_iter().rev().take(HOLDINGS_MAX).collect(),
+        };
+        self.worker.outbox.send(
+            neighbours(&self.worker.seat).map(|(_, worker)| worker.link_key),
+            &Envelope::Archive(holdings),
+        );
+    }
+
+    async fn receive(&mut self, from: PublicKey, message: ArchiveMessage) {
+        match message {
+            ArchiveMessage::Holdings { below, others } => {
+                let held = Held { below, others: others.into_iter().take(HOLDINGS_MAX).collect() };
+                self.ask_for_totals(from, &held);
+                self.worker.contacts.lock().insert(from, Contact { heard_ms: self.worker.now(), held });
+            }
+            ArchiveMessage::WantTotals(interval) => {
+                if let Some(totals) = self.worker.archive.totals(interval).await {
+                    self.send(from, ArchiveMessage::Totals(Publication::clone(&totals)));
+                }
+            }
+            ArchiveMessage::Totals(totals) => {
+                let interval = totals.interval();
+                if !self.worker.archive.is_published(interval)
+                    && totals.verify(&self.worker.seat(interval).committee).is_ok()
+                {
+                    tracing::info!(interval, "took the totals from a peer");
+                    self.worker.archive.add_totals(totals);
+                }
+            }
+            ArchiveMessage::WantList { interval, after } => {
+                if let Some(list) = self.worker.archive.list(interval).await {
+                    let entries = list.districts().iter().flat_map(|(_, entries)| entries);
+                    let entries = entries.skip(after as usize).take(PIECE_ENTRIES).copied().collect();
+                    self.send(from, ArchiveMessage::ListPiece { interval, after, entries });
+                }
+            }
+            ArchiveMessage::ListPiece { interval, after, entries } => {
+                let expected = |download: &mut Download| {
+                    let length = (download.length(&self.worker) - download.entries.len()).min(PIECE_ENTRIES);
+                    (download.from, download.totals.interval(), download.entries.len(), length)
+                        == (from, interval, after as usize, entries.len())
+                };
+                if let Some(mut download) = self.download.take_if(expected) {
+                    download.entries.extend(entries);
+                    self.continue_download(download);
+                    self.ask_for_list().await;
+                }
+            }
+        }
+    }
+
+    /// An interval is asked of up to `f + 1` peers that claim it, so liars that never answer delay nothing.
+    fn ask_for_totals(&mut self, from: PublicKey, theirs: &Held) {
+        let (mine, now) = (self.worker.archive.held().borrow().clone(), self.worker.now());
+        self.asked
+            .retain(|(interval, _), asked| !mine.contains(*interval) && now.abs_diff(*asked) < RETRY_MS);
+        let claimed = (mine.below..theirs.below).chain(theirs.others.iter().copied());
+        for interval in claimed.filter(|interval| !mine.contains(*interval)).take(TOTALS_WINDOW) {
+            let askees = self.asked.keys().filter(|(asked, _)| *asked == interval).count();
+            let busy = self.asked.keys().filter(|(_, peer)| *peer == from).count() >= TOTALS_WINDOW;
+            if askees < self.worker.seat.threshold().witnesses()
+                && !busy
+                && !self.asked.contains_key(&(interval, from))
+            {
+                self.asked.insert((interval, from), now);
+                self.send(from, ArchiveMessage::WantTotals(interval));
+            }
+        }
+    }
+
+    /// Starts on the list that has waited longest, unless a download is making progress.
+    async fn ask_for_list(&mut self) {
+        let (worker, now) = (self.worker.clone(), self.worker.now());
+        self.download.take_if(|download| now.abs_diff(download.asked_ms) >= 2 * RETRY_MS);
+        let held = worker.archive.held().borrow().clone();
+        let kept = (worker.archive.lists_floor(&worker.retention)..held.below).chain(held.others);
+        let due = |interval| (interval, self.listless.get(&interval).copied().unwrap_or(now + OWN_LIST_MS));
+        self.listless = kept.filter(|interval| !worker.archive.has_list(*interval)).map(due).collect();
+        let next = self
+            .listless
+            .iter_mut()
+            .filter(|(_, due)| **due <= now)
+            .min_by_key(|(interval, due)| (**due, !**interval));
+        let Some((&interval, due)) = next.filter(|_| self.download.is_none()) else { return };
+        *due = now + RETRY_MS;
+
+        let contacts = worker.contacts();
+        let holders: Vec<_> = neighbours(&worker.seat)
+            .filter(|(peer, _)| {
+                peer.slice == worker.seat.me.slice
+                    && contacts.get(peer).is_some_and(|contact| contact.held.contains(interval))
+            })
+            .collect();
+        self.attempts += 1;
+        let holder = self.attempts.checked_rem(holders.len()).map(|index| holders[index].1.link_key);
+        if let (Some(from), Some(totals)) = (holder, worker.archive.totals(interval).await) {
+            self.continue_download(Download { totals, from, entries: Vec::new(), asked_ms: now });
+        }
+    }
+
+    fn continue_download(&mut self, mut download: Download) {
+        let interval = download.totals.interval();
+        if download.entries.len() < download.length(&self.worker) {
+            self.send(
+                download.from,
+                ArchiveMessage::WantList { interval, after: download.entries.len() as u32 },
+            );
+            download.asked_ms = self.worker.now();
+            self.download = Some(download);
+            return;
+        }
+        let (mut list, mut rest) = (List::default(), &download.entries[..]);
+        for count in download.counts(&self.worker) {
+            list.push(rest.split_off(..count).unwrap_or_default().to_vec());
+        }
+        if list.matches(&download.totals, self.worker.seat.me.slice) {
+            tracing::info!(interval, "took the list from a peer");
+            self.worker.archive.add_list(interval, Arc::new(list));
+        }
+    }
+
+    fn send(&self, to: PublicKey, message: ArchiveMessage) {
+        self.worker.outbox.send([to], &Envelope::Archive(message));
+    }
+}
+
+impl Download {
+    /// How many entries each district has in this worker's slice.
+    fn counts<E: Runtime>(&self, worker: &Worker<E>) -> impl Iterator<Item = usize> {
+        let slice = usize::from(worker.seat.me.slice);
+        self.totals
+            .districts()
+            .iter()
+            .map(move |statement| statement.list.get(slice).map_or(0, |part| part.count as usize))
+    }
+
+    fn length<E: Runtime>(&self, worker: &Worker<E>) -> usize {
+        self.counts(worker).sum()
+    }
+}

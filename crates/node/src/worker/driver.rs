@@ -1,0 +1,200 @@
+//! The task that owns one round: it feeds it events, and hands its jobs to the cores.
+
+use super::Worker;
+use super::reply::Answers;
+use super::writer::{Step, Writer};
+use crate::Runtime;
+use crate::engine::{Command, Engine};
+use crate::store::{Ledger, Line, Spool};
+use commonware_runtime::Handle;
+use gridsum_aggregator::{Action, Event, Progress, Round, Source, Ticket};
+use gridsum_protocol::Interval;
+use gridsum_protocol::upload::Upload;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+
+/// How many events, and how many reports, are taken in before the round's actions and jobs are seen to.
+const TURN_EVENTS: usize = 32;
+const TURN_REPORTS: usize = 4096;
+/// Turns that may wait for the disk. When they are used up the round waits too, and so does the door.
+const TURNS_UNWRITTEN_MAX: usize = 256;
+
+/// The ways in to an open round.
+#[derive(Clone)]
+pub(super) struct RoundHandle {
+    pub events: mpsc::Sender<Event>,
+    /// Apart from the other events, which must not queue behind a burst.
+    pub uploads: mpsc::Sender<Submission>,
+    pub engine: mpsc::Sender<Command>,
+    pub progress: Arc<Mutex<Option<Progress>>>,
+}
+
+pub(super) struct Submission {
+    pub source: Source,
+    pub upload: Upload,
+    pub answers: Answers,
+}
+
+/// Starts a round. Its task ends only if it cannot write.
+pub(super) fn spawn<E: Runtime>(
+    context: E,
+    worker: Arc<Worker<E>>,
+    interval: Interval,
+    restarted: bool,
+) -> (RoundHandle, Handle<anyhow::Result<()>>) {
+    let (events, incoming) = mpsc::channel(256);
+    let (uploads, submissions) = mpsc::channel(1024);
+    let (engine, commands) = mpsc::channel(256);
+    let handle = RoundHandle { events, uploads, engine, progress: Arc::default() };
+    let own = handle.clone();
+    let task = context.dedicated().spawn(async move |mut context| {
+        let seat = worker.seat(interval);
+        let restarted = worker.archive.begin(interval).await? || restarted;
+        let mut round = Round::new(seat.clone(), interval, restarted, worker.tuning, &mut context);
+        let spool = worker.archive.spool(interval).await?;
+        let ledger = Ledger::open(context.child("ledger"), interval, |line| match line {
+            Line::Record(record) => round.replay(record),
+            Line::Chunk(chunk, extent) => spool.locate(chunk, extent),
+        })
+        .await?;
+
+        let (turns, unwritten) = mpsc::channel(TURNS_UNWRITTEN_MAX);
+        let writer = Writer::new(worker.clone(), interval, spool.clone(), own.engine.clone());
+        let writer = context.child("writer").spawn(|_| writer.run(ledger, unwritten));
+        let (outbox, events) = (worker.outbox.clone(), own.events.clone());
+        let engine = context.child("engine").spawn(async move |context| {
+            Engine::new(context, &seat, seat.scope(interval), outbox).run(commands, events).await
+        });
+        let driver = Driver {
+            context,
+            worker,
+            interval,
+            round,
+            spool,
+            handle: own,
+            steps: Vec::new(),
+            jobs: 0,
+            tickets: 0,
+        };
+        futures::try_join!(
+            async { anyhow::Ok(writer.await??) },
+            async { Ok(engine.await??) },
+            driver.run(incoming, submissions, turns),
+        )
+        .map(drop)
+    });
+    (handle, task)
+}
+
+struct Driver<E: Runtime> {
+    context: E,
+    worker: Arc<Worker<E>>,
+    interval: Interval,
+    round: Round,
+    spool: Arc<Spool<E>>,
+    handle: RoundHandle,
+    /// What this turn has for the writer.
+    steps: Vec<Step>,
+    /// How many jobs are out.
+    jobs: usize,
+    tickets: u64,
+}
+
+impl<E: Runtime> Driver<E> {
+    async fn run(
+        mut self,
+        mut events: mpsc::Receiver<Event>,
+        mut submissions: mpsc::Receiver<Submission>,
+        turns: mpsc::Sender<Vec<Step>>,
+    ) -> anyhow::Result<()> {
+        let period = Duration::from_millis(self.worker.tuning.tick_ms);
+        let mut tick = Box::pin(self.context.sleep(Duration::ZERO));
+        loop {
+            let ticked = tokio::select! {
+                biased;
+                () = &mut tick => true,
+                Some(event) = events.recv() => { self.handle(event); false }
+                Some(submission) = submissions.recv() => { self.submit(submission); false }
+            };
+            std::iter::from_fn(|| events.try_recv().ok())
+                .take(TURN_EVENTS)
+                .for_each(|event| self.handle(event));
+            let mut reports = 0;
+            while reports < TURN_REPORTS
+                && let Ok(submission) = submissions.try_recv()
+            {
+                reports += submission.upload.reports.len();
+                self.submit(submission);
+            }
+            if ticked {
+                tick.set(self.context.sleep(period));
+                self.handle(Event::Tick);
+            }
+            self.collect_actions();
+            self.start_jobs();
+            self.report_progress();
+            if !self.steps.is_empty() {
+                // If the writer has gone, its own error is the one to report.
+                let _ = turns.send(std::mem::take(&mut self.steps)).await;
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.jobs -= usize::from(matches!(event, Event::Done(_)));
+        self.round.handle(self.worker.now(), event);
+    }
+
+    fn submit(&mut self, Submission { source, upload, answers }: Submission) {
+        self.tickets += 1;
+        let ticket = Ticket(self.tickets);
+        self.steps.push(Step::Expect { ticket, answers, reports: upload.reports.len() });
+        self.handle(Event::Upload(ticket, source, upload));
+    }
+
+    fn collect_actions(&mut self) {
+        while let Some(action) = self.round.poll_action() {
+            if let Action::Spool(id, chunk) = &action {
+                self.spool.stage(*id, chunk.clone());
+            }
+            self.steps.push(Step::Act(action));
+        }
+    }
+
+    /// Keeps a few more jobs out than there are cores, so that none idles while its next job is being read.
+    fn start_jobs(&mut self) {
+        while self.jobs < self.worker.cores.count() * 3 / 2 + 1
+            && let Some(job) = self.round.poll_job(self.worker.now())
+        {
+            self.jobs += 1;
+            let (worker, spool, events) =
+                (self.worker.clone(), self.spool.clone(), self.handle.events.clone());
+            self.context.child("job").spawn(async move |_| {
+                let chunks = spool.read(job.chunks()).await;
+                let done = worker.cores.run(move || job.run(&chunks)).await;
+                let _ = events.send(Event::Done(done)).await;
+            });
+        }
+    }
+
+    fn report_progress(&self) {
+        let progress = self.round.progress();
+        let (phase, counters) = (progress.phase, progress.counters);
+        if self.handle.progress.lock().replace(progress).is_none_or(|before| before.phase != phase) {
+            let cutoff = self.worker.seat(self.interval).committee.schedule().cutoff(self.interval);
+            let after_cutoff_ms = self.worker.now() as i64 - cutoff as i64;
+            tracing::info!(
+                interval = self.interval,
+                ?phase,
+                after_cutoff_ms,
+                certified = counters.certified,
+                "round"
+            );
+            if phase == gridsum_aggregator::Phase::Done {
+                tracing::info!(interval = self.interval, ?counters, "round");
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Turning the answers to one upload into signed frames.
+
+use crate::Runtime;
+use gridsum_aggregator::Seat;
+use gridsum_protocol::Hash;
+use gridsum_protocol::answer::{Answer, Frame, FrameBody, GROUP_REPORTS, Group, Notice};
+use gridsum_protocol::report::Report;
+use gridsum_protocol::upload::Upload;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use tokio::sync::mpsc;
+
+/// After this long, whatever is undecided is answered `pending`, and the sender asks again.
+const HOLD: Duration = Duration::from_secs(60);
+/// The least that answers wait for the rest of their group, so that one signature can cover them all.
+const LINGER: Duration = Duration::from_millis(60);
+
+/// Carries at most two answers for each report of one upload, which is its bound.
+pub(super) type Answers = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
+
+/// The response to one upload.
+pub struct Reply<E> {
+    context: E,
+    seat: Arc<Seat>,
+    answers: mpsc::UnboundedReceiver<Vec<(u16, Answer)>>,
+    groups: Vec<Pending>,
+    began: SystemTime,
+    /// When the answers at hand go out, whole groups or not.
+    flush_at: Option<SystemTime>,
+}
+
+struct Pending {
+    group: Group,
+    /// The members that have no answer yet.
+    open: u32,
+    /// The answers that have not gone out, each with its members.
+    unsent: Vec<(Answer, u32)>,
+}
+
+impl<E: Runtime> Reply<E> {
+    pub(super) fn new(context: E, seat: Arc<Seat>, upload: &Upload) -> (Answers, Self) {
+        let leaf = |report: &Option<Report>| {
+            report.as_ref().map_or(Hash::default(), |report| Group::leaf(report.header().meter, &report.id()))
+        };
+        let pending = |reports: &[Option<Report>]| Pending {
+            group: Group::new(upload.interval, &reports.iter().map(leaf).collect::<Vec<_>>()),
+            open: u32::MAX >> (GROUP_REPORTS - reports.len()),
+            unsent: Vec::new(),
+        };
+        let groups = upload.reports.chunks(GROUP_REPORTS).map(pending).collect();
+        let (sender, answers) = mpsc::unbounded_channel();
+        (sender, Self { began: context.current(), context, seat, answers, groups, flush_at: None })
+    }
+
+    /// The next frames, or `None` once every report has had one.
+    pub async fn next(&mut self) -> Option<Vec<Frame>> {
+        while !self.is_finished() {
+            let deadline = self.began + HOLD;
+            let answers = tokio::select! {
+                biased;
+                answers = self.answers.recv() => answers,
+                () = self.context.sleep_until(self.flush_at.unwrap_or(deadline)) => (self.context.current() < deadline).then(Vec::new),
+            };
+            match answers {
+                Some(answers) => {
+                    answers.into_iter().for_each(|(position, answer)| self.note(position, answer))
+                }
+                None => self
+                    .groups
+                    .iter_mut()
+                    .for_each(|group| group.note(u32::MAX, Answer::Notice(Notice::Pending))),
+            }
+            let frames = self.flush();
+            if !frames.is_empty() {
+                return Some(frames);
+            }
+        }
+        None
+    }
+
+    /// Whether every report has had its frame.
+    pub fn is_finished(&self) -> bool {
+        self.groups.iter().all(|group| group.open == 0 && group.unsent.is_empty())
+    }
+
+    fn note(&mut self, position: u16, answer: Answer) {
+        if let Some(group) = self.groups.get_mut(usize::from(position) / GROUP_REPORTS) {
+            group.note(1 << (usize::from(position) % GROUP_REPORTS), answer);
+        }
+    }
+
+    fn flush(&mut self) -> Vec<Frame> {
+        let now = self.context.current();
+        let everything = self.flush_at.take_if(|due| *due <= now).is_some();
+        let mut frames = Vec::new();
+        for (pending, group) in
+            self.groups.iter_mut().zip(0..).filter(|(pending, _)| everything || pending.open == 0)
+        {
+            for (answer, members) in pending.unsent.drain(..) {
+                let body = match answer {
+                    Answer::Notice(notice) => FrameBody::Notice(notice),
+                    Answer::Verdict(verdict) => {
+                        let digest =
+                            pending.group.digest(&self.seat.committee.fingerprint(), verdict, members);
+                        FrameBody::Verdict(verdict, self.seat.secrets.signing.sign(&digest))
+                    }
+                };
+                frames.push(Frame { group, members, body });
+            }
+        }
+        // In a backlog a group's answers come far apart, and a tenth more waiting saves most signatures.
+        let linger = LINGER.max(now.duration_since(self.began).unwrap_or_default() / 10);
+        let waiting = self.groups.iter().any(|group| !group.unsent.is_empty());
+        self.flush_at = waiting.then(|| self.flush_at.unwrap_or(now + linger));
+        frames
+    }
+}
+
+impl Pending {
+    /// Only a member's first answer counts.
+    fn note(&mut self, members: u32, answer: Answer) {
+        let members = members & self.open;
+        self.open &= !members;
+        match self.unsent.iter_mut().find(|(unsent, _)| *unsent == answer) {
+            Some((_, others)) => *others |= members,
+            None if members != 0 => self.unsent.push((answer, members)),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Carries out a round's actions, in order, and none before the writes that precede it are synced.
+
+use super::Worker;
+use super::reply::Answers;
+use crate::Runtime;
+use crate::engine::Command;
+use crate::net::Envelope;
+use crate::store::{Ledger, Line, Spool, StoreError};
+use gridsum_aggregator::{Action, Peer, Seat, Ticket};
+use gridsum_protocol::Interval;
+use gridsum_protocol::answer::Answer;
+use gridsum_protocol::evidence::Culprit;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+#[expect(clippy::large_enum_variant, reason = "most steps are actions")]
+pub(super) enum Step {
+    /// An upload has been given this ticket.
+    Expect {
+        ticket: Ticket,
+        answers: Answers,
+        reports: usize,
+    },
+    Act(Action),
+}
+
+pub(super) struct Writer<E: Runtime> {
+    worker: Arc<Worker<E>>,
+    seat: Arc<Seat>,
+    interval: Interval,
+    spool: Arc<Spool<E>>,
+    engine: mpsc::Sender<Command>,
+    /// Where each upload's answers go, and how many are still to come.
+    tickets: BTreeMap<Ticket, (Answers, usize)>,
+}
+
+impl<E: Runtime> Writer<E> {
+    pub fn new(
+        worker: Arc<Worker<E>>,
+        interval: Interval,
+        spool: Arc<Spool<E>>,
+        engine: mpsc::Sender<Command>,
+    ) -> Self {
+        Self { seat: worker.seat(interval), worker, interval, spool, engine, tickets: BTreeMap::new() }
+    }
+
+    /// Takes all the turns that are waiting at once, so that a slow disk makes syncs larger and not later.
+    pub async fn run(
+        mut self,
+        mut ledger: Ledger<E>,
+        mut turns: mpsc::Receiver<Vec<Step>>,
+    ) -> Result<(), StoreError> {
+        let mut waiting = Vec::new();
+        while turns.recv_many(&mut waiting, turns.max_capacity()).await > 0 {
+            let (mut spooled, mut recorded, mut held_back) = (false, false, Vec::new());
+            for step in waiting.drain(..).flatten() {
+                match step {
+                    Step::Expect { ticket, answers, reports } => {
+                        drop(self.tickets.insert(ticket, (answers, reports)))
+                    }
+                    Step::Act(Action::Spool(id, chunk)) => {
+                        let extent = self.spool.append(id, &chunk).await?;
+                        ledger = ledger.append(&Line::Chunk(id, extent)).await?;
+                        (spooled, recorded) = (true, true);
+                    }
+                    Step::Act(Action::Record(record)) => {
+                        ledger = ledger.append(&Line::Record(record)).await?;
+                        recorded = true;
+                    }
+                    Step::Act(action) if recorded => held_back.push(action),
+                    Step::Act(action) => self.perform(action).await,
+                }
+            }
+            if recorded {
+                // The spool goes first, so that a synced pass never names a report that a power cut can take.
+                if spooled {
+                    self.spool.sync().await?;
+                }
+                ledger = ledger.sync().await?;
+                *self.worker.trouble.lock() = None;
+            }
+            for action in held_back {
+                self.perform(action).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn perform(&mut self, action: Action) {
+        let archive = &self.worker.archive;
+        match action {
+            Action::Send(to, message) => {
+                let key = |peer: Peer| Some(self.seat.committee.worker(peer.operator, peer.slice)?.link_key);
+                self.worker
+                    .outbox
+                    .send(to.into_iter().filter_map(key), &Envelope::Round(self.interval, message));
+            }
+            Action::Answer(ticket, answers) => self.answer(ticket, answers),
+            Action::StartEngine => self.command(Command::Start).await,
+            Action::Propose(digest) => self.command(Command::Propose(digest)).await,
+            Action::Approve(digest) => self.command(Command::Approve(digest)).await,
+            Action::CheckCertificate(certificate) => {
+                self.command(Command::CheckCertificate(certificate)).await
+            }
+            Action::StopEngine => self.command(Command::Stop).await,
+            Action::Counted(counted) => archive.add_counted(self.interval, counted, &self.spool),
+            Action::Publish(totals) => archive.add_totals(totals),
+            Action::Accuse(evidence) => {
+                if let Culprit::Operator(operator) = evidence.accused() {
+                    tracing::warn!(interval = self.interval, %operator, kind = evidence.kind(), "an operator broke the protocol");
+                }
+                archive.add_evidence(evidence);
+            }
+            Action::Spool(..) | Action::Record(_) => {}
+        }
+    }
+
+    fn answer(&mut self, ticket: Ticket, answers: Vec<(u16, Answer)>) {
+        let Some((sender, remaining)) = self.tickets.get_mut(&ticket) else { return };
+        *remaining = remaining.saturating_sub(answers.len());
+        if sender.send(answers).is_err() || *remaining == 0 {
+            self.tickets.remove(&ticket);
+        }
+    }
+
+    /// The engine never waits for the round, so this cannot wait for ever. It fails once the engine has stopped.
+    async fn command(&self, command: Command) {
+        let _ = self.engine.send(command).await;
+    }
+}
