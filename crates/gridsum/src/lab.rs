@@ -27,7 +27,7 @@ impl KeyArgs {
 
 /// Reports progress on standard error.
 pub fn log() {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,gridsum_lab=info".into());
+    let filter = EnvFilter::try_from_env("GRIDSUM_LOG").unwrap_or_else(|_| "warn,gridsum_lab=info".into());
     let format =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_target(false);
     format

@@ -69,8 +69,8 @@ impl NodeFolder {
             if self.config().exists() && self.data().exists() {
                 fs::remove_dir_all(self.data())?;
             }
-            fs::create_dir_all(self.data())?;
-            let _ = (&addresses, threads);
+            provisions.install(worker, &self.0.join("roster"), &self.data())?;
+            fs::write(self.config(), config(committee, worker.1, &addresses, threads).to_string())?;
             fs::write(self.0.join("committee.toml"), committee.to_toml())?;
             let secrets = provisions.keys.operators()[worker.0.index()].to_toml();
             let mut private = File::options();
@@ -109,4 +109,26 @@ impl NodeFolder {
         let (log, prefix) = (fs::read_to_string(self.0.join(LIES)).unwrap_or_default(), format!("{fault} "));
         log.lines().filter_map(|line| line.strip_prefix(&prefix)?.parse::<u64>().ok()).sum()
     }
+}
+
+/// Only what the lab has an opinion on, so that all else is the node's default.
+fn config(committee: &Committee, slice: Slice, addresses: &Addresses, threads: Option<usize>) -> toml::Table {
+    let detour = |&((operator, slice), proxy): &(_, SocketAddr)| {
+        Some((committee.worker(operator, slice)?.peer_address.clone(), proxy.to_string().into()))
+    };
+    let overrides: toml::Table = addresses.detours.iter().filter_map(detour).collect();
+    let (worker, listen, peer_listen) =
+        (i64::from(slice), addresses.listen.to_string(), addresses.peer_listen.to_string());
+    let mut config = toml::toml! {
+        committee = "committee.toml"
+        roster = "roster"
+        key_file = "operator.key"
+        data_dir = "data"
+        worker = worker
+        listen = listen
+        peer_listen = peer_listen
+        peer_overrides = overrides
+    };
+    config.extend(threads.map(|threads| ("threads".to_owned(), (threads as i64).into())));
+    config
 }

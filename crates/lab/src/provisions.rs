@@ -4,6 +4,9 @@ use crate::cache::Cache;
 use crate::keys::Keys;
 use crate::scenario::{Meter, Scenario, Script};
 use anyhow::{Context, Result};
+use gridsum_crypto::hash;
+use gridsum_crypto::pad::{ExchangeSecret, Pad};
+use gridsum_node::pads;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::{Hash, Operator, Slice, UnixMs, wire};
@@ -41,12 +44,18 @@ impl Provisions {
         let roster = folder.join("roster");
         let roster_digest = fs::read_to_string(folder.join("digest"))?.parse::<Hash>().ok();
         let roster_digest = roster_digest.with_context(|| format!("{} is damaged", folder.display()))?;
+        let mut provisions =
+            Self { keys, slices, meters: scenario.meters.len(), roster_digest, roster, pads: PathBuf::new() };
+
+        let workers: Vec<_> =
+            provisions.workers().filter(|worker| only.is_none_or(|only| only == *worker)).collect();
+        let names: Vec<_> =
+            workers.iter().map(|&worker| provisions.pad_cache(worker).path(Path::new(""))).collect();
+        let digest = hash("gridsum/1 lab pads", &[format!("{names:?}").as_bytes()]);
         let kind = only.map_or("pads".into(), |(operator, slice)| format!("pads-{operator}-{slice}"));
-        let pads = cache.entry(&kind, wire::digest("gridsum/1 lab pads", &(enrolled, slices)), |draft| {
-            let _ = &unplaced;
-            Ok(fs::create_dir(draft)?)
-        })?;
-        Ok(Self { keys, slices, meters: scenario.meters.len(), roster_digest, roster, pads })
+        provisions.pads =
+            cache.entry(&kind, digest, |draft| provisions.write_pads(draft, &unplaced, &workers))?;
+        Ok(provisions)
     }
 
     /// Every worker of every operator.
@@ -68,18 +77,57 @@ impl Provisions {
         self.keys.committee(script, zero, self.roster_digest, self.slices, addresses)
     }
 
-    /// The roster file.
-    pub fn roster(&self) -> &Path {
-        &self.roster
+    /// Gives a worker the roster, as the file `roster`, and its pad cache, in `data_dir`.
+    pub fn install(&self, worker: (Operator, Slice), roster: &Path, data_dir: &Path) -> Result<()> {
+        let cache = self.pad_cache(worker);
+        link(&self.roster, roster)?;
+        link(&cache.path(&self.pads), &cache.path(data_dir))
     }
 
-    /// One worker's pad cache.
-    pub fn pads(&self, (operator, slice): (Operator, Slice)) -> PathBuf {
-        self.pads.join(format!("{operator}-{slice}"))
+    fn pad_cache(&self, (operator, slice): (Operator, Slice)) -> pads::Cache {
+        pads::Cache {
+            keyset: self.keys.keyset(),
+            roster: self.roster_digest,
+            operator,
+            slice,
+            slices: self.slices,
+        }
+    }
+
+    /// Derives pads from the meters' side, where one pass over fixed bases serves every operator.
+    fn write_pads(&self, folder: &Path, committee: &Committee, workers: &[(Operator, Slice)]) -> Result<()> {
+        tracing::info!("deriving the aggregators' pads");
+        let roster = Roster::decode(&fs::read(&self.roster)?)?;
+        let (keyset, coalition_keys) = (committee.keyset(), committee.terms().prepare_coalition_keys()?);
+        let derive = |meter| {
+            coalition_keys.pads(&keyset, meter, &ExchangeSecret::from_seed(self.keys.meter(meter).as_bytes()))
+        };
+        let coalitions: Vec<_> = self.keys.threshold.coalitions().collect();
+        for slice in (0..self.slices).filter(|slice| workers.iter().any(|worker| worker.1 == *slice)) {
+            let enrolled = roster.districts().iter().flat_map(|district| &district.meters).map(|e| e.meter);
+            let meters: Vec<_> = enrolled.filter(|&meter| committee.slice_of(meter) == slice).collect();
+            let pads: Vec<_> = meters.into_par_iter().map(derive).collect();
+            workers.par_iter().filter(|worker| worker.1 == slice).try_for_each(|&worker| {
+                let held = |all: &Vec<Pad>| -> Vec<Pad> {
+                    let held = all.iter().zip(&coalitions).filter(|(_, set)| !set.contains(worker.0));
+                    held.map(|(pad, _)| pad.clone()).collect()
+                };
+                self.pad_cache(worker).write(folder, pads.iter().map(held))
+            })?;
+        }
+        Ok(())
     }
 }
 
-/// Names all that the roster and the pads depend on.
+/// Nodes only read these files, or replace them whole, so they can share them with the cache.
+fn link(source: &Path, target: &Path) -> Result<()> {
+    target.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let _ = fs::remove_file(target);
+    let linked = fs::hard_link(source, target).or_else(|_| fs::copy(source, target).map(drop));
+    linked.with_context(|| format!("cannot copy {}", source.display()))
+}
+
+/// Names all that the roster depends on.
 fn digest(scenario: &Scenario, keys: Keys) -> Hash {
     let meters: Vec<_> =
         scenario.meters.iter().map(|meter| (meter.id, meter.district as u32, meter.class)).collect();

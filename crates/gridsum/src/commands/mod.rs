@@ -7,6 +7,7 @@ mod export;
 mod fleet;
 mod gateway;
 mod lab;
+mod lab_node;
 mod meter;
 mod node;
 mod run;
@@ -39,6 +40,9 @@ pub enum Command {
     Fleet(fleet::Args),
     /// Prepare and observe a run on many machines.
     Lab(lab::Args),
+    /// A node that skews its clock or lies, as the faults.toml beside its configuration says.
+    #[command(hide = true)]
+    LabNode(lab_node::Args),
     /// Judge the record of a run against each promise.
     Check(check::Args),
 }
@@ -57,6 +61,7 @@ impl Command {
             Self::Run(args) => run::run(args),
             Self::Fleet(args) => fleet::run(args),
             Self::Lab(args) => lab::run(args),
+            Self::LabNode(args) => lab_node::run(args),
             Self::Check(args) => check::run(args),
         }
     }

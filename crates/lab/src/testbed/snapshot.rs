@@ -1,13 +1,13 @@
 //! A copy of a running node's data folder, as a crash would have left it.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
-/// Larger files are logs that only grow, or caches that are replaced whole, so an open handle and a length pin
-/// their contents. Smaller ones may be rewritten in place.
-const COPY_AT_ONCE_BYTES_MAX: u64 = 4 << 20;
+/// A node's files are logs whose last page may be rewritten, or are replaced whole. So it is enough to copy the
+/// end of each at once: an open handle pins the rest.
+const TAIL_BYTES: u64 = 1 << 20;
 
 /// A copy that may still be in the making.
 pub(super) struct Snapshot {
@@ -22,16 +22,22 @@ impl Snapshot {
         fs::create_dir_all(&folder)?;
         walk(source, &mut |path, metadata| {
             let target = folder.join(path.strip_prefix(source).map_err(io::Error::other)?);
-            match metadata.len() {
-                _ if metadata.is_dir() => fs::create_dir(target)?,
-                ..=COPY_AT_ONCE_BYTES_MAX => _ = fs::copy(path, target)?,
-                length => later.push((File::open(path)?.take(length), target)),
+            if metadata.is_dir() {
+                return fs::create_dir(target);
+            }
+            let (mut original, mut copy) = (File::open(path)?, File::create(target)?);
+            let head_bytes = metadata.len().saturating_sub(TAIL_BYTES);
+            original.seek(SeekFrom::Start(head_bytes))?;
+            copy.seek(SeekFrom::Start(head_bytes))?;
+            io::copy(&mut original, &mut copy)?;
+            if head_bytes > 0 {
+                original.rewind()?;
+                copy.rewind()?;
+                later.push((original.take(head_bytes), copy));
             }
             Ok(())
         })?;
-        let copy = |(mut file, target): (io::Take<File>, _)| {
-            io::copy(&mut file, &mut File::create(target)?).map(drop)
-        };
+        let copy = |(mut head, mut copy): (io::Take<File>, File)| io::copy(&mut head, &mut copy).map(drop);
         Ok(Self { folder, copier: std::thread::spawn(move || later.into_iter().try_for_each(copy)) })
     }
 
@@ -78,7 +84,7 @@ mod tests {
     fn later_writes_and_deletions_do_not_reach_the_copy() {
         let root = tempfile::tempdir().unwrap();
         let (data, restored) = (root.path().join("data"), root.path().join("restored"));
-        let log = vec![7; COPY_AT_ONCE_BYTES_MAX as usize + 1];
+        let log = Vec::from_iter((0..TAIL_BYTES + 1000).map(|i| (i % 251) as u8));
         fs::create_dir_all(data.join("logs")).unwrap();
         fs::write(data.join("logs/0"), &log).unwrap();
         fs::write(data.join("state"), "old").unwrap();

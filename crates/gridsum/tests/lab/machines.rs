@@ -1,0 +1,69 @@
+//! A run on many machines, played here by processes that share only the scenario.
+
+use crate::played::Played;
+use crate::support::{Turn, expect};
+use gridsum_lab::clock::unix_ms;
+use gridsum_lab::testbed::Port;
+use std::process::{Child, Stdio};
+
+struct Node(Child);
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[test]
+fn machines_that_share_no_disk_make_one_record() {
+    let (_turn, played) = (Turn::wait(), Played::generate("--meters 200 --all-behaviours"));
+    let ports: Vec<_> = (0..15).map(|_| Port::reserve().unwrap()).collect();
+    let hosts: Vec<_> = ports
+        .chunks_exact(2)
+        .map(|pair| format!("{}:{}", pair[0].address(), pair[1].address().port()))
+        .collect();
+    let (hosts, node_url, gather) =
+        (hosts.join(","), format!("http://{}", ports[0].address()), ports[14].address());
+    let prepare = |index| {
+        format!("lab prepare scenario --seed 9 --hosts {hosts} --index {index} --state state-{index}")
+    };
+    let fleet = |part| format!("fleet scenario --seed 9 --part {part}/2 --state fleet-{part}");
+    for index in 0..7 {
+        expect(0, &mut played.gridsum(&prepare(index)));
+    }
+    for part in 0..2 {
+        expect(0, played.gridsum(&fleet(part)).arg("--prepare-only"));
+    }
+
+    let zero = unix_ms() + 6000;
+    let start = |index| {
+        expect(
+            0,
+            &mut played
+                .gridsum(&format!("{} --zero-at {zero} --dir node-{index} --threads 2", prepare(index))),
+        );
+        let mut node = played.gridsum(&format!("node --config node-{index}/node.toml"));
+        Node(node.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let _nodes: Vec<_> = (0..7).map(start).collect();
+    std::thread::scope(|scope| {
+        for part in 0..2 {
+            let play =
+                format!("{} --committee {node_url} --out part-{part} --upload http://{gather}", fleet(part));
+            let mut command = played.gridsum(&play);
+            scope.spawn(move || expect(0, &mut command));
+        }
+        let observe =
+            format!("lab observe scenario --committee {node_url} --out record --gather {gather} --parts 2");
+        expect(0, &mut played.gridsum(&observe));
+    });
+
+    expect(0, &mut played.gridsum("check scenario record --external-faults"));
+    assert_eq!(played.text("record/outcomes-1.csv"), played.text("part-1/outcomes-1.csv"));
+    let rows = played.table("record/outcomes-0.csv").len() + played.table("record/outcomes-1.csv").len();
+    assert_eq!(played.summary()["readings"], rows);
+
+    let stranger = format!("fleet scenario --part 1/50 --committee {node_url} --out stranger");
+    assert!(expect(3, &mut played.gridsum(&stranger)).contains("same --seed"));
+}

@@ -1,0 +1,12 @@
+//! Scenarios played against committees of real processes, over real sockets.
+
+#![allow(clippy::unwrap_used, reason = "a failure in a helper fails the test")]
+
+#[path = "../support/mod.rs"]
+mod support;
+
+mod errors;
+mod faults;
+mod machines;
+mod played;
+mod totals;
