@@ -2,9 +2,10 @@
 
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Interval, Slice};
-use std::io::{self, Read, Seek};
+use std::io;
 use std::sync::Arc;
 use tokio::sync::watch;
 
@@ -23,22 +24,26 @@ pub trait Archive: Send + Sync + 'static {
     fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing>;
 
     /// The roster file with this digest.
-    fn roster(&self, digest: &Hash) -> Result<Box<dyn Read + Send>, Missing>;
+    fn roster(&self, digest: &Hash) -> Result<Pieces, Missing>;
 
-    /// This slice's list: encoded entries back to back, districts in the order of their statements.
-    fn list(&self, interval: Interval) -> Result<Box<dyn Seekable>, Missing>;
+    /// This slice's list: its part of each district's.
+    fn list(&self, interval: Interval) -> Result<Box<dyn List>, Missing>;
 
     /// The encoded stub of every report on this slice's list, back to back, in any order.
-    fn stubs(&self, interval: Interval) -> Result<Box<dyn Read + Send>, Missing>;
+    fn stubs(&self, interval: Interval) -> Result<Pieces, Missing>;
 
     /// The evidence that this worker holds.
     fn evidence(&self) -> Result<Vec<Evidence>, Missing>;
 }
 
-/// A file, or bytes in memory.
-pub trait Seekable: Read + Seek + Send {}
+/// One slice's list.
+pub trait List: Send {
+    /// The entries of the district whose statement has this position, in order of meter.
+    fn district(&self, position: usize) -> &[Listed];
+}
 
-impl<T: Read + Seek + Send> Seekable for T {}
+/// Bytes that are read as they are asked for, in pieces of any size.
+pub type Pieces = Box<dyn Iterator<Item = io::Result<Vec<u8>>> + Send>;
 
 /// Why an archive cannot give something.
 #[derive(Debug)]

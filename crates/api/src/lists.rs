@@ -2,18 +2,15 @@
 
 use crate::intervals::{At, no_district};
 use crate::service::Service;
-use crate::{Archive, Problem, Seekable};
+use crate::{Archive, List, Pieces, Problem};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
-use gridsum_protocol::list::{Listed, PAGE_ENTRIES, Page, Part};
+use gridsum_protocol::list::{PAGE_ENTRIES, Page};
 use gridsum_protocol::schedule::Which;
 use gridsum_protocol::totals::{Publication, SignedTotal};
 use gridsum_protocol::{Hash, MeterId, Slice, wire};
 use serde::{Deserialize, Serialize};
-use std::cmp::Ordering;
-use std::io::SeekFrom;
-use std::ops::Range;
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
 
@@ -30,7 +27,7 @@ pub async fn page(
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page>, Problem> {
     let cut = move |archive: &dyn Archive| {
-        let (mut list, name) = (List::open(archive, at)?, Some(&*query.district));
+        let (list, name) = (Lists::open(archive, at)?, Some(&*query.district));
         let district = list.publication.position(name).ok_or_else(|| no_district(name))?;
         list.page(district, query.page.unwrap_or(0))
     };
@@ -65,7 +62,12 @@ pub async fn inclusion(
             "meter {meter} is served by each operator's worker {slice}; ask there"
         )));
     }
-    service.read(move |archive| List::open(archive, At { interval })?.prove(meter)).await.map(Json)
+    let prove = move |archive: &dyn Archive| {
+        let lists = Lists::open(archive, At { interval })?;
+        let unlisted = || format!("meter {meter} is on no list of interval {}", lists.publication.interval());
+        lists.prove(meter).ok_or_else(|| Problem::not_found(unlisted()))
+    };
+    service.read(prove).await.map(Json)
 }
 
 /// Proof that a meter is on a district's list.
@@ -93,7 +95,7 @@ pub struct Inclusion {
     )),
 )]
 pub async fn entries(State(service): State<Service>, Path(at): Path<At>) -> Result<Response, Problem> {
-    service.download(move |archive| Ok(List::open(archive, at)?.file)).await
+    service.download(move |archive| Ok(Lists::open(archive, at)?.into_pieces())).await
 }
 
 /// The reports on this worker's list, without their range proofs
@@ -111,83 +113,52 @@ pub async fn stubs(State(service): State<Service>, Path(at): Path<At>) -> Result
     service.download(open).await
 }
 
-/// A slice's list, read only where it is needed.
-struct List {
+/// This worker's part of an interval's lists, with the totals over them.
+struct Lists {
     publication: Arc<Publication>,
     slice: Slice,
-    file: Box<dyn Seekable>,
-    /// Each district's part, and where its entries are.
-    parts: Vec<(Part, Range<u64>)>,
+    list: Box<dyn List>,
 }
 
-impl List {
+impl Lists {
     fn open(archive: &dyn Archive, at: At) -> Result<Self, Problem> {
-        let (publication, slice) = (at.publication(archive)?, archive.slice());
+        let publication = at.publication(archive)?;
         let interval = publication.interval();
-        let file = archive
+        let list = archive
             .list(interval)
             .map_err(|missing| missing.problem(format_args!("the list of interval {interval}")))?;
-        let mut end = 0;
-        let parts = publication.districts().iter().map(|statement| {
-            let part = statement.list.get(usize::from(slice)).copied().unwrap_or_default();
-            let start = end;
-            end += u64::from(part.count);
-            (part, start..end)
-        });
-        Ok(Self { parts: parts.collect(), publication, slice, file })
+        Ok(Self { publication, slice: archive.slice(), list })
     }
 
-    fn page(&mut self, district: usize, index: u32) -> Result<Page, Problem> {
-        let (part, span) = self.parts[district].clone();
-        let past_end = || {
-            Problem::not_found(format!(
-                "this worker's part of that list has {} pages, counted from 0",
-                part.pages()
-            ))
+    fn page(&self, district: usize, index: u32) -> Result<Page, Problem> {
+        let entries = self.list.district(district);
+        let pages = entries.len().div_ceil(PAGE_ENTRIES);
+        let past_end = || format!("this worker's part of that list has {pages} pages, counted from 0");
+        Page::of(entries, index).ok_or_else(|| Problem::not_found(past_end()))
+    }
+
+    fn prove(&self, meter: MeterId) -> Option<Inclusion> {
+        (0..self.publication.districts().len()).find_map(|district| {
+            let entries = self.list.district(district);
+            let position = entries.binary_search_by_key(&meter, |listed| listed.meter).ok()?;
+            Some(Inclusion {
+                meter: meter.to_string(),
+                report: entries[position].report,
+                page: Page::of(entries, (position / PAGE_ENTRIES) as u32)?,
+                slice: self.slice,
+                total: self.publication.total(district)?,
+            })
+        })
+    }
+
+    fn into_pieces(self) -> Pieces {
+        let pages = |district| {
+            (0..self.list.district(district).len().div_ceil(PAGE_ENTRIES)).map(move |page| (district, page))
         };
-        let page = Page::of(&self.read(span)?, index).ok_or_else(past_end)?;
-        // Readers would take a damaged disk for a lie.
-        if part.holds(&page) {
-            Ok(page)
-        } else {
-            Err(Problem::internal("a stored list is not the one that was signed"))
-        }
-    }
-
-    fn prove(&mut self, meter: MeterId) -> Result<Inclusion, Problem> {
-        for district in 0..self.parts.len() {
-            let span = self.parts[district].1.clone();
-            if let Some((position, report)) = self.search(span.clone(), meter)?
-                && let Some(total) = self.publication.total(district)
-            {
-                let page = self.page(district, ((position - span.start) / PAGE_ENTRIES as u64) as u32)?;
-                return Ok(Inclusion { meter: meter.to_string(), report, page, slice: self.slice, total });
-            }
-        }
-        Err(Problem::not_found(format!(
-            "meter {meter} is on no list of interval {}",
-            self.publication.interval()
-        )))
-    }
-
-    /// A binary search on disk, so that a proof costs a few reads in each district and not the whole list.
-    fn search(&mut self, mut span: Range<u64>, meter: MeterId) -> Result<Option<(u64, Hash)>, Problem> {
-        while !span.is_empty() {
-            let middle = span.start.midpoint(span.end);
-            let listed = self.read(middle..middle + 1)?[0];
-            match listed.meter.cmp(&meter) {
-                Ordering::Less => span.start = middle + 1,
-                Ordering::Greater => span.end = middle,
-                Ordering::Equal => return Ok(Some((middle, listed.report))),
-            }
-        }
-        Ok(None)
-    }
-
-    fn read(&mut self, span: Range<u64>) -> Result<Vec<Listed>, Problem> {
-        let mut bytes = vec![0; (span.end - span.start) as usize * Listed::BYTES];
-        self.file.seek(SeekFrom::Start(span.start * Listed::BYTES as u64)).map_err(Problem::internal)?;
-        self.file.read_exact(&mut bytes).map_err(Problem::internal)?;
-        bytes.chunks(Listed::BYTES).map(|entry| wire::decode(entry).map_err(Problem::internal)).collect()
+        let pages: Vec<_> = (0..self.publication.districts().len()).flat_map(pages).collect();
+        Box::new(pages.into_iter().map(move |(district, page)| {
+            let entries = self.list.district(district).iter().skip(page * PAGE_ENTRIES).take(PAGE_ENTRIES);
+            Ok(wire::encode_each(entries))
+        }))
     }
 }

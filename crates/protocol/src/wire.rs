@@ -22,6 +22,13 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     borsh::to_vec(value).expect("a vector accepts every write, and no list has 2^32 items")
 }
 
+/// Encodes values back to back, with no count before them, as a stream carries them.
+pub fn encode_each<'a, T: BorshSerialize + 'a>(values: impl IntoIterator<Item = &'a T>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    values.into_iter().for_each(|value| value.serialize(&mut bytes).expect("a vector accepts every write"));
+    bytes
+}
+
 /// Decodes a value that fills `bytes` exactly. Memory use is in proportion to the input.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     borsh::from_slice(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))

@@ -37,17 +37,20 @@ async fn every_listed_meter_has_a_proof_and_keeps_all_its_digits() {
 
 #[tokio::test]
 async fn downloads_are_whole() {
-    let (_, client) = Shelf::new([0]);
-    assert_eq!(bytes(client.get("/v1/intervals/0/entries").await).await.len(), 603 * Listed::BYTES);
+    let (shelf, client) = Shelf::new([0]);
+    let entries = gridsum_protocol::wire::encode_each(shelf.lists.iter().flatten());
+    assert_eq!(bytes(client.get("/v1/intervals/0/entries").await).await, entries);
     assert_eq!(bytes(client.get("/v1/intervals/0/stubs").await).await, vec![7; 1_000_000]);
 }
 
-#[tokio::test]
-async fn stalled_downloads_are_limited_and_block_no_other_reader() {
+#[tokio::test(start_paused = true)]
+async fn stalled_downloads_block_no_other_reader_and_end_in_an_error() {
     let (_, client) = Shelf::new([0]);
-    let stalled = futures::future::join_all((0..129).map(|_| client.get("/v1/intervals/0/stubs"))).await;
-    assert_eq!(stalled.iter().filter(|response| response.status() == 503).count(), 1);
+    let mut stalled = futures::future::join_all((0..17).map(|_| client.get("/v1/intervals/0/stubs"))).await;
+    assert_eq!(stalled.pop().unwrap().status(), 503);
     client.json("/v1/totals").await;
-    drop(stalled);
+
+    tokio::time::sleep(std::time::Duration::from_secs(31)).await;
     assert_eq!(client.get("/v1/intervals/0/stubs").await.status(), 200);
+    assert!(axum::body::to_bytes(stalled.remove(0).into_body(), usize::MAX).await.is_err());
 }

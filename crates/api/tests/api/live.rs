@@ -8,7 +8,7 @@ use std::pin::pin;
 
 /// The intervals of the next few events.
 async fn next(events: &mut BodyDataStream, count: usize) -> Vec<u64> {
-    let interval = |event: Result<bytes::Bytes, _>| {
+    let interval = |event: Result<axum::body::Bytes, _>| {
         let event = String::from_utf8(event.unwrap().into()).unwrap();
         let (id, data) = event.strip_prefix("event: total\nid: ").unwrap().split_once("\ndata: ").unwrap();
         let row: serde_json::Value = serde_json::from_str(data).unwrap();

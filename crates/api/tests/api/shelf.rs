@@ -4,7 +4,7 @@ use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use axum::response::Response;
-use gridsum_api::{Archive, Missing, Seekable};
+use gridsum_api::{Archive, List, Missing, Pieces};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::keys::Endorsement;
@@ -14,7 +14,7 @@ use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Sta
 use gridsum_protocol::{Hash, Interval, Slice, Threshold, wire};
 use serde_json::Value;
 use std::collections::BTreeMap;
-use std::io::{self, Cursor, Read};
+use std::io;
 use std::sync::{Arc, Mutex};
 use tokio::sync::watch;
 use tower::ServiceExt;
@@ -111,26 +111,32 @@ impl Archive for Shelf {
         self.publications.lock().unwrap().get(&interval).cloned().ok_or(Missing::Absent)
     }
 
-    fn roster(&self, _: &Hash) -> Result<Box<dyn Read + Send>, Missing> {
+    fn roster(&self, _: &Hash) -> Result<Pieces, Missing> {
         Err(Missing::Absent)
     }
 
-    fn list(&self, interval: Interval) -> Result<Box<dyn Seekable>, Missing> {
+    fn list(&self, interval: Interval) -> Result<Box<dyn List>, Missing> {
         match interval {
-            ..PRUNED => Ok(Box::new(Cursor::new(
-                self.lists.iter().flatten().flat_map(wire::encode).collect::<Vec<_>>(),
-            ))),
+            ..PRUNED => Ok(Box::new(Districts(self.lists.clone()))),
             PRUNED => Err(Missing::Pruned),
             _ => Err(io::Error::other("/secret/path").into()),
         }
     }
 
-    fn stubs(&self, _: Interval) -> Result<Box<dyn Read + Send>, Missing> {
-        Ok(Box::new(io::repeat(7).take(1_000_000)))
+    fn stubs(&self, _: Interval) -> Result<Pieces, Missing> {
+        Ok(Box::new((0..1000).map(|_| Ok(vec![7; 1000]))))
     }
 
     fn evidence(&self) -> Result<Vec<Evidence>, Missing> {
         Ok(Vec::new())
+    }
+}
+
+struct Districts(Vec<Vec<Listed>>);
+
+impl List for Districts {
+    fn district(&self, position: usize) -> &[Listed] {
+        &self.0[position]
     }
 }
 

@@ -23,6 +23,6 @@ fn audit_of_100_000_meters() {
             );
             start.elapsed()
         };
-        println!("{threads} threads: {:.0?}", [(); 3].map(time));
+        println!("{threads} threads: {:.2?}", [(); 3].map(time));
     }
 }
