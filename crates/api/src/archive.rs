@@ -1,13 +1,14 @@
 //! What the API needs from a node.
 
+use futures::stream::BoxStream;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Interval, Slice};
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use tokio::sync::watch;
 
 /// The public data that one worker holds. Methods that can fail may block, and are called only where that is safe.
 pub trait Archive: Send + Sync + 'static {
@@ -17,8 +18,11 @@ pub trait Archive: Send + Sync + 'static {
     /// The slice whose lists and stubs this worker holds.
     fn slice(&self) -> Slice;
 
-    /// The newest interval that is published. It must be marked as changed whenever any is, older ones too.
-    fn published(&self) -> watch::Receiver<Option<Interval>>;
+    /// The newest interval that is published.
+    fn latest(&self) -> Option<Interval>;
+
+    /// Yields whenever any interval has been published since the last item, or since this call.
+    fn changes(&self) -> BoxStream<'static, ()>;
 
     /// An interval's totals.
     fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing>;
@@ -32,8 +36,8 @@ pub trait Archive: Send + Sync + 'static {
     /// The encoded stub of every report on this slice's list, back to back, in any order.
     fn stubs(&self, interval: Interval) -> Result<Pieces, Missing>;
 
-    /// The evidence that this worker holds.
-    fn evidence(&self) -> Result<Vec<Evidence>, Missing>;
+    /// The evidence that this worker holds about these intervals.
+    fn evidence(&self, intervals: RangeInclusive<Interval>) -> Result<Vec<Evidence>, Missing>;
 }
 
 /// One slice's list.

@@ -3,11 +3,16 @@
 use crate::Problem;
 use crate::service::Service;
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::response::Response;
-use gridsum_protocol::Hash;
 use gridsum_protocol::committee::CommitteeFile;
 use gridsum_protocol::evidence::{Accusation, Labelled};
+use gridsum_protocol::{Hash, Interval};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+/// One proof can take 130 KB, and a liar may leave one in every interval.
+const EVIDENCE_INTERVALS: Interval = 96;
 
 /// The committee file
 ///
@@ -34,9 +39,26 @@ pub async fn roster(State(service): State<Service>, Path(digest): Path<Hash>) ->
 /// Evidence against operators and meters
 ///
 /// Anyone can accuse. `gridsum audit --evidence` checks the proofs.
-#[utoipa::path(get, path = "/v1/evidence", tag = "audit", responses((status = OK, description = "What this worker holds.", body = Vec<Labelled>)))]
-pub async fn evidence(State(service): State<Service>) -> Result<Json<Vec<Labelled>>, Problem> {
-    let evidence =
-        service.read(|archive| archive.evidence().map_err(|missing| missing.problem("evidence"))).await?;
+#[utoipa::path(
+    get, path = "/v1/evidence", tag = "audit", params(About),
+    responses((status = OK, description = "What this worker holds.", body = Vec<Labelled>)),
+)]
+pub async fn evidence(
+    State(service): State<Service>,
+    Query(about): Query<About>,
+) -> Result<Json<Vec<Labelled>>, Problem> {
+    let recent = service.archive.latest().unwrap_or(0).saturating_sub(EVIDENCE_INTERVALS - 1)..=Interval::MAX;
+    let intervals = about.interval.map_or(recent, |interval| interval..=interval);
+    let evidence = service
+        .read(|archive| archive.evidence(intervals).map_err(|missing| missing.problem("evidence")))
+        .await?;
     Ok(Json(evidence.into_iter().map(Accusation).map(Labelled::from).collect()))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct About {
+    /// Only about this interval. The default is the latest 96 that are published, and any after them.
+    interval: Option<u64>,
 }

@@ -11,7 +11,7 @@ use futures::{Stream, StreamExt, stream};
 use gridsum_protocol::Interval;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::OwnedSemaphorePermit;
 
 /// How far behind the latest interval a stream looks for totals that it has not sent: a day of quarter hours.
 const BACKLOG_MAX: Interval = 96;
@@ -35,16 +35,16 @@ pub async fn events(
         received.ok_or_else(|| Problem::bad_request("Last-Event-ID must be an interval's number"))
     };
     let received = headers.get("last-event-id").map(parse).transpose()?;
-    let published = service.archive.published();
-    let start = received.map_or(published.borrow().unwrap_or(0), |received| received.saturating_add(1));
+    let changes = service.archive.changes();
+    let start = received.map_or(service.archive.latest().unwrap_or(0), |received| received.saturating_add(1));
 
     let _place = service.watcher()?;
     let mut subscriber =
-        Subscriber { service, published, district: whose.district, start, sent: BTreeSet::new(), _place };
+        Subscriber { service, changes, district: whose.district, start, sent: BTreeSet::new(), _place };
     let first = subscriber.news().await?;
     // On any failure the stream ends, and the client connects again with the last id that it has.
     let later = stream::unfold(subscriber, async |mut subscriber| {
-        subscriber.published.changed().await.ok()?;
+        subscriber.changes.next().await?;
         Some((stream::iter(subscriber.news().await.ok()?), subscriber))
     });
     Ok(Sse::new(stream::iter(first).chain(later.flatten()).map(Ok)).keep_alive(KeepAlive::default()))
@@ -52,7 +52,7 @@ pub async fn events(
 
 struct Subscriber {
     service: Service,
-    published: watch::Receiver<Option<Interval>>,
+    changes: stream::BoxStream<'static, ()>,
     district: Option<String>,
     /// No earlier interval is sent.
     start: Interval,
@@ -63,7 +63,7 @@ struct Subscriber {
 
 impl Subscriber {
     async fn news(&mut self) -> Result<Vec<Event>, Problem> {
-        let Some(latest) = *self.published.borrow_and_update() else { return Ok(Vec::new()) };
+        let Some(latest) = self.service.archive.latest() else { return Ok(Vec::new()) };
         self.start = self.start.max(latest.saturating_sub(BACKLOG_MAX - 1));
         self.sent = self.sent.split_off(&self.start);
         let unsent: Vec<_> = (self.start..=latest).filter(|interval| !self.sent.contains(interval)).collect();

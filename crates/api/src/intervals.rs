@@ -5,6 +5,7 @@ use crate::{Archive, Missing, Problem};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
 use gridsum_protocol::schedule::Which;
 use gridsum_protocol::totals::{Publication, SignedTotal};
 use serde::Deserialize;
@@ -33,15 +34,14 @@ pub async fn publication(
     }
     let _watcher = (wait_ms > 0).then(|| service.watcher()).transpose()?;
     let deadline = Instant::now() + Duration::from_millis(wait_ms);
-    let mut published = service.archive.published();
+    let mut changes = service.archive.changes();
     loop {
-        published.mark_unchanged();
         let answer =
             move |archive: &dyn Archive| Ok(at.find(archive)?.map(|found| Json(&*found).into_response()));
         if let Some(response) = service.read(answer).await? {
             return Ok(response);
         }
-        if !matches!(timeout_at(deadline, published.changed()).await, Ok(Ok(()))) {
+        if !matches!(timeout_at(deadline, changes.next()).await, Ok(Some(()))) {
             return Err(at.unpublished());
         }
     }
@@ -91,7 +91,7 @@ impl At {
     pub fn find(self, archive: &dyn Archive) -> Result<Option<Arc<Publication>>, Problem> {
         let interval = match self.interval {
             Which::Interval(interval) => Some(interval),
-            Which::Latest => *archive.published().borrow(),
+            Which::Latest => archive.latest(),
         };
         let Some(interval) = interval else { return Ok(None) };
         match archive.publication(interval) {

@@ -46,17 +46,18 @@ pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> Router {
         .routes(routes!(documents::roster))
         .routes(routes!(documents::evidence))
         .with_state(Service::new(archive))
+        .layer(any_origin())
         .merge(own)
         .split_for_parts();
     problem::document(&mut document);
     router
-        .route("/openapi.json", routing::get(async || Json(document)))
+        .route("/openapi.json", routing::get(async || Json(document)).layer(any_origin()))
         .layer(middleware::map_response(problem::wrap_errors))
-        .layer(any_origin())
 }
 
-/// A page that verifies totals is best served from a host that its reader trusts, which need not be an operator.
-fn any_origin() -> CorsLayer {
+/// Lets a page from any host read. One that verifies totals is best served from a host that its reader trusts,
+/// which need not be an operator. Answers to meters go without, since they pay for every header.
+pub fn any_origin() -> CorsLayer {
     CorsLayer::new()
         .allow_origin(Any)
         .allow_methods([Method::GET, Method::HEAD])

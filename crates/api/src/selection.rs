@@ -65,7 +65,7 @@ impl Selection {
             return Err(Problem::bad_request("ask for a district or for scope=system, not for both"));
         }
         let schedule = *archive.committee().schedule();
-        let latest = *archive.published().borrow();
+        let latest = archive.latest();
         let mut rest = self.intervals(&schedule, latest);
         let (mut totals, mut any_published) = (Vec::new(), false);
         for interval in rest.by_ref().take(PAGE_INTERVALS_MAX) {

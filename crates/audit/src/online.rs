@@ -3,10 +3,10 @@
 use crate::{Audit, Published, bundle};
 use futures::future::{join_all, try_join, try_join_all};
 use gridsum_client::reader::{Failure, ReadError, Reader, Source, Unanswered};
-use gridsum_protocol::Slice;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::report::Stub;
 use gridsum_protocol::totals::Publication;
+use gridsum_protocol::{Interval, Slice};
 use std::io::{self, Write};
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -49,7 +49,8 @@ pub fn audit(
 ) -> Result<Fetched, FetchError> {
     let slices = 0..reader.committee().slices();
     let sources = slices.clone().flat_map(|slice| reader.sources(slice));
-    let accusers: Vec<_> = sources.map(|source| runtime.spawn(evidence(source))).collect();
+    let accusers: Vec<_> =
+        sources.map(|source| runtime.spawn(evidence(source, publication.interval()))).collect();
 
     let published = runtime.block_on(published(reader, publication))?;
     let bundle = bundle.map(|output| bundle::Writer::new(output, &published)).transpose()?;
@@ -71,9 +72,10 @@ async fn published(reader: &Reader, publication: &Publication) -> Result<Publish
     Ok(Published { publication: publication.clone(), roster, lists })
 }
 
-async fn evidence(source: Source) -> (Source, Result<Vec<Evidence>, ReadError>) {
+async fn evidence(source: Source, interval: Interval) -> (Source, Result<Vec<Evidence>, ReadError>) {
     let late = || source.error(Failure::Unreachable("timed out".into()));
-    let evidence = timeout(EVIDENCE_PATIENCE, source.evidence()).await.unwrap_or_else(|_| Err(late()));
+    let evidence =
+        timeout(EVIDENCE_PATIENCE, source.evidence(Some(interval))).await.unwrap_or_else(|_| Err(late()));
     (source, evidence)
 }
 

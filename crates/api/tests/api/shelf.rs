@@ -4,6 +4,7 @@ use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use axum::response::Response;
+use futures::stream::{self, BoxStream};
 use gridsum_api::{Archive, List, Missing, Pieces};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
@@ -15,6 +16,7 @@ use gridsum_protocol::{Hash, Interval, Slice, Threshold, wire};
 use serde_json::Value;
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use tokio::sync::watch;
 use tower::ServiceExt;
@@ -103,8 +105,14 @@ impl Archive for Shelf {
         SLICE
     }
 
-    fn published(&self) -> watch::Receiver<Option<Interval>> {
-        self.latest.subscribe()
+    fn latest(&self) -> Option<Interval> {
+        *self.latest.borrow()
+    }
+
+    fn changes(&self) -> BoxStream<'static, ()> {
+        Box::pin(stream::unfold(self.latest.subscribe(), async |mut latest| {
+            Some((latest.changed().await.ok()?, latest))
+        }))
     }
 
     fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing> {
@@ -127,7 +135,7 @@ impl Archive for Shelf {
         Ok(Box::new((0..1000).map(|_| Ok(vec![7; 1000]))))
     }
 
-    fn evidence(&self) -> Result<Vec<Evidence>, Missing> {
+    fn evidence(&self, _: RangeInclusive<Interval>) -> Result<Vec<Evidence>, Missing> {
         Ok(Vec::new())
     }
 }

@@ -121,10 +121,16 @@ impl Source {
         .await
     }
 
-    /// The accusations that this worker holds. [`Evidence::verify`] says which are true.
-    pub async fn evidence(&self) -> Result<Vec<Evidence>, ReadError> {
+    /// The accusations that this worker holds about one interval, or about the recent ones.
+    /// [`Evidence::verify`] says which are true.
+    pub async fn evidence(&self, about: Option<Interval>) -> Result<Vec<Evidence>, ReadError> {
         self.blame(async {
-            let body = Body::open(self.get("evidence")?, Duration::ZERO, EVIDENCE_BYTES_MAX).await?;
+            let body = Body::open(
+                self.get("evidence")?.query(&[("interval", about)]),
+                Duration::ZERO,
+                EVIDENCE_BYTES_MAX,
+            )
+            .await?;
             let accusations: Vec<Accusation> = body.json().await?;
             Ok(accusations.into_iter().map(|accusation| accusation.0).collect())
         })

@@ -19,6 +19,14 @@ use tokio::sync::SemaphorePermit;
 pub(super) const ROOM_BYTES: usize = 768 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Hand in reports
+///
+/// The response stays open until each report has had one frame, with a signed verdict or a notice.
+#[utoipa::path(
+    post, path = "/v1/reports", tag = "meters",
+    request_body(description = "An upload.", content_type = "application/octet-stream"),
+    responses((status = OK, description = "A stream of frames.", content_type = "application/octet-stream")),
+)]
 pub(super) async fn upload(
     State(node): State<Arc<Node>>,
     Extension(source): Extension<Source>,

@@ -1,8 +1,7 @@
-//! The HTTP API.
+//! The HTTP API: the door for reports and the probes. What anyone may read is served by `gridsum_api`.
 
+mod archive;
 mod door;
-mod problem;
-mod read;
 mod server;
 
 pub(crate) use server::{bind, serve};
@@ -11,13 +10,14 @@ use crate::worker::Worker;
 use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::routing::{get, post};
 use commonware_runtime::tokio::Context;
-use problem::Problem;
+use gridsum_api::Problem;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::sync::Semaphore;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
 /// What the handlers share.
 pub(crate) struct Node {
@@ -35,14 +35,19 @@ impl Node {
 }
 
 fn router(node: Arc<Node>) -> Router {
-    Router::new()
-        .route("/v1/reports", post(door::upload))
-        .route("/healthz", get(async || "ok\n"))
-        .route("/readyz", get(ready))
-        .merge(read::router())
-        .with_state(node)
+    let probes = OpenApiRouter::new().routes(routes!(alive)).routes(routes!(ready));
+    let own = probes.layer(gridsum_api::any_origin()).routes(routes!(door::upload));
+    gridsum_api::router(node.clone(), own.with_state(node))
 }
 
+/// Whether the process is up
+#[utoipa::path(get, path = "/healthz", tag = "probes", responses((status = OK, description = "It is.", body = String)))]
+async fn alive() -> &'static str {
+    "ok\n"
+}
+
+/// Whether the worker is linked to a quorum, caught up, and has its pads
+#[utoipa::path(get, path = "/readyz", tag = "probes", responses((status = OK, description = "It is.", body = String)))]
 async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
     let unready = |why| Problem::new(StatusCode::SERVICE_UNAVAILABLE, why);
     if !node.pads_ready.load(Ordering::Relaxed) {

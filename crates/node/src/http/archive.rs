@@ -1,0 +1,92 @@
+//! The worker's archive, as the reading API sees it. The API calls from threads that may block.
+
+use super::Node;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use gridsum_api::{Archive, List, Missing, Pieces};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::list::Listed;
+use gridsum_protocol::totals::Publication;
+use gridsum_protocol::{Hash, Interval, Slice, wire};
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use tokio::runtime::Handle;
+
+const FILE_PIECE_BYTES: u64 = 256 << 10;
+
+impl Archive for Node {
+    fn committee(&self) -> Arc<Committee> {
+        Arc::new(self.worker.seat(self.latest().unwrap_or(0)).committee.clone())
+    }
+
+    fn slice(&self) -> Slice {
+        self.worker.seat(0).me.slice
+    }
+
+    fn latest(&self) -> Option<Interval> {
+        self.worker.archive().held().borrow().latest()
+    }
+
+    fn changes(&self) -> BoxStream<'static, ()> {
+        let held = self.worker.archive().held();
+        stream::unfold(held, async |mut held| Some((held.changed().await.ok()?, held))).boxed()
+    }
+
+    fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing> {
+        let archive = self.worker.archive();
+        archive
+            .is_published(interval)
+            .then(|| wait(archive.totals(interval)))
+            .flatten()
+            .ok_or(Missing::Absent)
+    }
+
+    fn roster(&self, digest: &Hash) -> Result<Pieces, Missing> {
+        if *digest != self.worker.seat(0).roll.roster() {
+            return Err(Missing::Absent);
+        }
+        let file = File::open(&self.roster_file)?;
+        Ok(Box::new(std::iter::from_fn(move || {
+            let mut piece = Vec::new();
+            let length = (&file).take(FILE_PIECE_BYTES).read_to_end(&mut piece);
+            length.map(|length| (length > 0).then_some(piece)).transpose()
+        })))
+    }
+
+    fn list(&self, interval: Interval) -> Result<Box<dyn List>, Missing> {
+        let list = wait(self.worker.archive().list(interval)).ok_or_else(|| self.why_missing(interval))?;
+        Ok(Box::new(Districts(list)))
+    }
+
+    fn stubs(&self, interval: Interval) -> Result<Pieces, Missing> {
+        let stubs = wait(self.worker.archive().stubs(interval)).ok_or_else(|| self.why_missing(interval))?;
+        let lost = || io::Error::other("the disk has lost some reports");
+        let mut pieces = stubs.map(move |stubs| Ok(wire::encode_each(&stubs.ok_or_else(lost)?))).boxed();
+        Ok(Box::new(std::iter::from_fn(move || wait(pieces.next()))))
+    }
+
+    fn evidence(&self, intervals: RangeInclusive<Interval>) -> Result<Vec<Evidence>, Missing> {
+        Ok(wait(self.worker.archive().evidence(intervals)))
+    }
+}
+
+impl Node {
+    fn why_missing(&self, interval: Interval) -> Missing {
+        if self.worker.is_pruned(interval) { Missing::Pruned } else { Missing::Absent }
+    }
+}
+
+struct Districts(Arc<gridsum_aggregator::List>);
+
+impl List for Districts {
+    fn district(&self, position: usize) -> &[Listed] {
+        self.0.districts().get(position).map_or(&[], |(_, entries)| entries)
+    }
+}
+
+fn wait<T>(future: impl Future<Output = T>) -> T {
+    Handle::current().block_on(future)
+}
