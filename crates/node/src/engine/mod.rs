@@ -140,9 +140,9 @@ impl<E: Runtime> Engine<E> {
     fn obey(&mut self, command: Command) -> Option<Event> {
         match command {
             Command::Start if self.instance.is_none() => self.start(),
-            Command::Propose(digest) => drop(self.proposing.take()?.send(Digest(digest.0))),
+            Command::Propose(digest) => self.proposing.take()?.send(Digest(digest.0)).ok()?,
             Command::Approve(digest) => {
-                drop(self.examining.take_if(|(asked, _)| *asked == digest)?.1.send(true))
+                self.examining.take_if(|(asked, _)| *asked == digest)?.1.send(true).ok()?
             }
             Command::CheckCertificate(certificate) => return self.check(certificate),
             Command::Message(from, channel, bytes) => self.deliver(from, channel, bytes),

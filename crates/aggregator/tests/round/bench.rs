@@ -1,0 +1,211 @@
+//! A committee of rounds wired together by hand, on a clock that jumps.
+//!
+//! The engine is a stand-in that asks the first operator able to propose, and decides once a quorum approves.
+
+use bytes::Bytes;
+use gridsum_aggregator::message::Message;
+use gridsum_aggregator::*;
+use gridsum_meter::{Dealer, MeterSecret, Recipient};
+use gridsum_protocol::answer::{Answer, Verdict};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::roster::{Class, Roster};
+use gridsum_protocol::totals::Publication;
+use gridsum_protocol::upload::Upload;
+use gridsum_protocol::{Hash, Operator, Threshold};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+pub const CUTOFF_MS: u64 = 4_000;
+pub const ALL: &[u8] = &[1, 2, 3, 4, 5, 6, 7];
+
+pub struct Bench {
+    pub committee: Committee,
+    pub meters: Vec<Dealer>,
+    pub nodes: Vec<Node>,
+    pub now: u64,
+    /// Says whether a message from one operator to another arrives.
+    pub link: fn(u8, u8, &Message) -> bool,
+    in_flight: VecDeque<(Peer, Peer, Message)>,
+    uploads: Vec<Vec<Hash>>,
+    proposal: Option<Hash>,
+    rng: ChaCha20Rng,
+}
+
+pub struct Node {
+    pub seat: Arc<Seat>,
+    /// `None` while it is down.
+    pub round: Option<Round>,
+    pub ledger: Vec<Record>,
+    pub spool: BTreeMap<ChunkId, Chunk>,
+    pub answers: BTreeMap<Hash, Answer>,
+    pub totals: Option<Publication>,
+    pub evidence: Vec<Evidence>,
+    voting: bool,
+    approved: bool,
+}
+
+impl Bench {
+    /// Seven operators, and districts of these sizes. Meters are numbered from 0.
+    pub fn new(districts: &[usize]) -> Self {
+        let mut rng = ChaCha20Rng::seed_from_u64(7);
+        let names = districts.iter().enumerate().flat_map(|(index, &size)| vec![format!("D{index}"); size]);
+        let meters: Vec<_> =
+            names.zip(0..).map(|(name, id)| (name, id, MeterSecret::random(&mut rng))).collect();
+        let enrolments =
+            meters.iter().map(|(name, id, secret)| (name.as_str(), secret.enrolment(*id, Class::Household)));
+        let roster = Roster::new(enrolments).expect("the roster is sound");
+        let threshold = Threshold::new(7).expect("seven is supported");
+        let mut rehearsal =
+            Rehearsal::new(threshold, 1, roster.digest(), |_, _| Default::default(), &mut rng);
+        rehearsal.terms.schedule.cutoff_ms = CUTOFF_MS;
+        let committee = rehearsal.sign().expect("the terms are sound");
+        let recipient = Recipient::new(committee.terms()).expect("the keys are sound");
+        let dealer = |(_, id, secret)| Dealer::new(id, Class::Household, secret, &recipient);
+        let node = |secrets| {
+            let seat = Arc::new(Seat::new(committee.clone(), &roster, secrets, 0).expect("a member"));
+            let round = Some(Round::new(seat.clone(), 0, false, Tuning::default(), &mut rng));
+            let (ledger, spool, answers, evidence) = Default::default();
+            Node {
+                seat,
+                round,
+                ledger,
+                spool,
+                answers,
+                evidence,
+                totals: None,
+                voting: false,
+                approved: false,
+            }
+        };
+        let nodes = rehearsal.operators.into_iter().map(node).collect();
+        let (meters, in_flight) = (meters.into_iter().map(dealer).collect(), VecDeque::new());
+        Self {
+            committee,
+            meters,
+            nodes,
+            now: 0,
+            link: |_, _, _| true,
+            in_flight,
+            uploads: Vec::new(),
+            proposal: None,
+            rng,
+        }
+    }
+
+    pub fn node(&mut self, operator: u8) -> &mut Node {
+        &mut self.nodes[Operator(operator).index()]
+    }
+
+    pub fn counters(&mut self, operator: u8) -> Counters {
+        self.node(operator).round.as_ref().expect("it is up").progress().counters
+    }
+
+    pub fn report(&self, meter: usize, wh: i64) -> Report {
+        self.meters[meter].report(0, wh).expect("the reading is in range")
+    }
+
+    /// Has each of these meters send its own number as its reading, to everyone.
+    pub fn send_own_numbers(&mut self, meters: std::ops::Range<usize>) -> Vec<Report> {
+        let reports: Vec<_> = meters.map(|meter| self.report(meter, meter as i64)).collect();
+        self.send(&reports, ALL);
+        reports
+    }
+
+    pub fn send(&mut self, reports: &[Report], to: &[u8]) {
+        let ticket = Ticket(self.uploads.len() as u64);
+        self.uploads.push(reports.iter().map(Report::id).collect());
+        let upload =
+            Upload { interval: 0, sent_ms: self.now, reports: reports.iter().cloned().map(Some).collect() };
+        to.iter().for_each(|&operator| self.tell(operator, Event::Upload(ticket, Source(0), upload.clone())));
+    }
+
+    /// How many operators gave this verdict on a report.
+    pub fn verdicts(&self, report: &Report, verdict: Verdict) -> usize {
+        self.nodes
+            .iter()
+            .filter(|node| node.answers.get(&report.id()) == Some(&Answer::Verdict(verdict)))
+            .count()
+    }
+
+    pub fn restart(&mut self, operator: u8) {
+        let seat = self.node(operator).seat.clone();
+        let mut round = Round::new(seat, 0, true, Tuning::default(), &mut self.rng);
+        let node = self.node(operator);
+        node.ledger.iter().cloned().for_each(|record| round.replay(record));
+        node.round = Some(round);
+    }
+
+    /// Runs until well after the cutoff, and returns the totals, which every operator that is up must have.
+    pub fn finish(&mut self) -> Publication {
+        self.run_until(self.now.max(CUTOFF_MS) + 3_000);
+        let mut all = self
+            .nodes
+            .iter()
+            .filter(|node| node.round.is_some())
+            .map(|node| node.totals.clone().expect("published"));
+        let totals = all.next().expect("someone is up");
+        assert!(all.all(|other| other.statements == totals.statements));
+        totals.verify(&self.committee).expect("a quorum signed");
+        totals
+    }
+
+    pub fn run_until(&mut self, until: u64) {
+        while self.now < until {
+            self.now += Tuning::default().tick_ms;
+            for (from, to, message) in std::mem::take(&mut self.in_flight) {
+                self.tell(to.operator.0, Event::Message(from, message));
+            }
+            ALL.iter().for_each(|&operator| self.tell(operator, Event::Tick));
+            self.agree();
+        }
+    }
+
+    fn agree(&mut self) {
+        let Some(proposal) = self.proposal else {
+            let leader = ALL.iter().find(|&&operator| self.nodes[Operator(operator).index()].voting);
+            return leader.into_iter().for_each(|&leader| self.tell(leader, Event::Lead));
+        };
+        let decided = self.nodes.iter().filter(|node| node.approved).count() >= 5;
+        for &operator in ALL {
+            let decision = Event::Decided(Decision { proposal, certificate: Bytes::new() });
+            self.tell(operator, if decided { decision } else { Event::Examine(proposal) });
+        }
+    }
+
+    fn tell(&mut self, operator: u8, event: Event) {
+        let node = &mut self.nodes[Operator(operator).index()];
+        let Some(round) = &mut node.round else { return };
+        round.handle(self.now, event);
+        loop {
+            while let Some(action) = round.poll_action() {
+                match action {
+                    Action::Spool(id, chunk) => drop(node.spool.insert(id, chunk)),
+                    Action::Record(record) => node.ledger.push(record),
+                    Action::Send(peers, message) => {
+                        let reached =
+                            peers.into_iter().filter(|to| (self.link)(operator, to.operator.0, &message));
+                        self.in_flight.extend(reached.map(|to| (node.seat.me, to, message.clone())));
+                    }
+                    Action::Answer(ticket, answers) => {
+                        let ids = &self.uploads[ticket.0 as usize];
+                        node.answers
+                            .extend(answers.into_iter().map(|(at, answer)| (ids[usize::from(at)], answer)));
+                    }
+                    Action::StartEngine => node.voting = true,
+                    Action::Propose(digest) => self.proposal = Some(digest),
+                    Action::Approve(_) => node.approved = true,
+                    Action::Publish(totals) => node.totals = Some(totals),
+                    Action::Accuse(evidence) => node.evidence.push(evidence),
+                    Action::CheckCertificate(_) | Action::StopEngine | Action::Counted(_) => {}
+                }
+            }
+            let Some(job) = round.poll_job(self.now) else { return };
+            round.handle(self.now, Event::Done(job.run(&node.spool)));
+        }
+    }
+}

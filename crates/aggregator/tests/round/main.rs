@@ -1,0 +1,169 @@
+//! One interval, step by step. Each test is a rule of the protocol; the simulator tries them in combination.
+
+mod bench;
+
+use bench::{ALL, Bench, CUTOFF_MS};
+use gridsum_aggregator::message::Message;
+use gridsum_protocol::answer::{Answer, Notice, Verdict};
+use gridsum_protocol::evidence::Culprit;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::totals::Publication;
+
+/// The total and the count of each district, and then of the system.
+fn figures(totals: &Publication) -> Vec<(Option<i64>, u64)> {
+    totals.statements.iter().map(|statement| (statement.wh(), statement.counted)).collect()
+}
+
+fn system(totals: &Publication) -> (Option<i64>, u64) {
+    figures(totals).pop().unwrap()
+}
+
+#[test]
+fn each_operator_checks_three_sevenths_of_the_proofs() {
+    let mut bench = Bench::new(&[70]);
+    let reports = bench.send_own_numbers(0..70);
+    bench.run_until(500);
+    assert!(reports.iter().all(|report| bench.verdicts(report, Verdict::Saved) == 7));
+    assert!(ALL.iter().all(|&operator| bench.counters(operator).proofs_checked == 30));
+    assert_eq!(system(&bench.finish()), (Some((0..70).sum()), 70));
+}
+
+#[test]
+fn five_operators_take_over_the_proofs_of_two_that_are_down() {
+    let mut bench = Bench::new(&[56]);
+    bench.node(1).round = None;
+    bench.node(2).round = None;
+    let reports = bench.send_own_numbers(0..56);
+    assert_eq!(system(&bench.finish()), (Some((0..56).sum()), 56));
+    assert!(reports.iter().all(|report| bench.verdicts(report, Verdict::Saved) == 5));
+}
+
+#[test]
+fn small_districts_count_only_in_a_pool_of_fifty() {
+    let mut bench = Bench::new(&[50, 30, 20]);
+    bench.send_own_numbers(0..100);
+    assert_eq!(figures(&bench.finish()), [(Some(1225), 50), (None, 30), (None, 20), (Some(4950), 100)]);
+
+    let mut bench = Bench::new(&[50, 30, 20]);
+    bench.send_own_numbers(0..99);
+    assert_eq!(figures(&bench.finish()), [(Some(1225), 50), (None, 30), (None, 19), (Some(1225), 50)]);
+}
+
+#[test]
+fn a_report_that_reached_one_operator_is_fetched_and_counted() {
+    let mut bench = Bench::new(&[50]);
+    bench.send_own_numbers(0..49);
+    bench.send(&[bench.report(49, -300)], &[4]);
+    assert_eq!(system(&bench.finish()), (Some((0..49).sum::<i64>() - 300), 50));
+}
+
+#[test]
+fn a_late_report_is_rejected_only_after_the_decision() {
+    let mut bench = Bench::new(&[51]);
+    bench.send_own_numbers(0..50);
+    bench.run_until(CUTOFF_MS + 20);
+    let late = bench.report(50, 9);
+    bench.send(std::slice::from_ref(&late), ALL);
+    bench.run_until(CUTOFF_MS + 100);
+    assert_eq!(bench.verdicts(&late, Verdict::Late), 0);
+    assert_eq!(system(&bench.finish()).1, 50);
+    assert_eq!(bench.verdicts(&late, Verdict::Late), 7);
+}
+
+#[test]
+fn two_readings_split_evenly_count_as_neither_and_name_the_meter() {
+    let mut bench = Bench::new(&[51]);
+    bench.send_own_numbers(0..50);
+    let (first, second) = (bench.report(50, 1), bench.report(50, 2));
+    // Those who get only one pass it before they would fetch the other.
+    bench.link = |_, _, message| !matches!(message, Message::Reports { .. });
+    bench.send(std::slice::from_ref(&first), &[1, 3, 5]);
+    bench.send(std::slice::from_ref(&second), &[2, 4, 6, 7]);
+    bench.run_until(1_500);
+    bench.link = |_, _, _| true;
+    assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
+    assert_eq!(
+        (bench.verdicts(&first, Verdict::Conflict), bench.verdicts(&second, Verdict::Conflict)),
+        (3, 4)
+    );
+    assert_eq!(bench.node(1).evidence[0].accused(), Culprit::Meter(50));
+}
+
+#[test]
+fn a_bad_proof_is_invalid_and_a_forgery_costs_its_victim_nothing() {
+    let mut bench = Bench::new(&[51]);
+    let (header, _) = bench.meters[50].deal(0, 1 << 20);
+    let out_of_range = bench.meters[50].sign(header, bench.report(50, 0).proof()).unwrap();
+    let victim = bench.report(0, 77);
+    let forged = bench.meters[1].sign(victim.header().clone(), victim.proof()).unwrap();
+    bench.send(&[out_of_range.clone(), forged.clone()], ALL);
+    bench.send_own_numbers(0..50);
+    assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
+    assert_eq!(bench.verdicts(&out_of_range, Verdict::Invalid), 7);
+    assert_eq!(bench.node(3).answers[&forged.id()], Answer::Notice(Notice::BadSignature));
+}
+
+#[test]
+fn a_meter_cannot_have_more_than_two_reports_kept() {
+    let mut bench = Bench::new(&[1]);
+    let junk: Vec<Report> = (0..20).map(|wh| bench.report(0, wh)).collect();
+    bench.send(&junk, ALL);
+    bench.run_until(2_000);
+    assert_eq!(bench.counters(1).admitted, 2);
+}
+
+#[test]
+fn lost_batches_are_pulled_again() {
+    let mut bench = Bench::new(&[50]);
+    bench.link = |_, to, _| to != 7;
+    let reports = bench.send_own_numbers(0..50);
+    bench.run_until(2_000);
+    assert_eq!(bench.verdicts(&reports[0], Verdict::Saved), 6);
+    bench.link = |_, _, _| true;
+    bench.run_until(2_500);
+    assert_eq!(bench.verdicts(&reports[0], Verdict::Saved), 7);
+}
+
+#[test]
+fn an_operator_with_an_empty_disk_takes_its_lane_back_and_does_not_fork() {
+    let mut bench = Bench::new(&[60]);
+    bench.send_own_numbers(0..30);
+    bench.run_until(1_000);
+    bench.node(2).ledger.clear();
+    bench.node(2).spool.clear();
+    bench.restart(2);
+    bench.send_own_numbers(30..60);
+    assert_eq!(system(&bench.finish()), (Some((0..60).sum()), 60));
+    assert!(bench.nodes.iter().all(|node| node.evidence.is_empty()));
+}
+
+#[test]
+fn a_restarted_operator_is_silent_until_it_has_heard_from_four_peers() {
+    let mut bench = Bench::new(&[50]);
+    bench.link = |from, to, _| to != 2 || from > 4;
+    bench.restart(2);
+    bench.send_own_numbers(0..50);
+    bench.run_until(2_000);
+    assert!(bench.node(2).answers.is_empty());
+    assert_eq!(bench.counters(2).proofs_checked, 0);
+}
+
+#[test]
+fn all_seven_restart_on_their_disks_and_lose_nothing() {
+    let mut bench = Bench::new(&[50]);
+    bench.send_own_numbers(0..50);
+    bench.run_until(60);
+    ALL.iter().for_each(|&operator| bench.restart(operator));
+    assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
+}
+
+#[test]
+fn reports_that_the_disk_lost_are_fetched_again() {
+    let mut bench = Bench::new(&[50]);
+    bench.send_own_numbers(0..50);
+    bench.run_until(1_000);
+    bench.node(5).spool.clear();
+    bench.restart(5);
+    assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
+    assert_eq!(bench.counters(5).fetched, 50);
+}
