@@ -1,0 +1,56 @@
+"""A live committee for the tests that need one."""
+
+import os
+import re
+import signal
+import subprocess
+import time
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+import requests
+
+ROOT = Path(__file__).resolve().parent.parent
+GRIDSUM = os.environ.get("GRIDSUM", ROOT / "target/debug/gridsum")
+PATIENCE_S = 300
+
+
+@dataclass
+class Committee:
+    """Seven real nodes that publish an interval every few seconds."""
+
+    file: Path
+    urls: list[str]
+
+    def publication(self, interval):
+        """Waits until the first operator serves an interval's totals."""
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            response = requests.get(f"{self.urls[0]}/v1/intervals/{interval}?wait_ms=30000", timeout=60)
+            if response.status_code != 404 or time.monotonic() > deadline:
+                response.raise_for_status()
+                return response.json()
+
+
+@pytest.fixture(scope="session")
+def committee(tmp_path_factory):
+    """The demo, once it has published interval 0."""
+    log = tmp_path_factory.mktemp("demo") / "demo.log"
+    with log.open("w") as output:
+        command = [GRIDSUM, "demo", "--keep-running", "--meters", "600"]
+        demo = subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
+    try:
+        deadline = time.monotonic() + PATIENCE_S
+        while not (announced := re.search(r"--committee (\S+)\s", log.read_text())):
+            assert demo.poll() is None and time.monotonic() < deadline, log.read_text()
+            time.sleep(0.1)
+        file = Path(announced[1])
+        members = tomllib.loads(file.read_text())["terms"]["members"]
+        live = Committee(file, [member["workers"][0]["url"] for member in members])
+        live.publication(0)
+        yield live
+    finally:
+        demo.send_signal(signal.SIGINT)
+        demo.wait(timeout=60)
