@@ -20,6 +20,11 @@ impl Point {
     pub fn decode(&self) -> Option<RistrettoPoint> {
         CompressedRistretto(self.0).decompress()
     }
+
+    /// Whether this can be a public key: an element, and not the identity, whose secret everyone knows.
+    pub fn is_usable(&self) -> bool {
+        *self != Self::default() && self.decode().is_some()
+    }
 }
 
 impl From<RistrettoPoint> for Point {

@@ -3,6 +3,7 @@
 mod commands;
 mod lab;
 mod remote;
+mod roster_csv;
 mod sending;
 mod service;
 

@@ -211,10 +211,12 @@ impl Terms {
         require(self.schedule.cutoff_ms > 0, "schedule.cutoff_ms must be above 0")?;
 
         let distinct = self.coalition_keys.iter().map(|key| key.0).collect::<BTreeSet<_>>().len();
-        let usable = |key: &Point| *key != Point::default() && key.decode().is_some();
         require(self.coalition_keys.len() == threshold.coalitions().count(), "each coalition needs one key")?;
         require(distinct == self.coalition_keys.len(), "two coalitions have the same key")?;
-        require(self.coalition_keys.iter().all(usable), "a coalition key is not a usable group element")?;
+        require(
+            self.coalition_keys.iter().all(Point::is_usable),
+            "a coalition key is not a usable group element",
+        )?;
 
         let slices = self.members[0].workers.len();
         require((1..=WORKERS_MAX).contains(&slices), "an operator runs 1 to 64 workers")?;
@@ -229,6 +231,25 @@ impl Terms {
             "a member's key is unusable, or is used twice",
         )?;
         Ok(threshold)
+    }
+
+    /// Checks that these terms can be those of the epoch after `previous`.
+    pub fn may_follow(&self, previous: &Committee) -> Result<(), CommitteeError> {
+        let require = |holds: bool, rule| if holds { Ok(()) } else { Err(CommitteeError::Rule(rule)) };
+        let old = previous.terms();
+        require(
+            Some(self.epoch) == old.epoch.checked_add(1) && self.previous == previous.fingerprint(),
+            "it is not the next epoch of this committee",
+        )?;
+        require(
+            (self.schedule, self.notice_intervals, self.first_roster)
+                == (old.schedule, old.notice_intervals, old.first_roster),
+            "the schedule, the notice and the first roster cannot change",
+        )?;
+        require(
+            self.coalition_keys.iter().all(|key| !old.coalition_keys.contains(key)),
+            "every coalition key must be new",
+        )
     }
 
     fn keys_by_coalition(&self, threshold: Threshold) -> impl Iterator<Item = (OperatorSet, Point)> {

@@ -1,6 +1,7 @@
 //! One file for each command.
 
 mod audit;
+mod ceremony;
 mod check;
 mod demo;
 mod export;
@@ -22,6 +23,8 @@ pub enum Command {
     Meter(meter::Args),
     /// Take one upload from each meter, batch them to the operators, and hand back receipts.
     Gateway(gateway::Args),
+    /// Make a committee's keys, among operators who share no secret.
+    Ceremony(ceremony::Args),
     /// Run one aggregator, or one worker of one.
     Node(node::Args),
     /// Fetch an interval's totals, verify their signatures, and print them.
@@ -52,6 +55,7 @@ impl Command {
         match self {
             Self::Meter(args) => meter::run(args),
             Self::Gateway(args) => gateway::run(args),
+            Self::Ceremony(args) => ceremony::run(args),
             Self::Node(args) => node::run(args),
             Self::Totals(args) => totals::run(args),
             Self::Audit(args) => audit::run(args),

@@ -1,0 +1,57 @@
+//! Why a ceremony stops.
+
+use gridsum_protocol::Operator;
+use gridsum_protocol::committee::CommitteeError;
+
+/// Why a step of the ceremony cannot be taken.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CeremonyError {
+    /// One operator's file is wrong.
+    #[error("operator {operator} ({name:?}) {fault}")]
+    Blame {
+        /// Whose.
+        operator: Operator,
+        /// Its name in the plan.
+        name: String,
+        /// What is wrong with it.
+        fault: Fault,
+    },
+    /// Some operators have not taken an earlier step yet.
+    #[error("still waiting for the {0} of {1}")]
+    Waiting(&'static str, String),
+    /// The plan does not have this operator's current card.
+    #[error("the plan does not hold the card that this folder made last; ask the utility for one that does")]
+    NotInvited,
+    /// Nobody has vouched for the plan.
+    #[error("check that the other operators see this same plan, then give its fingerprint as --fingerprint")]
+    Unconfirmed,
+    /// The plan breaks a rule.
+    #[error("the plan cannot make a committee: {0}")]
+    Terms(#[from] CommitteeError),
+}
+
+/// What is wrong with an operator's file. All but [`Fault::Forged`] are under its own signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// It may be anyone's doing.
+    #[error("did not sign this {0} for this plan: the file is old, or was changed on the way")]
+    Forged(&'static str),
+    /// Nothing can be sealed to it.
+    #[error("signed a card with an unusable key")]
+    UnusableCard,
+    /// Too few keys or sealed secrets, or too many.
+    #[error("signed a contribution that does not hold the keys that the plan asks of it")]
+    WrongShape,
+    /// Not a group element, or the identity.
+    #[error("signed a contribution with an unusable public key")]
+    UnusableKey,
+    /// A secret that does not open, or is not the public key's.
+    #[error("signed a contribution that seals a wrong secret to operator {0}")]
+    WrongSecret(Operator),
+    /// Operators were shown different ones.
+    #[error("signed two different contributions for this plan")]
+    TwoContributions,
+    /// Its assent is not to what the contributions make.
+    #[error("signed other terms than the plan and the contributions make")]
+    OtherTerms,
+}

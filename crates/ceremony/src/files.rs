@@ -1,0 +1,73 @@
+//! Files that are whole or absent, and secret ones that only their owner can open.
+
+use anyhow::{Context, ensure};
+use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::Path;
+use zeroize::Zeroizing;
+
+/// Writes a file that anyone may read, in place of any that exists.
+pub fn write_public(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
+    write(path, bytes, 0o644, 0o755).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes a key file that only its owner can read, in place of any that exists.
+pub fn write_secrets(path: &Path, secrets: &OperatorSecrets) -> anyhow::Result<()> {
+    write(path, secrets.to_toml().as_bytes(), 0o600, 0o700)
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Reads a key file, unless others can open it too. Errors never quote it.
+pub fn read_secrets(path: &Path) -> anyhow::Result<OperatorSecrets> {
+    let read = || {
+        let mut file = File::open(path)?;
+        let (mode, length) = file.metadata().map(|about| (about.permissions().mode(), about.len()))?;
+        ensure!(
+            mode & 0o077 == 0,
+            "other users can open it (mode {:o}); run `chmod 600` on it",
+            mode & 0o777
+        );
+        // Room for all of it at once, so that growing leaves no copy behind.
+        let mut text = Zeroizing::new(String::with_capacity(length.min(1 << 20) as usize + 1));
+        file.read_to_string(&mut text)?;
+        Ok(OperatorSecrets::from_toml(&text)?)
+    };
+    read().with_context(|| format!("cannot use the key file {}", path.display()))
+}
+
+/// Reads a file that holds one signing key, after making it if there is none.
+pub fn establish_key(path: &Path, rng: &mut impl rand_core::CryptoRng) -> anyhow::Result<SigningKey> {
+    if !path.exists() {
+        write_secrets(path, &OperatorSecrets { signing: SigningKey::random(rng), coalitions: Vec::new() })?;
+    }
+    Ok(read_secrets(path)?.signing)
+}
+
+/// Overwrites a file and removes it. That is all that a program can do: snapshots, backups and a flash disk's
+/// spare blocks are out of its reach.
+pub fn erase(path: &Path) -> anyhow::Result<()> {
+    let erase = || {
+        let mut file = File::options().write(true).open(path)?;
+        // The name goes first, so that a crash cannot leave a key file full of zeros.
+        fs::remove_file(path)?;
+        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+        file.sync_all()
+    };
+    match erase() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        erased => erased.with_context(|| format!("cannot erase {}", path.display())),
+    }
+}
+
+fn write(path: &Path, bytes: &[u8], mode: u32, folder_mode: u32) -> io::Result<()> {
+    let folder = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    fs::DirBuilder::new().recursive(true).mode(folder_mode).create(folder)?;
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    file.write_all(bytes)?;
+    file.as_file().set_permissions(Permissions::from_mode(mode))?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    File::open(folder)?.sync_all()
+}

@@ -1,0 +1,118 @@
+//! Where an operator keeps its keys.
+
+use crate::{Participant, files};
+use anyhow::{Context, ensure};
+use gridsum_protocol::committee::{Committee, Terms};
+use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
+use std::path::{Path, PathBuf};
+
+/// The operator's key file, and the files beside it:
+///
+/// - `ceremony.key`, while a ceremony lasts;
+/// - `epoch-N-FINGERPRINT.key`, the secrets for one committee;
+/// - `epoch-N-FINGERPRINT.toml`, a committee file that this operator has approved.
+#[derive(Clone, Debug)]
+pub struct KeyFolder {
+    key_file: PathBuf,
+}
+
+impl KeyFolder {
+    /// The folder of this key file.
+    pub fn around(key_file: impl Into<PathBuf>) -> Self {
+        Self { key_file: key_file.into() }
+    }
+
+    /// The operator's signing key, which is the same in every epoch.
+    pub fn identity(&self) -> anyhow::Result<SigningKey> {
+        Ok(files::read_secrets(&self.key_file)?.signing)
+    }
+
+    /// Starts a ceremony, or goes on with the one that is under way. A new operator gets its identity here.
+    pub fn begin_ceremony(&self, rng: &mut impl rand_core::CryptoRng) -> anyhow::Result<Participant> {
+        files::establish_key(&self.key_file, rng)?;
+        files::establish_key(&self.ceremony_file(), rng)?;
+        self.participant()
+    }
+
+    /// This operator's part in the ceremony that is under way.
+    pub fn participant(&self) -> anyhow::Result<Participant> {
+        let path = self.ceremony_file();
+        ensure!(path.exists(), "there is no {}; start with `gridsum ceremony card`", path.display());
+        Ok(Participant { signing: self.identity()?, seed: files::read_secrets(&path)?.signing.seed() })
+    }
+
+    /// Erases the key that opens the ceremony's sealed files.
+    pub fn end_ceremony(&self) -> anyhow::Result<()> {
+        files::erase(&self.ceremony_file())
+    }
+
+    /// Keeps the secrets for a committee, and returns where.
+    pub fn keep_secrets(&self, terms: &Terms, secrets: &OperatorSecrets) -> anyhow::Result<PathBuf> {
+        let path = self.path(terms, "key");
+        files::write_secrets(&path, secrets).map(|()| path)
+    }
+
+    /// The secrets for a committee, checked against it. The key file itself may hold one epoch's.
+    pub fn secrets(&self, committee: &Committee) -> anyhow::Result<OperatorSecrets> {
+        let own = files::read_secrets(&self.key_file)?;
+        if committee.identify(&own).is_ok() {
+            return Ok(own);
+        }
+        let path = self.path(committee.terms(), "key");
+        let secrets = files::read_secrets(&path)?;
+        ensure!(secrets.signing.public() == own.signing.public(), "{} is another operator's", path.display());
+        committee
+            .identify(&secrets)
+            .with_context(|| format!("cannot use the key file {}", path.display()))?;
+        Ok(secrets)
+    }
+
+    /// Lets this operator's node vote to hand over to a committee.
+    pub fn approve(&self, committee: &Committee) -> anyhow::Result<PathBuf> {
+        let path = self.path(committee.terms(), "toml");
+        files::write_public(&path, committee.to_toml().as_bytes()).map(|()| path)
+    }
+
+    /// The approved committee files of this epoch and later ones.
+    pub fn approved(&self, from_epoch: u32) -> Vec<Committee> {
+        let read = |path| Committee::from_toml(&std::fs::read_to_string(path).ok()?).ok();
+        self.list("toml")
+            .filter(|(epoch, _)| *epoch >= from_epoch)
+            .filter_map(|(_, path)| read(path))
+            .collect()
+    }
+
+    /// Erases the secrets of a committee whose time is over, of earlier ones, and of ceremonies for those
+    /// epochs that came to nothing. Returns whether there were any.
+    pub fn erase_through(&self, committee: &Committee) -> anyhow::Result<bool> {
+        let over: Vec<_> = self.list("key").filter(|(epoch, _)| *epoch <= committee.terms().epoch).collect();
+        over.iter().try_for_each(|(_, path)| files::erase(path))?;
+        let own = files::read_secrets(&self.key_file)?;
+        let in_key_file = committee.identify(&own).is_ok();
+        if in_key_file {
+            files::write_secrets(&self.key_file, &OperatorSecrets { coalitions: Vec::new(), ..own })?;
+        }
+        Ok(in_key_file || !over.is_empty())
+    }
+
+    fn list(&self, extension: &str) -> impl Iterator<Item = (u32, PathBuf)> {
+        self.folder().read_dir().into_iter().flatten().filter_map(move |entry| {
+            let path = entry.ok()?.path();
+            let (epoch, _) = path.file_name()?.to_str()?.strip_prefix("epoch-")?.split_once('-')?;
+            (path.extension()? == extension).then_some((epoch.parse().ok()?, path))
+        })
+    }
+
+    fn path(&self, terms: &Terms, extension: &str) -> PathBuf {
+        let fingerprint = hex::encode(&terms.fingerprint().0[..8]);
+        self.folder().join(format!("epoch-{}-{fingerprint}.{extension}", terms.epoch))
+    }
+
+    fn ceremony_file(&self) -> PathBuf {
+        self.folder().join("ceremony.key")
+    }
+
+    fn folder(&self) -> &Path {
+        self.key_file.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+    }
+}

@@ -1,0 +1,99 @@
+//! One operator's secret part in a ceremony.
+
+use crate::plan::duties;
+use crate::sealing::{self, Sealed};
+use crate::{Assent, Card, CeremonyError, Contribution, Fault, Offer, Plan};
+use gridsum_crypto::pad::ExchangeSecret;
+use gridsum_protocol::committee::{Member, Terms, Worker};
+use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
+use gridsum_protocol::{Hash, Operator, OperatorSet, Threshold, wire};
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
+use zeroize::Zeroizing;
+
+/// Every step is a function of these two secrets and its input, so taking one twice does no harm.
+pub struct Participant {
+    /// The operator's identity, which outlasts epochs.
+    pub signing: SigningKey,
+    /// Random, and for this ceremony only. Once it is erased, nobody can open what was sealed to it.
+    pub seed: Zeroizing<[u8; 32]>,
+}
+
+impl Participant {
+    /// This operator's card. `addresses` gives each worker's peer address and URL.
+    pub fn card(&self, name: String, addresses: impl IntoIterator<Item = (String, String)>) -> Card {
+        let worker = |((peer_address, url), slice)| Worker {
+            link_key: self.signing.link_key(slice).public(),
+            peer_address,
+            url,
+        };
+        let workers = addresses.into_iter().zip(0..).map(worker).collect();
+        let member = Member { name, key: self.signing.public(), workers };
+        let sealing_key = sealing::public_key(&self.seed);
+        Card { signature: self.signing.sign(&Card::digest(&member, &sealing_key)), sealing_key, member }
+    }
+
+    /// This operator's number in a plan.
+    pub fn place(&self, plan: &Plan) -> Result<Operator, CeremonyError> {
+        let mine = (self.signing.public(), sealing::public_key(&self.seed));
+        let mut cards = plan.check()?.operators().zip(&plan.cards);
+        let place = cards.find(|(_, card)| (card.member.key, card.sealing_key) == mine);
+        place.map(|(operator, _)| operator).ok_or(CeremonyError::NotInvited)
+    }
+
+    /// Makes the coalition keys that the plan asks of this operator.
+    pub fn contribute(&self, plan: &Plan) -> Result<Contribution, CeremonyError> {
+        let (threshold, fingerprint) = (plan.check()?, plan.fingerprint());
+        let seed = gridsum_crypto::hash("gridsum/1 ceremony randomness", &[&*self.seed, &fingerprint.0]);
+        let mut rng = ChaCha20Rng::from_seed(seed.0);
+        let offer = |coalition| {
+            let (secret, context) = (ExchangeSecret::random(&mut rng), context(&fingerprint, coalition));
+            let seal = |to: Operator| {
+                Sealed::new(&secret, &plan.cards[to.index()].sealing_key, &context, &mut rng)
+                    .ok_or_else(|| plan.blame(to, Fault::UnusableCard))
+            };
+            let sealed = outsiders(threshold, coalition).map(seal).collect::<Result<_, _>>()?;
+            Ok(Offer { key: secret.public(), sealed })
+        };
+        let offers = duties(threshold, self.place(plan)?).into_iter().map(offer);
+        Ok(Contribution::sign(&fingerprint, offers.collect::<Result<_, CeremonyError>>()?, &self.signing))
+    }
+
+    /// Opens each secret that is meant for this operator and checks it against its public key. Only if all
+    /// are right does it sign the terms.
+    pub fn assent(
+        &self,
+        plan: &Plan,
+        contributions: &[Contribution],
+    ) -> Result<(Terms, OperatorSecrets, Assent), CeremonyError> {
+        let (threshold, fingerprint, me) = (plan.check()?, plan.fingerprint(), self.place(plan)?);
+        let terms = plan.terms(contributions)?;
+        let mut coalitions = Vec::new();
+        for (author, contribution) in threshold.operators().zip(contributions) {
+            for (coalition, offer) in duties(threshold, author).into_iter().zip(&contribution.offers) {
+                let mut sealed = outsiders(threshold, coalition).zip(&offer.sealed);
+                let Some((_, sealed)) = sealed.find(|(to, _)| *to == me) else { continue };
+                let secret = sealed.open(&self.seed, &context(&fingerprint, coalition));
+                let secret = secret.filter(|secret| secret.public() == offer.key);
+                coalitions
+                    .push((coalition, secret.ok_or_else(|| plan.blame(author, Fault::WrongSecret(me)))?));
+            }
+        }
+        coalitions.sort_by_key(|(coalition, _)| *coalition);
+        terms.check()?;
+        let assent = Assent {
+            signature: self.signing.sign(&terms.fingerprint()),
+            seen: contributions.iter().map(Contribution::seen).collect(),
+        };
+        Ok((terms, OperatorSecrets { signing: self.signing.clone(), coalitions }, assent))
+    }
+}
+
+fn outsiders(threshold: Threshold, coalition: OperatorSet) -> impl Iterator<Item = Operator> {
+    threshold.operators().filter(move |operator| !coalition.contains(*operator))
+}
+
+/// Keeps a sealed secret from being passed off as another plan's, or another coalition's.
+fn context(plan: &Hash, coalition: OperatorSet) -> Hash {
+    wire::digest("gridsum/1 ceremony seal", &(plan, coalition))
+}

@@ -1,0 +1,149 @@
+//! The ceremony among honest operators, and with one that cheats in each way that it can.
+
+#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
+
+use gridsum_ceremony::{CeremonyError, Contribution, Fault, KeyFolder, Offer, Participant, Plan};
+use gridsum_crypto::Point;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Hash, Operator};
+use std::os::unix::fs::PermissionsExt;
+
+struct Table {
+    operators: Vec<Participant>,
+    plan: Plan,
+    contributions: Vec<Contribution>,
+}
+
+impl Table {
+    fn new(size: usize) -> Self {
+        let key = || SigningKey::random(&mut rand::rng());
+        let operators: Vec<_> =
+            (0..size).map(|_| Participant { signing: key(), seed: key().seed() }).collect();
+        let card = |(operator, n): (&Participant, u8)| operator.card(format!("Op {n}"), [Default::default()]);
+        let plan = Plan {
+            epoch: 0,
+            previous: Hash::default(),
+            utility: key().public(),
+            first_roster: Hash::default(),
+            notice_intervals: 2,
+            meters_min: 50,
+            coverage_min_percent: 0,
+            schedule: Schedule { first_close_ms: 0, interval_ms: 1000, cutoff_ms: 100 },
+            cards: operators.iter().zip(1..).map(card).collect(),
+        };
+        let contributions = operators.iter().map(|operator| operator.contribute(&plan).unwrap()).collect();
+        Self { operators, plan, contributions }
+    }
+
+    fn finish(&self) -> Result<(Committee, Vec<OperatorSecrets>), CeremonyError> {
+        let assent = |o: &Participant| o.assent(&self.plan, &self.contributions).map(|(_, s, a)| (s, a));
+        let (secrets, assents): (_, Vec<_>) = self.operators.iter().map(assent).collect::<Result<_, _>>()?;
+        Ok((self.plan.assemble(&self.contributions, &assents)?, secrets))
+    }
+
+    /// Operator 3 edits its offers and signs them again.
+    fn cheat(&mut self, edit: impl FnOnce(&mut Vec<Offer>)) {
+        let mut offers = self.contributions[2].offers.clone();
+        edit(&mut offers);
+        self.contributions[2] =
+            Contribution::sign(&self.plan.fingerprint(), offers, &self.operators[2].signing);
+    }
+}
+
+#[track_caller]
+fn fault_of_operator_3<T: std::fmt::Debug>(outcome: Result<T, CeremonyError>) -> Fault {
+    match outcome {
+        Err(CeremonyError::Blame { operator: Operator(3), fault, .. }) => fault,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn each_operator_ends_with_exactly_the_secrets_of_the_coalitions_that_it_is_not_in() {
+    for (size, held, all) in [(4, 3, 4), (7, 15, 21), (10, 84, 120)] {
+        let (committee, secrets) = Table::new(size).finish().unwrap();
+        assert_eq!(committee.terms().coalition_keys.len(), all);
+        for (operator, secrets) in committee.threshold().operators().zip(&secrets) {
+            assert_eq!((committee.identify(secrets), secrets.coalitions.len()), (Ok(operator), held));
+        }
+    }
+}
+
+#[test]
+fn contributing_twice_gives_the_same_file_and_another_plan_gets_other_keys() {
+    let Table { operators, mut plan, contributions } = Table::new(7);
+    assert_eq!(operators[0].contribute(&plan).unwrap(), contributions[0]);
+    plan.meters_min += 1;
+    assert_ne!(operators[0].contribute(&plan).unwrap().offers[0].key, contributions[0].offers[0].key);
+}
+
+#[test]
+fn a_bad_contribution_names_its_author() {
+    let fault = |edit: &dyn Fn(&mut Vec<Offer>)| {
+        let mut table = Table::new(7);
+        table.cheat(edit);
+        fault_of_operator_3(table.finish())
+    };
+    assert!(matches!(fault(&|offers| offers[0].sealed[4].0[40] ^= 1), Fault::WrongSecret(_)));
+    assert!(matches!(fault(&|offers| offers[0].sealed.swap(0, 1)), Fault::WrongSecret(_)));
+    assert!(matches!(fault(&|offers| offers.swap(0, 1)), Fault::WrongSecret(_)));
+    assert_eq!(fault(&|offers| offers[0].key = Point::default()), Fault::UnusableKey);
+    assert_eq!(fault(&|offers| offers.truncate(1)), Fault::WrongShape);
+    assert_eq!(fault(&|offers| offers[0].sealed.truncate(4)), Fault::WrongShape);
+}
+
+#[test]
+fn a_copy_of_anothers_key_gets_no_assent_and_all_who_should_have_its_secret_name_the_copier() {
+    let mut table = Table::new(7);
+    let anothers = table.contributions[0].offers[0].key;
+    table.cheat(|offers| offers[0].key = anothers);
+    let errors = table.operators.iter().map(|o| o.assent(&table.plan, &table.contributions).unwrap_err());
+    assert_eq!(errors.filter(|e| matches!(e, CeremonyError::Blame { operator: Operator(3), .. })).count(), 5);
+}
+
+#[test]
+fn a_file_changed_on_the_way_is_not_held_against_its_author() {
+    let mut table = Table::new(7);
+    table.contributions[2].offers[0].sealed[0].0[0] ^= 1;
+    assert_eq!(fault_of_operator_3(table.finish()), Fault::Forged("contribution"));
+    table.plan.cards[2].member.workers[0].url = "https://elsewhere.example".into();
+    assert_eq!(fault_of_operator_3(table.plan.check()), Fault::Forged("card"));
+}
+
+#[test]
+fn an_author_who_hands_out_two_contributions_is_named() {
+    let mut table = Table::new(7);
+    let assent = |operator: &Participant| operator.assent(&table.plan, &table.contributions).unwrap().2;
+    let assents: Vec<_> = table.operators.iter().map(assent).collect();
+    table.cheat(|offers| offers[0].sealed[0].0[0] ^= 1);
+    assert_eq!(
+        fault_of_operator_3(table.plan.assemble(&table.contributions, &assents)),
+        Fault::TwoContributions
+    );
+}
+
+#[test]
+fn a_stranger_has_no_place_in_a_plan() {
+    assert_eq!(Table::new(4).operators[0].contribute(&Table::new(4).plan), Err(CeremonyError::NotInvited));
+}
+
+#[test]
+fn key_files_are_private_and_can_be_erased() {
+    let (committee, secrets) = Table::new(4).finish().unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let key_file = folder.path().join("keys/operator.key");
+    let identity = OperatorSecrets { coalitions: Vec::new(), ..secrets[0].clone() };
+    gridsum_ceremony::files::write_secrets(&key_file, &identity).unwrap();
+    let keys = KeyFolder::around(&key_file);
+    let path = keys.keep_secrets(committee.terms(), &secrets[0]).unwrap();
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(keys.secrets(&committee).unwrap().coalitions.len(), 3);
+
+    std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o640)).unwrap();
+    assert!(format!("{:#}", keys.secrets(&committee).unwrap_err()).contains("chmod 600"));
+
+    assert!(keys.erase_through(&committee).unwrap());
+    assert!(!path.exists() && keys.secrets(&committee).is_err() && keys.identity().is_ok());
+}

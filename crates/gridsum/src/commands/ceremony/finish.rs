@@ -1,0 +1,96 @@
+//! `gridsum ceremony finish`.
+
+use super::KEY_FILE;
+use anyhow::Context;
+use gridsum_ceremony::{Exchange, KeyFolder, Plan, files};
+use gridsum_protocol::committee::{Committee, Worker};
+use serde_json::json;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The operator's own folder. Anyone who is not an operator leaves it out
+    #[arg(long, value_name = "DIR", env = "GRIDSUM_OPERATOR_DIR")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    step: super::Step,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let exchange = args.step.exchange();
+    let plan = exchange.plan()?;
+    let committee = exchange.committee(&plan)?;
+    let (path, fingerprint) = (exchange.put_committee(&committee)?, committee.fingerprint());
+    let configs = args.dir.map(|dir| install(&dir, &exchange, &plan, &committee)).transpose()?;
+    let configs = configs.unwrap_or_default();
+    let mut text = format!("The committee file is {}, with fingerprint {fingerprint}.", path.display());
+    text.extend(configs.iter().map(|config| format!("\nRun: gridsum node --config {}", config.display())));
+    if plan.epoch > 0 {
+        text += "\nNodes that are running need no restart. The utility now runs `gridsum epoch propose`.";
+    }
+    let json = json!({ "epoch": plan.epoch, "fingerprint": fingerprint, "file": path, "configs": configs });
+    args.step.print(json, text);
+    Ok(())
+}
+
+/// Makes an operator's folder ready for its nodes, and returns the configuration files that are new.
+fn install(
+    dir: &Path,
+    exchange: &Exchange,
+    plan: &Plan,
+    committee: &Committee,
+) -> anyhow::Result<Vec<PathBuf>> {
+    let keys = KeyFolder::around(dir.join(KEY_FILE));
+    let me = committee.identify(&keys.secrets(committee)?)?;
+    let earlier = exchange.earlier(plan)?;
+    if !dir.join("committee.toml").exists() {
+        files::write_public(&dir.join("roster.bin"), &exchange.roster(plan)?.encode())?;
+        let first = earlier.first().unwrap_or(committee);
+        files::write_public(&dir.join("committee.toml"), first.to_toml().as_bytes())?;
+    }
+    // The outgoing committee's file tells a newcomer whom to ask for the history.
+    for committee in earlier.last().into_iter().chain([committee]) {
+        keys.approve(committee)?;
+    }
+    keys.end_ceremony()?;
+
+    let mut configs = Vec::new();
+    for (slice, worker) in committee.member(me).context("not a member")?.workers.iter().enumerate() {
+        let suffix = if slice == 0 { String::new() } else { format!("-{slice}") };
+        let path = dir.join(format!("node{suffix}.toml"));
+        if !path.exists() {
+            files::write_public(&path, config(worker, slice, &suffix).as_bytes())?;
+            configs.push(path);
+        }
+    }
+    Ok(configs)
+}
+
+fn config(worker: &Worker, slice: usize, suffix: &str) -> String {
+    let (scheme, host) = worker.url.split_once("://").unwrap_or_default();
+    let listen = local(host.split('/').next().unwrap_or_default(), if scheme == "https" { 443 } else { 80 });
+    let peer_listen = local(&worker.peer_address, 0);
+    format!(
+        r#"# Relative paths start at this file's folder.
+
+# The first committee file and the first roster. The node follows every later change by itself.
+committee = "committee.toml"
+roster = "roster.bin"
+# Each epoch's secrets are beside this file. The node finds new ones there, and erases old ones.
+key_file = "{KEY_FILE}"
+data_dir = "data{suffix}"
+worker = {slice}
+listen = "{listen}"
+peer_listen = "{peer_listen}"
+"#
+    )
+}
+
+/// Where to listen so as to be reached at a public address: on every interface, unless that is loopback.
+fn local(address: &str, default_port: u16) -> SocketAddr {
+    let address = address.replace("localhost", "127.0.0.1");
+    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok()).unwrap_or(default_port);
+    let loopback = address.parse().ok().filter(|address: &SocketAddr| address.ip().is_loopback());
+    loopback.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into())
+}

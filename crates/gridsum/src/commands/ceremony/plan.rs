@@ -1,0 +1,136 @@
+//! `gridsum ceremony plan`.
+
+use crate::roster_csv;
+use anyhow::{Context, ensure};
+use gridsum_ceremony::{Card, Exchange, Plan, files};
+use gridsum_protocol::committee::{Committee, METERS_MIN, Member};
+use gridsum_protocol::roster::Roster;
+use gridsum_protocol::row::utc;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Hash, Interval};
+use jiff::{SignedDuration, Timestamp};
+use serde_json::json;
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The utility's key, which is made if there is none. It signs every later change to the roster and the committee
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_UTILITY_KEY")]
+    utility_key: PathBuf,
+    /// For a later epoch: the exchange folder of the ceremony before. The roster and the timetable carry on
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["meters", "first_close", "interval", "cutoff", "notice"])]
+    after: Option<PathBuf>,
+    /// The first roster: a CSV of the rows that `gridsum meter init` prints
+    #[arg(long, value_name = "FILE", required_unless_present = "after")]
+    meters: Option<PathBuf>,
+    /// When interval 0 closes, as in 2027-03-01T00:15:00Z
+    #[arg(long, value_name = "TIME", required_unless_present = "after")]
+    first_close: Option<Timestamp>,
+    /// The length of an interval
+    #[arg(long, value_name = "DURATION", default_value = "15m")]
+    interval: SignedDuration,
+    /// How long after the close a reading is still on time
+    #[arg(long, value_name = "DURATION", default_value = "60s")]
+    cutoff: SignedDuration,
+    /// How many intervals after its adoption a change takes effect. Also how many may be undecided at once
+    #[arg(long, value_name = "INTERVALS", default_value_t = 12)]
+    notice: Interval,
+    /// The fewest meters that a total may cover [default: 50, or as in the epoch before]
+    #[arg(long, value_name = "N")]
+    meters_min: Option<u32>,
+    /// The share of a district's enrolled meters that its total must cover [default: 0, or as in the epoch before]
+    #[arg(long, value_name = "PERCENT")]
+    coverage_min: Option<u8>,
+    #[command(flatten)]
+    step: super::Step,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let exchange = args.step.exchange();
+    let (mut plan, roster, earlier) = match &args.after {
+        Some(before) => later_plan(before, exchange.cards()?)?,
+        None => args.first_plan(exchange.cards()?)?,
+    };
+    plan.utility = files::establish_key(&args.utility_key, &mut rand::rng())?.public();
+    plan.meters_min = args.meters_min.unwrap_or(plan.meters_min);
+    plan.coverage_min_percent = args.coverage_min.unwrap_or(plan.coverage_min_percent);
+    plan.check()?;
+    let (path, fingerprint) = (exchange.put_plan(&plan, &roster, &earlier)?, plan.fingerprint());
+    args.step.print(
+        json!({ "epoch": plan.epoch, "fingerprint": fingerprint, "file": path }),
+        format!("{}\nSend {} to every operator.", describe(&plan, earlier.last())?, exchange.0.display()),
+    );
+    Ok(())
+}
+
+impl Args {
+    fn first_plan(&self, cards: Vec<Card>) -> anyhow::Result<(Plan, Roster, Vec<Committee>)> {
+        let (meters, first_close) =
+            self.meters.as_ref().zip(self.first_close).context("--meters is needed")?;
+        let roster = roster_csv::read_roster(meters)?;
+        let ms = |ms: i128| u64::try_from(ms).context("times and durations cannot be negative");
+        let plan = Plan {
+            epoch: 0,
+            previous: Hash::default(),
+            utility: files::establish_key(&self.utility_key, &mut rand::rng())?.public(),
+            first_roster: roster.digest(),
+            notice_intervals: self.notice,
+            meters_min: METERS_MIN,
+            coverage_min_percent: 0,
+            schedule: Schedule {
+                first_close_ms: ms(first_close.as_millisecond().into())?,
+                interval_ms: ms(self.interval.as_millis())?,
+                cutoff_ms: ms(self.cutoff.as_millis())?,
+            },
+            cards,
+        };
+        Ok((plan, roster, Vec::new()))
+    }
+}
+
+fn later_plan(before: &Path, cards: Vec<Card>) -> anyhow::Result<(Plan, Roster, Vec<Committee>)> {
+    let before = Exchange(before.into());
+    let old_plan = before.plan()?;
+    let (previous, mut earlier) = (before.committee(&old_plan)?, before.earlier(&old_plan)?);
+    let plan = Plan::after(&previous, keep_places(cards, &previous.terms().members));
+    ensure!(
+        plan.cards.iter().all(|card| !old_plan.cards.contains(card)),
+        "every operator must make a new card"
+    );
+    earlier.push(previous);
+    Ok((plan, before.roster(&old_plan)?, earlier))
+}
+
+/// Operators that stay keep their numbers if they can, and newcomers take the free ones.
+fn keep_places(mut cards: Vec<Card>, members: &[Member]) -> Vec<Card> {
+    for (place, member) in members.iter().enumerate().take(cards.len()) {
+        if let Some(current) = cards.iter().position(|card| card.member.key == member.key) {
+            cards.swap(place, current);
+        }
+    }
+    cards
+}
+
+/// The plan as an operator should read it before taking part.
+pub fn describe(plan: &Plan, previous: Option<&Committee>) -> anyhow::Result<String> {
+    let Plan { epoch, schedule, notice_intervals, meters_min, coverage_min_percent, .. } = plan;
+    let duration = |ms: u64| SignedDuration::from_millis(ms as i64);
+    let note = |changed: bool| if changed && previous.is_some() { "  NEW" } else { "" };
+    let before = previous.map_or(&[][..], |previous| &previous.terms().members);
+    let mut text = format!("Plan for epoch {epoch}, with fingerprint {}\n", plan.fingerprint());
+    let (first, every, cutoff) = (utc(schedule.first_close_ms), schedule.interval_ms, schedule.cutoff_ms);
+    writeln!(text, "  closes      {first}, then every {:#}; cutoff {:#}", duration(every), duration(cutoff))?;
+    writeln!(text, "  notice      {notice_intervals} intervals")?;
+    writeln!(text, "  minimum     {meters_min} meters, and {coverage_min_percent}% of those enrolled")?;
+    let new_utility = previous.is_none_or(|previous| previous.terms().utility != plan.utility);
+    writeln!(text, "  utility     {}{}", hex::encode(plan.utility.0), note(new_utility))?;
+    for (number, Member { name, key, workers }) in (1..).zip(plan.cards.iter().map(|card| &card.member)) {
+        let (note, workers) = (note(before.iter().all(|member| member.key != *key)), workers.len());
+        writeln!(text, "  operator {number:<2} {}  {name:?}, {workers} worker(s){note}", hex::encode(key.0))?;
+    }
+    for gone in before.iter().filter(|member| plan.cards.iter().all(|card| card.member.key != member.key)) {
+        writeln!(text, "  LEAVES      {}  {:?}", hex::encode(gone.key.0), gone.name)?;
+    }
+    Ok(text)
+}
