@@ -123,13 +123,11 @@ impl Demo {
     }
 
     /// Kills two aggregators, or makes them lie, from now and for this long.
-    pub fn disrupt(&self, kind: FaultKind, duration_ms: Ms) -> Result<()> {
+    pub fn disrupt(&self, kind: FaultKind, duration_ms: Ms) {
         let at_ms = self.testbed.clock().now();
         let fault =
             Fault { kind, nodes: Self::VICTIMS, worker: None, at_ms, until_ms: Some(at_ms + duration_ms) };
-        crate::tapped::check_supported(&[fault])?;
         self.testbed.strike(vec![fault]);
-        Ok(())
     }
 
     /// Sends an interval's reports when it closes, then fetches and audits its totals.

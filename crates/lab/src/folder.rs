@@ -3,6 +3,7 @@
 use crate::provisions::Provisions;
 use crate::scenario::Fault;
 use anyhow::{Context, Result};
+use gridsum_liars::Score;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, Slice};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use std::path::{Path, PathBuf};
 
 const FAULTS: &str = "faults.toml";
 const LIES: &str = "lies.log";
+const SEED: &str = "seed";
 
 /// The folder that holds a worker's `node.toml`.
 #[derive(Clone, Debug)]
@@ -77,6 +79,7 @@ impl NodeFolder {
             private.write(true).create(true).truncate(true).mode(0o600);
             private.open(self.0.join("operator.key"))?.write_all(secrets.as_bytes())?;
             fs::write(self.0.join(LIES), "")?;
+            fs::write(self.0.join(SEED), provisions.keys.seed.to_string())?;
             self.write_faults(&[])
         };
         fill().with_context(|| format!("cannot prepare {}", self.0.display()))
@@ -96,18 +99,27 @@ impl NodeFolder {
         read().with_context(|| path.display().to_string())
     }
 
-    /// Adds to the count of lies told under the fault at this position. The count outlives the process.
-    pub fn count_lies(&self, fault: usize, lies: u64) -> io::Result<()> {
-        File::options()
-            .append(true)
-            .open(self.0.join(LIES))?
-            .write_all(format!("{fault} {lies}\n").as_bytes())
+    /// The seed of every key, from which a liar has its accomplices'.
+    pub fn read_seed(&self) -> Result<u64> {
+        let path = self.0.join(SEED);
+        let read = || anyhow::Ok(fs::read_to_string(&path)?.parse()?);
+        read().with_context(|| path.display().to_string())
     }
 
-    /// The sum of what [`Self::count_lies`] was told.
-    pub fn lies_sent(&self, fault: usize) -> u64 {
+    /// Adds to the score of the `lie` fault at this position. The score outlives the process.
+    pub fn add_score(&self, fault: usize, Score { sent, heard }: Score) -> io::Result<()> {
+        let mut log = File::options().append(true).open(self.0.join(LIES))?;
+        log.write_all(format!("{fault} {sent} {heard}\n").as_bytes())
+    }
+
+    /// The sum of what [`Self::add_score`] was told.
+    pub fn score(&self, fault: usize) -> Score {
         let (log, prefix) = (fs::read_to_string(self.0.join(LIES)).unwrap_or_default(), format!("{fault} "));
-        log.lines().filter_map(|line| line.strip_prefix(&prefix)?.parse::<u64>().ok()).sum()
+        let score = |line: &str| {
+            let (sent, heard) = line.strip_prefix(&prefix)?.split_once(' ')?;
+            Some(Score { sent: sent.parse().ok()?, heard: heard.parse().ok()? })
+        };
+        log.lines().filter_map(score).sum()
     }
 }
 

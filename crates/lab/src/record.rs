@@ -148,6 +148,9 @@ pub struct Struck {
     /// For liars, how many lies they told.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lies_sent: Option<u64>,
+    /// For liars, how many messages from honest aggregators showed that a lie had reached them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lies_heard: Option<u64>,
 }
 
 /// Writes `outcomes.csv`, or a part of it.

@@ -52,7 +52,6 @@ impl Run {
     pub async fn play(&self, folder: &Path, out: &Path) -> Result<Ending> {
         let started = unix_ms();
         let scenario = Scenario::load(folder, self.keys.threshold)?;
-        crate::tapped::check_supported(&scenario.script.faults)?;
         fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
         let state = self.state.as_deref().map(Cache::open).transpose()?;
         // Not in the system's temporary folder: that may be memory, where a sync costs nothing.

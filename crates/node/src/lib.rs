@@ -19,6 +19,7 @@ pub mod worker;
 
 pub use config::{Config, Retention};
 pub use cores::Cores;
+pub use engine::{LEADER_TIMEOUT, voting_scheme};
 pub use serve::serve;
 pub use tap::{NoTap, Tap};
 

@@ -1,6 +1,7 @@
 //! The boundary between a worker and the world, where a test can listen in or interfere.
 
 use crate::net::Envelope;
+use gridsum_aggregator::Seat;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::upload::Upload;
@@ -8,8 +9,8 @@ use std::sync::Arc;
 
 /// Sees everything that crosses the boundary. By default it changes nothing.
 pub trait Tap: Send + Sync + 'static {
-    /// Called once at the start, with the means to send peers anything at any time.
-    fn attach(&self, _transport: Arc<dyn crate::net::Transport>) {}
+    /// Called once at the start, with the worker's seat and the means to send peers anything at any time.
+    fn attach(&self, _seat: &Arc<Seat>, _transport: Arc<dyn crate::net::Transport>) {}
 
     /// How far ahead the worker's clock is.
     fn clock_offset_ms(&self) -> i64 {

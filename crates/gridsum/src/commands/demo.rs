@@ -2,7 +2,7 @@
 
 use crate::lab;
 use gridsum_lab::demo::{Demo, Prepared, Round, Town};
-use gridsum_lab::scenario::{FaultKind, digits};
+use gridsum_lab::scenario::{FaultKind, Strategy, digits};
 use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 
@@ -20,6 +20,9 @@ pub struct Args {
     /// Kill two of the aggregators for every second interval
     #[arg(long)]
     crash: bool,
+    /// Make two aggregators lie in the first interval, and in every second one after it
+    #[arg(long)]
+    lie: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -48,7 +51,11 @@ async fn play(args: &Args, demo: &Demo, first: Prepared) -> anyhow::Result<bool>
         );
         if args.crash && interval % 2 == 1 {
             println!("Aggregators 6 and 7 are killed, and will miss it.");
-            demo.disrupt(FaultKind::Kill, (schedule.interval_ms + 2000).cast_signed())?;
+            demo.disrupt(FaultKind::Kill, (schedule.interval_ms + 2000).cast_signed());
+        }
+        if args.lie && interval % 2 == 0 {
+            println!("Aggregators 6 and 7 collude, and lie in every way that they know.");
+            demo.disrupt(FaultKind::Lie(Strategy::All), schedule.interval_ms.cast_signed());
         }
         interval += 1;
         let show = async {

@@ -2,6 +2,7 @@
 
 use crate::clock::{Ms, ms_from_seconds, seconds};
 use anyhow::{Context, Result, bail, ensure};
+pub use gridsum_liars::Strategy;
 use gridsum_protocol::{Operator, OperatorSet, Slice};
 use serde::{Deserialize, Serialize};
 
@@ -42,30 +43,6 @@ pub enum FaultKind {
     Skew(Ms),
     /// Colludes with the fault's other nodes.
     Lie(Strategy),
-}
-
-/// How liars attack.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Strategy {
-    /// Tells each peer a different story.
-    Equivocate,
-    /// Sends wrong partial sums and totals.
-    BadSums,
-    /// Acks every reading, then denies holding any.
-    AckAndDrop,
-    /// Tries to keep half of the meters out.
-    Censor,
-    /// Claims readings that it never serves, or that no meter signed.
-    Phantom,
-    /// Asks for shares and sums of sets that were never agreed.
-    Probe,
-    /// Does everything just before its timeout.
-    Stall,
-    /// Sends junk and oversized messages.
-    Flood,
-    /// Switches among the others at random.
-    All,
 }
 
 impl Fault {

@@ -4,6 +4,7 @@ use crate::clock::{Clock, Ms};
 use crate::folder::NodeFolder;
 use crate::scenario::{Fault, FaultKind, Strategy};
 use anyhow::Result;
+use gridsum_liars::Score;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, OperatorSet, Slice};
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ pub struct Cues {
     slices: Slice,
     faults: Mutex<Vec<Fault>>,
     /// Lies that are not on record yet, by the position of their fault.
-    told: Mutex<BTreeMap<usize, u64>>,
+    told: Mutex<BTreeMap<usize, Score>>,
 }
 
 /// A `lie` fault that is in force.
@@ -80,9 +81,11 @@ impl Cues {
         })
     }
 
-    /// Adds to a fault's `lies_sent`.
-    pub fn count(&self, lie: &Lie, sent: u64) {
-        *self.told.lock().entry(lie.position).or_default() += sent;
+    /// Adds to a fault's `lies_sent` and `lies_heard`.
+    pub fn count(&self, lie: &Lie, score: Score) {
+        let mut told = self.told.lock();
+        let total = told.entry(lie.position).or_default();
+        *total = [*total, score].into_iter().sum();
     }
 
     fn active<T>(&self, pick: impl Fn(usize, &Fault) -> Option<T>) -> Vec<T> {
@@ -100,6 +103,6 @@ impl Cues {
         let faults = folder.read_faults()?;
         *self.faults.lock() = faults;
         let told = std::mem::take(&mut *self.told.lock());
-        Ok(told.into_iter().try_for_each(|(position, sent)| folder.count_lies(position, sent))?)
+        Ok(told.into_iter().try_for_each(|(position, score)| folder.add_score(position, score))?)
     }
 }

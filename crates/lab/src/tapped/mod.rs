@@ -4,15 +4,23 @@ mod cues;
 
 pub use cues::{Cues, Lie};
 
+use crate::clock::unix_ms;
 use crate::folder::NodeFolder;
-use crate::scenario::{Fault, FaultKind};
-use anyhow::{Context, Result, ensure};
+use crate::keys::Keys;
+use anyhow::{Context, Result};
+use gridsum_aggregator::Seat;
+use gridsum_liars::{Liar, Orders, TICK_MS};
+use gridsum_node::net::{Envelope, Transport};
 use gridsum_node::{Config, Tap};
+use gridsum_protocol::Operator;
+use gridsum_protocol::answer::Answer;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::keys::OperatorSecrets;
+use gridsum_protocol::keys::{OperatorSecrets, PublicKey};
+use gridsum_protocol::upload::Upload;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Runs a lab node until it is told to stop. Its `node.toml` must be in a [`NodeFolder`].
 pub fn serve(config_file: &Path) -> Result<()> {
@@ -23,25 +31,56 @@ pub fn serve(config_file: &Path) -> Result<()> {
         |path: &Path| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
     let committee = Committee::from_toml(&read(&config.committee)?)?;
     let secrets = OperatorSecrets::from_toml(&read(&config.key_file)?)?;
-    check_supported(&folder.read_faults()?)?;
+    let keys = Keys { seed: folder.read_seed()?, threshold: committee.threshold() };
     let cues = Cues::follow(folder, &committee, committee.identify(&secrets)?, config.worker)?;
-    gridsum_node::serve(&config, Arc::new(Actor { cues }))
+    let actor = Arc::new(Actor { cues, liar: Liar::new(keys.seed) });
+    let prompted = actor.clone();
+    std::thread::Builder::new().name("liar".into()).spawn(move || prompted.prompt(&keys.operators()))?;
+    gridsum_node::serve(&config, actor)
 }
 
-/// Fails if a lab node could not act out one of these faults.
-pub fn check_supported(faults: &[Fault]) -> Result<()> {
-    let lies = faults.iter().any(|fault| matches!(fault.kind, FaultKind::Lie(_)));
-    ensure!(!lies, "this build has no liars, so it cannot play a fault of kind \"lie\"");
-    Ok(())
-}
-
-/// Does what its cues say. Liars belong in the rest of [`Tap`], for as long as [`Cues::lies`] names a lie.
+/// Does what its cues say.
 struct Actor {
     cues: Arc<Cues>,
+    liar: Liar,
+}
+
+impl Actor {
+    /// Gives the liar the time and its orders, for ever. Where lies overlap, they take turns by the second.
+    fn prompt(&self, operators: &[OperatorSecrets]) {
+        let key = |liar: Operator| Some((liar, operators.get(liar.index())?.signing.clone()));
+        loop {
+            let (now, lies) = (unix_ms(), self.cues.lies());
+            let lie = (now as usize / 1000).checked_rem(lies.len()).map(|turn| lies[turn]);
+            let orders = lie.map(|lie| Orders {
+                strategy: lie.strategy,
+                keys: lie.liars.iter().filter_map(key).collect(),
+            });
+            let score = self.liar.tick(now, orders.as_ref());
+            lie.inspect(|lie| self.cues.count(lie, score));
+            std::thread::sleep(Duration::from_millis(TICK_MS));
+        }
+    }
 }
 
 impl Tap for Actor {
+    fn attach(&self, seat: &Arc<Seat>, transport: Arc<dyn Transport>) {
+        self.liar.attach(seat, transport);
+    }
+
     fn clock_offset_ms(&self) -> i64 {
         self.cues.skew_ms()
+    }
+
+    fn outbound(&self, to: &PublicKey, envelope: &Envelope) -> bool {
+        self.liar.outbound(to, envelope)
+    }
+
+    fn inbound(&self, from: &PublicKey, envelope: &Envelope) -> bool {
+        self.liar.inbound(from, envelope)
+    }
+
+    fn upload(&self, upload: &mut Upload) -> Vec<(u16, Answer)> {
+        self.liar.upload(upload)
     }
 }

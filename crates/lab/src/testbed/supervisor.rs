@@ -152,13 +152,17 @@ impl Supervisor {
         self.processes.iter_mut().for_each(Process::kill);
         let operators = self.processes.chunks(self.slices.into());
         let usage = |workers: &[Process]| workers.iter().fold(Usage::default(), |sum, w| sum + w.usage());
+        let score = |index: usize, fault: &Fault| {
+            let scores = self.processes.iter().map(|process| process.folder.score(index));
+            matches!(fault.kind, FaultKind::Lie(_)).then(|| scores.sum::<gridsum_liars::Score>())
+        };
         let struck = |(index, Tracked { fault, struck_ms, ended_ms, .. }): (usize, &Tracked)| Struck {
             kind: fault.kind.name(),
             nodes: fault.nodes.iter().map(|node| node.0).collect(),
             struck_s: struck_ms.map(seconds),
             ended_s: ended_ms.map(seconds),
-            lies_sent: matches!(fault.kind, FaultKind::Lie(_))
-                .then(|| self.processes.iter().map(|process| process.folder.lies_sent(index)).sum()),
+            lies_sent: score(index, fault).map(|score| score.sent),
+            lies_heard: score(index, fault).map(|score| score.heard),
         };
         let faults = self.faults.iter().enumerate().map(struck).collect();
         Ok(Accounts { aggregators: operators.map(usage).collect(), faults })

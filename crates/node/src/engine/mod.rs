@@ -20,6 +20,7 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::Finalization;
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
+use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519;
 use commonware_cryptography::sha256::{Digest, Sha256};
 use commonware_parallel::Sequential;
@@ -28,7 +29,8 @@ use commonware_runtime::buffer::paged::CacheRef;
 use commonware_utils::ordered::Set;
 use commonware_utils::{NZDuration, NZU16, NZUsize};
 use gridsum_aggregator::{Decision, Event, Seat};
-use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::lane::Scope;
 use gridsum_protocol::{Hash, wire};
 use std::collections::{BTreeMap, VecDeque};
@@ -37,7 +39,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
 /// A dead leader costs this long, and a stalling one twice as long. It allows for two syncs and a round trip.
-const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
+pub const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Simplex never lengthens its timeouts. If every leader has failed, links are slower than they allow, so the
 /// instance is restarted with twice as long, up to this many times.
 const DOUBLINGS_MAX: u32 = 6;
@@ -84,13 +86,10 @@ pub(crate) struct Stopped;
 
 impl<E: Runtime> Engine<E> {
     pub fn new(context: E, seat: &Seat, scope: Scope, outbox: Outbox) -> Self {
-        let workers =
-            seat.threshold().operators().filter_map(|operator| seat.committee.worker(operator, scope.slice));
-        let participants = Set::from_iter_dedup(workers.filter_map(|worker| public_key(&worker.link_key)));
-        let key = seat.secrets.signing.link_key(scope.slice);
-        let scheme = Scheme::signer(&namespace(&scope).0, participants.clone(), private_key(&key))
+        let scheme = voting_scheme(&seat.committee, &scope, &seat.secrets.signing)
             .expect("a seat's link key is in its committee file");
-        let (me, early) = (key.public(), BTreeMap::new());
+        let participants = scheme.participants().clone();
+        let (me, early) = (seat.secrets.signing.link_key(scope.slice).public(), BTreeMap::new());
         Self {
             context,
             scope,
@@ -269,6 +268,14 @@ fn decided(finalization: &Finalization<Scheme, Digest>) -> Event {
         proposal: Hash(finalization.proposal.payload.0),
         certificate: finalization.encode(),
     })
+}
+
+/// How the operator with this key signs and checks votes. `None` if it is not a member.
+pub fn voting_scheme(committee: &Committee, scope: &Scope, key: &SigningKey) -> Option<Scheme> {
+    let workers =
+        committee.threshold().operators().filter_map(|operator| committee.worker(operator, scope.slice));
+    let participants = Set::from_iter_dedup(workers.filter_map(|worker| public_key(&worker.link_key)));
+    Scheme::signer(&namespace(scope).0, participants, private_key(&key.link_key(scope.slice)))
 }
 
 /// Keeps the votes of each committee, interval and slice apart.

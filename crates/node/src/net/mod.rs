@@ -54,7 +54,7 @@ impl Envelope {
     }
 
     /// Votes run against timeouts, so they do not queue behind bulk.
-    fn is_urgent(&self) -> bool {
+    pub fn is_urgent(&self) -> bool {
         matches!(self, Self::Engine(..) | Self::Round(_, Message::Proposal(_)))
     }
 }

@@ -79,7 +79,7 @@ impl<E: Runtime> Worker<E> {
     /// Opens the disk and starts the worker's tasks. The handle ends only if one of them fails.
     pub async fn start(context: E, parts: Parts) -> Result<(Arc<Self>, Handle<()>), StoreError> {
         let Parts { seat, transport, cores, tuning, retention, tap } = parts;
-        tap.attach(transport.clone());
+        tap.attach(&seat, transport.clone());
         let (catch_up, messages) = mpsc::channel(64);
         let worker = Arc::new(Self {
             archive: Archive::open(context.child("archive")).await?,

@@ -1,0 +1,59 @@
+//! A lane of the liar's own making.
+
+use gridsum_aggregator::message::{RUN_BATCHES_MAX, RUN_ENTRIES_MAX};
+use gridsum_protocol::Operator;
+use gridsum_protocol::keys::SigningKey;
+use gridsum_protocol::lane::{Batch, Body, Head, Scope};
+
+/// Correctly signed batches that follow `base`.
+#[derive(Clone)]
+pub(crate) struct Branch {
+    pub author: Operator,
+    pub base: Head,
+    batches: Vec<(Head, Batch)>,
+}
+
+impl Branch {
+    pub fn new(author: Operator, base: Head) -> Self {
+        Self { author, base, batches: Vec::new() }
+    }
+
+    pub fn head(&self) -> Head {
+        self.batches.last().map_or(self.base, |(head, _)| *head)
+    }
+
+    pub fn push(&mut self, scope: &Scope, body: Body, key: &SigningKey) -> Batch {
+        let (batch, head) = Batch::sign(scope, self.author, self.head(), body, key);
+        self.batches.push((head, batch.clone()));
+        batch
+    }
+
+    pub fn contains(&self, head: &Head) -> bool {
+        self.position(head).is_some()
+    }
+
+    /// One message's worth after this many batches, oldest first.
+    pub fn run_after(&self, after: u32) -> Option<Vec<Batch>> {
+        Some(run(self.batches.get(after.checked_sub(self.base.batches)? as usize..)?.iter()))
+    }
+
+    /// One message's worth from `head` backwards.
+    pub fn run_before(&self, head: &Head) -> Option<Vec<Batch>> {
+        Some(run(self.batches[..=self.position(head)?].iter().rev()))
+    }
+
+    fn position(&self, head: &Head) -> Option<usize> {
+        let index = head.batches.checked_sub(self.base.batches + 1)? as usize;
+        (self.batches.get(index)?.0 == *head).then_some(index)
+    }
+}
+
+fn run<'a>(batches: impl Iterator<Item = &'a (Head, Batch)>) -> Vec<Batch> {
+    let mut entries = 0;
+    let has_room = |batch: &&Batch| {
+        let room = entries < RUN_ENTRIES_MAX;
+        entries += batch.body.entries();
+        room
+    };
+    batches.map(|(_, batch)| batch).take(RUN_BATCHES_MAX).take_while(has_room).cloned().collect()
+}

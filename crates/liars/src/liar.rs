@@ -1,0 +1,189 @@
+//! The tap: it hands each message to the strategy in force, and keeps the liar's story straight.
+
+use crate::Strategy;
+use crate::plot::Plot;
+use crate::scene::RUN_BATCHES;
+use crate::strategies::{Attack, Fate};
+use gridsum_aggregator::Seat;
+use gridsum_aggregator::message::Message;
+use gridsum_node::Tap;
+use gridsum_node::net::{Envelope, Transport};
+use gridsum_protocol::answer::Answer;
+use gridsum_protocol::keys::{PublicKey, SigningKey};
+use gridsum_protocol::lane::{Batch, Body};
+use gridsum_protocol::upload::Upload;
+use gridsum_protocol::{Interval, Operator, UnixMs};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::iter::Sum;
+use std::sync::Arc;
+
+/// How often [`Liar::tick`] is due.
+pub const TICK_MS: u64 = 20;
+
+/// One worker of one colluder. Without orders it changes nothing.
+pub struct Liar {
+    seed: u64,
+    state: Mutex<State>,
+}
+
+/// What to do, and with whom.
+#[derive(Clone, Debug)]
+pub struct Orders {
+    /// How to attack.
+    pub strategy: Strategy,
+    /// The signing key of every colluder, this one included.
+    pub keys: BTreeMap<Operator, SigningKey>,
+}
+
+/// What a liar has achieved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Score {
+    /// Messages invented, changed, delayed or withheld, and uploads answered falsely.
+    pub sent: u64,
+    /// Messages from honest peers which show that a lie reached them.
+    pub heard: u64,
+}
+
+impl Sum for Score {
+    fn sum<I: Iterator<Item = Self>>(scores: I) -> Self {
+        scores.fold(Self::default(), |a, b| Self { sent: a.sent + b.sent, heard: a.heard + b.heard })
+    }
+}
+
+#[derive(Default)]
+struct State {
+    links: Option<(Arc<Seat>, Arc<dyn Transport>)>,
+    active: Option<Active>,
+}
+
+struct Active {
+    strategy: Strategy,
+    attack: Box<dyn Attack>,
+    plot: Plot,
+}
+
+impl Liar {
+    /// Colluders should have the same seed, which is how they come to act together.
+    pub fn new(seed: u64) -> Self {
+        Self { seed, state: Mutex::default() }
+    }
+
+    /// Tells the liar the time and its orders, every [`TICK_MS`]. Returns the score since the last tick.
+    pub fn tick(&self, now: UnixMs, orders: Option<&Orders>) -> Score {
+        let State { links, active } = &mut *self.state.lock();
+        let stale = |active: &mut Active| orders.is_none_or(|orders| orders.strategy != active.strategy);
+        if let Some(ended) = active.take_if(stale) {
+            return ended.plot.score;
+        }
+        let (Some(orders), Some((seat, transport))) = (orders, links) else { return Score::default() };
+        let Active { attack, plot, .. } = active.get_or_insert_with(|| Active {
+            strategy: orders.strategy,
+            attack: orders.strategy.attack(),
+            plot: Plot::new(seat.clone(), transport.clone(), orders.keys.clone(), self.seed),
+        });
+        plot.advance(now);
+        attack.tick(plot);
+        std::mem::take(&mut plot.score)
+    }
+
+    /// Runs `act` if there are orders and `peer` is another operator's.
+    fn facing(&self, peer: &PublicKey, act: impl FnOnce(&mut Active, Operator) -> bool) -> bool {
+        let mut state = self.state.lock();
+        let Some(active) = &mut state.active else { return true };
+        active.plot.operator_of(peer).is_none_or(|peer| act(active, peer))
+    }
+}
+
+impl Tap for Liar {
+    fn attach(&self, seat: &Arc<Seat>, transport: Arc<dyn Transport>) {
+        *self.state.lock() = State { links: Some((seat.clone(), transport)), active: None };
+    }
+
+    fn outbound(&self, to: &PublicKey, envelope: &Envelope) -> bool {
+        self.facing(to, |active, to| active.outbound(to, envelope))
+    }
+
+    fn inbound(&self, from: &PublicKey, envelope: &Envelope) -> bool {
+        self.facing(from, |active, from| active.inbound(from, envelope))
+    }
+
+    fn upload(&self, upload: &mut Upload) -> Vec<(u16, Answer)> {
+        let Some(Active { attack, plot, .. }) = &mut self.state.lock().active else { return Vec::new() };
+        let answers = attack.upload(plot, upload);
+        plot.score.sent += u64::from(!answers.is_empty());
+        answers
+    }
+}
+
+impl Active {
+    /// Always sends the message itself, so that lies and truths stay in order.
+    fn outbound(&mut self, to: Operator, truth: &Envelope) -> bool {
+        let told = match truth {
+            Envelope::Round(interval, message) => self.retell(*interval, to, message),
+            other => vec![other.clone()],
+        };
+        self.plot.score.sent += u64::from(told.is_empty());
+        for envelope in told {
+            match self.attack.outbound(&mut self.plot, to, &envelope) {
+                Fate::Pass if envelope == *truth => self.plot.transmit(to, &envelope),
+                Fate::Pass => self.plot.lie(to, &envelope),
+                Fate::Swap(other) => self.plot.lie(to, &other),
+                Fate::Delay(ms) => self.plot.lie_later(ms, to, envelope),
+                Fate::Drop => self.plot.score.sent += 1,
+            }
+        }
+        false
+    }
+
+    /// Puts the lane that a peer is told in the place of the true one.
+    fn retell(&mut self, interval: Interval, to: Operator, message: &Message) -> Vec<Envelope> {
+        let (me, plot) = (self.plot.me, &mut self.plot);
+        let messages = match message {
+            Message::Status(status) => {
+                let mut status = status.clone();
+                status.heads[me.index()] = plot.scene(interval).begin(to, status.heads[me.index()]);
+                vec![Message::Status(status)]
+            }
+            Message::Batches(batches) => {
+                let told: Vec<Batch> = match &batches[..] {
+                    [batch] if plot.scene(interval).is_news(to, batch) => {
+                        let mut body = batch.body.clone();
+                        if let (Body::Seal(heads), Some(told)) = (&mut body, plot.scene(interval).branch(to))
+                        {
+                            heads[me.index()] = told.head();
+                        }
+                        let bodies = self.attack.retell(plot, interval, to, body);
+                        bodies.into_iter().filter_map(|body| plot.append(interval, to, body)).collect()
+                    }
+                    _ => batches.iter().filter(|b| plot.scene(interval).may_show(to, b)).cloned().collect(),
+                };
+                told.chunks(RUN_BATCHES).map(|run| Message::Batches(run.to_vec())).collect()
+            }
+            // The worker inside is honest enough to denounce its own operator.
+            Message::Fork(links) if plot.is_liar(links[0].author) => Vec::new(),
+            other => vec![other.clone()],
+        };
+        messages.into_iter().map(|message| Envelope::Round(interval, message)).collect()
+    }
+
+    fn inbound(&mut self, from: Operator, envelope: &Envelope) -> bool {
+        let plot = &mut self.plot;
+        plot.observe(from, envelope);
+        if !self.attack.inbound(plot, from, envelope) {
+            return false;
+        }
+        let Envelope::Round(interval, request) = envelope else { return true };
+        let Some(run) = plot.scenes.get(interval).and_then(|scene| scene.serve(from, request)) else {
+            return true;
+        };
+        let reply = Envelope::Round(*interval, Message::Batches(run));
+        match self.attack.outbound(plot, from, &reply) {
+            Fate::Pass => plot.transmit(from, &reply),
+            Fate::Swap(other) => plot.lie(from, &other),
+            Fate::Delay(ms) => plot.lie_later(ms, from, reply),
+            Fate::Drop => plot.score.sent += 1,
+        }
+        false
+    }
+}

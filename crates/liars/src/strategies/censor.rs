@@ -1,0 +1,61 @@
+//! Tries to keep every second meter out.
+//!
+//! It rejects their reports to their faces, fails them in its lane where it should pass them, and never
+//! serves them. Its seal, and its proposals, reach as little as they can.
+
+use super::{Attack, Fate};
+use crate::plot::Plot;
+use bytes::Bytes;
+use gridsum_aggregator::message::Message;
+use gridsum_node::net::Envelope;
+use gridsum_protocol::answer::{Answer, Verdict};
+use gridsum_protocol::lane::{Body, Slot};
+use gridsum_protocol::report::Report;
+use gridsum_protocol::upload::Upload;
+use gridsum_protocol::{Interval, Operator};
+
+pub(super) struct Censor;
+
+impl Attack for Censor {
+    fn upload(&mut self, plot: &mut Plot, upload: &Upload) -> Vec<(u16, Answer)> {
+        let excuses = [Verdict::Late, Verdict::Invalid, Verdict::Conflict];
+        let excuse = Answer::Verdict(excuses[upload.interval as usize % excuses.len()]);
+        let victims = (0..).zip(&upload.reports).filter(|(_, report)| is_victims(plot, report.as_ref()));
+        victims.map(|(position, _)| (position, excuse)).collect()
+    }
+
+    fn retell(&mut self, plot: &mut Plot, _: Interval, _: Operator, body: Body) -> Vec<Body> {
+        match body {
+            Body::Judged { passes, .. } if passes.is_empty() => Vec::new(),
+            Body::Judged { passes, .. } => {
+                let (fails, passes) = passes.into_iter().partition(|entry| is_victim(entry.slot));
+                vec![Body::Judged { passes, fails }]
+            }
+            Body::End => vec![Body::End],
+            Body::Seal(_) => vec![Body::Seal(plot.empty_heads())],
+        }
+    }
+
+    fn outbound(&mut self, plot: &mut Plot, to: Operator, envelope: &Envelope) -> Fate {
+        if let Some((interval, view)) = plot.as_lead(envelope) {
+            let seals = plot.seals_with(interval, &plot.empty_heads(), 2);
+            plot.propose(interval, view, to, seals);
+            return Fate::Drop;
+        }
+        let Envelope::Round(interval, Message::Reports { request, reports }) = envelope else {
+            return Fate::Pass;
+        };
+        let is_allowed =
+            |bytes: &&Bytes| !is_victims(plot, Report::decode(Bytes::clone(bytes)).ok().as_ref());
+        let reports = reports.iter().filter(is_allowed).cloned().collect();
+        Fate::Swap(Envelope::Round(*interval, Message::Reports { request: *request, reports }))
+    }
+}
+
+fn is_victim(slot: Slot) -> bool {
+    slot % 2 == 1
+}
+
+fn is_victims(plot: &Plot, report: Option<&Report>) -> bool {
+    report.and_then(|report| plot.seat.roll.slot(report.header().meter)).is_some_and(is_victim)
+}

@@ -1,0 +1,139 @@
+//! Sends junk as fast as the links take it: noise, damaged copies of real messages, extreme numbers, and
+//! well-formed messages far beyond their limits, each kind chosen to cost its receiver the most.
+
+use super::{Attack, Fate};
+use crate::plot::Plot;
+use bytes::Bytes;
+use gridsum_aggregator::message::{MESSAGE_BYTES_MAX, Message, Status};
+use gridsum_node::net::{ArchiveMessage, EngineChannel, Envelope};
+use gridsum_protocol::keys::{Endorsement, Signature};
+use gridsum_protocol::lane::{Batch, Body, Head, Proposal};
+use gridsum_protocol::sums::PartialSums;
+use gridsum_protocol::totals::{Publication, SignedSummary, Statement, Summary};
+use gridsum_protocol::{Hash, Interval, Operator, OperatorSet};
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt};
+
+/// Small messages for each tick and thousand meters. At the most they use up the links' own rate limit.
+const SMALL_PER_THOUSAND: usize = 2;
+const SMALL_MAX: usize = 70;
+const REQUEST: u32 = u32::MAX;
+
+#[derive(Default)]
+pub(super) struct Flood {
+    /// The large messages for an interval, made once.
+    large: Option<(Interval, Vec<Bytes>)>,
+}
+
+impl Attack for Flood {
+    fn tick(&mut self, plot: &mut Plot) {
+        let Some(interval) = plot.interval() else { return };
+        self.large.take_if(|(made_for, _)| *made_for != interval);
+        let (_, large) = self.large.get_or_insert_with(|| (interval, large(plot, interval)));
+        if let Some(bytes) = large.choose(&mut plot.rng) {
+            plot.lie_to_all(bytes.clone());
+        }
+        for _ in 0..(plot.meters() * SMALL_PER_THOUSAND / 1000).clamp(2, SMALL_MAX) {
+            let interval = interval.saturating_sub(plot.rng.random_range(0..2));
+            small(plot, interval).into_iter().for_each(|envelope| plot.lie_to_all(envelope.encode()));
+        }
+    }
+
+    fn outbound(&mut self, plot: &mut Plot, to: Operator, envelope: &Envelope) -> Fate {
+        if plot.rank(to) == 0 && !plot.is_liar(to) {
+            let mut bytes = envelope.encode().to_vec();
+            let position = plot.rng.random_range(0..bytes.len());
+            bytes[position] ^= 1 << plot.rng.random_range(0..8);
+            plot.lie_to_all(bytes.into());
+        }
+        Fate::Pass
+    }
+
+    /// Among the junk are requests that need an answer, which shows that the junk around them was read.
+    fn inbound(&mut self, plot: &mut Plot, _: Operator, envelope: &Envelope) -> bool {
+        let is_reply = matches!(envelope, Envelope::Round(_, Message::Reports { request: REQUEST, .. }));
+        plot.score.heard += u64::from(is_reply);
+        !is_reply
+    }
+}
+
+fn small(plot: &mut Plot, interval: Interval) -> Option<Envelope> {
+    let extremes = [0, 1, u32::MAX - 1, u32::MAX];
+    let mut extreme = || extremes[plot.rng.random_range(0..extremes.len())];
+    let (number, head) =
+        (extreme(), Head { batches: extreme(), entries: extreme(), digest: Hash::default() });
+    let (anyone, everyone) = (Operator(plot.rng.random_range(0..20)), OperatorSet(u16::MAX));
+    let heads = vec![head; plot.seat.threshold().size()];
+    let message = match plot.rng.random_range(0..12) {
+        0 => Message::Status(Status { heads, decided: true, sums: everyone, endorsements: everyone }),
+        1 => Message::Pull { author: anyone, after: number },
+        2 => Message::Trace { head, after: number },
+        3 => Message::Fetch { request: REQUEST, entries: vec![plot.phantom(number, 0)] },
+        4 => Message::Certificate(noise(plot, 400)),
+        5 => Message::Proposal(Proposal { seals: plot.seals_with(interval, &heads, 0), amendment: None }),
+        6 => {
+            let batch = unsigned(anyone, head, Body::Seal(heads));
+            let link = batch.link(&plot.seat.scope(interval));
+            Message::Fork(Box::new([link.clone(), link]))
+        }
+        7 => Message::Batches(vec![unsigned(anyone, Head::default(), Body::End)]),
+        8 => return plot.scene(interval).ballots.nullify(u64::MAX - u64::from(number)),
+        9 => {
+            let (view, digest) = (plot.rng.random_range(1..20), Hash(plot.rng.random()));
+            let ballots = &plot.scene(interval).ballots;
+            return ballots.support(&ballots.block(view, digest)).into_iter().next();
+        }
+        10 => {
+            let channels = [EngineChannel::Votes, EngineChannel::Certificates, EngineChannel::Repair];
+            return Some(Envelope::Engine(interval, *channels.choose(&mut plot.rng)?, noise(plot, 100)));
+        }
+        _ => return Some(Envelope::Archive(ArchiveMessage::WantList { interval, after: number })),
+    };
+    Some(Envelope::Round(interval, message))
+}
+
+fn large(plot: &mut Plot, interval: Interval) -> Vec<Bytes> {
+    let bytes = (plot.meters() * 50).clamp(4096, MESSAGE_BYTES_MAX - 4096);
+    let (everyone, junk) = (OperatorSet(u16::MAX), Hash::default());
+    let heads = vec![Head::default(); bytes / 40];
+    let messages = [
+        Message::Status(Status { heads, decided: false, sums: everyone, endorsements: everyone }),
+        Message::Fetch { request: 0, entries: vec![plot.phantom(0, 0); bytes / 36] },
+        Message::Reports { request: 1, reports: vec![noise(plot, 700); bytes / 704] },
+        Message::Certificate(noise(plot, bytes)),
+        Message::Sums(PartialSums::sign(plot.me, junk, vec![[[0; 32]; 2]; bytes / 64], plot.key())),
+    ];
+    let others = [
+        Envelope::Engine(interval, EngineChannel::Certificates, noise(plot, bytes)),
+        Envelope::Archive(ArchiveMessage::Holdings { below: 0, others: (0..bytes as u64 / 8).collect() }),
+        Envelope::Archive(ArchiveMessage::Totals(oversigned(plot, interval, bytes / 65))),
+    ];
+    let envelopes = messages.into_iter().map(|message| Envelope::Round(interval, message)).chain(others);
+    envelopes.map(|envelope| envelope.encode()).chain([noise(plot, bytes)]).collect()
+}
+
+/// Totals that are in order but for their signatures, each of which takes a full check to refuse.
+fn oversigned(plot: &Plot, interval: Interval, signatures: usize) -> Publication {
+    let summary = Summary {
+        committee: plot.seat.committee.fingerprint(),
+        epoch: plot.seat.committee.terms().epoch,
+        interval: interval + 1,
+        roster: plot.seat.roll.roster(),
+        amendment: None,
+        statements: 0,
+        root: Statement::root(&[]),
+    };
+    let endorsement = Endorsement { operator: plot.me, signature: plot.key().sign(&Hash::default()) };
+    let signed = SignedSummary { summary, signatures: vec![endorsement; signatures] };
+    Publication { signed, statements: Vec::new() }
+}
+
+fn unsigned(author: Operator, previous: Head, body: Body) -> Batch {
+    Batch { author, previous, body, signature: Signature([1; 64]) }
+}
+
+fn noise(plot: &mut Plot, length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    plot.rng.fill_bytes(&mut bytes);
+    bytes.into()
+}

@@ -1,0 +1,107 @@
+//! The ways to attack, one to a file.
+
+mod ack_and_drop;
+mod all;
+mod bad_sums;
+mod censor;
+mod equivocate;
+mod flood;
+mod phantom;
+mod probe;
+mod stall;
+
+use crate::plot::Plot;
+use gridsum_node::net::Envelope;
+use gridsum_protocol::answer::Answer;
+use gridsum_protocol::lane::Body;
+use gridsum_protocol::upload::Upload;
+use gridsum_protocol::{Interval, Operator};
+use serde::{Deserialize, Serialize};
+
+/// How liars attack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Strategy {
+    /// Tells each peer a different story.
+    Equivocate,
+    /// Sends wrong partial sums and totals.
+    BadSums,
+    /// Acks every reading, then denies holding any.
+    AckAndDrop,
+    /// Tries to keep half of the meters out.
+    Censor,
+    /// Claims readings that it never serves, or that no meter signed.
+    Phantom,
+    /// Asks for shares and sums of sets that were never agreed.
+    Probe,
+    /// Does everything just before its timeout.
+    Stall,
+    /// Sends junk and oversized messages.
+    Flood,
+    /// Switches among the others at random.
+    All,
+}
+
+impl Strategy {
+    /// Every strategy but [`Self::All`].
+    pub const PURE: [Self; 8] = [
+        Self::Equivocate,
+        Self::BadSums,
+        Self::AckAndDrop,
+        Self::Censor,
+        Self::Phantom,
+        Self::Probe,
+        Self::Stall,
+        Self::Flood,
+    ];
+
+    pub(crate) fn attack(self) -> Box<dyn Attack> {
+        match self {
+            Self::Equivocate => Box::<equivocate::Equivocate>::default(),
+            Self::BadSums => Box::new(bad_sums::BadSums),
+            Self::AckAndDrop => Box::new(ack_and_drop::AckAndDrop),
+            Self::Censor => Box::new(censor::Censor),
+            Self::Phantom => Box::<phantom::Phantom>::default(),
+            Self::Probe => Box::<probe::Probe>::default(),
+            Self::Stall => Box::new(stall::Stall),
+            Self::Flood => Box::<flood::Flood>::default(),
+            Self::All => Box::<all::All>::default(),
+        }
+    }
+}
+
+/// A strategy's hooks. Each defaults to the truth.
+pub(crate) trait Attack: Send {
+    /// Acts unprompted.
+    fn tick(&mut self, _plot: &mut Plot) {}
+
+    /// What one peer is told in the place of the true lane's next batch.
+    fn retell(&mut self, _plot: &mut Plot, _interval: Interval, _to: Operator, body: Body) -> Vec<Body> {
+        vec![body]
+    }
+
+    /// Decides what becomes of a message, once the lane in it has been retold.
+    fn outbound(&mut self, _plot: &mut Plot, _to: Operator, _envelope: &Envelope) -> Fate {
+        Fate::Pass
+    }
+
+    /// Whether a message is to be dealt with as usual.
+    fn inbound(&mut self, _plot: &mut Plot, _from: Operator, _envelope: &Envelope) -> bool {
+        true
+    }
+
+    /// Answers reports before the worker inside can.
+    fn upload(&mut self, _plot: &mut Plot, _upload: &Upload) -> Vec<(u16, Answer)> {
+        Vec::new()
+    }
+}
+
+/// What becomes of a message on its way out.
+#[expect(clippy::large_enum_variant, reason = "it is only ever returned")]
+pub(crate) enum Fate {
+    Pass,
+    Drop,
+    Swap(Envelope),
+    /// By this many milliseconds.
+    Delay(u64),
+}
