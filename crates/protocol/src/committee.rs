@@ -116,11 +116,20 @@ impl Committee {
         endorsements.iter().take(self.threshold.size()).filter(valid).map(|e| e.operator).collect()
     }
 
+    /// Checks the committee file for the next epoch.
+    pub fn succeeded_by(&self, file: &CommitteeFile) -> Result<Self, CommitteeError> {
+        file.terms.may_follow(self)?;
+        Self::new(file.clone())
+    }
+
+    /// The member that signs with this key.
+    pub fn operator_of(&self, key: &PublicKey) -> Option<Operator> {
+        self.threshold.operators().find(|operator| self.member(*operator).is_some_and(|m| m.key == *key))
+    }
+
     /// Finds the member whose secrets these are, and checks each against its public key.
     pub fn identify(&self, secrets: &OperatorSecrets) -> Result<Operator, CommitteeError> {
-        let key = secrets.signing.public();
-        let mine = |operator: &Operator| self.member(*operator).is_some_and(|member| member.key == key);
-        let me = self.threshold.operators().find(mine).ok_or(CommitteeError::Stranger)?;
+        let me = self.operator_of(&secrets.signing.public()).ok_or(CommitteeError::Stranger)?;
         let expected = self.terms().keys_by_coalition(self.threshold).filter(|(set, _)| !set.contains(me));
         let held = secrets.coalitions.iter().map(|(set, secret)| (*set, secret.public()));
         if held.eq(expected) { Ok(me) } else { Err(CommitteeError::WrongSecrets(me)) }

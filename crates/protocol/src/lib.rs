@@ -5,11 +5,16 @@
 //! [`answer`], which the meter keeps as a [`receipt`]; a decision fixes the inclusion [`list`]; operators
 //! exchange [`sums`] and sign the [`totals`]. Whoever cheats on the way leaves [`evidence`].
 //!
+//! The terms change by [`amendment`]. Anyone can verify their [`history`], or only the [`charter`] of committees.
+//!
 //! Messages are encoded with Borsh (see [`wire`]). Nothing here does I/O.
 
+pub mod amendment;
 pub mod answer;
+pub mod charter;
 pub mod committee;
 pub mod evidence;
+pub mod history;
 pub mod keys;
 pub mod lane;
 pub mod list;

@@ -1,5 +1,6 @@
 //! The roster: which meters there are, their keys, and where they belong.
 
+use crate::amendment::RosterChange;
 use crate::wire::{self, DecodeError};
 use crate::{Hash, MeterId};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -54,8 +55,35 @@ impl Roster {
         if !meters_sorted || !districts.is_sorted_by(|a, b| a.name < b.name) {
             return Err(DecodeError::Malformed("the roster is out of order".into()).into());
         }
-        let digests: Vec<_> = districts.iter().map(|d| wire::digest("gridsum/1 district", d)).collect();
-        Ok(Self { digest: wire::digest("gridsum/1 roster", &digests), districts })
+        Ok(Self::named(districts))
+    }
+
+    /// The roster after these changes. A district that is left empty goes.
+    ///
+    /// Operators adopt changes without a roster at hand, so this cannot fail: whatever lies past the limits
+    /// on districts and meters is left out. Always start from the first roster, so that all leave out the same.
+    pub fn amended<'a>(self, changes: impl IntoIterator<Item = &'a RosterChange>) -> Self {
+        let mut changed = BTreeMap::new();
+        for change in changes {
+            changed.extend(change.remove.iter().map(|meter| (*meter, None)));
+            changed.extend(change.enrolments().map(|(name, e)| (e.meter, Some((name, *e)))));
+        }
+        if changed.is_empty() {
+            return self;
+        }
+        let mut by_name: BTreeMap<_, _> = self.districts.into_iter().map(|d| (d.name, d.meters)).collect();
+        by_name.values_mut().for_each(|meters| meters.retain(|e| !changed.contains_key(&e.meter)));
+        for (name, enrolment) in changed.into_values().flatten() {
+            by_name.entry(name.to_owned()).or_default().push(enrolment);
+        }
+        let mut room = METERS_MAX;
+        let district = |(name, mut meters): (String, Vec<Enrolment>)| {
+            meters.sort_by_key(|enrolment| enrolment.meter);
+            meters.truncate(room);
+            room -= meters.len();
+            (!meters.is_empty()).then_some(District { name, meters })
+        };
+        Self::named(by_name.into_iter().filter_map(district).take(DISTRICTS_MAX).collect())
     }
 
     /// Reads a roster file.
@@ -82,6 +110,11 @@ impl Roster {
     pub fn find(&self, meter: MeterId) -> Option<(usize, &Enrolment)> {
         self.districts.iter().enumerate().find_map(|(index, district)| Some((index, district.find(meter)?)))
     }
+
+    fn named(districts: Vec<District>) -> Self {
+        let digests: Vec<_> = districts.iter().map(|d| wire::digest("gridsum/1 district", d)).collect();
+        Self { digest: wire::digest("gridsum/1 roster", &digests), districts }
+    }
 }
 
 /// One district and its meters.
@@ -94,6 +127,11 @@ pub struct District {
 }
 
 impl District {
+    /// Each meter, with this district's name.
+    pub fn enrolments(&self) -> impl Iterator<Item = (&str, &Enrolment)> {
+        self.meters.iter().map(|enrolment| (self.name.as_str(), enrolment))
+    }
+
     /// Finds a meter of this district.
     pub fn find(&self, meter: MeterId) -> Option<&Enrolment> {
         self.meters.binary_search_by_key(&meter, |e| e.meter).ok().map(|position| &self.meters[position])
@@ -111,6 +149,11 @@ pub struct Enrolment {
     pub signing_key: Point,
     /// Its half of each Diffie-Hellman exchange.
     pub exchange_key: Point,
+}
+
+impl Enrolment {
+    /// The length of its encoding.
+    pub const BYTES: usize = 73;
 }
 
 /// The range of a meter's readings, in net Wh an interval.

@@ -5,6 +5,7 @@
 mod committee;
 mod decoders;
 mod evidence;
+mod history;
 mod receipts;
 mod totals;
 mod vectors;

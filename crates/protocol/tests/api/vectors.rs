@@ -2,6 +2,7 @@
 //!
 //! After a deliberate change of format, run with `GRIDSUM_WRITE_VECTORS=1` and review the difference.
 
+use crate::history::{change, enrolment};
 use crate::world::{FACTORY, INTERVAL, World, class, secret, some_hash};
 use gridsum_crypto::pad::ExchangeSecret;
 use gridsum_crypto::{Commitments, Point, Scalar, Share, commit, open, scalar_to_i64};
@@ -185,6 +186,29 @@ fn publication() {
             "total": publication.total(0),
             "entries": Value::from_iter(listed(&reports).iter().map(|entry| hex(wire::encode(entry)))),
             "stubs": Value::from_iter(reports.iter().map(|report| hex(wire::encode(report.stub())))),
+        }),
+    );
+}
+
+#[test]
+fn amendments() {
+    let world = World::new(7);
+    let mut history = world.history();
+    let changes = vec![change(&[55], &[("Øvre Dal", enrolment(1))]), world.successor(4).handing_over()];
+    let adoption = world.adopt(INTERVAL, history.next_place(), changes);
+    history.extend(adoption.clone()).unwrap();
+    let amendments = history
+        .amendments()
+        .map(|a| json!({ "bytes": hex(wire::encode_versioned(a)), "digest": a.digest() }));
+    let holds_from = history.holds_from(&adoption);
+    pin(
+        "amendments",
+        json!({
+            "amendments": Value::from_iter(amendments),
+            "adoption_bytes": hex(wire::encode_versioned(&adoption)),
+            "handover": history.charter().handover(1),
+            "holds_from": holds_from,
+            "roster": history.roster_at(world.roster, holds_from).digest(),
         }),
     );
 }

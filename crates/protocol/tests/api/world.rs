@@ -22,7 +22,7 @@ pub struct World {
     pub rehearsal: Rehearsal,
     pub committee: Committee,
     pub roster: Roster,
-    recipient: Recipient,
+    pub recipient: Recipient,
 }
 
 impl World {

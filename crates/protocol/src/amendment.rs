@@ -1,0 +1,195 @@
+//! An amendment: a change to the roster, or the next committee, as the utility signs it.
+//!
+//! Amendments form one hash chain that starts at the first committee file. So a signature is good for one place
+//! in one deployment's history, and a decision that names an amendment adopts all that lead up to it.
+
+use crate::committee::{Committee, CommitteeError, CommitteeFile};
+use crate::keys::{Signature, SigningKey};
+use crate::roster::{DISTRICT_NAME_MAX, District, Enrolment};
+use crate::totals::TotalsError;
+use crate::{Hash, MeterId, wire};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// No amendment's encoding is longer, so that each fits in one message between workers.
+pub const AMENDMENT_BYTES_MAX: usize = 3 << 19;
+/// The most amendments that may wait to be adopted, and so that one decision can adopt: 2.5 million rows.
+pub const RUN_AMENDMENTS_MAX: usize = 128;
+/// What the rows of one amendment may take.
+const ROWS_BYTES_MAX: usize = AMENDMENT_BYTES_MAX - 1024;
+
+/// One signed link of the chain. Whether the signature is the utility's is still to be checked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(init = name)]
+pub struct Amendment {
+    place: Place,
+    change: Change,
+    signature: Signature,
+    #[borsh(skip)]
+    digest: Hash,
+}
+
+impl Amendment {
+    /// Signs a change for a place in the chain.
+    pub fn sign(place: Place, change: Change, utility: &SigningKey) -> Self {
+        let digest = Self::digest_of(&place, &change);
+        Self { place, change, signature: utility.sign(&digest), digest }
+    }
+
+    /// Puts together an amendment that was signed earlier.
+    pub fn new(place: Place, change: Change, signature: Signature) -> Self {
+        Self { digest: Self::digest_of(&place, &change), place, change, signature }
+    }
+
+    /// Names it in a decision, and in the amendment after it.
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    /// Where it belongs.
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    /// Where the one after it belongs.
+    pub fn next_place(&self) -> Place {
+        Place { sequence: self.place.sequence.saturating_add(1), previous: self.digest }
+    }
+
+    /// What it does.
+    pub fn change(&self) -> &Change {
+        &self.change
+    }
+
+    /// The utility's signature on the digest.
+    pub fn signature(&self) -> Signature {
+        self.signature
+    }
+
+    /// Checks all but its place, given the newest committee that has been adopted. Returns the next committee,
+    /// if it brings one. A full list of meters takes a fifth of a second.
+    pub fn check(&self, newest: &Committee) -> Result<Option<Committee>, AmendmentError> {
+        self.check_signature(newest)?;
+        if wire::encode(self).len() >= AMENDMENT_BYTES_MAX {
+            return Err(AmendmentError::TooLong);
+        }
+        match &self.change {
+            Change::Roster(change) => change.check().map(|()| None),
+            Change::Committee(file) => Ok(Some(newest.succeeded_by(file)?)),
+        }
+    }
+
+    pub(crate) fn check_signature(&self, newest: &Committee) -> Result<(), AmendmentError> {
+        let signed = newest.terms().utility.verify(&self.digest, &self.signature);
+        if signed { Ok(()) } else { Err(AmendmentError::Unsigned) }
+    }
+
+    fn digest_of(place: &Place, change: &Change) -> Hash {
+        wire::digest("gridsum/1 amendment", &(place, change))
+    }
+
+    fn name(&mut self) {
+        self.digest = Self::digest_of(&self.place, &self.change);
+    }
+}
+
+/// A place in the chain.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize,
+)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Place {
+    /// How many amendments come before.
+    pub sequence: u64,
+    /// The digest of the one before, or at the start the first committee's fingerprint.
+    pub previous: Hash,
+}
+
+/// What an amendment does.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    /// Changes the roster.
+    Roster(RosterChange),
+    /// Hands over to the next epoch's committee.
+    Committee(Box<CommitteeFile>),
+}
+
+/// Removals, and then enrolments. Any change applies to any roster, so operators need none to vote on one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RosterChange {
+    /// Meters that leave, if they are enrolled.
+    pub remove: Vec<MeterId>,
+    /// Meters that join these districts. One that is enrolled already gets its new district, class and keys.
+    pub enrol: Vec<District>,
+}
+
+impl RosterChange {
+    /// Cuts a change of any size into pieces that each fit an amendment. Enrolments should be in order of district.
+    pub fn split<'a>(remove: &[MeterId], enrol: impl IntoIterator<Item = (&'a str, Enrolment)>) -> Vec<Self> {
+        let removals = remove.chunks(ROWS_BYTES_MAX / size_of::<MeterId>());
+        let mut pieces: Vec<_> =
+            removals.map(|chunk| Self { remove: chunk.to_vec(), enrol: Vec::new() }).collect();
+        let mut room = pieces.last().map_or(0, |piece| ROWS_BYTES_MAX - size_of_val(&piece.remove[..]));
+        let mut piece = pieces.pop().unwrap_or_default();
+        for (name, enrolment) in enrol {
+            let district_bytes = 8 + name.len();
+            if room < district_bytes + Enrolment::BYTES {
+                pieces.push(std::mem::take(&mut piece));
+                room = ROWS_BYTES_MAX;
+            }
+            room -= Enrolment::BYTES;
+            if let Some(district) = piece.enrol.last_mut().filter(|district| district.name == name) {
+                district.meters.push(enrolment);
+            } else {
+                room = room.saturating_sub(district_bytes);
+                piece.enrol.push(District { name: name.to_owned(), meters: vec![enrolment] });
+            }
+        }
+        pieces.push(piece);
+        pieces.retain(|piece| *piece != Self::default());
+        pieces
+    }
+
+    /// Each meter that is enrolled, with its district.
+    pub fn enrolments(&self) -> impl Iterator<Item = (&str, &Enrolment)> {
+        self.enrol.iter().flat_map(District::enrolments)
+    }
+
+    fn check(&self) -> Result<(), AmendmentError> {
+        if self.enrol.iter().any(|district| !(1..=DISTRICT_NAME_MAX).contains(&district.name.len())) {
+            return Err(AmendmentError::DistrictName);
+        }
+        match self.enrolments().find(|(_, e)| !e.signing_key.is_usable() || !e.exchange_key.is_usable()) {
+            Some((_, enrolment)) => Err(AmendmentError::UnusableKey(enrolment.meter)),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Why an amendment, or the claim that it was adopted, is refused.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AmendmentError {
+    /// Not the utility's.
+    #[error("the amendment is not signed with the utility's key")]
+    Unsigned,
+    /// Old, early, or from another deployment.
+    #[error("the amendment does not follow the {0} that this committee has adopted; sign the change again")]
+    OutOfPlace(u64),
+    /// Over [`AMENDMENT_BYTES_MAX`].
+    #[error("an amendment is under {AMENDMENT_BYTES_MAX} bytes; split it")]
+    TooLong,
+    /// Empty or overlong.
+    #[error("a district's name must be 1 to {DISTRICT_NAME_MAX} bytes long")]
+    DistrictName,
+    /// Not a group element, or the identity.
+    #[error("a key of meter {0} is unusable")]
+    UnusableKey(MeterId),
+    /// Not a committee that can come next.
+    #[error("the next committee file cannot be used: {0}")]
+    Committee(#[from] CommitteeError),
+    /// The totals that are said to adopt it do not verify.
+    #[error("the proof of adoption is bad: {0}")]
+    Proof(#[from] TotalsError),
+    /// They verify, and say something else.
+    #[error("the signed totals do not adopt this amendment")]
+    NotAdopted,
+}

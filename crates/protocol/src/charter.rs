@@ -1,0 +1,97 @@
+//! The charter: which committee is in charge of which interval, as anyone can verify from one committee file.
+
+use crate::Interval;
+use crate::amendment::{Amendment, AmendmentError, Change, Place};
+use crate::committee::{Committee, CommitteeFile};
+use crate::keys::Signature;
+use crate::totals::SignedSummary;
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A trusted committee, and each that has been proved to come after it. There may be later ones still.
+#[derive(Clone, Debug)]
+pub struct Charter {
+    trusted: Arc<Committee>,
+    later: Vec<Epoch>,
+}
+
+#[derive(Clone, Debug)]
+struct Epoch {
+    from: Interval,
+    committee: Arc<Committee>,
+    handover: Arc<Handover>,
+}
+
+impl Charter {
+    /// Starts from a committee of any epoch. Nothing from before that epoch will verify.
+    pub fn new(trusted: Arc<Committee>) -> Self {
+        Self { trusted, later: Vec::new() }
+    }
+
+    /// Adds the next epoch.
+    pub fn extend(&mut self, handover: Handover) -> Result<(), AmendmentError> {
+        let (newest, summary) = (self.newest(), &handover.adoption.summary);
+        let change = Change::Committee(Box::new(handover.committee.clone()));
+        let amendment = Amendment::new(handover.place, change, handover.signature);
+        handover.adoption.verify(newest)?;
+        if summary.amendment != Some(amendment.digest()) || !self.is_newest_in_charge(summary.interval) {
+            return Err(AmendmentError::NotAdopted);
+        }
+        amendment.check_signature(newest)?;
+        let committee = Arc::new(newest.succeeded_by(&handover.committee)?);
+        let from = summary.interval.saturating_add(newest.terms().notice_intervals);
+        self.later.push(Epoch { from, committee, handover: Arc::new(handover) });
+        Ok(())
+    }
+
+    /// The committee in charge of an interval.
+    pub fn committee_at(&self, interval: Interval) -> &Arc<Committee> {
+        let epoch = self.later.iter().rev().find(|epoch| epoch.from <= interval);
+        epoch.map_or(&self.trusted, |epoch| &epoch.committee)
+    }
+
+    /// The committee that this charter starts from.
+    pub fn trusted(&self) -> &Arc<Committee> {
+        &self.trusted
+    }
+
+    /// The last committee that was adopted. Its time may not have come yet.
+    pub fn newest(&self) -> &Arc<Committee> {
+        self.committee_at(Interval::MAX)
+    }
+
+    /// Only the newest committee can adopt another, so each handover is signed by the committee just before it.
+    pub fn is_newest_in_charge(&self, interval: Interval) -> bool {
+        self.later.last().is_none_or(|epoch| epoch.from <= interval)
+    }
+
+    /// Each committee, oldest first, with its first interval. The trusted one's is given as 0.
+    pub fn epochs(&self) -> impl DoubleEndedIterator<Item = (Interval, &Arc<Committee>)> {
+        [(0, &self.trusted)].into_iter().chain(self.later.iter().map(|epoch| (epoch.from, &epoch.committee)))
+    }
+
+    /// The proof of each epoch after the trusted one.
+    pub fn handovers(&self) -> impl Iterator<Item = &Handover> {
+        self.later.iter().map(|epoch| &*epoch.handover)
+    }
+
+    /// The proof of one epoch.
+    pub fn handover(&self, epoch: u32) -> Option<&Handover> {
+        self.handovers().find(|handover| handover.committee.terms.epoch == epoch)
+    }
+}
+
+/// Proof that a committee handed over to the next. It is all that a meter needs to know of the amendments.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Handover {
+    /// The amendment's place.
+    pub place: Place,
+    /// The next committee.
+    pub committee: CommitteeFile,
+    /// The utility's, on the amendment.
+    pub signature: Signature,
+    /// The old committee's summary that names the amendment.
+    pub adoption: SignedSummary,
+}

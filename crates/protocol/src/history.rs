@@ -1,0 +1,115 @@
+//! The history: every amendment that has been adopted, with the proof.
+//!
+//! An honest operator votes for an amendment in interval `k` only once it has the totals of all intervals before
+//! `k`, and only if the amendment then continues the chain. So none is adopted twice and no two rivals both are,
+//! and a quorum's signatures on one summary prove an adoption with no need to see any other interval.
+
+use crate::Interval;
+use crate::amendment::{Amendment, AmendmentError, Change, Place};
+use crate::charter::{Charter, Handover};
+use crate::committee::Committee;
+use crate::roster::Roster;
+use crate::totals::SignedSummary;
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::Arc;
+
+/// The amendments since the first committee file. There may be later ones still. Clones share them.
+#[derive(Clone, Debug)]
+pub struct History {
+    charter: Charter,
+    adoptions: Vec<Arc<Adoption>>,
+}
+
+impl History {
+    /// The history of a deployment that has had no amendment, given its committee of epoch 0.
+    pub fn new(first: Arc<Committee>) -> Self {
+        Self { charter: Charter::new(first), adoptions: Vec::new() }
+    }
+
+    /// Adds the next adoption. The quorum that signed it answers for the rows inside.
+    pub fn extend(&mut self, adoption: Arc<Adoption>) -> Result<(), AmendmentError> {
+        let summary = &adoption.proof.summary;
+        adoption.proof.verify(self.charter.committee_at(summary.interval))?;
+        let mut place = self.next_place();
+        for amendment in &adoption.amendments {
+            if amendment.place() != place {
+                return Err(AmendmentError::OutOfPlace(self.next_place().sequence));
+            }
+            amendment.check_signature(self.charter.newest())?;
+            place = amendment.next_place();
+        }
+        let (last, others) = adoption.amendments.split_last().ok_or(AmendmentError::NotAdopted)?;
+        if summary.amendment != Some(last.digest())
+            || self.adoptions.last().is_some_and(|before| before.interval() >= summary.interval)
+            || others.iter().any(|amendment| matches!(amendment.change(), Change::Committee(_)))
+        {
+            return Err(AmendmentError::NotAdopted);
+        }
+        if let Change::Committee(file) = last.change() {
+            let (place, signature, adoption) = (last.place(), last.signature(), adoption.proof.clone());
+            self.charter.extend(Handover { place, committee: (**file).clone(), signature, adoption })?;
+        }
+        self.adoptions.push(adoption);
+        Ok(())
+    }
+
+    /// The committees.
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    /// The adoptions, oldest first.
+    pub fn adoptions(&self) -> &[Arc<Adoption>] {
+        &self.adoptions
+    }
+
+    /// The amendments, oldest first.
+    pub fn amendments(&self) -> impl DoubleEndedIterator<Item = &Arc<Amendment>> {
+        self.adoptions.iter().flat_map(|adoption| &adoption.amendments)
+    }
+
+    /// Where the next amendment belongs.
+    pub fn next_place(&self) -> Place {
+        let start = Place { sequence: 0, previous: self.charter.trusted().fingerprint() };
+        self.amendments().next_back().map_or(start, |last| last.next_place())
+    }
+
+    /// The first interval in which an adoption holds.
+    pub fn holds_from(&self, adoption: &Adoption) -> Interval {
+        adoption.interval().saturating_add(self.charter.trusted().terms().notice_intervals)
+    }
+
+    /// The first interval that has the same committee and roster as this one. It names their term.
+    pub fn term_of(&self, interval: Interval) -> Interval {
+        self.in_force(interval).last().map_or(0, |adoption| self.holds_from(adoption))
+    }
+
+    /// The roster of an interval, given the first.
+    pub fn roster_at(&self, first: Roster, interval: Interval) -> Roster {
+        let amendments = self.in_force(interval).iter().flat_map(|adoption| &adoption.amendments);
+        first.amended(amendments.filter_map(|amendment| match amendment.change() {
+            Change::Roster(change) => Some(change),
+            Change::Committee(_) => None,
+        }))
+    }
+
+    fn in_force(&self, interval: Interval) -> &[Arc<Adoption>] {
+        &self.adoptions[..self.adoptions.partition_point(|adoption| self.holds_from(adoption) <= interval)]
+    }
+}
+
+/// What one interval's decision adopted.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Adoption {
+    /// The interval's summary, which names the last amendment.
+    pub proof: SignedSummary,
+    /// In order. Only the last may bring a committee.
+    pub amendments: Vec<Arc<Amendment>>,
+}
+
+impl Adoption {
+    /// The interval.
+    pub fn interval(&self) -> Interval {
+        self.proof.summary.interval
+    }
+}

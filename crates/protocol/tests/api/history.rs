@@ -1,0 +1,163 @@
+//! Amendments count only when the utility signed them and the committee in charge adopted them.
+
+use crate::world::{World, class, secret};
+use gridsum_crypto::Point;
+use gridsum_protocol::amendment::{
+    AMENDMENT_BYTES_MAX, Amendment, AmendmentError, Change, Place, RosterChange,
+};
+use gridsum_protocol::charter::Charter;
+use gridsum_protocol::committee::CommitteeError;
+use gridsum_protocol::history::{Adoption, History};
+use gridsum_protocol::keys::SigningKey;
+use gridsum_protocol::roster::{Class, DISTRICTS_MAX, Enrolment, Roster};
+use gridsum_protocol::totals::{SignedSummary, Summary, TotalsError};
+use gridsum_protocol::{Interval, MeterId, wire};
+use std::sync::Arc;
+
+impl World {
+    pub fn history(&self) -> History {
+        History::new(Arc::new(self.committee.clone()))
+    }
+
+    /// The next epoch, with other operators and the same utility.
+    pub fn successor(&self, size: usize) -> Self {
+        let mut next = Self::new(size);
+        let terms = &mut next.rehearsal.terms;
+        (terms.epoch, terms.previous) = (self.committee.terms().epoch + 1, self.committee.fingerprint());
+        terms.utility = self.rehearsal.utility.public();
+        next.rehearsal.utility = self.rehearsal.utility.clone();
+        Self { committee: next.rehearsal.sign().unwrap(), ..next }
+    }
+
+    pub fn handing_over(&self) -> Change {
+        Change::Committee(Box::new(self.committee.file().clone()))
+    }
+
+    /// The utility signs the changes from `place` on, and this committee adopts them.
+    pub fn adopt(&self, interval: Interval, mut place: Place, changes: Vec<Change>) -> Arc<Adoption> {
+        let sign = |change| {
+            let amendment = Amendment::sign(place, change, &self.rehearsal.utility);
+            place = amendment.next_place();
+            Arc::new(amendment)
+        };
+        let amendments = changes.into_iter().map(sign).collect();
+        let (epoch, amendment) = (self.committee.terms().epoch, Some(place.previous));
+        let summary = Summary { epoch, interval, amendment, ..self.publish(Vec::new()).signed.summary };
+        let quorum = self.threshold().operators().take(self.threshold().quorum());
+        let signatures = quorum.map(|operator| self.endorse(operator, &summary)).collect();
+        Arc::new(Adoption { proof: SignedSummary { summary, signatures }, amendments })
+    }
+}
+
+pub fn enrolment(meter: MeterId) -> Enrolment {
+    secret(meter).enrolment(meter, class(meter))
+}
+
+pub fn change(remove: &[MeterId], enrol: &[(&str, Enrolment)]) -> Change {
+    Change::Roster(RosterChange::split(remove, enrol.iter().copied()).remove(0))
+}
+
+#[test]
+fn a_roster_change_holds_once_the_notice_has_run() {
+    let world = World::new(7);
+    let mut history = world.history();
+    let upgraded = Enrolment { class: Class::Industrial, ..secret(99).enrolment(3, Class::Household) };
+    let changes = vec![
+        change(&[53, 54, 55], &[("New", enrolment(60)), ("New", enrolment(1))]),
+        change(&[60], &[("Harbour", upgraded)]),
+    ];
+    history.extend(world.adopt(3, history.next_place(), changes)).unwrap();
+    assert_eq!([14, 15, 99].map(|interval| history.term_of(interval)), [0, 15, 15]);
+    assert_eq!(history.roster_at(world.roster.clone(), 14), world.roster);
+    let stayers = (2..=52).map(|meter| ("Harbour", if meter == 3 { upgraded } else { enrolment(meter) }));
+    let expected = Roster::new(stayers.chain([("New", enrolment(1))])).unwrap();
+    assert_eq!(history.roster_at(world.roster.clone(), 15), expected);
+}
+
+#[test]
+fn an_amendment_is_refused_unless_signed_in_place_and_adopted() {
+    let (world, other) = (World::new(7), World::new(4));
+    let (history, removal) = (world.history(), || vec![change(&[1], &[])]);
+    let (place, refusal) = (history.next_place(), |adoption| history.clone().extend(adoption).unwrap_err());
+    let good = world.adopt(3, place, removal());
+
+    let forged = Arc::new(Amendment::sign(place, change(&[1], &[]), &SigningKey::from_seed(&[1; 32])));
+    assert_eq!(forged.check(&world.committee).unwrap_err(), AmendmentError::Unsigned);
+    let with = |amendments| Arc::new(Adoption { amendments, proof: good.proof.clone() });
+    assert_eq!(refusal(with(vec![forged])), AmendmentError::Unsigned);
+    let rival = world.adopt(3, place, vec![change(&[2], &[])]);
+    assert_eq!(refusal(with(rival.amendments.clone())), AmendmentError::NotAdopted);
+
+    let elsewhere = world.adopt(3, other.history().next_place(), removal());
+    assert_eq!(refusal(elsewhere), AmendmentError::OutOfPlace(0));
+    assert!(matches!(refusal(other.adopt(3, place, removal())), AmendmentError::Proof(_)));
+    let mut short = Adoption::clone(&good);
+    short.proof.signatures.pop();
+    assert!(matches!(refusal(short.into()), AmendmentError::Proof(TotalsError::Signatures { .. })));
+
+    let mut history = history.clone();
+    history.extend(good.clone()).unwrap();
+    assert_eq!(history.extend(good), Err(AmendmentError::OutOfPlace(1)));
+}
+
+#[test]
+fn unusable_keys_and_committees_are_refused() {
+    let world = World::new(7);
+    let check = |change| {
+        let amendment = Amendment::sign(world.history().next_place(), change, &world.rehearsal.utility);
+        amendment.check(&world.committee).map(drop)
+    };
+    for exchange_key in [Point::default(), Point([0xff; 32])] {
+        let change = change(&[], &[("Harbour", Enrolment { exchange_key, ..enrolment(1) })]);
+        assert_eq!(check(change), Err(AmendmentError::UnusableKey(1)));
+    }
+    assert_eq!(check(change(&[], &[("", enrolment(1))])), Err(AmendmentError::DistrictName));
+    assert_eq!(check(world.successor(4).handing_over()), Ok(()));
+    let stale_keys = CommitteeError::Rule("every coalition key must be new");
+    assert_eq!(check(world.successor(7).handing_over()), Err(stale_keys.into()));
+    assert!(check(World::new(4).handing_over()).is_err());
+    let mut unsigned = world.successor(4).committee.file().clone();
+    unsigned.signatures.pop();
+    assert!(check(Change::Committee(unsigned.into())).is_err());
+}
+
+#[test]
+fn a_meter_follows_the_committees_from_handovers_alone() {
+    let first = World::new(7);
+    let second = first.successor(4);
+    let third = second.successor(10);
+    let mut history = first.history();
+    history
+        .extend(first.adopt(3, history.next_place(), vec![change(&[1], &[]), second.handing_over()]))
+        .unwrap();
+    // Neither committee can name a third while the second has yet to take over, nor the first afterwards.
+    for (world, interval) in [(&first, 14), (&second, 14), (&first, 15)] {
+        assert!(
+            history.extend(world.adopt(interval, history.next_place(), vec![third.handing_over()])).is_err()
+        );
+    }
+    history.extend(second.adopt(15, history.next_place(), vec![third.handing_over()])).unwrap();
+
+    let mut charter = Charter::new(Arc::new(first.committee.clone()));
+    assert!(charter.extend(history.charter().handover(2).unwrap().clone()).is_err());
+    history.charter().handovers().for_each(|handover| charter.extend(handover.clone()).unwrap());
+    assert_eq!([14, 15, 26, 27].map(|k| charter.committee_at(k).terms().epoch), [0, 1, 1, 2]);
+}
+
+#[test]
+fn a_bulk_change_is_split_to_fit_and_cannot_overfill_a_roster() {
+    let (world, one) = (World::new(4), enrolment(1));
+    let names: Vec<_> = (0..10_000).map(|district| format!("{district:0100}")).collect();
+    let rows = (0..50_000).map(|meter| (names[meter / 5].as_str(), Enrolment { meter: meter as u64, ..one }));
+    let pieces = RosterChange::split(&Vec::from_iter(0..250_000), rows);
+    assert_eq!(pieces.iter().map(|piece| piece.enrolments().count()).sum::<usize>(), 50_000);
+    for piece in pieces.iter().cloned().map(Change::Roster) {
+        let amendment = Amendment::sign(world.history().next_place(), piece, &world.rehearsal.utility);
+        let bytes = wire::encode_versioned(&amendment);
+        assert!(bytes.len() <= AMENDMENT_BYTES_MAX);
+        assert_eq!(wire::decode_versioned(&bytes), Ok(amendment));
+    }
+    let roster = world.roster.amended(&pieces);
+    assert_eq!(roster.districts().len(), DISTRICTS_MAX);
+    assert_eq!(Roster::decode(&roster.encode()), Ok(roster));
+}
