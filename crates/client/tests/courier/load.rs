@@ -3,6 +3,7 @@
 //! CPU time is that of the courier's threads alone. Memory is the whole process's, actors included.
 
 use crate::stage::{ACKS, Role, Stage, report};
+use gridsum_client::courier::Batching;
 use gridsum_client::{CourierConfig, SendOptions};
 use std::fs;
 use std::time::{Duration, Instant};
@@ -11,7 +12,15 @@ use tokio::runtime::Builder;
 #[test]
 #[ignore = "a benchmark"]
 fn in_batches() {
-    measure(1_000_000, [ACKS; 7], CourierConfig::default());
+    for reports_max in [1024, 32, 4, 1] {
+        let batching = Some(Batching { reports_max, ..Batching::default() });
+        println!("up to {reports_max} in an upload:");
+        measure(
+            1000 * reports_max.max(50) as u64,
+            [ACKS; 7],
+            CourierConfig { batching, ..CourierConfig::default() },
+        );
+    }
 }
 
 #[test]
@@ -32,6 +41,23 @@ fn one_by_one() {
     measure(100_000, [Role::Slow(Duration::from_secs(10)); 7], config);
 }
 
+/// Memory must stay level, though one operator takes no request and never hangs up.
+#[test]
+#[ignore = "a benchmark"]
+fn against_a_stone_wall() {
+    Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap().block_on(async {
+        let stage = Stage::new([Role::Stonewalls, ACKS, ACKS, ACKS, ACKS, ACKS, Role::Dead], 1).await;
+        let courier =
+            stage.courier(CourierConfig { straggler_bytes_max: 64 << 20, ..CourierConfig::default() });
+        for round in 1..=100 {
+            crate::deliver(&courier, 0..20_000, SendOptions::default()).await;
+            if round % 25 == 0 {
+                println!("after {} reports: {}", round * 20_000, peak_memory());
+            }
+        }
+    });
+}
+
 fn measure(reports: u64, roles: [Role; 7], config: CourierConfig) {
     let runtime = |name| Builder::new_multi_thread().worker_threads(8).thread_name(name).enable_all().build();
     let (actors, couriers) = (runtime("actor").unwrap(), runtime("courier").unwrap());
@@ -46,15 +72,19 @@ fn measure(reports: u64, roles: [Role; 7], config: CourierConfig) {
             assert!(delivery.await.outcome.is_some());
         }
     });
-    let status = fs::read_to_string("/proc/self/status").unwrap();
     println!(
         "{reports} reports handed over in {handed_over:.1?} and saved in {:.1?}; each cost {:.1} us, {} bytes out, {} in; {}",
         start.elapsed(),
         cpu_ns("courier") as f64 / 1e3 / reports as f64,
         courier.traffic().sent / reports,
         courier.traffic().received / reports,
-        status.lines().find(|line| line.starts_with("VmHWM")).unwrap(),
+        peak_memory(),
     );
+}
+
+fn peak_memory() -> String {
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    status.lines().find(|line| line.starts_with("VmHWM")).unwrap().into()
 }
 
 fn cpu_ns(thread_name: &str) -> u64 {

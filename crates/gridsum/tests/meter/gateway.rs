@@ -1,0 +1,86 @@
+//! `gridsum gateway`, and meters whose gateways fail or lie.
+
+use crate::support::{Running, expect, gridsum};
+use crate::{Daemon, Home, OTHERS_WH, committee, total};
+use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::wire;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+fn start(running: &Running, arguments: &str) -> (Daemon, String) {
+    let mut command = gridsum(&format!("gateway --listen 127.0.0.1:0 {arguments} --committee"));
+    command.arg(running.committee_file());
+    let mut gateway = Daemon::start(command);
+    let url = gateway.wait_for("listening on ").replace("listening on ", "");
+    (gateway, url)
+}
+
+/// A gateway that gives every meter this receipt.
+fn liar(running: &Running, receipt: &Receipt) -> String {
+    let body = wire::encode_versioned(receipt);
+    let router = axum::Router::new().fallback(async move |_: axum::body::Bytes| body);
+    let listener = running.runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    running.runtime.spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+fn post(url: &str, body: &[u8]) -> String {
+    let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    let head =
+        format!("POST /v1/relay HTTP/1.1\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
+    socket.write_all(&[head.as_bytes(), body].concat()).unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    response
+}
+
+fn receipt(home: &Home) -> Receipt {
+    gridsum_meter::store::read(&home.folder.join("receipts/0.json")).unwrap().unwrap()
+}
+
+#[test]
+fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
+    let running = committee();
+    let (mut gateway, good) = start(&running, "");
+    let (_narrow, narrow) = start(&running, "--reports-max 1");
+    let silent_port = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (silent, dead) = (format!("http://{}", silent_port.local_addr().unwrap()), "http://127.0.0.1:1");
+    let submit = |meter, code, routes: &str| {
+        let home = Home::new(&running, meter);
+        (expect(code, &mut home.meter(&format!("submit --interval 0 --wh 1000 {routes}"))), home)
+    };
+
+    let (_, first) = submit(51, 0, &format!("--gateway {good} --no-direct"));
+    assert!(wire::encode_versioned(&receipt(&first)).len() < 600);
+    let liar = liar(&running, &receipt(&first));
+    let routes = [
+        format!("--gateway {dead},{liar},{good} --no-direct"),
+        format!("--gateway {silent},{good} --no-direct"),
+        format!("--gateway {liar},{dead}"),
+        format!("--gateway {narrow} --no-direct"),
+        format!("--gateway {narrow} --no-direct"),
+        format!("--gateway {narrow} --no-direct"),
+    ];
+    std::thread::scope(|scope| {
+        for (meter, routes) in (52..).zip(&routes) {
+            scope.spawn(move || assert_eq!(receipt(&submit(meter, 0, routes).1).meter, meter));
+        }
+    });
+    assert!(submit(60, 1, &format!("--gateway {liar} --no-direct")).0.contains("receipt does not verify"));
+    assert!(submit(999, 1, &format!("--gateway {good} --no-direct")).0.contains("not enrolled"));
+
+    // A reading that found no way out is sent by the next run.
+    let (said, stranded) = submit(61, 3, &format!("--gateway {dead} --no-direct --timeout 1"));
+    assert!(said.contains("stays in the outbox"), "{said}");
+    let mut rebooted = Daemon::start(stranded.meter(&format!("run --csv --gateway {good}")));
+    rebooted.wait_for("interval 0: saved");
+
+    assert!(post(&good, b"junk").starts_with("HTTP/1.1 400"));
+    assert!(post(&good, &[1; 2000]).starts_with("HTTP/1.1 413"));
+    assert_eq!(total(&running), (OTHERS_WH + 8 * 1000, 58));
+    assert!(submit(62, 1, &format!("--gateway {good} --no-direct")).0.contains("late"));
+
+    expect(0, std::process::Command::new("sh").args(["-c", &format!("kill {}", gateway.child.id())]));
+    assert!(gateway.child.wait().unwrap().success());
+}

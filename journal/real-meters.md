@@ -1,0 +1,35 @@
+# From a P1 port to readings, without inventing one
+
+A real meter sends cumulative registers every 1 to 10 s, on its own clock, over a line that drops and damages bytes. A signed
+reading cannot be taken back, and a wrong one spoils a total that claims to be exact. A missing one is honest: totals say how many meters
+they count. So every choice below prefers silence. None of this was tried on a physical meter.
+
+## Boundaries
+
+Telegrams do not fall on the boundary. Interpolating between the two around it would be closer, by at most 10 s of energy, but it makes up a
+value, and across a long gap it would make up whole intervals. Instead one real sample within 30 s stands for the boundary, and is used for
+both the interval that ends and the one that starts. Errors then cancel: any run of readings adds up to exactly what the registers moved.
+
+## Whose clock
+
+- *The host's alone* fails on a small computer that boots with yesterday's time, and cannot replay a recording.
+- *The meter's alone* fails on a wrong time zone, which would sign each reading into another hour's interval, and block the right one.
+- **The meter's, while the host agrees within 30 s.** Either clock going wrong stops the readings and says why. Meters that send no time fall
+  back on the host's clock, and a step in it is caught by comparing it with the monotonic clock.
+
+The `S` or `W` in a telegram's time settles the repeated hour in autumn, so no time zone database is needed.
+
+## No checksum
+
+DSMR 2.2 sends none, so one flipped digit at a boundary would be signed. A limit on plausible power catches only the large errors. But registers
+only rise, so a sample that lies between its two neighbours is wrong by no more than the energy between them. That costs one telegram's delay, 10 s of
+the 60 s before the cutoff, and is applied only to such meters.
+
+The opposite trap is a newer meter's telegram that has lost its checksum and so looks like an old one's. A telegram with a version line must therefore
+have one. A test flips every bit of a telegram, and cuts it at every length, and never gets other numbers.
+
+## The outbox
+
+A database would do, but the one rule that matters (never two readings for an interval) is exactly what creating a file that must not exist gives, even
+between two processes. The file is never moved or rewritten; a receipt beside it marks it done. It keeps the report's bytes, though dealing is deterministic,
+because a later version of the program might prove differently, and the meter would then conflict with itself.
