@@ -5,12 +5,14 @@ mod load;
 mod stage;
 
 use futures::future::join_all;
+use gridsum_client::access::Access;
 use gridsum_client::courier::Batching;
 use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
 use gridsum_protocol::answer::{Notice, Verdict};
-use gridsum_protocol::{MeterId, OperatorSet, wire};
+use gridsum_protocol::{MeterId, Operator, OperatorSet, wire};
 use stage::{ACKS, Role, Stage, report};
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -40,6 +42,10 @@ async fn all_operators_get_the_same_upload_and_each_report_a_small_receipt() {
     courier.idle().await;
     assert_eq!(stage.seen_by(1).len(), 1);
     assert!((2..=7).all(|operator| stage.seen_by(operator) == stage.seen_by(1)));
+    assert_eq!(
+        gridsum_protocol::upload::Upload::encode(0, 0, [&report(0).bytes()[..]].into_iter()).len(),
+        699
+    );
     assert!(courier.traffic().sent > 700 * report(0).bytes().len() as u64 && courier.traffic().received > 0);
 }
 
@@ -155,4 +161,26 @@ async fn what_is_held_for_an_operator_that_takes_nothing_is_let_go() {
         deliver(&courier, 0..1024, SendOptions::default()).await;
     }
     courier.idle().await;
+}
+
+#[tokio::test]
+async fn over_tls_a_stranger_is_not_trusted_and_each_operator_sees_its_own_token() {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let server =
+        rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![made.cert.der().clone()], made.signing_key.into());
+    let stage = Stage::behind(Some(Arc::new(server.unwrap()).into()), [ACKS; 7], 1).await;
+    let once = SendOptions { once: true, ..SendOptions::default() };
+    assert!(stage.courier(CourierConfig::default()).deliver(report(1), once).await.ackers().is_empty());
+
+    let access = Access { ca_pem: Some(made.cert.pem().into()), token: None };
+    let tokens = [(Operator(2), "for two".into())].into();
+    let courier = stage.courier(CourierConfig { access, tokens, ..CourierConfig::default() });
+    assert_eq!(courier.deliver(report(1), once).await.outcome, Some(Verdict::Saved));
+    courier.idle().await;
+    assert_eq!(stage.actors[1].token.lock().as_ref().unwrap(), "Bearer for two");
+    assert!(stage.actors[0].token.lock().is_none());
 }

@@ -18,7 +18,9 @@ use std::future::{pending, poll_fn};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
 
 /// How an operator behaves.
 #[derive(Clone, Copy, Debug)]
@@ -53,28 +55,46 @@ pub struct Stage {
 impl Stage {
     /// Starts seven operators, with `slices` workers each. Interval 0 has just closed.
     pub async fn new(roles: [Role; 7], slices: Slice) -> Self {
+        Self::behind(None, roles, slices).await
+    }
+
+    pub async fn behind(tls: Option<TlsAcceptor>, roles: [Role; 7], slices: Slice) -> Self {
+        let scheme = if tls.is_some() { "https" } else { "http" };
         let threshold = Threshold::new(7).unwrap();
         let mut listeners = BTreeMap::new();
         for place in threshold.operators().flat_map(|operator| (0..slices).map(move |s| (operator, s))) {
             listeners.insert(place, TcpListener::bind("127.0.0.1:0").await.unwrap());
         }
         let urls = |operator, slice| {
-            (String::new(), format!("http://{}", listeners[&(operator, slice)].local_addr().unwrap()))
+            (String::new(), format!("{scheme}://{}", listeners[&(operator, slice)].local_addr().unwrap()))
         };
         let mut rehearsal = Rehearsal::new(threshold, slices, Hash::default(), urls, &mut rand::rng());
         rehearsal.terms.schedule.first_close_ms = now_ms();
         rehearsal.terms.schedule.cutoff_ms = 3_600_000;
         let committee = Arc::new(rehearsal.sign().unwrap());
         let actor = |(role, secrets): (Role, gridsum_protocol::keys::OperatorSecrets)| {
-            let (uploads, hang_ups) = Default::default();
-            Arc::new(Actor { role, key: secrets.signing, committee: committee.clone(), uploads, hang_ups })
+            let (uploads, hang_ups, token) = Default::default();
+            Arc::new(Actor {
+                role,
+                key: secrets.signing,
+                committee: committee.clone(),
+                uploads,
+                hang_ups,
+                token,
+            })
         };
         let actors: Vec<_> = roles.into_iter().zip(rehearsal.operators).map(actor).collect();
         for ((operator, slice), listener) in listeners {
-            let actor = actors[operator.index()].clone();
+            let (actor, tls) = (actors[operator.index()].clone(), tls.clone());
             tokio::spawn(async move {
                 while let Ok((socket, _)) = listener.accept().await {
-                    tokio::spawn(actor.clone().converse(socket, slice));
+                    let Some(tls) = &tls else {
+                        tokio::spawn(actor.clone().converse(socket, slice));
+                        continue;
+                    };
+                    if let Ok(socket) = tls.accept(socket).await {
+                        tokio::spawn(actor.clone().converse(socket, slice));
+                    }
                 }
             });
         }
@@ -104,10 +124,15 @@ pub struct Actor {
     committee: Arc<Committee>,
     uploads: Mutex<Vec<Seen>>,
     pub hang_ups: AtomicUsize,
+    pub token: Mutex<Option<http::HeaderValue>>,
 }
 
 impl Actor {
-    async fn converse(self: Arc<Self>, socket: TcpStream, slice: Slice) -> Result<(), h2::Error> {
+    async fn converse(
+        self: Arc<Self>,
+        socket: impl AsyncRead + AsyncWrite + Unpin,
+        slice: Slice,
+    ) -> Result<(), h2::Error> {
         let streams = match self.role {
             Role::Dead => return Ok(()),
             Role::Paused => pending().await,
@@ -121,6 +146,7 @@ impl Actor {
             .initial_connection_window_size(64 << 20);
         let mut connection = server.handshake(socket).await?;
         while let Some(Ok((request, respond))) = connection.accept().await {
+            *self.token.lock() = request.headers().get(http::header::AUTHORIZATION).cloned();
             tokio::spawn(self.clone().answer(request.into_body(), respond, slice));
         }
         self.hang_ups.fetch_add(1, Relaxed);
