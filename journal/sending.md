@@ -9,7 +9,7 @@ the CPU time of the courier's own threads, kernel time included. Each is a singl
 
 ## How many reports share an upload
 
-| reports in an upload | CPU a report | bytes sent, to all seven | bytes received |
+| reports in an upload | CPU a report | bytes sent by the last ack | bytes received |
 |--:|--:|--:|--:|
 | 1 | 468 µs | 5,159 | 706 |
 | 4 | 115 µs | 4,872 | 174 |

@@ -5,7 +5,7 @@ use crate::sample::{Arrival, Event, Sampler, Timing};
 use crate::station::StationError;
 use crate::table;
 use gridsum_client::courier::now_ms;
-use serial2::{CharSize, Parity, SerialPort, Settings};
+use serial2::SerialPort;
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::net::TcpStream;
@@ -82,9 +82,12 @@ impl Source {
             let arrival = self.is_live().then(|| Arrival { wall_ms: now_ms(), steady: Instant::now() });
             sampler.handle(telegram, arrival).map_or(Ok(()), &mut *tell)
         };
+        // 7E1 is as long on the wire as 8N1, so drop the parity bit here: not every port can be set to seven bits.
+        let mask =
+            if matches!(self, Self::Serial { framing: Framing::SevenEvenOne, .. }) { 0x7f } else { 0xff };
         let mut any = false;
         for byte in BufReader::new(input).bytes() {
-            match byte.map(|byte| framer.push(byte)) {
+            match byte.map(|byte| framer.push(byte & mask)) {
                 Ok(None) => {}
                 Ok(Some(telegram)) => {
                     any = true;
@@ -105,16 +108,8 @@ impl Source {
 
     fn open(&self) -> io::Result<Box<dyn Read>> {
         match self {
-            Self::Serial { path, baud, framing } => {
-                let mut port = SerialPort::open(path, |mut settings: Settings| {
-                    settings.set_raw();
-                    settings.set_baud_rate(*baud)?;
-                    if let Framing::SevenEvenOne = framing {
-                        settings.set_char_size(CharSize::Bits7);
-                        settings.set_parity(Parity::Even);
-                    }
-                    Ok(settings)
-                })?;
+            Self::Serial { path, baud, .. } => {
+                let mut port = SerialPort::open(path, *baud)?;
                 port.set_read_timeout(SILENCE_MAX)?;
                 // What waited in the driver is of unknown age.
                 port.discard_input_buffer()?;

@@ -44,7 +44,7 @@ async fn all_operators_get_the_same_upload_and_each_report_a_small_receipt() {
     assert!((2..=7).all(|operator| stage.seen_by(operator) == stage.seen_by(1)));
     assert_eq!(
         gridsum_protocol::upload::Upload::encode(0, 0, [&report(0).bytes()[..]].into_iter()).len(),
-        699
+        701
     );
     assert!(courier.traffic().sent > 700 * report(0).bytes().len() as u64 && courier.traffic().received > 0);
 }

@@ -1,8 +1,11 @@
 //! `gridsum meter run`: registers from each kind of source end up in a published total.
 
-use crate::support::{Running, expect};
+use crate::support::{Running, expect, gridsum};
 use crate::{Daemon, Home, OTHERS_WH, committee, total};
 use gridsum_client::courier::now_ms;
+use gridsum_lab::keys::Keys;
+use gridsum_lab::scenario::Script;
+use gridsum_protocol::{Hash, Threshold};
 use rustix::pty::{self, OpenptFlags};
 use std::fs::{self, File};
 use std::io::Write;
@@ -32,6 +35,45 @@ fn telegrams_and_csv_end_up_in_the_total() {
     assert_eq!(total(&running), (OTHERS_WH + 4 * HOME_WH, 54));
 }
 
+/// An old meter sends neither a time nor a checksum. No operator is up, so its readings stay in the outbox.
+#[test]
+fn an_old_meter_goes_by_the_hosts_clock() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = Keys { seed: 0, threshold: Threshold::new(4).unwrap() };
+    let script = Script::new(1.0, 0.5, 1, Vec::new()).unwrap();
+    let nowhere = |_, _| (String::new(), "http://127.0.0.1:1".into());
+    let committee = keys.committee(&script, now_ms(), Hash::default(), 1, nowhere).unwrap();
+    let home = Home { folder: folder.path().join("meter"), committee: folder.path().join("committee.toml") };
+    fs::write(&home.committee, committee.to_toml()).unwrap();
+    expect(0, gridsum("meter init --meter 1 --district North --dir").arg(&home.folder));
+
+    let (port, device) = terminal();
+    let mut meter =
+        Daemon::start(home.meter(&format!("run --serial {device} --baud 9600 --framing 7e1 --timeout 1")));
+    scope(|scope| {
+        let listener = scope.spawn(|| meter.wait_for("stays in the outbox"));
+        // Import and export rise together, so whichever telegrams are chosen, the net is nothing.
+        for wh in (0..).take_while(|_| !listener.is_finished()) {
+            let text = format!("/ABC5 old\r\n\r\n1-0:1.8.1({}*Wh)\r\n1-0:2.8.1({wh}*Wh)\r\n!\r\n", wh + 500);
+            let with_parity: Vec<_> =
+                text.bytes().map(|byte| byte | (byte.count_ones() as u8 % 2) << 7).collect();
+            (&port).write_all(&with_parity).unwrap();
+            sleep(Duration::from_millis(50));
+        }
+    });
+    let readings = fs::read_dir(home.folder.join("readings")).unwrap().map(|entry| entry.unwrap().path());
+    let first = readings.filter(|path| path.extension().is_some()).min().unwrap();
+    assert!(fs::read_to_string(first).unwrap().contains("\"wh\": 0,"));
+}
+
+/// A pseudo-terminal: the end that a meter writes to, and the name of the other.
+fn terminal() -> (File, String) {
+    let port = pty::openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC).unwrap();
+    pty::unlockpt(&port).unwrap();
+    let device = pty::ptsname(&port, Vec::new()).unwrap().into_string().unwrap();
+    (port.into(), device)
+}
+
 /// The Unix seconds whose telegrams stand for the start and the end of interval 0.
 #[derive(Clone, Copy)]
 struct Span {
@@ -40,10 +82,7 @@ struct Span {
 }
 
 fn through_a_terminal_with_a_restart(running: &Running, span: Span) {
-    let port = pty::openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC).unwrap();
-    pty::unlockpt(&port).unwrap();
-    let device = pty::ptsname(&port, Vec::new()).unwrap().into_string().unwrap();
-    let (port, home) = (File::from(port), Home::new(running, 51));
+    let ((port, device), home) = (terminal(), Home::new(running, 51));
     let play = |text: &str| (&port).write_all(text.as_bytes()).unwrap();
     let boot = || {
         // What is sent before the port is open is lost, so send damaged telegrams until one is noticed.
@@ -85,7 +124,7 @@ fn from_a_file(running: &Running, span: Span) {
     let replay = |meter, text: String| {
         let home = Home::new(running, meter);
         fs::write(home.folder.join("recording"), text).unwrap();
-        expect(0, home.meter("run --file").arg(home.folder.join("recording")))
+        expect(0, home.meter("run --file recording").current_dir(&home.folder))
     };
     let whole = telegrams(span.first..=span.last, "AA");
     assert!(replay(53, whole.clone()).contains("interval 0: saved"));
