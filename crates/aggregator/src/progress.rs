@@ -1,6 +1,7 @@
 //! How far a round has got, for operators. Nothing here is about a single meter.
 
 use gridsum_protocol::OperatorSet;
+pub use gridsum_protocol::status::Phase;
 
 /// A snapshot of one round.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,31 +16,6 @@ pub struct Progress {
     pub lane_entries: Vec<u32>,
     /// What has happened so far.
     pub counters: Counters,
-}
-
-/// The steps of a round, in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Phase {
-    /// Restarted, and waiting to hear from enough peers.
-    Recovering,
-    /// Taking reports.
-    Collecting,
-    /// The door is shut, and what came through it is being judged.
-    Judging,
-    /// Waiting for a quorum of lanes to end and settle.
-    Settling,
-    /// Sealed, and waiting for a quorum of seals.
-    Sealed,
-    /// The engine is voting.
-    Deciding,
-    /// Decided, and fetching or adding up what the list needs.
-    Counting,
-    /// Waiting for other workers' tallies, or other operators' sums.
-    Opening,
-    /// Waiting for other operators' signatures.
-    Signing,
-    /// Nothing is left to do but help peers.
-    Done,
 }
 
 /// Running counts for one round.

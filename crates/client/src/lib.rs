@@ -4,6 +4,7 @@ pub mod access;
 pub mod courier;
 mod link;
 pub mod reader;
+pub mod survey;
 pub mod uplink;
 
 pub use courier::{Courier, CourierConfig, Delivery, SendOptions};

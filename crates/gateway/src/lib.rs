@@ -10,13 +10,11 @@ pub use server::serve;
 
 use std::time::Duration;
 
-/// What a gateway takes on. Together these bound its memory.
+/// What a gateway takes on. With its server's limits, these bound its memory.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Reports without a final answer yet. More get 503, and their meters try elsewhere.
     pub reports_max: u32,
-    /// Open connections. More wait in the listener's queue.
-    pub connections_max: u32,
     /// How long one report is pursued before its meter is told to ask again.
     pub patience: Duration,
 }

@@ -1,10 +1,12 @@
 //! `POST /v1/relay`: one report in, one receipt out.
 
 use crate::Limits;
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Json, Response};
+use gridsum_api::Problem;
 use gridsum_client::courier::now_ms;
 use gridsum_client::{Courier, SendOptions};
 use gridsum_protocol::answer::Notice;
@@ -12,6 +14,7 @@ use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
 use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{UnixMs, wire};
+use gridsum_server::Caller;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
@@ -19,7 +22,6 @@ use tokio::time::timeout;
 
 /// One report, with room to spare for the upload's header.
 const BODY_BYTES_MAX: usize = REPORT_BYTES_MAX + 64;
-const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Relay {
@@ -39,20 +41,13 @@ impl Relay {
 
     pub async fn handle(
         State(relay): State<Self>,
+        Extension(caller): Extension<Caller>,
         headers: HeaderMap,
         body: Body,
     ) -> Result<Response, Problem> {
-        let body = timeout(BODY_TIMEOUT, axum::body::to_bytes(body, BODY_BYTES_MAX))
-            .await
-            .map_err(|_| Problem::new(StatusCode::REQUEST_TIMEOUT, "the upload did not arrive in time"))?
-            .map_err(|_| {
-                Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "a gateway takes one report at a time")
-            })?;
-        // A slice of the request would keep the connection's whole read buffer alive while the report waits.
-        let upload =
-            Upload::decode(&body.to_vec().into()).map_err(|e| Problem::new(StatusCode::BAD_REQUEST, e))?;
-        drop(body);
-        let (report, sent_ms) = relay.admit(upload, now_ms())?;
+        let upload = Upload::decode(&caller.receive(body, BODY_BYTES_MAX).await?.bytes)
+            .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
+        let (report, sent_ms) = relay.admit(upload, now_ms()).map_err(problem)?;
         let receipt = relay.pursue(report, sent_ms).await?;
         let accept = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
         Ok(match accept {
@@ -90,7 +85,7 @@ impl Relay {
         });
         let delivery = errand.await.ok().flatten().unwrap_or_default();
         delivery.receipt().ok_or_else(|| match delivery.notices.main_refusal() {
-            Some(notice) => notice.into(),
+            Some(notice) => problem(notice),
             None => {
                 Problem::new(StatusCode::GATEWAY_TIMEOUT, "the operators have no final answer yet; ask again")
             }
@@ -98,28 +93,7 @@ impl Relay {
     }
 }
 
-/// An error, sent as `application/problem+json`.
-pub struct Problem(StatusCode, String);
-
-impl Problem {
-    pub fn new(status: StatusCode, detail: impl ToString) -> Self {
-        Self(status, detail.to_string())
-    }
-}
-
-impl From<Notice> for Problem {
-    fn from(notice: Notice) -> Self {
-        Self::new(
-            if notice.is_passing() { StatusCode::TOO_EARLY } else { StatusCode::UNPROCESSABLE_ENTITY },
-            notice,
-        )
-    }
-}
-
-impl IntoResponse for Problem {
-    fn into_response(self) -> Response {
-        let Self(status, detail) = self;
-        let body = serde_json::json!({"title": status.canonical_reason(), "status": status.as_u16(), "detail": detail});
-        (status, [(header::CONTENT_TYPE, "application/problem+json")], body.to_string()).into_response()
-    }
+fn problem(notice: Notice) -> Problem {
+    let status = if notice.is_passing() { StatusCode::TOO_EARLY } else { StatusCode::UNPROCESSABLE_ENTITY };
+    Problem::new(status, notice.to_string())
 }

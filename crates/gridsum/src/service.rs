@@ -1,13 +1,14 @@
 //! What the commands that run for months have in common: a log, and a way to be stopped.
 
+pub use gridsum_server::stop_signal;
+
 use std::io::{self, IsTerminal};
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
 pub struct Log {
     /// What to log on standard error: `warn`, `debug`, or a filter in the syntax of `RUST_LOG`
-    #[arg(long, value_name = "FILTER", env = "GRIDSUM_LOG", default_value = "info")]
+    #[arg(long, value_name = "FILTER", env = "GRIDSUM_LOG", default_value = "error,gridsum=info")]
     log: String,
     /// Log one JSON object on each line
     #[arg(long, env = "GRIDSUM_LOG_JSON")]
@@ -26,15 +27,4 @@ impl Log {
         }
         Ok(())
     }
-}
-
-/// Completes on Ctrl-C or SIGTERM. Call it inside a runtime.
-pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
 }

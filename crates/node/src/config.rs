@@ -1,7 +1,7 @@
 //! A node's configuration file.
 
-use anyhow::Context;
 use gridsum_protocol::Slice;
+use gridsum_server::{Access, Limits, Tls};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -27,6 +27,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where to listen for other workers.
     pub peer_listen: SocketAddr,
+    /// Where to serve metrics, without TLS or tokens. By default on loopback, at port 7390 plus `worker`.
+    pub admin_listen: Option<SocketAddr>,
     /// How many threads check reports. By default, one for each core.
     pub threads: Option<NonZeroUsize>,
     /// Where to reach workers, if not at the address in the committee file: that address, then the one to use.
@@ -35,19 +37,25 @@ pub struct Config {
     /// How long data is kept.
     #[serde(default)]
     pub retention: Retention,
+    /// The certificate for `listen`. Without one, it speaks plain HTTP.
+    pub tls: Option<Tls>,
+    /// Who may upload and read.
+    #[serde(default)]
+    pub access: Access,
+    /// How much any caller may take.
+    #[serde(default)]
+    pub limits: Limits,
 }
 
 impl Config {
-    /// Reads a configuration file.
+    /// Reads a configuration file under the environment: `GRIDSUM_NODE_LIMITS__IDLE_S` sets `limits.idle_s`.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let text =
-            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut config: Self =
-            toml::from_str(&text).with_context(|| format!("cannot use {}", path.display()))?;
+        let mut config: Self = gridsum_server::load(Some(path), "GRIDSUM_NODE_")?;
         let folder = path.parent().unwrap_or(Path::new("."));
         for file in [&mut config.committee, &mut config.roster, &mut config.key_file, &mut config.data_dir] {
             *file = folder.join(&*file);
         }
+        config.tls.iter_mut().for_each(|tls| tls.anchor(folder));
         Ok(config)
     }
 }

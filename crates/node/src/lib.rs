@@ -3,13 +3,15 @@
 //! - [`worker`] opens a round for each interval and drives it. It is written against a [`Runtime`], so the
 //!   same code runs on real sockets and disks, and in a deterministic simulation.
 //! - [`store`] is the disk, [`net`] the links to peers, and `engine` the BFT agreement.
-//! - `http` is the door for meters and the window for readers.
+//! - `http` is the door for meters and the window for readers, and serves the `metrics`.
 //! - [`serve`] puts them together from a [`Config`].
 
 mod config;
 mod cores;
+mod data_dir;
 mod engine;
 mod http;
+mod metrics;
 pub mod net;
 pub mod pads;
 mod serve;

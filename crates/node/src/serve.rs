@@ -4,33 +4,25 @@ use crate::net::Inbox;
 use crate::net::links::Links;
 use crate::pads::Cache;
 use crate::worker::{Parts, Worker, neighbours};
-use crate::{Config, Cores, Tap, cores, http};
+use crate::{Config, Cores, Tap, cores, data_dir, http};
 use anyhow::{Context as _, bail, ensure};
 use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
 use gridsum_aggregator::{Seat, Tuning};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::roster::Roster;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
-use tokio::signal::unix::{SignalKind, signal};
 use zeroize::Zeroizing;
 
 /// Runs a node until it is told to stop, with SIGTERM or SIGINT.
 pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
-    // Each connection is a file, and the usual soft limit is 1,024.
-    let files = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files });
-    let listener = http::bind(config.listen)
-        .with_context(|| format!("cannot listen on {}; change listen", config.listen))?;
-    std::fs::create_dir_all(&config.data_dir)
-        .with_context(|| format!("cannot create {}", config.data_dir.display()))?;
-
+    let _lock = data_dir::claim(&config.data_dir)?;
     let seat = Arc::new(take_seat(config)?);
+    let listeners = http::Listeners::bind(config, seat.committee.schedule())?;
     let threads = config.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);
     let pads_ready = prepare_pads(&seat, &config.data_dir, threads)?;
     let runtime = runtime::Config::new()
@@ -59,15 +51,13 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
                 inbox.deliver(from, bytes);
             }
         };
-        let node = http::Node::new(worker, config.roster.clone(), pads_ready);
-        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        // Nothing that was promised is only in memory, so stopping takes no ceremony.
+        let node = http::Node::new(worker, config, pads_ready, &listeners);
+        let stop = gridsum_server::stop_signal()?;
+        // Nothing that was promised is only in memory, so stopping owes callers no more than their last answers.
         tokio::select! {
-            served = http::serve(listener, node) => served.context("the HTTP server failed"),
+            served = listeners.serve(node, stop) => served.context("the HTTP server failed"),
             () = receive => bail!("the links to peers failed"),
             _ = tasks => bail!("a task of the worker failed"),
-            _ = terminate.recv() => Ok(()),
-            _ = interrupt.recv() => Ok(()),
         }
     })
 }

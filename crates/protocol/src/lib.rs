@@ -24,6 +24,7 @@ pub mod report;
 pub mod roster;
 pub mod row;
 pub mod schedule;
+pub mod status;
 pub mod sums;
 pub mod totals;
 pub mod upload;

@@ -1,12 +1,14 @@
 //! Reading from one worker.
 
 use super::body::Body;
+use super::error::printable;
 use super::{Failure, ReadError, Reader, Which};
 use borsh::BorshDeserialize;
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::list::{Listed, Page, Part};
 use gridsum_protocol::report::{STUB_BYTES_MAX, Stub};
 use gridsum_protocol::roster::{DISTRICTS_MAX, Roster};
+use gridsum_protocol::status::Status;
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
 use gridsum_protocol::{Hash, Interval, Operator, Slice};
 use std::time::Duration;
@@ -45,6 +47,21 @@ impl Source {
             publication.verify(committee).map_err(Failure::wrong)?;
             check_interval(which, publication.interval())?;
             Ok(publication)
+        })
+        .await
+    }
+
+    /// What the worker says of its own state. Nothing in it can be verified.
+    pub async fn status(&self) -> Result<Status, ReadError> {
+        self.blame(async {
+            let mut status: Status =
+                Body::open(self.get("status")?, Duration::ZERO, SMALL_BYTES_MAX).await?.json().await?;
+            if (status.operator, status.worker) != (self.operator, self.slice) {
+                return Err(Failure::wrong(format!("it says that it is operator {}'s", status.operator)));
+            }
+            status.version = printable(&status.version);
+            status.trouble = status.trouble.as_deref().map(printable);
+            Ok(status)
         })
         .await
     }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod ceremony;
+mod certificate;
 mod check;
 mod demo;
 mod export;
@@ -13,6 +14,8 @@ mod meter;
 mod node;
 mod run;
 mod scenario;
+mod status;
+mod token;
 mod totals;
 
 use std::process::ExitCode;
@@ -27,6 +30,12 @@ pub enum Command {
     Ceremony(ceremony::Args),
     /// Run one aggregator, or one worker of one.
     Node(node::Args),
+    /// Ask every node where it stands, and say who a late total is waiting for.
+    Status(status::Args),
+    /// Make a TLS certificate for a node or a gateway, and a private authority for clients to trust.
+    Certificate(certificate::Args),
+    /// Make a token for a gateway or a reader, and print the setting that lets it in.
+    Token(token::Args),
     /// Fetch an interval's totals, verify their signatures, and print them.
     Totals(totals::Args),
     /// Check one interval from public data: signatures, lists, every listed report, and every sum.
@@ -57,6 +66,9 @@ impl Command {
             Self::Gateway(args) => gateway::run(args),
             Self::Ceremony(args) => ceremony::run(args),
             Self::Node(args) => node::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Certificate(args) => certificate::run(args),
+            Self::Token(args) => token::run(args),
             Self::Totals(args) => totals::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Export(args) => export::run(args),

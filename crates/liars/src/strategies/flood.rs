@@ -105,7 +105,11 @@ fn large(plot: &mut Plot, interval: Interval) -> Vec<Bytes> {
     ];
     let others = [
         Envelope::Engine(interval, EngineChannel::Certificates, noise(plot, bytes)),
-        Envelope::Archive(ArchiveMessage::Holdings { below: 0, others: (0..bytes as u64 / 8).collect() }),
+        Envelope::Archive(ArchiveMessage::Holdings {
+            below: 0,
+            others: (0..bytes as u64 / 8).collect(),
+            now_ms: 0,
+        }),
         Envelope::Archive(ArchiveMessage::Totals(oversigned(plot, interval, bytes / 65))),
     ];
     let envelopes = messages.into_iter().map(|message| Envelope::Round(interval, message)).chain(others);

@@ -77,8 +77,11 @@ impl Attack for Phantom {
         }
         match envelope {
             Envelope::Archive(ArchiveMessage::Holdings { .. }) => {
-                let everything =
-                    ArchiveMessage::Holdings { below: Interval::MAX, others: vec![Interval::MAX] };
+                let everything = ArchiveMessage::Holdings {
+                    below: Interval::MAX,
+                    others: vec![Interval::MAX],
+                    now_ms: u64::MAX,
+                };
                 Fate::Swap(Envelope::Archive(everything))
             }
             _ => Fate::Pass,

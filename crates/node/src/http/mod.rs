@@ -1,21 +1,24 @@
 //! The HTTP API: the door for reports and the probes. What anyone may read is served by `gridsum_api`.
 
+mod admin;
 mod archive;
 mod door;
-mod server;
+mod listeners;
 
-pub(crate) use server::{bind, serve};
+pub(crate) use listeners::Listeners;
 
+use crate::Config;
 use crate::worker::Worker;
-use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::{Json, Router};
 use commonware_runtime::tokio::Context;
 use gridsum_api::Problem;
+use gridsum_protocol::status::Status;
+use gridsum_server::Counts;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -24,20 +27,37 @@ pub(crate) struct Node {
     worker: Arc<Worker<Context>>,
     roster_file: PathBuf,
     pads_ready: Arc<AtomicBool>,
-    /// Bytes of uploads that have been read and not yet handed to a round.
-    upload_room: Semaphore,
+    data_dir: PathBuf,
+    callers: Arc<Counts>,
 }
 
 impl Node {
-    pub fn new(worker: Arc<Worker<Context>>, roster_file: PathBuf, pads_ready: Arc<AtomicBool>) -> Arc<Self> {
-        Arc::new(Self { worker, roster_file, pads_ready, upload_room: Semaphore::new(door::ROOM_BYTES) })
+    pub fn new(
+        worker: Arc<Worker<Context>>,
+        config: &Config,
+        pads_ready: Arc<AtomicBool>,
+        listeners: &Listeners,
+    ) -> Arc<Self> {
+        let (roster_file, data_dir) = (config.roster.clone(), config.data_dir.clone());
+        Arc::new(Self { worker, roster_file, pads_ready, data_dir, callers: listeners.callers() })
+    }
+
+    fn status(&self) -> Status {
+        let mut status = self.worker.status();
+        if !self.pads_ready.load(Ordering::Relaxed) {
+            status.trouble.get_or_insert("deriving the meters' pads".into());
+        }
+        status
     }
 }
 
 fn router(node: Arc<Node>) -> Router {
-    let probes = OpenApiRouter::new().routes(routes!(alive)).routes(routes!(ready));
-    let own = probes.layer(gridsum_api::any_origin()).routes(routes!(door::upload));
+    let own = probes().layer(gridsum_api::any_origin()).routes(routes!(door::upload));
     gridsum_api::router(node.clone(), own.with_state(node))
+}
+
+fn probes() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new().routes(routes!(alive)).routes(routes!(ready)).routes(routes!(status))
 }
 
 /// Whether the process is up
@@ -49,9 +69,13 @@ async fn alive() -> &'static str {
 /// Whether the worker is linked to a quorum, caught up, and has its pads
 #[utoipa::path(get, path = "/readyz", tag = "probes", responses((status = OK, description = "It is.", body = String)))]
 async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
-    let unready = |why| Problem::new(StatusCode::SERVICE_UNAVAILABLE, why);
-    if !node.pads_ready.load(Ordering::Relaxed) {
-        return Err(unready("deriving the meters' pads".into()));
-    }
-    node.worker.readiness().map(|()| "ready\n").map_err(unready)
+    node.status().trouble.map_or(Ok("ready\n"), |why| Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why)))
+}
+
+/// Where the open intervals stand, and which peers are up
+///
+/// This is one worker's word, and unsigned.
+#[utoipa::path(get, path = "/v1/status", tag = "probes", responses((status = OK, description = "Its view.", body = Status)))]
+async fn status(State(node): State<Arc<Node>>) -> Json<Status> {
+    Json(node.status())
 }

@@ -44,8 +44,11 @@ impl<E: Runtime> Inbox<E> {
             self.context.child("peer").spawn(move |context| drain(context, worker, from, receiver));
             Queue { messages, room: Arc::new(Semaphore::new(QUEUE_BYTES_MAX)) }
         });
-        if let Ok(room) = queue.room.clone().try_acquire_many_owned(bytes.len() as u32) {
-            let _ = queue.messages.try_send((bytes, room));
+        let metrics = self.worker.metrics();
+        metrics.peer_received_bytes.inc_by(bytes.len() as u64);
+        let room = queue.room.clone().try_acquire_many_owned(bytes.len() as u32);
+        if !room.is_ok_and(|room| queue.messages.try_send((bytes, room)).is_ok()) {
+            metrics.peer_messages_dropped.inc();
         }
     }
 }

@@ -6,6 +6,7 @@ pub(crate) mod links;
 pub use inbox::Inbox;
 
 use crate::Tap;
+use crate::metrics::Metrics;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_aggregator::message::{MESSAGE_BYTES_MAX, Message};
@@ -79,6 +80,8 @@ pub enum ArchiveMessage {
         below: Interval,
         /// And these.
         others: Vec<Interval>,
+        /// The sender's clock, which is only ever shown to operators.
+        now_ms: gridsum_protocol::UnixMs,
     },
     /// Asks for an interval's totals.
     WantTotals(Interval),
@@ -107,6 +110,7 @@ pub enum ArchiveMessage {
 pub(crate) struct Outbox {
     pub transport: Arc<dyn Transport>,
     pub tap: Arc<dyn Tap>,
+    pub metrics: Arc<Metrics>,
 }
 
 impl Outbox {
@@ -117,6 +121,7 @@ impl Outbox {
         }
         match envelope.encode() {
             bytes if bytes.len() <= MESSAGE_BYTES_MAX => {
+                self.metrics.peer_sent_bytes.inc_by((bytes.len() * to.len()) as u64);
                 self.transport.send(&to, bytes, envelope.is_urgent())
             }
             bytes => tracing::error!(

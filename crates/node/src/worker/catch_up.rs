@@ -75,6 +75,7 @@ impl<E: Runtime> CatchUp<E> {
         let holdings = ArchiveMessage::Holdings {
             below: held.below,
             others: held.others.into_iter().rev().take(HOLDINGS_MAX).collect(),
+            now_ms: self.worker.now(),
         };
         self.worker.outbox.send(
             neighbours(&self.worker.seat).map(|(_, worker)| worker.link_key),
@@ -84,10 +85,13 @@ impl<E: Runtime> CatchUp<E> {
 
     async fn receive(&mut self, from: PublicKey, message: ArchiveMessage) {
         match message {
-            ArchiveMessage::Holdings { below, others } => {
+            ArchiveMessage::Holdings { below, others, now_ms } => {
                 let held = Held { below, others: others.into_iter().take(HOLDINGS_MAX).collect() };
                 self.ask_for_totals(from, &held);
-                self.worker.contacts.lock().insert(from, Contact { heard_ms: self.worker.now(), held });
+                self.worker
+                    .contacts
+                    .lock()
+                    .insert(from, Contact { heard_ms: self.worker.now(), clock_ms: now_ms, held });
             }
             ArchiveMessage::WantTotals(interval) => {
                 if let Some(totals) = self.worker.archive.totals(interval).await {

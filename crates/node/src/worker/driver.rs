@@ -5,6 +5,7 @@ use super::reply::Answers;
 use super::writer::{Step, Writer};
 use crate::Runtime;
 use crate::engine::{Command, Engine};
+use crate::metrics::Stopwatch;
 use crate::store::{Ledger, Line, Spool};
 use commonware_runtime::Handle;
 use gridsum_aggregator::{Action, Event, Progress, Round, Source, Ticket};
@@ -77,6 +78,7 @@ pub(super) fn spawn<E: Runtime>(
             steps: Vec::new(),
             jobs: 0,
             tickets: 0,
+            stopwatch: Stopwatch::default(),
         };
         futures::try_join!(
             async { anyhow::Ok(writer.await??) },
@@ -100,6 +102,7 @@ struct Driver<E: Runtime> {
     /// How many jobs are out.
     jobs: usize,
     tickets: u64,
+    stopwatch: Stopwatch,
 }
 
 impl<E: Runtime> Driver<E> {
@@ -179,12 +182,16 @@ impl<E: Runtime> Driver<E> {
         }
     }
 
-    fn report_progress(&self) {
+    fn report_progress(&mut self) {
         let progress = self.round.progress();
         let (phase, counters) = (progress.phase, progress.counters);
-        if self.handle.progress.lock().replace(progress).is_none_or(|before| before.phase != phase) {
+        let before = self.handle.progress.lock().replace(progress);
+        let metrics = self.worker.metrics();
+        metrics.note_counters(&before.as_ref().map(|before| before.counters).unwrap_or_default(), &counters);
+        if before.is_none_or(|before| before.phase != phase) {
             let cutoff = self.worker.seat(self.interval).committee.schedule().cutoff(self.interval);
             let after_cutoff_ms = self.worker.now() as i64 - cutoff as i64;
+            self.stopwatch.enter(phase, after_cutoff_ms, metrics);
             tracing::info!(
                 interval = self.interval,
                 ?phase,

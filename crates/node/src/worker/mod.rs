@@ -8,11 +8,13 @@ mod catch_up;
 mod clerk;
 mod driver;
 mod reply;
+mod status;
 mod writer;
 
 pub use reply::Reply;
 
 use crate::engine::Command;
+use crate::metrics::Metrics;
 use crate::net::{ArchiveMessage, Envelope, Outbox, Transport};
 use crate::store::{Archive, StoreError};
 use crate::{Cores, Retention, Runtime, Tap};
@@ -71,6 +73,8 @@ pub struct Worker<E: Runtime> {
 pub struct Contact {
     /// When, by this worker's clock.
     pub heard_ms: UnixMs,
+    /// When, by its own.
+    pub clock_ms: UnixMs,
     /// The totals that it claims to have.
     pub held: crate::store::Held,
 }
@@ -85,7 +89,7 @@ impl<E: Runtime> Worker<E> {
             archive: Archive::open(context.child("archive")).await?,
             context: context.child("shared"),
             seat,
-            outbox: Outbox { transport, tap },
+            outbox: Outbox { transport, tap, metrics: Arc::new(Metrics::new()) },
             cores,
             tuning,
             retention,
@@ -112,7 +116,8 @@ impl<E: Runtime> Worker<E> {
     pub async fn upload(&self, source: Source, mut upload: Upload) -> Reply<E> {
         let interval = upload.interval;
         let seat = self.seat(interval);
-        let (answers, reply) = Reply::new(self.context.child("reply"), seat.clone(), &upload);
+        let (answers, reply) =
+            Reply::new(self.context.child("reply"), seat.clone(), self.outbox.metrics.clone(), &upload);
         let _ = answers.send(self.outbox.tap.upload(&mut upload));
         let round = self.rounds.read().get(&interval).map(|round| round.uploads.clone());
         let counted =
@@ -192,6 +197,10 @@ impl<E: Runtime> Worker<E> {
         now.saturating_add_signed(self.outbox.tap.clock_offset_ms())
     }
 
+    pub(crate) fn metrics(&self) -> &Metrics {
+        &self.outbox.metrics
+    }
+
     /// Routes a peer's message, waiting for room. One about an interval that is not open here is dropped.
     pub(crate) async fn receive(&self, from: PublicKey, envelope: Envelope) {
         let Some(peer) = peer_of(&self.seat, &from).filter(|_| self.outbox.tap.inbound(&from, &envelope))
@@ -226,6 +235,7 @@ impl<E: Runtime> Worker<E> {
     }
 
     fn complain(&self, interval: Option<Interval>, error: &dyn std::fmt::Display) {
+        self.metrics().disk_errors.inc();
         let error = error.to_string();
         if self.trouble.lock().replace(error.clone()).is_none() {
             tracing::error!(interval, "{error}");

@@ -1,6 +1,7 @@
 //! Turning the answers to one upload into signed frames.
 
 use crate::Runtime;
+use crate::metrics::Metrics;
 use gridsum_aggregator::Seat;
 use gridsum_protocol::Hash;
 use gridsum_protocol::answer::{Answer, Frame, FrameBody, GROUP_REPORTS, Group, Notice};
@@ -22,6 +23,7 @@ pub(super) type Answers = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
 pub struct Reply<E> {
     context: E,
     seat: Arc<Seat>,
+    metrics: Arc<Metrics>,
     answers: mpsc::UnboundedReceiver<Vec<(u16, Answer)>>,
     groups: Vec<Pending>,
     began: SystemTime,
@@ -38,7 +40,12 @@ struct Pending {
 }
 
 impl<E: Runtime> Reply<E> {
-    pub(super) fn new(context: E, seat: Arc<Seat>, upload: &Upload) -> (Answers, Self) {
+    pub(super) fn new(
+        context: E,
+        seat: Arc<Seat>,
+        metrics: Arc<Metrics>,
+        upload: &Upload,
+    ) -> (Answers, Self) {
         let leaf = |report: &Option<Report>| {
             report.as_ref().map_or(Hash::default(), |report| Group::leaf(report.header().meter, &report.id()))
         };
@@ -49,7 +56,7 @@ impl<E: Runtime> Reply<E> {
         };
         let groups = upload.reports.chunks(GROUP_REPORTS).map(pending).collect();
         let (sender, answers) = mpsc::unbounded_channel();
-        (sender, Self { began: context.current(), context, seat, answers, groups, flush_at: None })
+        (sender, Self { began: context.current(), context, seat, metrics, answers, groups, flush_at: None })
     }
 
     /// The next frames, or `None` once every report has had one.
@@ -97,6 +104,7 @@ impl<E: Runtime> Reply<E> {
             self.groups.iter_mut().zip(0..).filter(|(pending, _)| everything || pending.open == 0)
         {
             for (answer, members) in pending.unsent.drain(..) {
+                self.metrics.note_answers(answer, members.count_ones());
                 let body = match answer {
                     Answer::Notice(notice) => FrameBody::Notice(notice),
                     Answer::Verdict(verdict) => {

@@ -73,6 +73,7 @@ impl<E: Runtime> Writer<E> {
                 }
             }
             if recorded {
+                let _timer = self.worker.metrics().sync_seconds.start_timer();
                 // The spool goes first, so that a synced pass never names a report that a power cut can take.
                 if spooled {
                     self.spool.sync().await?;
@@ -108,6 +109,7 @@ impl<E: Runtime> Writer<E> {
             Action::Publish(totals) => archive.add_totals(totals),
             Action::Accuse(evidence) => {
                 if let Culprit::Operator(operator) = evidence.accused() {
+                    self.worker.metrics().note_accusation(operator);
                     tracing::warn!(interval = self.interval, %operator, kind = evidence.kind(), "an operator broke the protocol");
                 }
                 archive.add_evidence(evidence);

@@ -1,0 +1,188 @@
+//! Asks every worker where it stands, and works out who a late total is waiting for.
+//!
+//! A status is one operator's unsigned word. So nothing is held against a worker unless it says so itself, does
+//! not answer, or is named by more operators than can be lying.
+
+use crate::courier::now_ms;
+use crate::reader::Reader;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::status::{OpenInterval, PeerStatus, Phase, Status};
+use gridsum_protocol::{Interval, Operator, Slice, UnixMs};
+use serde::Serialize;
+use std::fmt;
+use std::time::Duration;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+/// A clock that is further off than this is worth a remark.
+const CLOCK_OFFSET_MAX_MS: u64 = 1_000;
+
+/// The state of a whole committee.
+#[derive(Debug, Serialize)]
+pub struct Survey {
+    /// The oldest interval whose totals are not known to be published.
+    pub next: Interval,
+    /// The time since its cutoff; negative before it.
+    pub after_cutoff_ms: i64,
+    /// Set if that is too long.
+    pub late: Option<Late>,
+    /// Every worker, in order.
+    pub workers: Vec<Worker>,
+    /// How many operators a total needs.
+    pub quorum: usize,
+}
+
+/// Why a total is late.
+#[derive(Debug, Serialize)]
+pub struct Late {
+    /// The operators that hold it up. Each has a worker with `faults`.
+    pub waiting_for: Vec<Operator>,
+}
+
+/// What is known of one worker.
+#[derive(Debug, Serialize)]
+pub struct Worker {
+    /// Whose it is.
+    pub operator: Operator,
+    /// The operator's name in the committee file.
+    pub name: String,
+    /// Which of the operator's workers it is.
+    pub worker: Slice,
+    /// Its own account, if it gave one.
+    pub status: Option<Status>,
+    /// What seems to be wrong with it.
+    pub faults: Vec<String>,
+    /// Whether others are held up by it. One that only lacks its peers is a victim, and is not named.
+    #[serde(skip)]
+    awaited: bool,
+}
+
+impl Survey {
+    /// Asks all workers at once.
+    pub async fn take(reader: &Reader, late_after_ms: u64) -> Self {
+        let committee = reader.committee();
+        let ask = async |(operator, slice)| {
+            let answer = tokio::time::timeout(PATIENCE, reader.source(operator, slice).status()).await;
+            let answer = answer.map_err(|_| format!("no answer within {} s", PATIENCE.as_secs()));
+            let answer = answer.and_then(|answer| answer.map_err(|error| error.failure.to_string()));
+            Worker::new(committee, operator, slice, answer)
+        };
+        let slices = |operator| (0..committee.slices()).map(move |slice| (operator, slice));
+        // The answers describe this moment, however long the last of them is waited for.
+        let now = now_ms();
+        let workers =
+            futures::future::join_all(committee.threshold().operators().flat_map(slices).map(ask)).await;
+        Self::new(committee, workers, now, late_after_ms)
+    }
+
+    fn new(committee: &Committee, mut workers: Vec<Worker>, now: UnixMs, late_after_ms: u64) -> Self {
+        let witnesses = committee.threshold().witnesses();
+        let statuses: Vec<_> = workers.iter().filter_map(|worker| worker.status.clone()).collect();
+        let mut claims: Vec<_> =
+            statuses.iter().filter(|s| s.worker == 0).map(|status| status.next).collect();
+        claims.sort_unstable_by(|a, b| b.cmp(a));
+        let next = claims.get(witnesses - 1).or(claims.last()).copied().unwrap_or(0);
+        let after_cutoff_ms = now.wrapping_sub(committee.schedule().cutoff(next)) as i64;
+        let is_late = !claims.is_empty() && after_cutoff_ms > late_after_ms as i64;
+        for worker in &mut workers {
+            let (operator, slice) = (worker.operator, worker.worker);
+            let others = statuses.iter().filter(|other| other.worker == slice && other.operator != operator);
+            worker.hear_peers(others.collect(), witnesses, is_late.then_some(next));
+        }
+        let mut waiting_for: Vec<_> = workers.iter().filter(|w| w.awaited).map(|w| w.operator).collect();
+        waiting_for.dedup();
+        let (late, quorum) = (is_late.then_some(Late { waiting_for }), committee.threshold().quorum());
+        Self { next, after_cutoff_ms, late, workers, quorum }
+    }
+}
+
+impl Worker {
+    fn new(committee: &Committee, operator: Operator, worker: Slice, answer: Result<Status, String>) -> Self {
+        let name = committee.member(operator).map(|member| member.name.clone()).unwrap_or_default();
+        let fault = answer.as_ref().map_or_else(|error| Some(error.clone()), |status| status.trouble.clone());
+        Self {
+            operator,
+            name,
+            worker,
+            awaited: answer.is_err(),
+            status: answer.ok(),
+            faults: fault.into_iter().collect(),
+        }
+    }
+
+    fn hear_peers(&mut self, others: Vec<&Status>, witnesses: usize, late: Option<Interval>) {
+        let me = (self.operator, self.worker);
+        let view =
+            |other: &Status| other.peers.iter().find(|peer| (peer.operator, peer.worker) == me).cloned();
+        let those = |says: &dyn Fn(&Status) -> bool| {
+            let operators: Vec<_> =
+                others.iter().filter(|other| says(other)).map(|other| other.operator).collect();
+            (operators.len() >= witnesses).then(|| list(&operators))
+        };
+        if let Some(deaf) = those(&|other| view(other).is_some_and(|peer| !peer.up)) {
+            self.faults.push(format!("not heard by {deaf}"));
+            self.awaited = true;
+        }
+        let awaits = |other: &Status| open(other, late).is_some_and(|open| open.waiting_for.contains(&me.0));
+        if let Some(waiting) = those(&awaits) {
+            self.faults.push(format!("awaited by {waiting}"));
+            self.awaited = true;
+        }
+        let offset = |peer: PeerStatus| peer.clock_offset_ms.filter(|_| peer.up);
+        let mut offsets: Vec<_> = others.iter().filter_map(|other| offset(view(other)?)).collect();
+        offsets.sort_unstable();
+        let median = offsets.get(offsets.len() / 2).filter(|_| offsets.len() >= witnesses);
+        if let Some(ms) = median.filter(|ms| ms.unsigned_abs() > CLOCK_OFFSET_MAX_MS) {
+            self.faults.push(format!("its clock is off by {:+.1} s", *ms as f64 / 1e3));
+        }
+    }
+}
+
+fn open(status: &Status, interval: Option<Interval>) -> Option<&OpenInterval> {
+    status.intervals.iter().find(|open| Some(open.interval) == interval)
+}
+
+fn list(operators: &[Operator]) -> String {
+    operators.iter().map(Operator::to_string).collect::<Vec<_>>().join(", ")
+}
+
+impl fmt::Display for Survey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name_width =
+            self.workers.iter().map(|worker| worker.name.chars().count()).max().unwrap_or(0).max(4);
+        writeln!(f, "operator  worker  {:name_width$}  {:10}  saved  trouble", "name", "step")?;
+        for Worker { operator, name, worker, status, faults, .. } in &self.workers {
+            let round = status.as_ref().and_then(|status| open(status, Some(self.next)));
+            let (step, saved) = match (status, round) {
+                (_, Some(round)) => (round.phase.to_string(), format!("{}%", round.saved_percent)),
+                (Some(status), None) if status.next > self.next => (Phase::Done.to_string(), "-".into()),
+                (Some(_), None) => ("idle".into(), "-".into()),
+                (None, None) => ("?".into(), "-".into()),
+            };
+            let line = format!(
+                "{operator:<8}  {worker:<6}  {name:name_width$}  {step:10}  {saved:>5}  {}",
+                faults.join("; ")
+            );
+            writeln!(f, "{}", line.trim_end())?;
+        }
+        if self.workers.iter().all(|worker| worker.status.is_none()) {
+            return Ok(());
+        }
+        let (next, seconds) = (self.next, self.after_cutoff_ms.unsigned_abs() / 1000);
+        let Some(Late { waiting_for }) = &self.late else {
+            let when = if self.after_cutoff_ms < 0 {
+                format!("is in {seconds} s")
+            } else {
+                format!("was {seconds} s ago")
+            };
+            return writeln!(f, "\nNo total is late. Interval {next} is next; its cutoff {when}.");
+        };
+        writeln!(f, "\nInterval {next} is LATE: its cutoff was {seconds} s ago.")?;
+        match &waiting_for[..] {
+            [] => writeln!(f, "No operator stands out. The earliest step above is where the time goes."),
+            [one] => writeln!(f, "Waiting for operator {one}. A total needs {} operators.", self.quorum),
+            many => {
+                writeln!(f, "Waiting for operators {}. A total needs {} operators.", list(many), self.quorum)
+            }
+        }
+    }
+}

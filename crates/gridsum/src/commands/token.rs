@@ -1,0 +1,39 @@
+//! `gridsum token`.
+
+use gridsum_server::Token;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// What to call the client in the settings
+    #[arg(value_parser = bare_key)]
+    name: String,
+    /// Let it upload this many reports in each interval, resends included: some three for each of its meters.
+    /// Without this it may only read
+    #[arg(long, value_name = "N")]
+    reports_per_interval: Option<NonZeroU32>,
+    /// The file for the token. Hand it to the client, and keep no copy
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let token = Token::generate();
+    super::certificate::create(&args.out, &format!("{}\n", token.reveal()), 0o600)?;
+    eprintln!(
+        "Give {} to the client, add this to the server's settings, and restart it:",
+        args.out.display()
+    );
+    println!("\n[access.clients.{}]\ntoken_sha256 = \"{}\"", args.name, token.hash());
+    if let Some(reports) = args.reports_per_interval {
+        println!("reports_per_interval = {reports}");
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn bare_key(name: &str) -> Result<String, &'static str> {
+    let plain = !name.is_empty() && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
+    plain.then(|| name.into()).ok_or("use only letters, digits, `-` and `_`")
+}

@@ -1,0 +1,64 @@
+//! The data folder as a whole: one process at a time, and one format.
+
+use anyhow::{Context, bail, ensure};
+use std::fs::{self, File, TryLockError};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// Goes up whenever a folder that a newer program has used would be misread by an older one.
+const FORMAT: u32 = 1;
+const LABEL: &str = "gridsum data, format ";
+/// A process that was just killed takes a moment to let go.
+const LOCK_WAIT: Duration = Duration::from_secs(3);
+
+/// Creates the folder if need be, and keeps other processes out of it until the result is dropped.
+pub(crate) fn claim(folder: &Path) -> anyhow::Result<File> {
+    let claim = || {
+        // It holds the pads, which are as secret as the key file.
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let lock = lock(folder)?;
+        check_format(&folder.join("FORMAT"))?;
+        anyhow::Ok(lock)
+    };
+    claim().with_context(|| format!("cannot use data_dir {}", folder.display()))
+}
+
+/// Locks the folder itself, which takes no room on a full disk and leaves nothing behind after a crash.
+fn lock(folder: &Path) -> anyhow::Result<File> {
+    let (file, start) = (File::open(folder)?, Instant::now());
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::Error(error)) => return Err(error).context("cannot lock it"),
+            Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_WAIT => {
+                bail!("another process is using it; each worker needs a folder of its own")
+            }
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(50)),
+        }
+    }
+}
+
+/// A label that is missing or garbled is written again. Each file also carries its own version.
+fn check_format(path: &Path) -> anyhow::Result<()> {
+    let label = fs::read_to_string(path).unwrap_or_default();
+    if let Some(found) = label.strip_prefix(LABEL).and_then(|number| number.trim().parse::<u32>().ok()) {
+        ensure!(
+            found == FORMAT,
+            "it is in format {found}, and this program reads format {FORMAT}; nothing was changed. \
+             Upgrade gridsum, or move the folder away and let the node catch up from its peers"
+        );
+        return Ok(());
+    }
+    let write = || {
+        let mut file = File::create(path)?;
+        file.write_all(format!("{LABEL}{FORMAT}\n").as_bytes())?;
+        file.sync_all()
+    };
+    // A node on a full disk must still start: pruning may be what makes room.
+    if let Err(error) = write() {
+        tracing::warn!(%error, "cannot write {}", path.display());
+    }
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! The operator's own listener: `/metrics`, and the probes without TLS or tokens.
+
+use super::Node;
+use crate::metrics::{about, register};
+use axum::Router;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use gridsum_protocol::status::Status;
+use gridsum_server::Refusal;
+use prometheus::{Gauge, GaugeVec, IntCounterVec, Registry, TextEncoder};
+use std::sync::Arc;
+
+pub(super) fn router(node: Arc<Node>) -> Router {
+    Router::from(super::probes()).route("/metrics", get(metrics)).with_state(node)
+}
+
+async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let (snapshot, status) = (Snapshot::default(), node.status());
+    snapshot.add_rounds(&node, &status);
+    snapshot.add_peers(&node, &status);
+    snapshot.add_machine(&node, &status);
+    let families = [node.worker.metrics().registry.gather(), snapshot.0.gather()].concat();
+    let text = TextEncoder.encode_to_string(&families).map_err(|error| error.to_string());
+    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
+}
+
+/// The metrics that are looked up at each scrape, so that they cost nothing in between and never go stale.
+#[derive(Default)]
+struct Snapshot(Registry);
+
+impl Snapshot {
+    fn add_rounds(&self, node: &Node, status: &Status) {
+        let seat = node.worker.seat(status.next);
+        let overdue_ms = status.now_ms.saturating_sub(seat.committee.schedule().cutoff(status.next));
+        let backlog: usize = node.worker.progress().values().map(|progress| progress.backlog).sum();
+        let undecided = status.intervals.iter().filter(|open| !open.published).count();
+        self.gauge("ready", "Whether the worker can save readings.", status.trouble.is_none().into());
+        self.gauge("next_interval", "The oldest interval whose totals are missing.", status.next as f64);
+        self.gauge("overdue_seconds", "Time since that interval's cutoff, or 0.", overdue_ms as f64 / 1e3);
+        self.gauge("undecided_intervals", "Intervals that are open and unpublished.", undecided as f64);
+        self.gauge("backlog_reports", "Reports that have arrived and are not yet judged.", backlog as f64);
+        self.gauge("enrolled_meters", "Meters that this worker serves.", seat.roll.meters().len() as f64);
+        self.gauge("quorum_operators", "How many operators a total needs.", seat.threshold().quorum() as f64);
+    }
+
+    fn add_peers(&self, node: &Node, status: &Status) {
+        let family =
+            |name, help| register(&self.0, GaugeVec::new(about(name, help), &["peer", "peer_worker"]));
+        let up = family("peer_up", "Whether a peer has spoken in the last few seconds.");
+        let clock =
+            family("peer_clock_offset_seconds", "How far a peer's clock is ahead, less the transit time.");
+        let intervals = family("peer_lag_intervals", "How many more totals this worker has than a peer.");
+        let reports = family("peer_lag_reports", "How far a peer's lane trails the median lane, at worst.");
+        let rounds = node.worker.progress();
+        for peer in &status.peers {
+            let labels = [peer.operator.to_string(), peer.worker.to_string()];
+            up.with_label_values(&labels).set(peer.up.into());
+            if let Some(offset_ms) = peer.clock_offset_ms.filter(|_| peer.up) {
+                clock.with_label_values(&labels).set(offset_ms as f64 / 1e3);
+            }
+            if let Some(next) = peer.next {
+                intervals.with_label_values(&labels).set(status.next.saturating_sub(next) as f64);
+            }
+            if peer.worker == status.worker {
+                let lags =
+                    rounds.values().filter_map(|round| lag(&round.lane_entries, peer.operator.index()));
+                reports.with_label_values(&labels).set(lags.max().unwrap_or(0).into());
+            }
+        }
+    }
+
+    fn add_machine(&self, node: &Node, status: &Status) {
+        let build = about("build_info", "The program, and whose worker this is.");
+        register(&self.0, GaugeVec::new(build, &["version", "operator", "worker"]))
+            .with_label_values(&[
+                status.version.clone(),
+                status.operator.to_string(),
+                status.worker.to_string(),
+            ])
+            .set(1.0);
+        self.gauge(
+            "connections",
+            "Open connections from meters and readers.",
+            node.callers.connections() as f64,
+        );
+        let refusals = about("refusals_total", "Requests and connections turned away at the door.");
+        let refusals = register(&self.0, IntCounterVec::new(refusals, &["reason"]));
+        for (refusal, reason) in Refusal::ALL {
+            refusals.with_label_values(&[reason]).inc_by(node.callers.refusals(refusal));
+        }
+        if let Ok(disk) = rustix::fs::statvfs(&node.data_dir) {
+            let bytes = |blocks| blocks as f64 * disk.f_frsize as f64;
+            self.gauge("disk_available_bytes", "Room left where the data folder is.", bytes(disk.f_bavail));
+            self.gauge("disk_size_bytes", "The size of the file system that holds it.", bytes(disk.f_blocks));
+        }
+        #[cfg(target_os = "linux")]
+        let _ = self.0.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()));
+    }
+
+    fn gauge(&self, name: &str, help: &str, value: f64) {
+        register(&self.0, Gauge::with_opts(about(name, help))).set(value);
+    }
+}
+
+/// The longest lane may be a liar's, so the median is the measure.
+fn lag(lanes: &[u32], index: usize) -> Option<u32> {
+    let mut sorted = lanes.to_vec();
+    sorted.sort_unstable();
+    Some(sorted.get(lanes.len() / 2)?.saturating_sub(*lanes.get(index)?))
+}

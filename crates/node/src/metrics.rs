@@ -1,0 +1,174 @@
+//! What a worker counts as it goes. What can be looked up when asked is in `http::admin`.
+//!
+//! No name, label or value is about a single meter.
+
+use gridsum_aggregator::{Counters, Phase};
+use gridsum_protocol::Operator;
+use gridsum_protocol::answer::{Answer, Notice, Verdict};
+use prometheus::core::Collector;
+use prometheus::{GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry};
+use std::collections::BTreeMap;
+
+/// In the order of [`answer_position`].
+const ANSWERS: [&str; 15] = [
+    "saved",
+    "late",
+    "conflict",
+    "invalid",
+    "pending",
+    "busy",
+    "future",
+    "unknown",
+    "malformed",
+    "wrong_interval",
+    "wrong_epoch",
+    "unknown_meter",
+    "wrong_class",
+    "bad_signature",
+    "wrong_worker",
+];
+
+/// One worker's counters. Labels are resolved at the start, so that counting is one atomic addition.
+pub(crate) struct Metrics {
+    pub registry: Registry,
+    pub peer_sent_bytes: IntCounter,
+    pub peer_received_bytes: IntCounter,
+    pub peer_messages_dropped: IntCounter,
+    pub disk_errors: IntCounter,
+    pub sync_seconds: Histogram,
+    answers: [IntCounter; ANSWERS.len()],
+    events: Vec<IntCounter>,
+    accusations: IntCounterVec,
+    close_seconds: Histogram,
+    step_seconds: GaugeVec,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let registry = Registry::new();
+        let counter = |name, help| register(&registry, IntCounter::with_opts(about(name, help)));
+        let family = |name, help, label| register(&registry, IntCounterVec::new(about(name, help), &[label]));
+        let histogram = |name, help, buckets: &[f64]| {
+            let options = HistogramOpts::from(about(name, help)).buckets(buckets.into());
+            register(&registry, Histogram::with_opts(options))
+        };
+        let answers = family("answers_total", "Answers sent, one for each report in an upload.", "answer");
+        let events = family("round_events_total", "What has happened to reports and lanes.", "event");
+        let steps = about("last_close_step_seconds", "Time after the cutoff in each step of the last close.");
+        Self {
+            peer_sent_bytes: counter("peer_sent_bytes_total", "Messages to peers, before encryption."),
+            peer_received_bytes: counter("peer_received_bytes_total", "Messages from peers, once decrypted."),
+            peer_messages_dropped: counter("peer_messages_dropped_total", "Messages over a peer's budget."),
+            disk_errors: counter("disk_errors_total", "Failures to use the data folder."),
+            sync_seconds: histogram(
+                "disk_sync_seconds",
+                "Time to sync a round's writes, which every ack waits for.",
+                &[0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0],
+            ),
+            answers: ANSWERS.map(|answer| answers.with_label_values(&[answer])),
+            events: named(&Counters::default())
+                .map(|(event, _)| events.with_label_values(&[event]))
+                .collect(),
+            accusations: family(
+                "accusations_total",
+                "Proofs that an operator broke the protocol.",
+                "accused",
+            ),
+            close_seconds: histogram(
+                "close_seconds",
+                "Time from the cutoff to the end of this worker's round.",
+                &[0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 15.0, 30.0, 60.0, 300.0],
+            ),
+            step_seconds: register(&registry, GaugeVec::new(steps, &["step"])),
+            registry,
+        }
+    }
+
+    pub fn note_answers(&self, answer: Answer, reports: u32) {
+        self.answers[answer_position(answer)].inc_by(reports.into());
+    }
+
+    pub fn note_counters(&self, before: &Counters, now: &Counters) {
+        if before != now {
+            for (event, ((_, before), (_, now))) in self.events.iter().zip(named(before).zip(named(now))) {
+                event.inc_by(now.saturating_sub(before));
+            }
+        }
+    }
+
+    pub fn note_accusation(&self, operator: Operator) {
+        self.accusations.with_label_values(&[operator.to_string()]).inc();
+    }
+}
+
+/// Times the steps of one round. Only the time after the cutoff counts.
+#[derive(Default)]
+pub(crate) struct Stopwatch {
+    current: Option<(Phase, i64)>,
+    spent_ms: BTreeMap<Phase, i64>,
+}
+
+impl Stopwatch {
+    pub fn enter(&mut self, phase: Phase, after_cutoff_ms: i64, metrics: &Metrics) {
+        let now = after_cutoff_ms.max(0);
+        if let Some((left, since)) = self.current.replace((phase, now)) {
+            *self.spent_ms.entry(left).or_default() += (now - since).max(0);
+        }
+        if phase == Phase::Done {
+            metrics.close_seconds.observe(now as f64 / 1e3);
+            metrics.step_seconds.reset();
+            for (step, ms) in &self.spent_ms {
+                metrics.step_seconds.with_label_values(&[step.to_string()]).set(*ms as f64 / 1e3);
+            }
+        }
+    }
+}
+
+pub(crate) fn about(name: &str, help: &str) -> Opts {
+    Opts::new(name, help).namespace("gridsum")
+}
+
+pub(crate) fn register<M: Collector + Clone + 'static>(
+    registry: &Registry,
+    metric: prometheus::Result<M>,
+) -> M {
+    let registered = metric.and_then(|metric| registry.register(Box::new(metric.clone())).map(|()| metric));
+    registered.expect("every metric's name is a valid and distinct constant")
+}
+
+fn answer_position(answer: Answer) -> usize {
+    match answer {
+        Answer::Verdict(Verdict::Saved) => 0,
+        Answer::Verdict(Verdict::Late) => 1,
+        Answer::Verdict(Verdict::Conflict) => 2,
+        Answer::Verdict(Verdict::Invalid) => 3,
+        Answer::Notice(Notice::Pending) => 4,
+        Answer::Notice(Notice::Busy) => 5,
+        Answer::Notice(Notice::Future) => 6,
+        Answer::Notice(Notice::Unknown) => 7,
+        Answer::Notice(Notice::Malformed) => 8,
+        Answer::Notice(Notice::WrongInterval) => 9,
+        Answer::Notice(Notice::WrongEpoch) => 10,
+        Answer::Notice(Notice::UnknownMeter) => 11,
+        Answer::Notice(Notice::WrongClass) => 12,
+        Answer::Notice(Notice::BadSignature) => 13,
+        Answer::Notice(Notice::WrongWorker(_)) => 14,
+    }
+}
+
+fn named(counters: &Counters) -> impl Iterator<Item = (&'static str, u64)> {
+    [
+        ("admitted", counters.admitted),
+        ("fetched", counters.fetched),
+        ("forged", counters.forged),
+        ("proof_checked", counters.proofs_checked),
+        ("invalid", counters.invalid),
+        ("certified", counters.certified),
+        ("conflict", counters.conflicts),
+        ("fork", counters.forks),
+        ("pull", counters.pulls),
+        ("unreadable", counters.unreadable),
+        ("correction", counters.corrections),
+    ]
+    .into_iter()
+}

@@ -1,0 +1,60 @@
+//! A worker's account of itself.
+
+use super::{Worker, neighbours};
+use crate::Runtime;
+use gridsum_aggregator::{Peer, Progress};
+use gridsum_protocol::Interval;
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::status::{OpenInterval, PeerStatus, Status};
+
+impl<E: Runtime> Worker<E> {
+    /// What anyone may know of this worker's state.
+    pub fn status(&self) -> Status {
+        let next = self.archive.held().borrow().below;
+        let seat = self.seat(next);
+        Status {
+            operator: seat.me.operator,
+            worker: seat.me.slice,
+            version: env!("CARGO_PKG_VERSION").into(),
+            now_ms: self.now(),
+            trouble: self.readiness().err(),
+            next,
+            intervals: self
+                .progress()
+                .iter()
+                .map(|(interval, round)| self.describe(*interval, round))
+                .collect(),
+            peers: neighbours(&seat)
+                .map(|(peer, worker)| self.describe_peer(peer, &worker.link_key))
+                .collect(),
+        }
+    }
+
+    /// Exact counts would let anyone who polls time single reports, and so tie an address to a meter.
+    fn describe(&self, interval: Interval, progress: &Progress) -> OpenInterval {
+        let seat = self.seat(interval);
+        let percent = |count: u64| (count * 100 / seat.roll.meters().len().max(1) as u64).min(100) as u8;
+        OpenInterval {
+            interval,
+            phase: progress.phase,
+            waiting_for: progress.waiting_for.iter().collect(),
+            after_cutoff_ms: self.now().wrapping_sub(seat.committee.schedule().cutoff(interval)) as i64,
+            saved_percent: percent(progress.counters.certified),
+            backlog_percent: percent(progress.backlog as u64),
+            published: self.archive.is_published(interval),
+        }
+    }
+
+    fn describe_peer(&self, peer: Peer, key: &PublicKey) -> PeerStatus {
+        let contact = self.contacts.lock().get(key).cloned();
+        let silent_ms = contact.as_ref().map(|contact| self.now().abs_diff(contact.heard_ms));
+        PeerStatus {
+            operator: peer.operator,
+            worker: peer.slice,
+            up: silent_ms.is_some_and(|silent| silent < super::SILENCE_MS),
+            silent_ms,
+            clock_offset_ms: contact.as_ref().map(|last| last.clock_ms.wrapping_sub(last.heard_ms) as i64),
+            next: contact.map(|contact| contact.held.below),
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! What a worker says of its own state, for people. It is unsigned, and nothing in it is about one meter.
+
+use crate::{Interval, Operator, Slice, UnixMs};
+use serde::{Deserialize, Serialize};
+
+/// One worker's view of itself, its open intervals and its peers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Status {
+    /// Whose worker this is.
+    pub operator: Operator,
+    /// Which of them.
+    #[cfg_attr(feature = "openapi", schema(value_type = u16))]
+    pub worker: Slice,
+    /// The version of its program.
+    pub version: String,
+    /// Its clock.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
+    pub now_ms: UnixMs,
+    /// Why it is not ready, if it is not.
+    pub trouble: Option<String>,
+    /// The oldest interval whose totals it lacks.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
+    pub next: Interval,
+    /// The intervals that it is working on, oldest first. One stays for some seconds after it is published.
+    pub intervals: Vec<OpenInterval>,
+    /// The workers that it talks to.
+    pub peers: Vec<PeerStatus>,
+}
+
+/// Where one interval stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct OpenInterval {
+    /// The interval's number.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
+    pub interval: Interval,
+    /// The step that the worker is on.
+    pub phase: Phase,
+    /// The operators that this step still waits for. It may need only some of them.
+    pub waiting_for: Vec<Operator>,
+    /// The time since the cutoff; negative before it.
+    pub after_cutoff_ms: i64,
+    /// The share of the worker's meters whose readings a quorum has passed, rounded down.
+    pub saved_percent: u8,
+    /// The share whose reports have arrived and are not yet judged, rounded down.
+    pub backlog_percent: u8,
+    /// Whether the worker has the totals.
+    pub published: bool,
+}
+
+/// What a worker knows of another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct PeerStatus {
+    /// Whose worker it is.
+    pub operator: Operator,
+    /// Which of them.
+    #[cfg_attr(feature = "openapi", schema(value_type = u16))]
+    pub worker: Slice,
+    /// Whether it has spoken in the last few seconds.
+    pub up: bool,
+    /// The time since it last spoke; none if it has not since this worker started.
+    pub silent_ms: Option<u64>,
+    /// How far its clock was ahead then, less the time that the message took.
+    pub clock_offset_ms: Option<i64>,
+    /// The oldest interval whose totals it lacked then.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<u64>))]
+    pub next: Option<Interval>,
+}
+
+/// The steps of a round, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    /// Restarted, and waiting to hear from enough peers.
+    Recovering,
+    /// Taking reports.
+    Collecting,
+    /// The door is shut, and what came through it is being judged.
+    Judging,
+    /// Waiting for a quorum of lanes to end and settle.
+    Settling,
+    /// Sealed, and waiting for a quorum of seals.
+    Sealed,
+    /// The engine is voting.
+    Deciding,
+    /// Decided, and fetching or adding up what the list needs.
+    Counting,
+    /// Waiting for other workers' tallies, or other operators' sums.
+    Opening,
+    /// Waiting for other operators' signatures.
+    Signing,
+    /// Nothing is left to do but help peers.
+    Done,
+}
+
+impl std::fmt::Display for Phase {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}

@@ -1,0 +1,26 @@
+//! Accepting HTTP from strangers. The node and the gateway both stand behind this.
+//!
+//! A [`Server`] bounds connections, ends TLS, and finds out who each request is from. A handler gets that
+//! [`Caller`] as an extension, and reads the body through it, so that memory and quota are charged to whoever
+//! uses them.
+//!
+//! None of this protects a reading: reports are hidden and signed before they travel. It protects a machine's
+//! time and memory, and keeps who reports when from eavesdroppers.
+
+mod caller;
+mod connection;
+mod gate;
+mod refusal;
+mod server;
+mod settings;
+mod signal;
+mod tls;
+mod token;
+
+pub use caller::{Caller, Received};
+pub use refusal::Refusal;
+pub use server::{Counts, Server};
+pub use settings::{Access, Client, Limits, Settings, Tls, load};
+pub use signal::stop_signal;
+pub use tls::Issued;
+pub use token::{Token, TokenHash};

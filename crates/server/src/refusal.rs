@@ -1,0 +1,78 @@
+//! Why a request is turned away before anyone looks at its reports.
+
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use gridsum_api::Problem;
+
+/// Each reads as advice to the caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("this needs a token from the operator, sent as `Authorization: Bearer <token>`")]
+    NoToken,
+    #[error("the token is not one of this operator's; each operator gives out its own")]
+    BadToken,
+    #[error("this token may read, but not upload")]
+    ReadOnly,
+    #[error("the quota of reports is used up; send fewer, or ask the operator for more")]
+    Quota,
+    #[error("the upload is too long; split it")]
+    TooLong,
+    #[error("the upload took too long to arrive; send smaller ones")]
+    TooSlow,
+    #[error("the upload was cut off")]
+    CutOff,
+    #[error("there is no room for this upload; try again shortly")]
+    NoRoom,
+    #[error("too many connections from this address")]
+    Connections,
+    #[error("the TLS handshake failed")]
+    Handshake,
+}
+
+impl Refusal {
+    /// Every kind with its name in metrics, in the order of the variants.
+    pub const ALL: [(Self, &str); 10] = [
+        (Self::NoToken, "no_token"),
+        (Self::BadToken, "bad_token"),
+        (Self::ReadOnly, "read_only"),
+        (Self::Quota, "quota"),
+        (Self::TooLong, "too_long"),
+        (Self::TooSlow, "too_slow"),
+        (Self::CutOff, "cut_off"),
+        (Self::NoRoom, "no_room"),
+        (Self::Connections, "connections"),
+        (Self::Handshake, "handshake"),
+    ];
+
+    fn status(self) -> StatusCode {
+        match self {
+            Self::NoToken | Self::BadToken => StatusCode::UNAUTHORIZED,
+            Self::ReadOnly => StatusCode::FORBIDDEN,
+            Self::Quota | Self::Connections => StatusCode::TOO_MANY_REQUESTS,
+            Self::TooLong => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::TooSlow => StatusCode::REQUEST_TIMEOUT,
+            Self::CutOff | Self::Handshake => StatusCode::BAD_REQUEST,
+            Self::NoRoom => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        Self::new(refusal.status(), refusal.to_string())
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let mut response = Problem::from(self).into_response();
+        if self.status() == StatusCode::UNAUTHORIZED {
+            let headers = response.headers_mut();
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+            // Or a page on another host could not tell a missing token from a dead server.
+            headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+        }
+        response
+    }
+}

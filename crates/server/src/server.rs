@@ -1,0 +1,148 @@
+//! The listener.
+
+use crate::connection::Host;
+use crate::gate::{Addresses, Gate};
+use crate::tls::Identity;
+use crate::{Refusal, Settings};
+use anyhow::Context;
+use axum::Router;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::time::{interval, sleep, timeout};
+
+/// All meters call within seconds of each other. The system may cap this further.
+const BACKLOG: i32 = 65_535;
+/// Open files that connections may not take, so that a crowd cannot keep the process from its disk and peers.
+const FILES_RESERVED: u64 = 512;
+const CHORES_PERIOD: Duration = Duration::from_secs(10);
+/// How long requests under way may take to finish when the server is stopped.
+const DRAIN: Duration = Duration::from_secs(3);
+
+/// A bound socket with its rules. Whatever is wrong with the settings shows when it is made.
+pub struct Server {
+    listener: std::net::TcpListener,
+    settings: Settings,
+    identity: Option<Identity>,
+    gate: Gate,
+    addresses: Addresses,
+    counts: Arc<Counts>,
+}
+
+impl Server {
+    /// Quotas are for each `interval`.
+    pub fn bind(address: SocketAddr, settings: Settings, interval: Duration) -> anyhow::Result<Self> {
+        let Settings { tls, access, limits } = &settings;
+        let identity = tls.clone().map(Identity::load).transpose()?;
+        let places =
+            u64::from(limits.connections.get()).min(raise_file_limit().saturating_sub(FILES_RESERVED));
+        let counts = Arc::new(Counts::new(places.max(1) as u32));
+        let gate = Gate::new(access, limits, interval, counts.clone())?;
+        let addresses = Addresses::new(access, limits, interval, counts.clone());
+        let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
+        Ok(Self { listener, settings, identity, gate, addresses, counts })
+    }
+
+    /// Where it listens, with its scheme.
+    pub fn url(&self) -> io::Result<String> {
+        let scheme = if self.identity.is_some() { "https" } else { "http" };
+        Ok(format!("{scheme}://{}", self.listener.local_addr()?))
+    }
+
+    /// What it has done so far, now and later.
+    pub fn counts(&self) -> Arc<Counts> {
+        self.counts.clone()
+    }
+
+    /// Serves HTTP/1.1 and HTTP/2 until `stop` completes, then gives the requests under way a moment to finish.
+    pub async fn serve(self, router: Router, stop: impl Future<Output = ()>) -> io::Result<()> {
+        let Self { listener, settings, mut identity, gate, mut addresses, counts } = self;
+        let listener = TcpListener::from_std(listener)?;
+        let host = Arc::new(Host::new(router, gate, &settings.limits, counts.clone()));
+        let (mut stop, mut chores) = (pin!(stop), interval(CHORES_PERIOD));
+        loop {
+            let accept = async { (counts.places.clone().acquire_owned().await, listener.accept().await) };
+            let (place, accepted) = tokio::select! {
+                () = &mut stop => break,
+                next = accept => next,
+                _ = chores.tick() => {
+                    addresses.sweep();
+                    identity.iter_mut().for_each(Identity::refresh);
+                    continue;
+                }
+            };
+            match accepted.map(|(socket, from)| (socket, addresses.enter(from.ip()))) {
+                Ok((socket, Ok((stranger, presence)))) => {
+                    let (host, tls) = (host.clone(), identity.as_ref().map(Identity::acceptor));
+                    tokio::spawn(async move {
+                        host.welcome(socket, tls, stranger).await;
+                        drop((place, presence));
+                    });
+                }
+                Ok((_, Err(refusal))) => drop(counts.note(refusal)),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+        drop(listener);
+        host.stopping.cancel();
+        let _ = timeout(DRAIN, counts.places.acquire_many(counts.places_max)).await;
+        Ok(())
+    }
+}
+
+/// A server's running figures.
+#[derive(Debug)]
+pub struct Counts {
+    places: Arc<Semaphore>,
+    places_max: u32,
+    refusals: [AtomicU64; Refusal::ALL.len()],
+}
+
+impl Counts {
+    fn new(places_max: u32) -> Self {
+        Self {
+            places: Arc::new(Semaphore::new(places_max as usize)),
+            places_max,
+            refusals: Default::default(),
+        }
+    }
+
+    /// Open connections.
+    pub fn connections(&self) -> usize {
+        // The listener holds a place for whoever comes next.
+        (self.places_max as usize - self.places.available_permits()).saturating_sub(1)
+    }
+
+    /// How often callers were turned away for this reason.
+    pub fn refusals(&self, refusal: Refusal) -> u64 {
+        self.refusals[refusal as usize].load(Relaxed)
+    }
+
+    pub(crate) fn note(&self, refusal: Refusal) -> Refusal {
+        self.refusals[refusal as usize].fetch_add(1, Relaxed);
+        refusal
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let listener = std::net::TcpListener::bind(address)?;
+    rustix::net::listen(&listener, BACKLOG)?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+/// Each connection is a file, and the usual soft limit is 1,024. Returns the limit that now holds.
+fn raise_file_limit() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}

@@ -1,0 +1,182 @@
+//! What an operator may set, and how a file of settings is read.
+
+use crate::TokenHash;
+use anyhow::Context;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+
+/// Everything about one server but its address.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Without it the server speaks plain HTTP, as suits a trial or a proxy in front.
+    pub tls: Option<Tls>,
+    /// Who may do what.
+    pub access: Access,
+    /// How much anyone may take.
+    pub limits: Limits,
+}
+
+/// A certificate. When its files change, it is read again within a minute.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    /// The chain in PEM, the server's own certificate first.
+    pub certificate: PathBuf,
+    /// Its private key in PEM.
+    pub key: PathBuf,
+}
+
+impl Tls {
+    /// Makes relative paths start at `folder`.
+    pub fn anchor(&mut self, folder: &Path) {
+        (self.certificate, self.key) = (folder.join(&self.certificate), folder.join(&self.key));
+    }
+}
+
+/// Who may do what.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Access {
+    /// Whether reports are taken without a token. Only enrolled meters' reports ever count, either way.
+    pub anonymous_uploads: bool,
+    /// Whether totals, lists and status can be read without a token.
+    pub anonymous_reads: bool,
+    /// The quota of each address that uploads without a token. Unset, there is none.
+    pub anonymous_reports_per_interval: Option<NonZeroU32>,
+    /// The holders of tokens, by name.
+    pub clients: BTreeMap<String, Client>,
+}
+
+impl Default for Access {
+    fn default() -> Self {
+        Self {
+            anonymous_uploads: true,
+            anonymous_reads: true,
+            anonymous_reports_per_interval: None,
+            clients: BTreeMap::new(),
+        }
+    }
+}
+
+/// A gateway or a reader. Every client may read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Client {
+    /// The token itself is known only to the client.
+    pub token_sha256: TokenHash,
+    /// How many reports it may send at once, and then in each interval. Resends count. Unset, it may only read.
+    pub reports_per_interval: Option<NonZeroU32>,
+}
+
+/// How much anyone may take.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Open connections. More wait in the system's queue.
+    pub connections: NonZeroU32,
+    /// Open connections from one IPv4 address or IPv6 /64. More are closed at once.
+    pub connections_per_address: NonZeroU32,
+    /// Requests at once on one HTTP/2 connection. A gateway that does not batch has one for each waiting meter.
+    pub streams_per_connection: NonZeroU32,
+    /// A connection that brings no new request in a period this long is closed, once its responses have ended.
+    pub idle_s: NonZeroU32,
+    /// How long an upload may take to arrive.
+    pub upload_s: NonZeroU32,
+    /// Memory for uploads that are arriving or waiting to be taken. Strangers have this much between them, and
+    /// the holders of tokens as much again. One caller's unfinished uploads may fill a quarter.
+    pub upload_memory_mib: NonZeroU32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        let count = |count| NonZeroU32::new(count).unwrap_or(NonZeroU32::MIN);
+        Self {
+            connections: count(50_000),
+            connections_per_address: count(4096),
+            streams_per_connection: count(65_536),
+            idle_s: count(120),
+            upload_s: count(30),
+            upload_memory_mib: count(768),
+        }
+    }
+}
+
+/// Reads a TOML file, if there is one, under the environment: `<prefix>LIMITS__IDLE_S` sets `limits.idle_s`.
+pub fn load<T: DeserializeOwned>(path: Option<&Path>, prefix: &str) -> anyhow::Result<T> {
+    let read = |path| std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"));
+    let text = path.map(read).transpose()?.unwrap_or_default();
+    let variables = std::env::vars_os()
+        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
+    let file = path.map_or("the settings".into(), |path| path.display().to_string());
+    merge(&text, prefix, variables).with_context(|| format!("cannot use {file}"))
+}
+
+fn merge<T: DeserializeOwned>(
+    text: &str,
+    prefix: &str,
+    variables: impl Iterator<Item = (String, String)>,
+) -> anyhow::Result<T> {
+    let mut settings: toml::Table = text.parse()?;
+    let mut applied = Vec::new();
+    for (name, value) in variables {
+        let Some(path) = name.strip_prefix(prefix).map(str::to_lowercase) else { continue };
+        let mut keys: Vec<_> = path.split("__").collect();
+        let last = keys.pop().unwrap_or_default();
+        let mut table = &mut settings;
+        for key in keys {
+            let inner = table.entry(key).or_insert_with(|| toml::Table::new().into()).as_table_mut();
+            table = inner.with_context(|| format!("{name}: `{key}` has no settings inside it"))?;
+        }
+        table.insert(last.into(), value.parse().unwrap_or(toml::Value::String(value)));
+        applied.push(name);
+    }
+    // Only the text can point at a line.
+    if applied.is_empty() {
+        return Ok(toml::from_str(text)?);
+    }
+    settings.try_into().with_context(|| format!("with {} from the environment", applied.join(", ")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(text: &str, variables: &[(&str, &str)]) -> Result<Settings, String> {
+        let variables = variables.iter().map(|&(name, value)| (name.into(), value.into()));
+        merge(text, "APP_", variables).map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn the_environment_overrides_the_file() -> Result<(), String> {
+        let variables = [
+            ("APP_LIMITS__IDLE_S", "7"),
+            ("APP_ACCESS__ANONYMOUS_READS", "false"),
+            ("APP_TLS__KEY", "/run/key.pem"),
+            ("APP_TLS__CERTIFICATE", "cert.pem"),
+            ("OTHER", "1"),
+        ];
+        let settings = read("[limits]\nidle_s = 5\nupload_s = 9", &variables)?;
+        assert_eq!((settings.limits.idle_s.get(), settings.limits.upload_s.get()), (7, 9));
+        assert!(!settings.access.anonymous_reads);
+        assert_eq!(settings.tls.map(|tls| tls.key), Some("/run/key.pem".into()));
+        Ok(())
+    }
+
+    #[test]
+    fn errors_name_the_setting() {
+        for (text, variables, named) in [
+            ("[limits]\nidle_s = 0", &[][..], "idle_s"),
+            ("[limits]\nidel_s = 1", &[], "idel_s"),
+            ("[access.clients.a]\ntoken_sha256 = \"abc\"", &[], "token_sha256"),
+            ("", &[("APP_LIMITS__IDLE_S", "soon")], "limits.idle_s"),
+            ("", &[("APP_LIMTS", "1")], "APP_LIMTS"),
+        ] {
+            let error = read(text, variables).expect_err(named);
+            assert!(error.contains(named), "{error}");
+        }
+    }
+}

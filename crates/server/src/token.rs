@@ -1,0 +1,41 @@
+//! Bearer tokens. A server keeps only their hashes, so its settings are no secret.
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use zeroize::Zeroizing;
+
+/// A secret that one client shows to one server.
+pub struct Token(Zeroizing<String>);
+
+impl Token {
+    /// 256 random bits, which is why a fast hash is enough to store it.
+    pub fn generate() -> Self {
+        Self(Zeroizing::new(format!("gridsum_{}", hex::encode(rand::random::<[u8; 32]>()))))
+    }
+
+    /// What follows `Authorization: Bearer`.
+    pub fn reveal(&self) -> &str {
+        &self.0
+    }
+
+    /// What the server keeps.
+    pub fn hash(&self) -> TokenHash {
+        TokenHash::of(self.0.as_bytes())
+    }
+}
+
+/// The SHA-256 of a token's text, as `printf %s "$token" | sha256sum` prints it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenHash(#[serde(with = "hex")] [u8; 32]);
+
+impl TokenHash {
+    pub(crate) fn of(token: &[u8]) -> Self {
+        Self(Sha256::digest(token).into())
+    }
+}
+
+impl std::fmt::Display for TokenHash {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
