@@ -1,0 +1,138 @@
+//! The curve under ristretto255, `-x^2 + y^2 = 1 + d x^2 y^2`, with the formulas of RFC 8032, section 5.1.4.
+//!
+//! They are complete: no pair of points is a special case, so nothing branches.
+
+use crate::constants::{ONE, TWICE_D, ZERO};
+use crate::field::{Field, Lanes, Mask, Serial};
+
+/// A point in each lane: `(x / z, y / z)`, with `t = x y / z`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Point<F> {
+    pub x: F,
+    pub y: F,
+    pub z: F,
+    pub t: F,
+}
+
+impl Point<Serial> {
+    pub const IDENTITY: Self = Self { x: ZERO, y: ONE, z: ONE, t: ZERO };
+
+    #[inline(always)]
+    pub fn splat<L: Lanes>(&self, lanes: L) -> Point<L::Field> {
+        Point {
+            x: lanes.splat(&self.x),
+            y: lanes.splat(&self.y),
+            z: lanes.splat(&self.z),
+            t: lanes.splat(&self.t),
+        }
+    }
+
+    #[inline(always)]
+    pub fn gather<'a, L: Lanes>(lanes: L, lane: impl Fn(usize) -> &'a Self) -> Point<L::Field> {
+        Point {
+            x: lanes.gather(|index| &lane(index).x),
+            y: lanes.gather(|index| &lane(index).y),
+            z: lanes.gather(|index| &lane(index).z),
+            t: lanes.gather(|index| &lane(index).t),
+        }
+    }
+}
+
+impl<F: Field> Point<F> {
+    /// Writes each lane to `points[place(lane)]`.
+    #[inline(always)]
+    pub fn scatter(&self, points: &mut [Point<Serial>], place: impl Fn(usize) -> usize) {
+        self.x.scatter(|lane, x| points[place(lane)].x = x);
+        self.y.scatter(|lane, y| points[place(lane)].y = y);
+        self.z.scatter(|lane, z| points[place(lane)].z = z);
+        self.t.scatter(|lane, t| points[place(lane)].t = t);
+    }
+
+    #[inline(always)]
+    pub fn addend(&self, lanes: impl Lanes<Field = F>) -> Addend<F> {
+        let Self { x, y, z, t } = *self;
+        Addend { sum: y + x, difference: y - x, twice_z: z + z, twice_dt: t * lanes.splat(&TWICE_D) }
+    }
+
+    /// Adds `other`, but subtracts it in the lanes of `negate`.
+    #[inline(always)]
+    pub fn add(&self, other: &Addend<F>, negate: Mask) -> Self {
+        // Negating `other` swaps its sum and difference and changes the sign of `c`, which swaps `f` and `g`.
+        let a = (self.y - self.x) * other.difference.select(other.sum, negate);
+        let b = (self.y + self.x) * other.sum.select(other.difference, negate);
+        let (c, d) = (self.t * other.twice_dt, self.z * other.twice_z);
+        let (f, g) = (d - c, d + c);
+        Self::complete(b - a, f.select(g, negate), g.select(f, negate), b + a)
+    }
+
+    /// Multiplies by `2^count`.
+    #[inline(always)]
+    pub fn doubled(mut self, count: usize) -> Self {
+        for _ in 0..count {
+            let (a, b, zz) = (self.x.square(), self.y.square(), self.z.square());
+            let (g, h) = (a - b, a + b);
+            self = Self::complete(h - (self.x + self.y).square(), zz + zz + g, g, h);
+        }
+        self
+    }
+
+    #[inline(always)]
+    pub fn select(&self, other: &Self, mask: Mask) -> Self {
+        Self {
+            x: self.x.select(other.x, mask),
+            y: self.y.select(other.y, mask),
+            z: self.z.select(other.z, mask),
+            t: self.t.select(other.t, mask),
+        }
+    }
+
+    /// Returns `1 P_1 + 2 P_2 + ... + count P_count`, as a running sum of running sums.
+    #[inline(always)]
+    pub fn ranked_sum(lanes: impl Lanes<Field = F>, count: usize, point: impl Fn(usize) -> Self) -> Self {
+        let mut tail = point(count);
+        let mut total = tail;
+        for rank in (1..count).rev() {
+            tail = tail.add(&point(rank).addend(lanes), 0);
+            total = total.add(&tail.addend(lanes), 0);
+        }
+        total
+    }
+
+    #[inline(always)]
+    fn complete(e: F, f: F, g: F, h: F) -> Self {
+        Self { x: e * f, y: g * h, z: f * g, t: e * h }
+    }
+}
+
+/// A point in each lane, made ready to be added to others.
+#[derive(Clone, Copy)]
+pub(crate) struct Addend<F> {
+    sum: F,
+    difference: F,
+    twice_z: F,
+    twice_dt: F,
+}
+
+impl Addend<Serial> {
+    #[inline(always)]
+    pub fn splat<L: Lanes>(&self, lanes: L) -> Addend<L::Field> {
+        Addend {
+            sum: lanes.splat(&self.sum),
+            difference: lanes.splat(&self.difference),
+            twice_z: lanes.splat(&self.twice_z),
+            twice_dt: lanes.splat(&self.twice_dt),
+        }
+    }
+}
+
+impl<F: Field> Addend<F> {
+    #[inline(always)]
+    pub fn select(&self, other: &Self, mask: Mask) -> Self {
+        Self {
+            sum: self.sum.select(other.sum, mask),
+            difference: self.difference.select(other.difference, mask),
+            twice_z: self.twice_z.select(other.twice_z, mask),
+            twice_dt: self.twice_dt.select(other.twice_dt, mask),
+        }
+    }
+}

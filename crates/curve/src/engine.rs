@@ -1,0 +1,84 @@
+//! The choice between one lane and eight, made while the program runs.
+
+use crate::buckets::{self, Term};
+use crate::field::OneLane;
+#[cfg(target_arch = "x86_64")]
+use crate::field::{EightLanes, Lanes};
+use crate::{Element, Factor, ristretto, secret};
+use alloc::vec::Vec;
+
+/// Does the work that gains from having many elements at hand. Every engine gives the same answers.
+#[derive(Clone, Copy, Debug)]
+pub struct Engine(pub(crate) Kind);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Kind {
+    Portable,
+    #[cfg(target_arch = "x86_64")]
+    Wide(EightLanes),
+}
+
+/// Compiles `$work` once for each kind of lanes, and runs the one that `$engine` has.
+macro_rules! with_lanes {
+    ($engine:expr, |$lanes:ident| $work:expr) => {
+        match $engine.0 {
+            Kind::Portable => {
+                let $lanes = OneLane;
+                $work
+            }
+            #[cfg(target_arch = "x86_64")]
+            Kind::Wide($lanes) => $lanes.enter(
+                #[inline(always)]
+                || $work,
+            ),
+        }
+    };
+}
+
+impl Engine {
+    /// Runs on any processor.
+    pub const PORTABLE: Self = Self(Kind::Portable);
+
+    /// The fastest engine that this processor can run.
+    pub fn fastest() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(lanes) = EightLanes::detect().filter(|_| !cfg!(feature = "portable")) {
+            return Self(Kind::Wide(lanes));
+        }
+        Self::PORTABLE
+    }
+
+    /// A name for logs and benchmarks.
+    pub fn name(self) -> &'static str {
+        match self.0 {
+            Kind::Portable => "portable",
+            #[cfg(target_arch = "x86_64")]
+            Kind::Wide(_) => "AVX-512 IFMA",
+        }
+    }
+
+    /// Decodes each, or gives `None` where the bytes are not the canonical encoding of an element.
+    pub fn decode(self, encodings: &[[u8; 32]]) -> Vec<Option<Element>> {
+        with_lanes!(self, |lanes| ristretto::decode_all(lanes, encodings))
+    }
+
+    /// Encodes each, in constant time.
+    pub fn encode(self, elements: &[Element]) -> Vec<[u8; 32]> {
+        with_lanes!(self, |lanes| ristretto::encode_all(lanes, elements))
+    }
+
+    /// Adds up multiples. **The time taken reveals the factors**; for secret ones use [`crate::Bases`].
+    pub fn public_sum<'a>(self, terms: impl IntoIterator<Item = (Factor, &'a Element)>) -> Element {
+        self.sum_of(terms.into_iter().map(|(factor, element)| Term::new(factor, element)).collect())
+    }
+
+    /// Multiplies one element by each factor, in constant time.
+    pub fn multiples(self, element: &Element, factors: &[Factor]) -> Vec<Element> {
+        with_lanes!(self, |lanes| secret::multiples(lanes, element, factors))
+    }
+
+    /// Not generic, so that it is compiled once, and with this crate's optimisations.
+    fn sum_of(self, mut terms: Vec<Term>) -> Element {
+        with_lanes!(self, |lanes| buckets::sum(lanes, &mut terms))
+    }
+}

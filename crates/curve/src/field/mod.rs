@@ -1,0 +1,54 @@
+//! The integers modulo `p = 2^255 - 19`, in one lane or in eight.
+//!
+//! Both forms have five limbs of 51 bits, and every operation leaves each limb below `2^51 + 2^15`. So
+//! results can be combined freely, and moved between the forms as they are. Nothing here branches on a value.
+//!
+//! The compiler only emits vector instructions for code that is inlined into [`Lanes::enter`]. That is why
+//! generic code in this crate is `#[inline(always)]`, and prefers loops to iterator adaptors.
+
+mod serial;
+#[cfg(target_arch = "x86_64")]
+mod wide;
+
+use core::ops::{Add, Mul, Sub};
+pub(crate) use serial::{OneLane, Serial};
+#[cfg(target_arch = "x86_64")]
+pub(crate) use wide::{EightLanes, Wide};
+
+/// The most lanes that any form has.
+pub(crate) const LANES_MAX: usize = 8;
+
+/// One bit for each lane. Bits beyond the last lane mean nothing.
+pub(crate) type Mask = u8;
+
+const LIMB_MASK: u64 = (1 << 51) - 1;
+/// Added before a subtraction, so that no limb goes below zero.
+const TWICE_P: [u64; 5] = [2 * (LIMB_MASK - 18), 2 * LIMB_MASK, 2 * LIMB_MASK, 2 * LIMB_MASK, 2 * LIMB_MASK];
+
+/// Proof that the processor can work on this many lanes.
+pub(crate) trait Lanes: Copy {
+    const COUNT: usize;
+    type Field: Field;
+
+    /// Runs `work` with the instructions that these lanes need.
+    fn enter<T>(self, work: impl FnOnce() -> T) -> T;
+    /// The same value in every lane.
+    fn splat(self, value: &Serial) -> Self::Field;
+    /// One value for each lane.
+    fn gather<'a>(self, lane: impl Fn(usize) -> &'a Serial) -> Self::Field;
+}
+
+/// One field element in each lane.
+pub(crate) trait Field: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> {
+    fn square(self) -> Self;
+    /// Takes `other` in the lanes of `mask`.
+    fn select(self, other: Self, mask: Mask) -> Self;
+    fn is_zero(self) -> Mask;
+    /// Whether the least residue is odd, which is what RFC 9496 calls negative.
+    fn is_negative(self) -> Mask;
+    /// Hands out each lane.
+    fn scatter(self, put: impl FnMut(usize, Serial));
+}
+
+#[cfg(test)]
+mod tests;

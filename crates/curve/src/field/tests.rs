@@ -1,0 +1,53 @@
+//! Random values almost never reach a limb's bounds, so these tests aim at them.
+
+use super::{Field, LIMB_MASK, Lanes, OneLane, Serial};
+use alloc::vec::Vec;
+use fiat_crypto::curve25519_64 as fiat;
+
+const LIMB_LIMIT: u64 = (1 << 51) + (1 << 15);
+
+/// Every combination of extreme limbs, which includes 0, `p - 1`, `p` and `p + 1`.
+fn extremes() -> Vec<Serial> {
+    let lowest = [0, 1, LIMB_MASK - 19, LIMB_MASK - 18, LIMB_MASK - 17, LIMB_MASK, LIMB_LIMIT - 1];
+    let other = |choice: usize, i: u32| [0, LIMB_MASK, LIMB_MASK + 1, LIMB_LIMIT - 1][choice >> (2 * i) & 3];
+    let value = |low, c| Serial([low, other(c, 0), other(c, 1), other(c, 2), other(c, 3)]);
+    (0..256).flat_map(|choice| lowest.map(|low| value(low, choice))).collect()
+}
+
+/// The sum, difference, product and square, by fiat-crypto alone.
+fn expected(a: Serial, b: Serial) -> [[u8; 32]; 4] {
+    let tight = |value: Serial| fiat::fiat_25519_tight_field_element(Serial::from_bytes(value.to_bytes()).0);
+    let mut results = [fiat::fiat_25519_loose_field_element([0; 5]); 2];
+    fiat::fiat_25519_add(&mut results[0], &tight(a), &tight(b));
+    fiat::fiat_25519_sub(&mut results[1], &tight(a), &tight(b));
+    [Serial(results[0].0), Serial(results[1].0), a * b, a * a].map(Serial::to_bytes)
+}
+
+fn agrees<L: Lanes>(lanes: L) {
+    let values = extremes();
+    for left in values.chunks(L::COUNT) {
+        let a = lanes.gather(|lane| &left[lane]);
+        for (lane, value) in left.iter().enumerate() {
+            assert_eq!(a.is_zero() >> lane & 1 == 1, value.to_bytes() == [0; 32]);
+            assert_eq!(a.is_negative() >> lane & 1, value.to_bytes()[0] & 1);
+        }
+        for right in values.iter().rev().step_by(29) {
+            let b = lanes.splat(right);
+            for (operation, result) in [a + b, a - b, a * b, a.square()].into_iter().enumerate() {
+                result.scatter(|lane, value| {
+                    assert!(value.0.iter().all(|&limb| limb < LIMB_LIMIT));
+                    assert_eq!(value.to_bytes(), expected(left[lane], *right)[operation]);
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn extreme_limbs_give_right_answers_within_bounds() {
+    agrees(OneLane);
+    #[cfg(target_arch = "x86_64")]
+    if let Some(lanes) = super::EightLanes::detect() {
+        agrees(lanes);
+    }
+}

@@ -1,0 +1,27 @@
+//! ristretto255 arithmetic in bulk.
+//!
+//! An operator decodes about ten points for each reading, and adds each into a long sum. General libraries
+//! work on one point at a time. Here the formulas are written once, over a field whose elements have several
+//! *lanes*, and an [`Engine`] runs them on eight points at once with AVX-512 IFMA, or on one anywhere else.
+//!
+//! Every operation is tested against `curve25519-dalek` on both engines. `docs/verifier.md` has the details.
+
+#![no_std]
+
+extern crate alloc;
+
+mod buckets;
+mod comb;
+mod constants;
+mod edwards;
+mod element;
+mod engine;
+mod factor;
+mod field;
+mod ristretto;
+mod secret;
+
+pub use comb::Bases;
+pub use element::Element;
+pub use engine::Engine;
+pub use factor::Factor;

@@ -1,0 +1,102 @@
+//! Decoding and encoding, step for step as in RFC 9496, section 4.3.
+
+use crate::Element;
+use crate::constants::{D, INVSQRT_A_MINUS_D, ONE, SQRT_M1, ZERO};
+use crate::edwards::Point;
+use crate::field::{Field, LANES_MAX, Lanes, Mask, Serial};
+use alloc::vec::Vec;
+
+#[inline(always)]
+pub(crate) fn decode_all<L: Lanes>(lanes: L, encodings: &[[u8; 32]]) -> Vec<Option<Element>> {
+    let mut elements = Vec::with_capacity(encodings.len());
+    for encodings in encodings.chunks(L::COUNT) {
+        let (mut s, mut points) = ([ZERO; LANES_MAX], [Point::IDENTITY; LANES_MAX]);
+        for (s, bytes) in s.iter_mut().zip(encodings) {
+            *s = Serial::from_bytes(*bytes);
+        }
+        let (decoded, valid) = decode(lanes, lanes.gather(|lane| &s[lane]));
+        decoded.scatter(&mut points, |lane| lane);
+        for (lane, bytes) in encodings.iter().enumerate() {
+            let canonical = s[lane].to_bytes() == *bytes && bytes[0] & 1 == 0;
+            elements.push((canonical && valid >> lane & 1 == 1).then_some(Element(points[lane])));
+        }
+    }
+    elements
+}
+
+#[inline(always)]
+pub(crate) fn encode_all<L: Lanes>(lanes: L, elements: &[Element]) -> Vec<[u8; 32]> {
+    let mut encodings = Vec::with_capacity(elements.len().next_multiple_of(L::COUNT));
+    for elements in elements.chunks(L::COUNT) {
+        let points = Point::gather(lanes, |lane| &elements[lane.min(elements.len() - 1)].0);
+        encode(lanes, &points).scatter(|_, s| encodings.push(s.to_bytes()));
+    }
+    encodings.truncate(elements.len());
+    encodings
+}
+
+#[inline(always)]
+fn decode<L: Lanes>(lanes: L, s: L::Field) -> (Point<L::Field>, Mask) {
+    let (one, ss) = (lanes.splat(&ONE), s.square());
+    let (u1, u2) = (one - ss, one + ss);
+    let u2_squared = u2.square();
+    let v = lanes.splat(&ZERO) - lanes.splat(&D) * u1.square() - u2_squared;
+    let (inverse, was_square) = inverse_square_root(lanes, v * u2_squared);
+    let den_x = inverse * u2;
+    let x = absolute(lanes, (s + s) * den_x);
+    let y = u1 * inverse * den_x * v;
+    let t = x * y;
+    (Point { x, y, z: one, t }, was_square & !t.is_negative() & !y.is_zero())
+}
+
+#[inline(always)]
+fn encode<L: Lanes>(lanes: L, &Point { x, y, z, t }: &Point<L::Field>) -> L::Field {
+    let (u1, u2) = ((z + y) * (z - y), x * y);
+    let (inverse, _) = inverse_square_root(lanes, u1 * u2.square());
+    let (den1, den2) = (inverse * u1, inverse * u2);
+    let z_inverse = den1 * den2 * t;
+    let rotate = (t * z_inverse).is_negative();
+    let i = lanes.splat(&SQRT_M1);
+    let (x, y) = (x.select(y * i, rotate), y.select(x * i, rotate));
+    let den_inverse = den2.select(den1 * lanes.splat(&INVSQRT_A_MINUS_D), rotate);
+    absolute(lanes, den_inverse * (z - y).select(z + y, (x * z_inverse).is_negative()))
+}
+
+/// Returns a root of `1 / v`, and where there is one. Neither caller depends on which of the two it is.
+#[inline(always)]
+fn inverse_square_root<L: Lanes>(lanes: L, v: L::Field) -> (L::Field, Mask) {
+    // For r = v^((p - 5) / 8), v r^2 = v^((p - 1) / 4), which is 1 or -1 exactly if v is a nonzero square.
+    let r = power_p_minus_5_over_8(v);
+    let (check, one) = (v * r.square(), lanes.splat(&ONE));
+    let flipped = (check + one).is_zero();
+    (r.select(r * lanes.splat(&SQRT_M1), flipped), flipped | (check - one).is_zero())
+}
+
+/// Raises to `2^252 - 3`. Each `ones_k` is `v^(2^k - 1)`.
+#[inline(always)]
+fn power_p_minus_5_over_8<F: Field>(v: F) -> F {
+    let ones_2 = squared(v, 1) * v;
+    let ones_4 = squared(ones_2, 2) * ones_2;
+    let ones_5 = squared(ones_4, 1) * v;
+    let ones_10 = squared(ones_5, 5) * ones_5;
+    let ones_20 = squared(ones_10, 10) * ones_10;
+    let ones_40 = squared(ones_20, 20) * ones_20;
+    let ones_50 = squared(ones_40, 10) * ones_10;
+    let ones_100 = squared(ones_50, 50) * ones_50;
+    let ones_200 = squared(ones_100, 100) * ones_100;
+    let ones_250 = squared(ones_200, 50) * ones_50;
+    squared(ones_250, 2) * v
+}
+
+#[inline(always)]
+fn squared<F: Field>(mut value: F, times: usize) -> F {
+    for _ in 0..times {
+        value = value.square();
+    }
+    value
+}
+
+#[inline(always)]
+fn absolute<L: Lanes>(lanes: L, value: L::Field) -> L::Field {
+    value.select(lanes.splat(&ZERO) - value, value.is_negative())
+}

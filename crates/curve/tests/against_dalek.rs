@@ -1,0 +1,149 @@
+//! Every operation, on every engine that this processor has, against `curve25519-dalek`.
+
+#![allow(clippy::unwrap_used)]
+
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::traits::VartimeMultiscalarMul;
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use gridsum_curve::{Bases, Element, Engine, Factor};
+use rand_chacha::ChaCha20Rng;
+use rand_core::{Rng, SeedableRng};
+
+fn engines() -> [Engine; 2] {
+    eprintln!("the fastest engine here is {}", Engine::fastest().name());
+    [Engine::PORTABLE, Engine::fastest()]
+}
+
+fn random<const N: usize>(seed: u64) -> impl Iterator<Item = [u8; N]> {
+    let mut rng = ChaCha20Rng::seed_from_u64(seed);
+    std::iter::repeat_with(move || std::array::from_fn(|_| rng.next_u32() as u8))
+}
+
+/// Random points, with the identity, a repeat and an opposite among the first.
+fn points(count: usize) -> Vec<RistrettoPoint> {
+    let mut random = random(1).map(|bytes| RistrettoPoint::from_uniform_bytes(&bytes));
+    let first = random.next().unwrap();
+    [first, RistrettoPoint::default(), first, -first].into_iter().chain(random).take(count).collect()
+}
+
+/// Runs of the bytes that make digits extreme or carry, at every length.
+fn awkward_scalars() -> Vec<Scalar> {
+    let run = |byte, length| {
+        Scalar::from_bytes_mod_order(std::array::from_fn(|i| if i < length { byte } else { 0 }))
+    };
+    let runs =
+        (0..=32).flat_map(|length| [0x01, 0x3f, 0x40, 0x77, 0x7f, 0x80, 0x88, 0xff].map(|b| run(b, length)));
+    runs.flat_map(|scalar| [scalar, -scalar]).collect()
+}
+
+fn random_scalars() -> impl Iterator<Item = Scalar> {
+    random(2).map(|bytes| Scalar::from_bytes_mod_order_wide(&bytes))
+}
+
+fn factor(scalar: &Scalar) -> Factor {
+    Factor::decode(scalar.as_bytes()).unwrap()
+}
+
+fn elements(points: &[RistrettoPoint]) -> Vec<Element> {
+    let encodings: Vec<_> = points.iter().map(|point| point.compress().0).collect();
+    Engine::PORTABLE.decode(&encodings).into_iter().map(Option::unwrap).collect()
+}
+
+fn assert_same(engine: Engine, ours: &[Element], theirs: &[RistrettoPoint]) {
+    assert_eq!(engine.encode(ours), theirs.iter().map(|point| point.compress().0).collect::<Vec<_>>());
+    assert_eq!(ours, elements(theirs));
+}
+
+#[test]
+fn decoding_accepts_exactly_what_dalek_does() {
+    let ending = |low: u8, fill: u8, high: u8| {
+        std::array::from_fn(|i| [low, fill, high][i.div_ceil(30).min(1) + i / 31])
+    };
+    // Small numbers, and those around p and 2^255, with and without the spare bit.
+    let edges = (0..=255)
+        .flat_map(|low| [(0, 0), (0, 0x80), (0xff, 0x7f), (0xff, 0xff)].map(|(f, h)| ending(low, f, h)));
+    let even = random::<32>(3).map(|bytes| std::array::from_fn(|i| bytes[i] & ending(0xfe, 0xff, 0x7f)[i]));
+    let encodings: Vec<[u8; 32]> = edges.chain(even.take(20_000)).chain(random(4).take(1001)).collect();
+    for engine in engines() {
+        let decoded = engine.decode(&encodings);
+        let valid = encodings.iter().map(|bytes| CompressedRistretto(*bytes).decompress().map(|_| *bytes));
+        assert!(decoded.iter().map(Option::is_some).eq(valid.clone().map(|bytes| bytes.is_some())));
+        let elements: Vec<_> = decoded.into_iter().flatten().collect();
+        assert_eq!(engine.encode(&elements), valid.flatten().collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn single_elements_add_double_and_compare() {
+    let points = points(20);
+    let pairs = || points.iter().zip(elements(&points));
+    for ((p, a), (q, b)) in pairs().flat_map(|left| pairs().map(move |right| (left, right))) {
+        let ours = [a + b, a - b, a.doubled(2), a.select(&b, 0), a.select(&b, 1)];
+        assert_same(Engine::fastest(), &ours, &[p + q, p - q, p + p + p + p, *p, *q]);
+        assert_eq!((a == b, (a - b).is_identity()), (p == q, p == q));
+    }
+}
+
+#[test]
+fn public_sums_of_every_size() {
+    let points = points(1500);
+    let elements = elements(&points);
+    let short = random(5).map(|bytes| Scalar::from(u128::from_le_bytes(bytes) >> 8)).take(1500).collect();
+    let awkward = awkward_scalars().into_iter().cycle().take(1500).collect();
+    let kinds: [Vec<_>; 3] = [random_scalars().take(1500).collect(), short, awkward];
+    for engine in engines() {
+        for (scalars, count) in
+            kinds.iter().flat_map(|k| [0, 1, 2, 9, 70, 150, 300, 600, 1500].map(|n| (k, n)))
+        {
+            let ours = engine.public_sum(scalars.iter().map(factor).zip(&elements).take(count));
+            let theirs = RistrettoPoint::vartime_multiscalar_mul(&scalars[..count], &points[..count]);
+            assert_same(engine, &[ours], &[theirs]);
+        }
+    }
+}
+
+#[test]
+fn awkward_factors_alone_in_every_multiplication() {
+    let (points, scalars) = (points(1), [awkward_scalars(), random_scalars().take(51).collect()].concat());
+    let (elements, factors) = (elements(&points), scalars.iter().map(factor).collect::<Vec<_>>());
+    let theirs: Vec<_> = scalars.iter().map(|scalar| points[0] * scalar).collect();
+    for engine in engines() {
+        let bases = Bases::new(engine, &elements);
+        let each =
+            |multiply: &dyn Fn(Factor) -> Element| factors.iter().copied().map(multiply).collect::<Vec<_>>();
+        assert_same(engine, &engine.multiples(&elements[0], &factors), &theirs);
+        assert_same(engine, &each(&|factor| bases.sum(&[(0, factor)])), &theirs);
+        assert_same(engine, &each(&|factor| engine.public_sum([(factor, &elements[0])])), &theirs);
+    }
+}
+
+#[test]
+fn secret_sums_of_fixed_bases() {
+    let (points, scalars) = (points(34), random_scalars().take(34).collect::<Vec<_>>());
+    for engine in engines() {
+        let bases = Bases::new(engine, &elements(&points));
+        for start in [0, 5, 33, 34] {
+            let terms: Vec<_> = scalars.iter().map(factor).enumerate().skip(start).collect();
+            let theirs = RistrettoPoint::vartime_multiscalar_mul(&scalars[start..], &points[start..]);
+            assert_same(engine, &[bases.sum(&terms)], &[theirs]);
+        }
+    }
+}
+
+#[test]
+fn factors_are_scalars() {
+    for bytes in random(6).take(500).chain([[0; 64], [0xff; 64]]) {
+        assert_eq!(Factor::reduce(&bytes).to_bytes(), Scalar::from_bytes_mod_order_wide(&bytes).to_bytes());
+    }
+    let mut order = (-Scalar::ONE).to_bytes();
+    order[0] += 1;
+    assert!(Factor::decode(&order).is_none() && Factor::decode(&[0xff; 32]).is_none());
+    for (x, y) in awkward_scalars().into_iter().zip(random_scalars()) {
+        let (a, b) = (factor(&x), factor(&y));
+        let mut inverses = [b, b.square(), Factor::ONE];
+        Factor::invert_all(&mut inverses);
+        let ours = [a + b, a - b, a * b, -a, a.invert(), inverses[0], inverses[1], inverses[2]];
+        let theirs = [x + y, x - y, x * y, -x, x.invert(), y.invert(), (y * y).invert(), Scalar::ONE];
+        assert_eq!(ours.map(Factor::to_bytes), theirs.map(|scalar| scalar.to_bytes()));
+    }
+}
