@@ -11,7 +11,7 @@ use gridsum_crypto::check::{self, Item};
 use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, operator_pads};
 use gridsum_crypto::range::{Statement, Width};
 use gridsum_crypto::schnorr::{self, Claim, SigningKey};
-use gridsum_crypto::{Commitments, Hash, Operator, Share, ShareKey, Threshold, deal, hash};
+use gridsum_crypto::{Commitments, Engine, Hash, Operator, Share, ShareKey, Threshold, deal, hash};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 use std::hint::black_box;
@@ -49,6 +49,7 @@ fn main() {
     let share = |i: usize| share_key.share(&my_pads, 0, &nonce(i), dealings[i].offset);
     let decode = |i: usize| Commitments::decode(&dealings[i].commitments).unwrap();
 
+    println!("engine: {}", Engine::fastest().name());
     println!("{:52} {:>8} {:>7}", format!("for one reading, in batches of {batch}"), "µs", "units");
     row("the unit: one ed25519-dalek verification", 200, || _ = unit());
     row("meter: pads, once an epoch", 50, || each(50, |_| keys.pads(&KEYSET, 1, &meter)));
@@ -61,12 +62,15 @@ fn main() {
     let shares: Vec<_> = (0..READINGS).map(share).collect();
     let commitments: Vec<_> = (0..READINGS).map(decode).collect();
     let proofs: Vec<_> = (0..READINGS).map(|i| (statement(i), prove(i))).collect();
+    let points: Vec<_> = dealings.iter().map(|dealing| &dealing.commitments[..]).collect();
     let common = row("operator: signature", READINGS, || {
         claims
             .chunks(batch)
             .for_each(|claims| assert!(!schnorr::verify_all(&KEYSET, claims, rng).contains(&false)));
     }) + row("operator: take its share", READINGS, || each(READINGS, share))
-        + row("operator: decode commitments", READINGS, || each(READINGS, decode));
+        + row("operator: decode commitments", READINGS, || {
+            points.chunks(batch).for_each(|points| drop(black_box(Commitments::decode_all(points))));
+        });
 
     // Half of the bad reports have a bad share, and half a bad proof, both of the kind that is hardest to find.
     let wrong_share = Share::default();

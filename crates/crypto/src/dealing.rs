@@ -5,11 +5,12 @@
 //! `b = sum s_T g_T`, where the public offset `d` makes `a(0)` the reading. `g_T` is zero on `T`, so an
 //! operator needs exactly the pads that it holds; and `T` lacks its own pad, which hides the reading from it.
 
-use crate::hash::hash_wide;
+use crate::hash::SecretHasher;
 use crate::pad::Pad;
-use crate::{Operator, OperatorSet, Point, Share, Threshold, scalar_from_i64};
+use crate::{Operator, OperatorSet, Point, Share, Threshold};
 use alloc::{vec, vec::Vec};
 use curve25519_dalek::Scalar;
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 /// Makes one dealing's masks differ from every other's. Two readings must never share one.
 pub type Nonce = [u8; 16];
@@ -27,16 +28,16 @@ pub struct Dealing {
 
 /// Deals `value`, given one pad for each of [`Threshold::coalitions`], in that order.
 pub fn deal(threshold: Threshold, pads: &[Pad], interval: u64, nonce: &Nonce, value: Scalar) -> Dealing {
-    let mut coefficients = vec![Share::default(); threshold.witnesses()];
+    let mut hasher = SecretHasher::default();
+    let mut sums = vec![MaskSum::default(); threshold.witnesses()];
     for (coalition, pad) in threshold.coalitions().zip(pads) {
-        let mask = mask(pad, interval, nonce);
-        for (coefficient, factor) in coefficients.iter_mut().zip(vanishing(coalition)) {
-            coefficient.add_scaled(&mask, &scalar_from_i64(factor));
-        }
+        let mask = mask(&mut hasher, pad, interval, nonce);
+        sums.iter_mut().zip(vanishing(coalition)).for_each(|(sum, factor)| sum.add(mask, factor));
     }
+    let mut coefficients: Vec<_> = sums.iter().map(MaskSum::reduce).collect();
     let offset = value - coefficients[0].value;
     coefficients[0].value = value;
-    let commitments = coefficients.iter().map(|coefficient| coefficient.commitment().into()).collect();
+    let commitments = Point::encode_all(&coefficients.iter().map(Share::element).collect::<Vec<_>>());
     Dealing { offset, commitments, opening: coefficients[0].clone() }
 }
 
@@ -44,7 +45,7 @@ pub fn deal(threshold: Threshold, pads: &[Pad], interval: u64, nonce: &Nonce, va
 #[derive(Clone, Debug)]
 pub struct ShareKey {
     /// `g_T(i)` for each coalition `T` that operator `i` is not in.
-    factors: Vec<Scalar>,
+    factors: Vec<i64>,
 }
 
 impl ShareKey {
@@ -52,28 +53,54 @@ impl ShareKey {
     pub fn new(threshold: Threshold, operator: Operator) -> Self {
         let factor = |set: OperatorSet| set.iter().map(|t| i64::from(t.0) - i64::from(operator.0)).product();
         let held = threshold.coalitions().filter(|set| !set.contains(operator));
-        Self { factors: held.map(factor).map(scalar_from_i64).collect() }
+        Self { factors: held.map(factor).collect() }
     }
 
     /// Extracts the share, given the pads of the coalitions that this operator is not in, in order.
     pub fn share(&self, pads: &[Pad], interval: u64, nonce: &Nonce, offset: Scalar) -> Share {
-        let mut share = Share { value: offset, blinding: Scalar::ZERO };
-        for (pad, factor) in pads.iter().zip(&self.factors) {
-            share.add_scaled(&mask(pad, interval, nonce), factor);
+        let (mut hasher, mut sum) = (SecretHasher::default(), MaskSum::default());
+        for (pad, &factor) in pads.iter().zip(&self.factors) {
+            sum.add(mask(&mut hasher, pad, interval, nonce), factor);
         }
+        let mut share = sum.reduce();
+        share.value += offset;
         share
     }
 }
 
-/// Draws `(r_T, s_T)`. The group's order is barely above 2^252, so 252 bits are within 2^-127 of uniform.
-fn mask(pad: &Pad, interval: u64, nonce: &Nonce) -> Share {
-    let wide = hash_wide("gridsum/1 mask", &[&pad.0, &interval.to_le_bytes(), nonce]);
-    let scalar = |start: usize| {
-        let mut bytes: [u8; 32] = core::array::from_fn(|i| wide[start + i]);
-        bytes[31] &= 0x0f;
-        Scalar::from_bytes_mod_order(bytes)
-    };
-    Share { value: scalar(0), blinding: scalar(32) }
+/// Draws the bytes of `(r_T, s_T)`.
+fn mask<'a>(hasher: &'a mut SecretHasher, pad: &Pad, interval: u64, nonce: &Nonce) -> &'a [u8; 64] {
+    hasher.wide("gridsum/1 mask", &[&pad.0, &interval.to_le_bytes(), nonce])
+}
+
+/// A sum of small multiples of masks, kept as plain integers in base 2^64 and reduced only once.
+///
+/// At most 120 masks are added, with factors below 2^10, so no limb comes near its 127 bits.
+#[derive(Clone, Default, Zeroize, ZeroizeOnDrop)]
+struct MaskSum([[i128; 4]; 2]);
+
+impl MaskSum {
+    fn add(&mut self, mask: &[u8; 64], factor: i64) {
+        // The group's order is barely above 2^252, so 252 bits are within 2^-127 of uniform.
+        const KEPT: [u64; 4] = [u64::MAX, u64::MAX, u64::MAX, u64::MAX >> 4];
+        for (i, (limb, word)) in self.0.as_flattened_mut().iter_mut().zip(mask.as_chunks().0).enumerate() {
+            *limb += i128::from(u64::from_le_bytes(*word) & KEPT[i % 4]) * i128::from(factor);
+        }
+    }
+
+    fn reduce(&self) -> Share {
+        const ORDER: [i128; 4] = [0x5812_631a_5cf5_d3ed, 0x14de_f9de_a2f7_9cd6, 0, 1 << 60];
+        let scalar = |limbs: &[i128; 4]| {
+            let (mut wide, mut carry) = (Zeroizing::new([0; 64]), 0);
+            for (i, word) in wide.as_chunks_mut().0[..5].iter_mut().enumerate() {
+                // Adding 2^32 times the order makes the sum positive, and changes nothing else.
+                carry += if i < 4 { limbs[i] + (ORDER[i] << 32) } else { 0 };
+                (*word, carry) = ((carry as u64).to_le_bytes(), carry >> 64);
+            }
+            Scalar::from_bytes_mod_order_wide(&wide)
+        };
+        Share { value: scalar(&self.0[0]), blinding: scalar(&self.0[1]) }
+    }
 }
 
 /// The coefficients of `g_T`, constant term first.

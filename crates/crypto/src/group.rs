@@ -1,10 +1,15 @@
 //! The group, ristretto255, and Pedersen commitments in it.
+//!
+//! The public interface speaks `curve25519-dalek`'s types. Work in bulk is done in `gridsum-curve`'s, and
+//! values cross between the two as their encodings.
 
 use crate::hash::hash_wide;
-use alloc::boxed::Box;
+use alloc::{boxed::Box, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use gridsum_curve::{Bases, Element, Engine, Factor};
 use once_cell::race::OnceBox;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +30,19 @@ impl Point {
     pub fn is_usable(&self) -> bool {
         *self != Self::default() && self.decode().is_some()
     }
+
+    pub(crate) fn decode_all(points: impl IntoIterator<Item = Point>) -> Vec<Option<Element>> {
+        Engine::fastest().decode(&points.into_iter().map(|point| point.0).collect::<Vec<_>>())
+    }
+
+    pub(crate) fn encode_all(elements: &[Element]) -> Vec<Point> {
+        Engine::fastest().encode(elements).into_iter().map(Point).collect()
+    }
+
+    pub(crate) fn encode_each<const N: usize>(elements: [Element; N]) -> [Point; N] {
+        let points = Self::encode_all(&elements);
+        core::array::from_fn(|i| points[i])
+    }
 }
 
 impl From<RistrettoPoint> for Point {
@@ -39,12 +57,39 @@ pub fn commit(value: &Scalar, blinding: &Scalar) -> RistrettoPoint {
 }
 
 /// `H`, which comes from a hash so that nobody knows its logarithm to `G`.
-pub(crate) fn blinding_base() -> &'static RistrettoBasepointTable {
+fn blinding_base() -> &'static RistrettoBasepointTable {
     static TABLE: OnceBox<RistrettoBasepointTable> = OnceBox::new();
-    TABLE.get_or_init(|| {
-        let base = RistrettoPoint::from_uniform_bytes(&hash_wide("gridsum/1 blinding base", &[]));
-        Box::new(RistrettoBasepointTable::create(&base))
-    })
+    TABLE.get_or_init(|| Box::new(RistrettoBasepointTable::create(&pedersen_points()[BLINDING])))
+}
+
+/// Where `G` is in every set of [`Bases`].
+pub(crate) const VALUE: usize = 0;
+/// Where `H` is in every set of [`Bases`].
+pub(crate) const BLINDING: usize = 1;
+
+pub(crate) fn pedersen_points() -> [RistrettoPoint; 2] {
+    [
+        RISTRETTO_BASEPOINT_POINT,
+        RistrettoPoint::from_uniform_bytes(&hash_wide("gridsum/1 blinding base", &[])),
+    ]
+}
+
+/// `G` and `H`.
+pub(crate) fn pedersen_bases() -> &'static Bases {
+    static BASES: OnceBox<Bases> = OnceBox::new();
+    BASES.get_or_init(|| Box::new(Bases::new(Engine::fastest(), &pedersen_points().map(to_element))))
+}
+
+pub(crate) fn to_element(point: RistrettoPoint) -> Element {
+    Point::decode_all([point.into()])[0].expect("every element's encoding decodes")
+}
+
+pub(crate) fn from_element(element: Element) -> RistrettoPoint {
+    Point::encode_each([element])[0].decode().expect("every element's encoding decodes")
+}
+
+pub(crate) fn to_factor(scalar: &Scalar) -> Factor {
+    Factor::reduce(scalar.as_bytes())
 }
 
 /// Maps a signed number into the scalar field, without branching on its sign.
@@ -65,11 +110,4 @@ pub(crate) fn random_scalar(rng: &mut impl rand_core::CryptoRng) -> Scalar {
     let mut wide = zeroize::Zeroizing::new([0; 64]);
     rng.fill_bytes(&mut *wide);
     Scalar::from_bytes_mod_order_wide(&wide)
-}
-
-/// Draws a weight for a batch check. With 128 bits a bad item slips through once in 2^128 tries.
-pub(crate) fn random_weight(rng: &mut impl rand_core::CryptoRng) -> Scalar {
-    let mut bytes = [0; 16];
-    rng.fill_bytes(&mut bytes);
-    Scalar::from(u128::from_le_bytes(bytes))
 }

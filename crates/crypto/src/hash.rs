@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use core::fmt;
 use curve25519_dalek::Scalar;
+use gridsum_curve::Factor;
 use serde::{Deserialize, Serialize};
-use zeroize::{Zeroize, Zeroizing};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 /// A 32-byte digest. It is written as hex in text.
 #[derive(
@@ -28,7 +29,7 @@ pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
 ///
 /// The parts are simply joined, so the caller must make sure that they can be split in only one way.
 pub fn hash(tag: &str, parts: &[&[u8]]) -> Hash {
-    Hash(hasher(tag, parts).finalize().into())
+    Hash(absorb(&mut blake3::Hasher::new(), tag, parts).finalize().into())
 }
 
 /// As [`hash`], but reduces 64 bytes of output to a uniform scalar.
@@ -36,19 +37,41 @@ pub fn hash_to_scalar(tag: &str, parts: &[&[u8]]) -> Scalar {
     Scalar::from_bytes_mod_order_wide(&hash_wide(tag, parts))
 }
 
-/// As [`hash`], with 64 bytes of output. Inputs may be secret: the state is wiped.
-pub(crate) fn hash_wide(tag: &str, parts: &[&[u8]]) -> Zeroizing<[u8; 64]> {
-    let mut wide = Zeroizing::new([0; 64]);
-    let mut hasher = hasher(tag, parts);
-    let mut reader = hasher.finalize_xof();
-    reader.fill(&mut *wide);
-    reader.zeroize();
-    hasher.zeroize();
-    wide
+/// As [`hash_to_scalar`], for inputs that are public and so need no wiping.
+pub(crate) fn hash_to_factor(tag: &str, parts: &[&[u8]]) -> Factor {
+    let mut wide = [0; 64];
+    absorb(&mut blake3::Hasher::new(), tag, parts).finalize_xof().fill(&mut wide);
+    Factor::reduce(&wide)
 }
 
-fn hasher(tag: &str, parts: &[&[u8]]) -> blake3::Hasher {
-    let mut hasher = blake3::Hasher::new();
+/// As [`hash`], with 64 bytes of output. Inputs may be secret: the state is wiped.
+pub(crate) fn hash_wide(tag: &str, parts: &[&[u8]]) -> Zeroizing<[u8; 64]> {
+    Zeroizing::new(*SecretHasher::default().wide(tag, parts))
+}
+
+/// Hashes secrets one after another, and is wiped once at the end: wiping takes longer than hashing.
+#[derive(ZeroizeOnDrop)]
+pub(crate) struct SecretHasher {
+    state: blake3::Hasher,
+    reader: Option<blake3::OutputReader>,
+    output: [u8; 64],
+}
+
+impl SecretHasher {
+    /// As [`hash_wide`].
+    pub fn wide(&mut self, tag: &str, parts: &[&[u8]]) -> &[u8; 64] {
+        self.reader.insert(absorb(self.state.reset(), tag, parts).finalize_xof()).fill(&mut self.output);
+        &self.output
+    }
+}
+
+impl Default for SecretHasher {
+    fn default() -> Self {
+        Self { state: blake3::Hasher::new(), reader: None, output: [0; 64] }
+    }
+}
+
+fn absorb<'a>(hasher: &'a mut blake3::Hasher, tag: &str, parts: &[&[u8]]) -> &'a blake3::Hasher {
     hasher.update(tag.as_bytes()).update(&[0]);
     for part in parts {
         hasher.update(part);

@@ -11,6 +11,7 @@
 
 extern crate alloc;
 
+mod batch;
 pub mod check;
 mod dealing;
 mod group;
@@ -24,6 +25,7 @@ mod threshold;
 
 pub use curve25519_dalek::{RistrettoPoint, Scalar};
 pub use dealing::{Dealing, Nonce, ShareKey, deal};
+pub use gridsum_curve::Engine;
 pub use group::{Point, commit, scalar_from_i64, scalar_to_i64};
 pub use hash::{Hash, hash, hash_to_scalar};
 pub use share::{Commitments, Share, open};

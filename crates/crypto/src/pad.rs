@@ -3,8 +3,8 @@
 //! Each coalition has a key pair whose secret only the *other* operators hold. A meter's pad for that
 //! coalition comes from Diffie-Hellman with it, so enrolment needs nothing but the meter's public key.
 
-use crate::group::random_scalar;
-use crate::hash::hash_wide;
+use crate::group::{random_scalar, to_factor};
+use crate::hash::SecretHasher;
 use crate::{Hash, OperatorSet, Point};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,6 +12,7 @@ use core::fmt;
 use curve25519_dalek::ristretto::RistrettoBasepointTable;
 use curve25519_dalek::traits::IsIdentity;
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use gridsum_curve::Engine;
 use rand_core::CryptoRng;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
@@ -67,7 +68,10 @@ impl CoalitionKeys {
 
     /// The meter's side: one pad for each coalition.
     pub fn pads(&self, keyset: &Hash, meter: u64, secret: &ExchangeSecret) -> Vec<Pad> {
-        derive(keyset, meter, self.0.iter().map(|(set, key)| (*set, key * &secret.0)))
+        let shared = Zeroizing::new(self.0.iter().map(|(_, key)| key * &secret.0).collect::<Vec<_>>());
+        // Encoding the doubles lets all the points share one field inversion.
+        let encoded = Zeroizing::new(RistrettoPoint::double_and_compress_batch(shared.iter()));
+        derive(keyset, meter, self.0.iter().zip(encoded.iter()).map(|((set, _), point)| (*set, &point.0)))
     }
 }
 
@@ -80,25 +84,26 @@ pub fn operator_pads(
     meter_key: &Point,
     secrets: &[(OperatorSet, ExchangeSecret)],
 ) -> Option<Vec<Pad>> {
-    let meter_key = meter_key.decode()?;
-    Some(derive(keyset, meter, secrets.iter().map(|(set, secret)| (*set, meter_key * secret.0))))
+    let doubled_key = Point::decode_all([*meter_key])[0]?.doubled(1);
+    let factors = Zeroizing::new(secrets.iter().map(|(_, secret)| to_factor(&secret.0)).collect::<Vec<_>>());
+    let shared = Zeroizing::new(Engine::fastest().multiples(&doubled_key, &factors));
+    let encoded = Zeroizing::new(Engine::fastest().encode(&shared));
+    Some(derive(keyset, meter, secrets.iter().map(|(set, _)| *set).zip(encoded.iter())))
 }
 
-fn derive(
+/// Hashes the encoding of twice each Diffie-Hellman point.
+fn derive<'a>(
     keyset: &Hash,
     meter: u64,
-    shared: impl Iterator<Item = (OperatorSet, RistrettoPoint)>,
+    shared: impl Iterator<Item = (OperatorSet, &'a [u8; 32])>,
 ) -> Vec<Pad> {
-    let (sets, points): (Vec<_>, Vec<_>) = shared.unzip();
-    let points = Zeroizing::new(points);
-    // Encoding the doubles lets all the points share one field inversion.
-    let encoded = Zeroizing::new(RistrettoPoint::double_and_compress_batch(points.iter()));
-    let pad = |(set, point): (&OperatorSet, &curve25519_dalek::ristretto::CompressedRistretto)| {
-        let parts: [&[u8]; 4] = [&keyset.0, &meter.to_le_bytes(), &set.0.to_le_bytes(), &point.0];
-        let wide = hash_wide("gridsum/1 pad", &parts);
+    let mut hasher = SecretHasher::default();
+    let pad = |(set, point): (OperatorSet, &[u8; 32])| {
+        let wide =
+            hasher.wide("gridsum/1 pad", &[&keyset.0, &meter.to_le_bytes(), &set.0.to_le_bytes(), point]);
         Pad(core::array::from_fn(|i| wide[i]))
     };
-    sets.iter().zip(encoded.iter()).map(pad).collect()
+    shared.map(pad).collect()
 }
 
 impl fmt::Debug for ExchangeSecret {

@@ -3,13 +3,13 @@
 //! The group has prime order and one encoding for each element, so a batch check and a single check agree
 //! on every input, and nobody but the signer can turn one valid signature into another.
 
-use crate::check::find_bad;
-use crate::group::random_weight;
+use crate::batch::{self, Equation};
+use crate::group::pedersen_bases;
+use crate::hash::hash_to_factor;
 use crate::{Hash, Point, hash_to_scalar};
-use alloc::vec::Vec;
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
-use curve25519_dalek::traits::VartimeMultiscalarMul;
+use alloc::{vec, vec::Vec};
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use gridsum_curve::{Element, Factor};
 use rand_core::CryptoRng;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
@@ -41,7 +41,8 @@ impl SigningKey {
         let parts: [&[u8]; 3] = [self.secret.as_bytes(), &keyset.0, &digest.0];
         let nonce = Zeroizing::new(hash_to_scalar("gridsum/1 signature nonce", &parts));
         let r = Point::from(RistrettoPoint::mul_base(&nonce));
-        let s = *nonce + challenge(&r, &self.public, keyset, digest) * self.secret;
+        let c = Scalar::from_bytes_mod_order(challenge(&r, &self.public, keyset, digest).to_bytes());
+        let s = *nonce + c * self.secret;
         let mut signature = [0; 64];
         signature[..32].copy_from_slice(&r.0);
         signature[32..].copy_from_slice(s.as_bytes());
@@ -63,40 +64,37 @@ pub struct Claim {
 impl Claim {
     /// Checks this one claim.
     pub fn verify(&self, keyset: &Hash) -> bool {
-        self.equation(keyset).is_some_and(|equation| {
-            let Equation { key, r, c, s } = equation;
-            RistrettoPoint::vartime_double_scalar_mul_basepoint(&-c, &key, &s) == r
+        let (r, s) = self.halves();
+        let c = Scalar::from_bytes_mod_order(challenge(&r, &self.key, keyset, &self.digest).to_bytes());
+        self.key.decode().zip(Scalar::from_canonical_bytes(s).into_option()).is_some_and(|(key, s)| {
+            Point::from(RistrettoPoint::vartime_double_scalar_mul_basepoint(&-c, &key, &s)) == r
         })
     }
 
-    fn equation(&self, keyset: &Hash) -> Option<Equation> {
-        let r = Point(*self.signature.first_chunk()?);
-        let s = Option::from(Scalar::from_canonical_bytes(*self.signature.last_chunk()?))?;
-        let c = challenge(&r, &self.key, keyset, &self.digest);
-        Some(Equation { key: self.key.decode()?, r: r.decode()?, c, s })
+    /// `R` and `s`.
+    fn halves(&self) -> (Point, [u8; 32]) {
+        let (halves, _) = self.signature.as_chunks();
+        (Point(halves[0]), halves[1])
     }
 }
 
 /// Says of each claim what [`Claim::verify`] would, at a fraction of the cost.
 pub fn verify_all(keyset: &Hash, claims: &[Claim], rng: &mut impl CryptoRng) -> Vec<bool> {
-    let weighted: Vec<_> =
-        claims.iter().map(|claim| Some((claim.equation(keyset)?, random_weight(rng)))).collect();
-    find_bad(&weighted, |batch| {
-        let base: Scalar = batch.iter().map(|(equation, weight)| equation.s * weight).sum();
-        let terms = batch.iter().flat_map(|(e, weight)| [(*weight, e.r), (e.c * weight, e.key)]);
-        let (scalars, points): (Vec<_>, Vec<_>) = terms.chain([(-base, RISTRETTO_BASEPOINT_POINT)]).unzip();
-        RistrettoPoint::vartime_multiscalar_mul(scalars, points)
-    })
+    batch::solve(pedersen_bases(), &equations(keyset, claims, &batch::weights(claims.len(), rng)))
 }
 
-/// `s G = R + c A`.
-struct Equation {
-    key: RistrettoPoint,
-    r: RistrettoPoint,
-    c: Scalar,
-    s: Scalar,
+/// `R + c A - s G` for each claim.
+fn equations(keyset: &Hash, claims: &[Claim], weights: &[Factor]) -> Vec<Option<Equation>> {
+    let points = Point::decode_all(claims.iter().flat_map(|claim| [claim.halves().0, claim.key]));
+    let equation = |((claim, points), &weight): ((&Claim, &[Option<Element>]), &Factor)| {
+        let (r, s) = claim.halves();
+        let c = challenge(&r, &claim.key, keyset, &claim.digest);
+        let own = vec![(weight, points[0]?), (weight * c, points[1]?)];
+        Some(Equation { own, fixed: vec![-weight * Factor::decode(&s)?] })
+    };
+    claims.iter().zip(points.chunks(2)).zip(weights).map(equation).collect()
 }
 
-fn challenge(r: &Point, key: &Point, keyset: &Hash, digest: &Hash) -> Scalar {
-    hash_to_scalar("gridsum/1 signature", &[&r.0, &key.0, &keyset.0, &digest.0])
+fn challenge(r: &Point, key: &Point, keyset: &Hash, digest: &Hash) -> Factor {
+    hash_to_factor("gridsum/1 signature", &[&r.0, &key.0, &keyset.0, &digest.0])
 }

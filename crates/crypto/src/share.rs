@@ -1,11 +1,12 @@
 //! Shares and commitments. Both add, which is what lets operators total readings that they cannot see.
 
+use crate::group::{BLINDING, VALUE, from_element, pedersen_bases, to_factor};
 use crate::{Operator, Point, commit};
 use alloc::vec::Vec;
 use core::fmt;
 use core::ops::{AddAssign, SubAssign};
-use curve25519_dalek::traits::{Identity, VartimeMultiscalarMul};
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use gridsum_curve::Element;
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 /// One point on a value polynomial and on its blinding polynomial. At zero, it is the opening.
@@ -34,7 +35,12 @@ impl Share {
         Some(Self { value: scalar(bytes[0])?, blinding: scalar(bytes[1])? })
     }
 
-    pub(crate) fn add_scaled(&mut self, other: &Self, factor: &Scalar) {
+    /// As [`Self::commitment`].
+    pub(crate) fn element(&self) -> Element {
+        pedersen_bases().sum(&[(VALUE, to_factor(&self.value)), (BLINDING, to_factor(&self.blinding))])
+    }
+
+    fn add_scaled(&mut self, other: &Self, factor: &Scalar) {
         self.value += other.value * factor;
         self.blinding += other.blinding * factor;
     }
@@ -55,42 +61,55 @@ pub fn open(shares: &[(Operator, &Share)]) -> Share {
 
 /// Commitments to a polynomial's coefficients, constant term first. The default is the empty sum.
 #[derive(Clone, Debug, Default)]
-pub struct Commitments(Vec<RistrettoPoint>);
+pub struct Commitments(Vec<Element>);
 
 impl Commitments {
     /// Returns `None` if any of them is not a group element.
     pub fn decode(points: &[Point]) -> Option<Self> {
-        points.iter().map(Point::decode).collect::<Option<_>>().map(Self)
+        Self::decode_all(&[points]).pop()?
+    }
+
+    /// Decodes the commitments of many dealings, in less than half the time that one by one takes.
+    pub fn decode_all(dealings: &[&[Point]]) -> Vec<Option<Self>> {
+        let elements = Point::decode_all(dealings.iter().copied().flatten().copied());
+        let mut rest = &elements[..];
+        let next = |points: &&[Point]| {
+            let mut decoded = Vec::with_capacity(points.len());
+            decoded.extend(rest.split_off(..points.len())?.iter().flatten());
+            (decoded.len() == points.len()).then_some(Self(decoded))
+        };
+        dealings.iter().map(next).collect()
     }
 
     /// Encodes the first `count` of them; those that a short sum lacks are the identity.
     pub fn encode(&self, count: usize) -> Vec<Point> {
-        (0..count).map(|k| self.0.get(k).map_or(Point::default(), |point| Point::from(*point))).collect()
+        let mut points = Point::encode_all(&self.0);
+        points.resize(count, Point::default());
+        points
     }
 
-    /// The commitment to the secret itself.
+    /// The commitment to the secret itself. It costs two square roots, so add first and ask afterwards.
     pub fn constant(&self) -> RistrettoPoint {
-        self.0.first().copied().unwrap_or_else(RistrettoPoint::identity)
+        from_element(self.first())
     }
 
     /// The commitment to one operator's share.
     pub fn at(&self, operator: Operator) -> RistrettoPoint {
-        let x = Scalar::from(operator.0);
-        let powers: Vec<_> =
-            core::iter::successors(Some(Scalar::ONE), |power| Some(power * x)).take(self.0.len()).collect();
-        RistrettoPoint::vartime_multiscalar_mul(powers, &self.0)
+        let times_x = |element| (0..operator.0).fold(Element::IDENTITY, |sum, _| sum + element);
+        from_element(self.0.iter().rev().fold(Element::IDENTITY, |sum, &next| times_x(sum) + next))
     }
 
-    pub(crate) fn points(&self) -> &[RistrettoPoint] {
+    pub(crate) fn first(&self) -> Element {
+        self.0.first().copied().unwrap_or_default()
+    }
+
+    pub(crate) fn elements(&self) -> &[Element] {
         &self.0
     }
 
-    fn aligned<'a>(
-        &'a mut self,
-        other: &'a Self,
-    ) -> impl Iterator<Item = (&'a mut RistrettoPoint, &'a RistrettoPoint)> {
+    fn aligned<'a>(&'a mut self, other: &'a Self) -> impl Iterator<Item = (&'a mut Element, &'a Element)> {
         if self.0.len() < other.0.len() {
-            self.0.resize(other.0.len(), RistrettoPoint::identity());
+            self.0.resize(other.0.len(), Element::IDENTITY);
         }
         self.0.iter_mut().zip(&other.0)
     }
