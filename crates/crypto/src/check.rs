@@ -4,7 +4,7 @@ use crate::batch::{self, Equation};
 use crate::group::{pedersen_bases, to_factor};
 use crate::{Commitments, Operator, Share, range};
 use alloc::{vec, vec::Vec};
-use gridsum_curve::Factor;
+use gridsum_curve::{Engine, Factor};
 use rand_core::CryptoRng;
 
 /// One dealing, or one sum of dealings, as one operator sees it.
@@ -27,15 +27,13 @@ pub fn dealings(operator: Operator, items: &[Item<'_>], rng: &mut impl CryptoRng
 
 /// Checks `C_0 + i C_1 + ... - a(i) G - b(i) H` for each item.
 fn shares(operator: Operator, items: &[Item<'_>], weights: &[Factor]) -> Vec<bool> {
-    let x = Factor::from(u64::from(operator.0));
-    let equation = |(item, &weight): (&Item<'_>, &Factor)| {
-        let powers = core::iter::successors(Some(weight), |&power| Some(power * x));
-        Some(Equation {
-            own: item.commitments.elements().iter().zip(powers).map(|(&c, power)| (power, c)).collect(),
-            fixed: vec![-weight * to_factor(&item.share.value), -weight * to_factor(&item.share.blinding)],
-        })
+    let polynomials: Vec<_> = items.iter().map(|item| item.commitments.elements()).collect();
+    let committed = Engine::fastest().evaluate(&polynomials, operator.0);
+    let equation = |((item, committed), &weight): ((&Item<'_>, _), &Factor)| {
+        let fixed = [&item.share.value, &item.share.blinding].map(|secret| -weight * to_factor(secret));
+        Some(Equation { own: vec![(weight, committed)], fixed: fixed.into() })
     };
-    batch::solve(pedersen_bases(), &items.iter().zip(weights).map(equation).collect::<Vec<_>>())
+    batch::solve(pedersen_bases(), &items.iter().zip(committed).zip(weights).map(equation).collect::<Vec<_>>())
 }
 
 /// Checks the proofs of the items that are still valid.

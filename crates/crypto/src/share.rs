@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use core::fmt;
 use core::ops::{AddAssign, SubAssign};
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use gridsum_curve::Element;
+use gridsum_curve::{Element, Engine};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 /// One point on a value polynomial and on its blinding polynomial. At zero, it is the opening.
@@ -95,8 +95,7 @@ impl Commitments {
 
     /// The commitment to one operator's share.
     pub fn at(&self, operator: Operator) -> RistrettoPoint {
-        let times_x = |element| (0..operator.0).fold(Element::IDENTITY, |sum, _| sum + element);
-        from_element(self.0.iter().rev().fold(Element::IDENTITY, |sum, &next| times_x(sum) + next))
+        from_element(Engine::fastest().evaluate(&[&self.0], operator.0)[0])
     }
 
     pub(crate) fn first(&self) -> Element {

@@ -4,7 +4,7 @@ use crate::buckets::{self, Term};
 use crate::field::OneLane;
 #[cfg(target_arch = "x86_64")]
 use crate::field::{EightLanes, Lanes};
-use crate::{Element, Factor, ristretto, secret};
+use crate::{Element, Factor, horner, ristretto, secret};
 use alloc::vec::Vec;
 
 /// Does the work that gains from having many elements at hand. Every engine gives the same answers.
@@ -70,6 +70,11 @@ impl Engine {
     /// Adds up multiples. **The time taken reveals the factors**; for secret ones use [`crate::Bases`].
     pub fn public_sum<'a>(self, terms: impl IntoIterator<Item = (Factor, &'a Element)>) -> Element {
         self.sum_of(terms.into_iter().map(|(factor, element)| Term::new(factor, element)).collect())
+    }
+
+    /// Evaluates each polynomial, given constant term first, at `x`.
+    pub fn evaluate(self, polynomials: &[&[Element]], x: u8) -> Vec<Element> {
+        with_lanes!(self, |lanes| horner::evaluate_all(lanes, polynomials, x))
     }
 
     /// Multiplies one element by each factor, in constant time.

@@ -18,6 +18,7 @@ mod element;
 mod engine;
 mod factor;
 mod field;
+mod horner;
 mod ristretto;
 mod secret;
 

@@ -131,6 +131,20 @@ fn secret_sums_of_fixed_bases() {
 }
 
 #[test]
+fn polynomials_of_mixed_lengths() {
+    let points = points(20);
+    let elements = elements(&points);
+    let spans = || (0..13).map(|start| start..start + start % 5);
+    let polynomials: Vec<_> = spans().map(|span| &elements[span]).collect();
+    for x in (0..=10u8).chain([255]) {
+        let at = |span: std::ops::Range<usize>| points[span].iter().rfold(RistrettoPoint::default(), |sum, c| sum * Scalar::from(x) + c);
+        for engine in engines() {
+            assert_same(engine, &engine.evaluate(&polynomials, x), &spans().map(at).collect::<Vec<_>>());
+        }
+    }
+}
+
+#[test]
 fn factors_are_scalars() {
     for bytes in random(6).take(500).chain([[0; 64], [0xff; 64]]) {
         assert_eq!(Factor::reduce(&bytes).to_bytes(), Scalar::from_bytes_mod_order_wide(&bytes).to_bytes());

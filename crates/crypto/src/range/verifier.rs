@@ -10,6 +10,10 @@ use alloc::{vec, vec::Vec};
 use core::iter::successors;
 use gridsum_curve::{Element, Factor};
 
+/// Proofs in one sum. Longer sums cost a seventh less while all is well, but a quarter more once one proof in
+/// 200 is bad, and it is the worst case that has a deadline.
+const GROUP_PROOFS: usize = 64;
+
 /// A statement with its decoded commitment, and what is said to prove it.
 pub(crate) struct Claim<'a> {
     pub statement: Statement,
@@ -36,7 +40,9 @@ pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor]) -> Vec<bool> 
             .zip(each)
             .map(|(replay, (points, inverses))| replay.equation(points, inverses))
             .collect();
-        for (i, holds) in positions.into_iter().zip(batch::solve(&Generators::of(width).bases, &equations)) {
+        let bases = &Generators::of(width).bases;
+        let verdicts = equations.chunks(GROUP_PROOFS).flat_map(|group| batch::solve(bases, group));
+        for (i, holds) in positions.into_iter().zip(verdicts) {
             valid[i] = holds;
         }
     }

@@ -51,13 +51,29 @@ impl EightLanes {
         (self.f._mm512_and_si512(limb, self.all(LIMB_MASK)), self.f._mm512_srli_epi64::<51>(limb))
     }
 
+    /// Transposes two 4 by 4 matrices, whose rows are the lower and the upper halves of these vectors.
+    #[inline(always)]
+    fn transpose(self, [a, b, c, d]: [Vector; 4]) -> [Vector; 4] {
+        let first = cast([0u64, 1, 8, 9, 4, 5, 12, 13]);
+        let second = cast([2u64, 3, 10, 11, 6, 7, 14, 15]);
+        let (even_ab, even_cd) = (self.f._mm512_unpacklo_epi64(a, b), self.f._mm512_unpacklo_epi64(c, d));
+        let (odd_ab, odd_cd) = (self.f._mm512_unpackhi_epi64(a, b), self.f._mm512_unpackhi_epi64(c, d));
+        [
+            self.f._mm512_permutex2var_epi64(even_ab, first, even_cd),
+            self.f._mm512_permutex2var_epi64(odd_ab, first, odd_cd),
+            self.f._mm512_permutex2var_epi64(even_ab, second, even_cd),
+            self.f._mm512_permutex2var_epi64(odd_ab, second, odd_cd),
+        ]
+    }
+
     /// Folds the ten columns of a product, each below 2^56, into five below 2^61, as `2^255 = 19`.
     #[inline(always)]
     fn fold(self, columns: [Vector; 10]) -> Wide {
         let mut limbs = [self.all(0); 5];
         for i in 0..5 {
             let upper = columns[i + 5];
-            let times_18 = self.add(self.f._mm512_slli_epi64::<4>(upper), self.add(upper, upper));
+            // Rotations, as the compiler would turn shifts back into a slow 64-bit multiplication.
+            let times_18 = self.add(self.f._mm512_rol_epi64::<4>(upper), self.f._mm512_rol_epi64::<1>(upper));
             limbs[i] = self.add(self.add(columns[i], upper), times_18);
         }
         self.carry(limbs)
@@ -92,13 +108,14 @@ impl Lanes for EightLanes {
 
     #[inline(always)]
     fn gather<'a>(self, lane: impl Fn(usize) -> &'a Serial) -> Wide {
-        let mut limbs = [[0u64; 8]; 5];
-        for index in 0..8 {
-            for i in 0..5 {
-                limbs[i][index] = lane(index).0[i];
-            }
+        let (mut rows, mut last) = ([self.all(0); 4], [0; 8]);
+        for i in 0..4 {
+            let ([lower @ .., lower_last], [upper @ .., upper_last]) = (lane(i).0, lane(i + 4).0);
+            rows[i] = self.f._mm512_inserti64x4::<1>(self.f._mm512_castsi256_si512(cast(lower)), cast(upper));
+            (last[i], last[i + 4]) = (lower_last, upper_last);
         }
-        Wide { cpu: self, limbs: cast(limbs) }
+        let [a, b, c, d] = self.transpose(rows);
+        Wide { cpu: self, limbs: [a, b, c, d, cast(last)] }
     }
 }
 
@@ -180,9 +197,12 @@ impl Field for Wide {
 
     #[inline(always)]
     fn scatter(self, mut put: impl FnMut(usize, Serial)) {
-        let [a, b, c, d, e]: [[u64; 8]; 5] = cast(self.limbs);
-        for index in 0..8 {
-            put(index, Serial([a[index], b[index], c[index], d[index], e[index]]));
+        let [first @ .., last] = self.limbs;
+        let rows: [[[u64; 4]; 2]; 4] = cast(self.cpu.transpose(first));
+        let last: [u64; 8] = cast(last);
+        for lane in 0..8 {
+            let [a, b, c, d] = rows[lane % 4][lane / 4];
+            put(lane, Serial([a, b, c, d, last[lane]]));
         }
     }
 }
