@@ -82,7 +82,9 @@ impl Hunt<'_> {
             return self.culprits.push(span.start);
         }
         let rests = successors(Some(placed), |&rest| Some(rest - residue));
-        if let Some((culprit, _)) = (origin..span.end).zip(rests).skip(span.start - origin).find(|(_, rest)| rest.is_identity()) {
+        if let Some((culprit, _)) =
+            (origin..span.end).zip(rests).skip(span.start - origin).find(|(_, rest)| rest.is_identity())
+        {
             return self.culprits.push(culprit);
         }
         let [left, right] = halves(span);

@@ -33,7 +33,10 @@ fn shares(operator: Operator, items: &[Item<'_>], weights: &[Factor]) -> Vec<boo
         let fixed = [&item.share.value, &item.share.blinding].map(|secret| -weight * to_factor(secret));
         Some(Equation { own: vec![(weight, committed)], fixed: fixed.into() })
     };
-    batch::solve(pedersen_bases(), &items.iter().zip(committed).zip(weights).map(equation).collect::<Vec<_>>())
+    batch::solve(
+        pedersen_bases(),
+        &items.iter().zip(committed).zip(weights).map(equation).collect::<Vec<_>>(),
+    )
 }
 
 /// Checks the proofs of the items that are still valid.

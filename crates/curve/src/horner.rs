@@ -14,7 +14,11 @@ pub(crate) fn evaluate_all<L: Lanes>(lanes: L, polynomials: &[&[Element]], x: u8
         for k in (0..length).rev() {
             let coefficient = |lane: usize| polynomials.get(lane).and_then(|polynomial| polynomial.get(k));
             let next = Point::gather(lanes, |lane| &coefficient(lane).unwrap_or(&Element::IDENTITY).0);
-            value = if k + 1 == length || x == 0 { next } else { times(lanes, value, x).add(&next.addend(lanes), 0) };
+            value = if k + 1 == length || x == 0 {
+                next
+            } else {
+                times(lanes, value, x).add(&next.addend(lanes), 0)
+            };
         }
         let mut points = [Point::IDENTITY; LANES_MAX];
         value.scatter(&mut points, |lane| lane);

@@ -137,7 +137,9 @@ fn polynomials_of_mixed_lengths() {
     let spans = || (0..13).map(|start| start..start + start % 5);
     let polynomials: Vec<_> = spans().map(|span| &elements[span]).collect();
     for x in (0..=10u8).chain([255]) {
-        let at = |span: std::ops::Range<usize>| points[span].iter().rfold(RistrettoPoint::default(), |sum, c| sum * Scalar::from(x) + c);
+        let at = |span: std::ops::Range<usize>| {
+            points[span].iter().rfold(RistrettoPoint::default(), |sum, c| sum * Scalar::from(x) + c)
+        };
         for engine in engines() {
             assert_same(engine, &engine.evaluate(&polynomials, x), &spans().map(at).collect::<Vec<_>>());
         }

@@ -1,5 +1,6 @@
 //! A batch check must say of each item exactly what a single check says.
 
+use crate::library::plus_order;
 use crate::world::{KEYSET, World, rng};
 use gridsum_crypto::check::{self, Item};
 use gridsum_crypto::range::{Statement, Width};
@@ -44,6 +45,18 @@ fn a_batch_finds_exactly_the_bad_signatures() {
     assert!(schnorr::verify_all(&KEYSET, &[], &mut rng(1)).is_empty());
 }
 
+/// The hunt takes different turns for one, two or more culprits in a span, so this tries every arrangement.
+#[test]
+fn every_subset_of_a_small_batch_is_found() {
+    let good = claims(9);
+    for bad in 0..1u32 << good.len() {
+        let expected: Vec<_> = (0..good.len()).map(|i| bad >> i & 1 == 0).collect();
+        let mut claims = good.clone();
+        claims.iter_mut().zip(&expected).for_each(|(claim, &good)| claim.digest.0[0] ^= u8::from(!good));
+        assert_eq!(schnorr::verify_all(&KEYSET, &claims, &mut rng(bad.into())), expected);
+    }
+}
+
 #[test]
 fn two_signature_errors_do_not_cancel() {
     let mut claims = claims(2);
@@ -58,12 +71,8 @@ fn two_signature_errors_do_not_cancel() {
 fn a_signature_has_one_encoding_and_one_keyset() {
     let mut claim = claims(1)[0];
     assert!(!claim.verify(&Hash::default()));
-    // Adds the group's order, which is one more than the largest scalar, to `s`.
-    let mut carry = 1;
-    for (byte, addend) in claim.signature[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
-        carry += u16::from(*byte) + u16::from(addend);
-        (*byte, carry) = (carry as u8, carry >> 8);
-    }
+    let s = claim.signature.last_chunk_mut().unwrap();
+    *s = plus_order(*s);
     assert!(!claim.verify(&KEYSET));
     assert_eq!(schnorr::verify_all(&KEYSET, &[claim], &mut rng(1)), [false]);
 }
@@ -180,4 +189,15 @@ fn a_proof_covers_its_whole_range_and_nothing_else() {
         assert_eq!(about(limit).prove(limit, &blinding, &[1; 32]), None);
         assert_eq!(about(1).prove(2, &blinding, &[1; 32]), None);
     }
+}
+
+#[test]
+fn one_undecodable_dealing_does_not_shift_its_neighbours() {
+    let points = World::new(7).deal(&[0; 16], Scalar::ONE).commitments;
+    let broken = [points[0], Point([0xff; 32]), points[2]];
+    let dealings = [&points[..], &broken, &[], &points[1..], &points];
+    let again =
+        |(decoded, points): (Option<Commitments>, &[Point])| Some(decoded?.encode(points.len()) == points);
+    let results: Vec<_> = Commitments::decode_all(&dealings).into_iter().zip(dealings).map(again).collect();
+    assert_eq!(results, [Some(true), None, Some(true), Some(true), Some(true)]);
 }

@@ -3,6 +3,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod batches;
+mod library;
 mod merkle;
+mod oracle;
 mod sharing;
 mod world;
