@@ -1,0 +1,45 @@
+# A range proof that is checked on shares
+
+## The question
+
+The range proof was most of an operator's work: 147 of the 193 µs that a fully checked reading took (see
+[verifier.md](verifier.md)). Operators hold shares, so they could instead check a proof *on the shares*, as Prio3
+does, with no curve arithmetic at all. We expected that to be several times cheaper.
+
+## Measured
+
+`experiments/prio3` sums 50,000 16-bit readings with `Prio3Sum` from the `prio` crate, built with link-time
+optimisation. Only the algorithm is timed: no encryption of shares, signature, network or disk. Thread CPU time on a
+busy machine, where one Ed25519 verification (the unit) took 38 to 53 µs.
+
+| | each aggregator, µs | units | meter, µs | upload, bytes | bytes to each peer |
+|---|---|---|---|---|---|
+| `prio` 0.18.1, 2 aggregators | 26.6 | 0.57 | 6 | 672 | 24 |
+| `prio` 0.18.1, 7 aggregators | 27.4 | 0.72 | 16 | 832 | 24 |
+| `prio` 0.17, 2 aggregators | 20.9 | 0.40 | 24 | 1,312 | 24 |
+| `prio` 0.17, 7 aggregators | 19.4 | 0.40 | 46 | 1,472 | 24 |
+| gridsum on library calls, 3 proofs in 7 | 110 | 2.9 | 2,500 | 680 | none for the check |
+| gridsum now, 3 proofs in 7 | 28 | 0.72 | 750 | 680 | none for the check |
+
+gridsum's rows include the meter's signature and the check of the share; Prio3's have no counterpart to either.
+Prio3 was dearer than we had guessed. Without link-time optimisation, 58% of the whole run was multiplication in its
+64-bit field, so a tuned implementation might well be several times faster than this library.
+
+## Why it is not used
+
+We did not build a threshold version, so what follows is reasoning and arithmetic, not measurement.
+
+- **Prio3's shares are additive.** One absent aggregator stops the total, and one liar changes it unseen. To survive two
+  faults, every element of the proof would have to be dealt as the reading is.
+- **Bytes.** Prio3's 672 bytes are one seed and 80 field elements of 8 bytes. Dealt pseudorandomly, each
+  needs a public offset. In the commitments' field that is 32 bytes each, about 2,500 bytes in place of a 449-byte proof.
+  In a small field, a further proof would have to tie the reading to its commitment.
+- **Every check becomes a conversation.** Even Prio3's 24 bytes to each of six peers are 144 bytes a reading, against an
+  aim of 40 for everything. A pass would wait for a round trip, and for shares from peers who may lie about them.
+- **Nobody else could check it.** Today one holder's copy lets any operator judge a report alone, which is how the
+  reading of a meter that died mid-send gets counted. And only a publicly checkable proof can be skipped on the word of three passes.
+- It would be new cryptography, in need of a proof and a review.
+
+On library calls the gap was four to seven times, which might have paid for all that. After the work on the verifier it
+is under two, so the public proof stays. Where Prio3 remains far ahead is the meter, by 15 to 100 times; at one reading
+in 15 minutes that does not matter.
