@@ -6,7 +6,7 @@ use crate::table::Key;
 use crate::tally::Sum;
 use crate::{Chunk, ChunkId, Seat};
 use bytes::Bytes;
-use gridsum_crypto::{check, schnorr};
+use gridsum_crypto::{Commitments, check, schnorr};
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
@@ -159,10 +159,12 @@ fn authenticate<'a>(
 }
 
 fn weigh(seat: &Seat, reports: &[(Located, Report)]) -> Vec<(Key, Option<Sum>)> {
-    let sum = |slot, report: &Report| {
-        seat.extract(slot, report.header()).map(|(share, commitments)| Sum { share, commitments })
+    let points: Vec<_> = reports.iter().map(|(_, report)| &report.header().commitments[..]).collect();
+    let sum = |((located, report), commitments): (&(Located, Report), _)| {
+        let parts = seat.extract(located.entry.slot, report.header()).zip(commitments);
+        (located.key, parts.map(|(share, commitments)| Sum { share, commitments }))
     };
-    reports.iter().map(|(located, report)| (located.key, sum(located.entry.slot, report))).collect()
+    reports.iter().zip(Commitments::decode_all(&points)).map(sum).collect()
 }
 
 fn judge(

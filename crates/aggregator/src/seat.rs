@@ -2,7 +2,7 @@
 
 use crate::{Keyring, Peer};
 use foldhash::fast::FixedState;
-use gridsum_crypto::{Commitments, Scalar, Share, ShareKey};
+use gridsum_crypto::{Scalar, Share, ShareKey};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::committee::{Committee, CommitteeError};
 use gridsum_protocol::keys::OperatorSecrets;
@@ -94,15 +94,13 @@ impl Seat {
         self.keyring.pads(self, slot);
     }
 
-    /// This operator's share of a report, and the report's commitments. `None` if either is malformed.
-    pub(crate) fn extract(&self, slot: Slot, header: &Header) -> Option<(Share, Commitments)> {
+    /// This operator's share of a report. `None` if the dealing is malformed.
+    pub(crate) fn extract(&self, slot: Slot, header: &Header) -> Option<Share> {
         if header.commitments.len() != self.threshold().witnesses() {
             return None;
         }
         let offset = Option::from(Scalar::from_canonical_bytes(header.offset))?;
-        let share =
-            self.share_key.share(self.keyring.pads(self, slot)?, header.interval, &header.nonce, offset);
-        Some((share, Commitments::decode(&header.commitments)?))
+        Some(self.share_key.share(self.keyring.pads(self, slot)?, header.interval, &header.nonce, offset))
     }
 }
 
