@@ -13,22 +13,28 @@ use std::collections::VecDeque;
 
 /// Large enough that batch checks have paid off, small enough to share out between cores.
 const JOB_REPORTS: usize = 512;
+/// In a backlog, peers may take one part in this many longer than this operator before it steps in.
+const SLACK: u64 = 4;
+
+/// Reports, each with when it joined.
+type Queue = VecDeque<(Key, UnixMs)>;
 
 pub(crate) struct Agenda {
     threshold: Threshold,
     /// Turns a slot into this operator's position in its line.
     rotation: usize,
     /// Reports whose proofs others have vouched for.
-    vouched: VecDeque<(Key, UnixMs)>,
-    /// Reports whose proofs may need checking, by how many others go first.
-    by_turn: Vec<VecDeque<(Key, UnixMs)>>,
+    vouched: Queue,
+    /// Reports whose proofs may need checking, by how many others go first. The first are this operator's duty.
+    by_turn: Vec<Queue>,
+    pace: Pace,
 }
 
 impl Agenda {
     pub fn new(threshold: Threshold, me: Operator, interval: Interval) -> Self {
         let rotation = me.index() + (interval % threshold.size() as u64) as usize;
-        let by_turn = vec![VecDeque::new(); threshold.size() - threshold.faults()];
-        Self { threshold, rotation, vouched: VecDeque::new(), by_turn }
+        let by_turn = vec![Queue::new(); threshold.size() - threshold.faults()];
+        Self { threshold, rotation, vouched: Queue::new(), by_turn, pace: Pace::default() }
     }
 
     /// This operator's position in the line for a meter.
@@ -50,35 +56,76 @@ impl Agenda {
     /// Picks the reports for one job, and says whether their proofs are to be checked.
     pub fn take(&mut self, now: UnixMs, table: &mut Table, tuning: &Tuning) -> Option<(Vec<Key>, bool)> {
         let witnesses = self.threshold.witnesses();
+        let wanted = |table: &Table, key: Key, proofs: bool| {
+            let candidate = &table[key];
+            candidate.judgement == Judgement::None
+                && candidate.is_held()
+                && (candidate.passes.len() < witnesses) == proofs
+                && !table.has_passed(candidate.slot)
+        };
+        for queue in &mut self.by_turn {
+            while queue.pop_front_if(|(key, _)| !wanted(table, *key, true)).is_some() {}
+        }
+        self.pace.update(now, &self.by_turn, table, tuning);
+
         // Vouched reports go first: they are cheap, and two passes from an ack.
         let vouched = std::iter::once((&mut self.vouched, false, 0));
-        let unvouched =
-            self.by_turn.iter_mut().zip(0..).map(|(queue, turn)| (queue, true, turn * tuning.patience_ms));
-        for (queue, proofs, patience_ms) in vouched.chain(unvouched) {
-            let wanted = |table: &Table, key: Key| {
-                let candidate = &table[key];
-                candidate.judgement == Judgement::None
-                    && candidate.is_held()
-                    && (candidate.passes.len() < witnesses) == proofs
-                    && !table.has_passed(candidate.slot)
-            };
-            while queue.pop_front_if(|(key, _)| !wanted(table, *key)).is_some() {}
+        let unvouched = self.by_turn.iter_mut().zip(0..).map(|(queue, turn)| (queue, true, turn));
+        for (queue, proofs, turn) in vouched.chain(unvouched) {
+            while queue.pop_front_if(|(key, _)| !wanted(table, *key, proofs)).is_some() {}
+            let is_due =
+                |since, extra_ms| self.pace.due(since, turn, tuning).is_some_and(|due| due + extra_ms <= now);
             let has_waited =
-                |index, wait_ms| queue.get(index).is_some_and(|(_, since)| since + wait_ms <= now);
-            if !has_waited(0, patience_ms + tuning.linger_ms) && !has_waited(JOB_REPORTS - 1, patience_ms) {
+                |index, extra_ms| queue.get(index).is_some_and(|&(_, since)| is_due(since, extra_ms));
+            if !has_waited(0, tuning.linger_ms) && !has_waited(JOB_REPORTS - 1, 0) {
                 continue;
             }
-            let mut keys = Vec::new();
+            let (first, mut keys) = (queue.front().copied(), Vec::new());
             while keys.len() < JOB_REPORTS
-                && let Some((key, _)) = queue.pop_front_if(|(_, since)| *since + patience_ms <= now)
+                && let Some((key, _)) = queue.pop_front_if(|(_, since)| is_due(*since, 0))
             {
-                if wanted(table, key) {
+                if wanted(table, key, proofs) {
                     table[key].judgement = Judgement::Pending;
                     keys.push(key);
                 }
             }
+            self.pace.in_hand.extend(first.filter(|_| proofs && turn == 0));
             return Some((keys, proofs));
         }
         None
+    }
+}
+
+/// How fast this operator gets through its own duty, which is the best guess at how fast its peers do.
+///
+/// Patience counted from a report's arrival would run out at once in a backlog, and then every operator that
+/// got ahead would repeat the proofs that the others were about to finish.
+#[derive(Default)]
+struct Pace {
+    /// The first report of each job of duty that is out.
+    in_hand: Queue,
+    /// By the second time, all the duty that had joined before the first was done. Both only rise.
+    marks: VecDeque<(UnixMs, UnixMs)>,
+}
+
+impl Pace {
+    fn update(&mut self, now: UnixMs, by_turn: &[Queue], table: &Table, tuning: &Tuning) {
+        let oldest = |queue: &Queue| queue.front().map_or(now, |&(_, since)| since);
+        while self.in_hand.pop_front_if(|(key, _)| table[*key].judgement != Judgement::Pending).is_some() {}
+        let done_before = oldest(&self.in_hand).min(by_turn.first().map_or(now, oldest));
+        if self.marks.back().is_none_or(|&(before, at)| before < done_before && at + tuning.tick_ms <= now) {
+            self.marks.push_back((done_before, now));
+        }
+        let needed = by_turn.iter().map(oldest).min().unwrap_or(now);
+        while self.marks.len() > 1 && self.marks.pop_front_if(|(before, _)| *before <= needed).is_some() {}
+    }
+
+    /// When to check the proof of a report that joined at `since`, once that can be said.
+    fn due(&self, since: UnixMs, turn: u64, tuning: &Tuning) -> Option<UnixMs> {
+        if turn == 0 {
+            return Some(since);
+        }
+        let &(_, done) = self.marks.get(self.marks.partition_point(|&(before, _)| before <= since))?;
+        Some(done + turn * (tuning.patience_ms + (done - since) / SLACK))
     }
 }
