@@ -15,6 +15,8 @@ use std::collections::VecDeque;
 const JOB_REPORTS: usize = 512;
 /// In a backlog, peers may take one part in this many longer than this operator before it steps in.
 const SLACK: u64 = 4;
+/// A long wait says more about a pause or a partition than about anyone's pace.
+const SLACK_MS_MAX: u64 = 2_000;
 
 /// Reports, each with when it joined.
 type Queue = VecDeque<(Key, UnixMs)>;
@@ -126,6 +128,6 @@ impl Pace {
             return Some(since);
         }
         let &(_, done) = self.marks.get(self.marks.partition_point(|&(before, _)| before <= since))?;
-        Some(done + turn * (tuning.patience_ms + (done - since) / SLACK))
+        Some(done + turn * (tuning.patience_ms + ((done - since) / SLACK).min(SLACK_MS_MAX)))
     }
 }

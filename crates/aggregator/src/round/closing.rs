@@ -7,7 +7,7 @@ use gridsum_protocol::lane::Body;
 impl Round {
     pub(super) fn watch_door(&mut self) {
         let cutoff = self.seat.committee.schedule().cutoff(self.scope.interval);
-        if let Some(overtime_ms) = self.wall.checked_sub(cutoff) {
+        if let Some(overtime_ms) = self.wall.and_then(|wall| wall.checked_sub(cutoff)) {
             self.door.watch(overtime_ms, self.seat.roll.len(), self.due, &self.tuning);
         }
     }

@@ -34,8 +34,8 @@ pub struct Round {
     tuning: Tuning,
     rng: ChaCha20Rng,
     /// For the schedule.
-    wall: UnixMs,
-    /// For timers.
+    wall: Option<UnixMs>,
+    /// For timers: how long the round has been running.
     now: UnixMs,
     actions: VecDeque<Action>,
     counters: Counters,
@@ -91,7 +91,7 @@ impl Round {
             threshold,
             tuning,
             rng: ChaCha20Rng::from_rng(rng),
-            wall: 0,
+            wall: None,
             now: 0,
             actions: VecDeque::new(),
             counters: Counters::default(),
@@ -212,7 +212,7 @@ impl Round {
 
     /// A wall clock can be set back, which would stall every timer. So timers run on a time that only rises.
     fn set_clock(&mut self, wall: UnixMs) {
-        self.now += wall.saturating_sub(std::mem::replace(&mut self.wall, wall));
+        self.now += self.wall.replace(wall).map_or(0, |before| wall.saturating_sub(before));
     }
 
     fn tick(&mut self) {

@@ -20,6 +20,8 @@ use rand_chacha::ChaCha20Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+/// When the interval closes. The bench's own times count from there.
+const CLOSE_MS: u64 = 1_800_000_000_000;
 pub const CUTOFF_MS: u64 = 4_000;
 pub const ALL: &[u8] = &[1, 2, 3, 4, 5, 6, 7];
 
@@ -62,6 +64,7 @@ impl Bench {
         let threshold = Threshold::new(7).expect("seven is supported");
         let mut rehearsal =
             Rehearsal::new(threshold, 1, roster.digest(), |_, _| Default::default(), &mut rng);
+        rehearsal.terms.schedule.first_close_ms = CLOSE_MS;
         rehearsal.terms.schedule.cutoff_ms = CUTOFF_MS;
         let committee = rehearsal.sign().expect("the terms are sound");
         let recipient = Recipient::new(committee.terms()).expect("the keys are sound");
@@ -119,8 +122,11 @@ impl Bench {
     pub fn send(&mut self, reports: &[Report], to: &[u8]) {
         let ticket = Ticket(self.uploads.len() as u64);
         self.uploads.push(reports.iter().map(Report::id).collect());
-        let upload =
-            Upload { interval: 0, sent_ms: self.now, reports: reports.iter().cloned().map(Some).collect() };
+        let upload = Upload {
+            interval: 0,
+            sent_ms: CLOSE_MS + self.now,
+            reports: reports.iter().cloned().map(Some).collect(),
+        };
         to.iter().for_each(|&operator| self.tell(operator, Event::Upload(ticket, Source(0), upload.clone())));
     }
 
@@ -180,7 +186,7 @@ impl Bench {
     fn tell(&mut self, operator: u8, event: Event) {
         let node = &mut self.nodes[Operator(operator).index()];
         let Some(round) = &mut node.round else { return };
-        round.handle(self.now, event);
+        round.handle(CLOSE_MS + self.now, event);
         loop {
             while let Some(action) = round.poll_action() {
                 match action {
@@ -204,8 +210,8 @@ impl Bench {
                     Action::CheckCertificate(_) | Action::StopEngine | Action::Counted(_) => {}
                 }
             }
-            let Some(job) = round.poll_job(self.now) else { return };
-            round.handle(self.now, Event::Done(job.run(&node.spool)));
+            let Some(job) = round.poll_job(CLOSE_MS + self.now) else { return };
+            round.handle(CLOSE_MS + self.now, Event::Done(job.run(&node.spool)));
         }
     }
 }

@@ -167,3 +167,14 @@ fn reports_that_the_disk_lost_are_fetched_again() {
     assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
     assert_eq!(bench.counters(5).fetched, 50);
 }
+
+#[test]
+fn five_that_restart_take_over_the_proofs_of_two_that_do_not() {
+    let mut bench = Bench::new(&[50]);
+    bench.node(1).round = None;
+    bench.node(2).round = None;
+    bench.send_own_numbers(0..50);
+    bench.run_until(60);
+    ALL[2..].iter().for_each(|&operator| bench.restart(operator));
+    assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
+}

@@ -53,30 +53,30 @@ impl<E: Runtime> Writer<E> {
     ) -> Result<(), StoreError> {
         let mut waiting = Vec::new();
         while turns.recv_many(&mut waiting, turns.max_capacity()).await > 0 {
-            let (mut spooled, mut recorded, mut held_back) = (false, false, Vec::new());
+            let (mut spooled, mut lines, mut held_back) = (false, Vec::new(), Vec::new());
             for step in waiting.drain(..).flatten() {
                 match step {
                     Step::Expect { ticket, answers, reports } => {
                         drop(self.tickets.insert(ticket, (answers, reports)))
                     }
                     Step::Act(Action::Spool(id, chunk)) => {
-                        let extent = self.spool.append(id, &chunk).await?;
-                        ledger = ledger.append(&Line::Chunk(id, extent)).await?;
-                        (spooled, recorded) = (true, true);
+                        lines.push(Line::Chunk(id, self.spool.append(id, &chunk).await?));
+                        spooled = true;
                     }
-                    Step::Act(Action::Record(record)) => {
-                        ledger = ledger.append(&Line::Record(record)).await?;
-                        recorded = true;
-                    }
-                    Step::Act(action) if recorded => held_back.push(action),
-                    Step::Act(action) => self.perform(action).await,
+                    Step::Act(Action::Record(record)) => lines.push(Line::Record(record)),
+                    Step::Act(action) if lines.is_empty() => self.perform(action).await,
+                    Step::Act(action) => held_back.push(action),
                 }
             }
-            if recorded {
+            if !lines.is_empty() {
                 let _timer = self.worker.metrics().sync_seconds.start_timer();
-                // The spool goes first, so that a synced pass never names a report that a power cut can take.
+                // A power cut may keep a write that was never synced. So the ledger is not even written to until
+                // the spool is safe, or a pass could outlive its report and leave this lane unsettled for ever.
                 if spooled {
                     self.spool.sync().await?;
+                }
+                for line in &lines {
+                    ledger = ledger.append(line).await?;
                 }
                 ledger = ledger.sync().await?;
                 *self.worker.trouble.lock() = None;
