@@ -3,7 +3,7 @@
 use crate::message::{RUN_BATCHES_MAX, RUN_ENTRIES_MAX};
 use crate::table::{Key, Table};
 use gridsum_protocol::keys::Signature;
-use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Head};
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head};
 use gridsum_protocol::{Operator, OperatorSet, Threshold};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +21,8 @@ pub(crate) struct Lane {
     followed: Vec<Head>,
     /// Its author has cheated, and is followed no further. That keeps forks short.
     pub frozen: bool,
+    /// There is proof of a fork. A lane can be frozen without, and that must not hide a later fork.
+    pub convicted: bool,
     pub sealed: bool,
     /// The index of the batch that ended it.
     end: Option<usize>,
@@ -54,14 +56,16 @@ impl Lane {
     }
 }
 
-/// A batch, with its entries reduced to keys.
+/// A batch. Once it is followed, its entries are reduced to keys.
+///
+/// Until then they stay out of the table, where a liar's branch could give one meter a million candidates.
 pub(crate) struct Kept {
     pub author: Operator,
     pub previous: Head,
     pub passes: Vec<Key>,
     pub fails: Vec<Key>,
-    /// The body, if it is not a list of entries.
-    mark: Option<Body>,
+    /// The body, unless it has been reduced.
+    body: Option<Body>,
     signature: Signature,
 }
 
@@ -75,7 +79,7 @@ impl Lanes {
         let entries = batch.body.entries();
         let body = match &batch.body {
             Body::Judged { passes, fails } => {
-                passes.iter().chain(fails).all(|entry| (entry.slot as usize) < self.meters)
+                self.are_distinct_meters(passes) && self.are_distinct_meters(fails)
             }
             Body::End => true,
             Body::Seal(heads) => heads.len() == self.threshold.size(),
@@ -85,6 +89,12 @@ impl Lanes {
         body && fits && self.threshold.has(batch.author) && (1..=BATCH_ENTRIES_MAX).contains(&entries)
     }
 
+    fn are_distinct_meters(&self, entries: &[Entry]) -> bool {
+        let mut slots: Vec<_> = entries.iter().map(|entry| entry.slot as usize).collect();
+        slots.sort_unstable();
+        slots.is_sorted_by(|a, b| a < b) && slots.last().is_none_or(|&last| last < self.meters)
+    }
+
     /// The caller has checked that the operator is a member.
     pub fn lane(&self, author: Operator) -> &Lane {
         &self.lanes[author.index()]
@@ -92,6 +102,11 @@ impl Lanes {
 
     pub fn freeze(&mut self, author: Operator) {
         self.lanes[author.index()].frozen = true;
+    }
+
+    pub fn convict(&mut self, author: Operator) {
+        self.freeze(author);
+        self.lanes[author.index()].convicted = true;
     }
 
     pub fn heads(&self) -> Vec<Head> {
@@ -108,27 +123,26 @@ impl Lanes {
     }
 
     /// Keeps a well-formed batch without following it.
-    pub fn keep(&mut self, head: Head, batch: &Batch, table: &mut Table) {
-        self.batches.entry(head).or_insert_with(|| {
-            let mut keys = |entries: &[_]| entries.iter().map(|entry| table.intern(entry)).collect();
-            let (passes, fails, mark) = match &batch.body {
-                Body::Judged { passes, fails } => (keys(passes), keys(fails), None),
-                mark => (Vec::new(), Vec::new(), Some(mark.clone())),
-            };
-            Kept {
-                author: batch.author,
-                previous: batch.previous,
-                passes,
-                fails,
-                mark,
-                signature: batch.signature,
-            }
-        });
+    pub fn keep(&mut self, head: Head, batch: &Batch) -> &mut Kept {
+        self.batches.entry(head).or_insert_with(|| Kept {
+            author: batch.author,
+            previous: batch.previous,
+            passes: Vec::new(),
+            fails: Vec::new(),
+            body: Some(batch.body.clone()),
+            signature: batch.signature,
+        })
     }
 
     /// Keeps a well-formed batch that extends its lane, and follows it.
     pub fn follow(&mut self, head: Head, batch: &Batch, table: &mut Table) {
-        self.keep(head, batch, table);
+        let kept = self.keep(head, batch);
+        if let Some(Body::Judged { passes, fails }) =
+            kept.body.take_if(|body| matches!(body, Body::Judged { .. }))
+        {
+            let mut keys = |entries: &[_]| entries.iter().map(|entry| table.intern(entry)).collect();
+            (kept.passes, kept.fails) = (keys(&passes), keys(&fails));
+        }
         let lane = &mut self.lanes[batch.author.index()];
         match batch.body {
             Body::End => lane.end = lane.end.or(Some(lane.followed.len())),
@@ -155,15 +169,40 @@ impl Lanes {
     }
 
     /// For each key, who passed it in the batches that these heads reach, on any branch.
-    pub fn passers(&self, heads: impl Iterator<Item = Head>, table: &Table) -> Vec<OperatorSet> {
-        let mut passers = vec![OperatorSet::default(); table.len()];
-        let mut seen = BTreeSet::new();
+    ///
+    /// A report that no followed batch mentions is given a key only if a quorum passed it.
+    pub fn passers(&self, heads: impl Iterator<Item = Head>, table: &mut Table) -> Vec<OperatorSet> {
+        let (mut seen, mut reached) = (BTreeSet::new(), Vec::new());
         for head in heads {
-            for (_, batch) in self.branch(head).take_while(|(head, _)| seen.insert(*head)) {
-                batch.passes.iter().for_each(|key| passers[key.0 as usize].insert(batch.author));
+            reached
+                .extend(self.branch(head).take_while(|(head, _)| seen.insert(*head)).map(|(_, batch)| batch));
+        }
+        self.intern_certified_strays(&reached, table);
+        let mut passers = vec![OperatorSet::default(); table.len()];
+        for batch in reached {
+            let strays = batch.stray_passes().iter().filter_map(|entry| table.find(entry));
+            for key in batch.passes.iter().copied().chain(strays) {
+                passers[key.0 as usize].insert(batch.author);
             }
         }
         passers
+    }
+
+    /// Only an operator that is behind on a quorum of lanes has any work here, so liars alone cause none.
+    fn intern_certified_strays(&self, batches: &[&Kept], table: &mut Table) {
+        let is_quorum = |authors: OperatorSet| authors.len() >= self.threshold.quorum();
+        let strays = batches.iter().filter(|batch| !batch.stray_passes().is_empty());
+        if !is_quorum(strays.clone().map(|batch| batch.author).collect()) {
+            return;
+        }
+        let passes = strays.flat_map(|batch| batch.stray_passes().iter().map(|entry| (entry, batch.author)));
+        let mut unknown: Vec<_> = passes.filter(|(entry, _)| table.find(entry).is_none()).collect();
+        unknown.sort_unstable_by_key(|(entry, _)| (entry.slot, entry.id));
+        for passes in unknown.chunk_by(|a, b| a.0 == b.0) {
+            if is_quorum(passes.iter().map(|(_, author)| *author).collect()) {
+                table.intern(passes[0].0);
+            }
+        }
     }
 
     /// One message's worth of a followed branch, oldest first.
@@ -188,8 +227,16 @@ impl Kept {
     pub fn restore(&self, table: &Table) -> Batch {
         let entries = |keys: &[Key]| keys.iter().map(|&key| table[key].entry()).collect();
         let judged = || Body::Judged { passes: entries(&self.passes), fails: entries(&self.fails) };
-        let body = self.mark.clone().unwrap_or_else(judged);
+        let body = self.body.clone().unwrap_or_else(judged);
         Batch { author: self.author, previous: self.previous, body, signature: self.signature }
+    }
+
+    /// Its passes, if it is not followed.
+    fn stray_passes(&self) -> &[Entry] {
+        match &self.body {
+            Some(Body::Judged { passes, .. }) => passes,
+            _ => &[],
+        }
     }
 }
 
@@ -197,7 +244,7 @@ fn run<'a>(batches: impl Iterator<Item = &'a Kept>, table: &Table) -> Vec<Batch>
     let mut entries = 0;
     let has_room = |batch: &&Kept| {
         let room = entries < RUN_ENTRIES_MAX;
-        entries += batch.passes.len() + batch.fails.len();
+        entries += batch.body.as_ref().map_or(batch.passes.len() + batch.fails.len(), Body::entries);
         room
     };
     batches.take(RUN_BATCHES_MAX).take_while(has_room).map(|batch| batch.restore(table)).collect()

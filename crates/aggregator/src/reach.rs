@@ -3,7 +3,7 @@
 use crate::lanes::Lanes;
 use crate::message::{Message, RUN_BATCHES_MAX, RUN_ENTRIES_MAX};
 use gridsum_protocol::lane::{Batch, Body, Head};
-use gridsum_protocol::{Operator, Threshold, UnixMs};
+use gridsum_protocol::{Operator, OperatorSet, Threshold, UnixMs};
 
 /// A seal, and what is still missing of what it reaches.
 pub(crate) struct Reach {
@@ -17,7 +17,7 @@ pub(crate) struct Reach {
 struct Gap {
     author: Operator,
     head: Head,
-    /// Whom to ask.
+    /// Whom to ask besides the sealer.
     source: Operator,
     /// What was last asked for, and when.
     asked: Option<(Head, UnixMs)>,
@@ -55,7 +55,8 @@ impl Reach {
         });
     }
 
-    /// The requests that are due. The sealer is asked first, and kept for as long as it sends full replies.
+    /// The requests that are due. The sealer is always asked, since it may be the only one with a forked branch.
+    /// Once it falls short, so is each other peer in turn, for as long as full replies come.
     pub fn requests(
         &mut self,
         now: UnixMs,
@@ -65,10 +66,11 @@ impl Reach {
         lanes: &Lanes,
     ) -> Vec<(Operator, Message)> {
         let next = |operator: Operator| Operator(operator.0 % threshold.size() as u8 + 1);
-        let request = |gap: &mut Gap| {
+        let mut requests = Vec::new();
+        for gap in &mut self.gaps {
             if let Some((head, sent)) = gap.asked {
                 if head == gap.head && now < sent + retry_ms {
-                    return None;
+                    continue;
                 }
                 let full = (head.batches - gap.head.batches) as usize >= RUN_BATCHES_MAX
                     || (head.entries - gap.head.entries) as usize >= RUN_ENTRIES_MAX;
@@ -82,9 +84,11 @@ impl Reach {
             gap.asked = Some((gap.head, now));
             let followed = lanes.lane(gap.author).head().batches;
             let after = if gap.head.batches > followed { followed } else { 0 };
-            Some((gap.source, Message::Trace { head: gap.head, after }))
-        };
-        self.gaps.iter_mut().filter_map(request).collect()
+            let sources: OperatorSet =
+                [self.seal.author, gap.source].into_iter().filter(|&to| to != me).collect();
+            requests.extend(sources.iter().map(|source| (source, Message::Trace { head: gap.head, after })));
+        }
+        requests
     }
 }
 

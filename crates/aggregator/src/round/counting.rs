@@ -67,7 +67,8 @@ impl Round {
 
     /// Lists every report with a quorum of passers in the batches that the decided seals reach.
     fn draw_up_list(&mut self, proposal: &Proposal) {
-        let passers = self.lanes.passers(proposal.seals.iter().flat_map(reach::heads).copied(), &self.table);
+        let passers =
+            self.lanes.passers(proposal.seals.iter().flat_map(reach::heads).copied(), &mut self.table);
         let seat = self.seat.clone();
         let (mut list, mut shifts) = (List::default(), Vec::new());
         for district in seat.roll.districts() {

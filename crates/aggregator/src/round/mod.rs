@@ -129,7 +129,7 @@ impl Round {
                 }
             }
             Record::Reached(batch) if self.lanes.is_well_formed(&batch) => {
-                self.lanes.keep(batch.head(&self.scope), &batch, &mut self.table);
+                self.lanes.keep(batch.head(&self.scope), &batch);
             }
             Record::Proposed(proposal) if self.is_valid(&proposal) => self.keep_proposal(proposal),
             Record::Decided(decision) => self.vote.decision = Some(decision),

@@ -9,6 +9,10 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::{Batch, Head, Link, Proposal};
 use gridsum_protocol::{Operator, OperatorSet, UnixMs};
 
+/// How far a lane is followed beyond what peers have reported: each is seconds of an honest lane's growth.
+const LEAD_BATCHES_MAX: u32 = 128;
+const LEAD_ENTRIES_MAX: u32 = 1 << 17;
+
 /// What is known of the same slice's worker at another operator.
 #[derive(Default)]
 pub(super) struct Counterpart {
@@ -89,7 +93,7 @@ impl Round {
         for (author, head) in self.threshold.operators().zip(&status.heads) {
             let lane = self.lanes.lane(author);
             if author != self.me
-                && !lane.frozen
+                && !lane.convicted
                 && lane.head_after(head.batches).is_some_and(|followed| followed != *head)
             {
                 messages.push(Message::Trace { head: *head, after: head.batches.saturating_sub(1) });
@@ -115,7 +119,26 @@ impl Round {
 
     /// Once recovered, an operator extends its own lane only by writing to it.
     fn may_follow(&self, author: Operator) -> bool {
-        if author == self.me { !self.recovered } else { !self.lanes.lane(author).frozen }
+        if author == self.me {
+            !self.recovered
+        } else {
+            !self.lanes.lane(author).frozen && !self.runs_ahead(author)
+        }
+    }
+
+    /// Whether this operator has followed a lane much further than any honest peer is known to have.
+    ///
+    /// Otherwise a liar could hand each operator a huge branch of its own just before the seals, and all of them
+    /// would have to fetch all of those. The statuses that let a lane go on are the ones that expose a fork.
+    fn runs_ahead(&self, author: Operator) -> bool {
+        let mine = self.lanes.lane(author).head();
+        let is_near = |theirs: &Head| {
+            mine.batches.saturating_sub(theirs.batches) < LEAD_BATCHES_MAX
+                && mine.entries.saturating_sub(theirs.entries) < LEAD_ENTRIES_MAX
+        };
+        let theirs =
+            self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0.heads[author.index()]));
+        !is_near(&Head::default()) && theirs.filter(|head| is_near(head)).count() < self.threshold.witnesses()
     }
 
     pub(super) fn receive_batches(&mut self, from: Operator, batches: Vec<Batch>) {
@@ -136,7 +159,7 @@ impl Round {
     fn receive_batch(&mut self, batch: Batch) -> bool {
         let (head, lane) = (batch.head(&self.scope), self.lanes.lane(batch.author));
         let extends = lane.head() == batch.previous && self.may_follow(batch.author);
-        let rival = lane.head_after(head.batches).filter(|followed| *followed != head && !lane.frozen);
+        let rival = lane.head_after(head.batches).filter(|followed| *followed != head && !lane.convicted);
         let reached = self.vote.lacks(batch.author, &head);
         if !extends && rival.is_none() && !reached {
             return true;
@@ -151,7 +174,7 @@ impl Round {
             self.follow(head, batch);
         } else if reached {
             self.counters.batches_traced += 1;
-            self.lanes.keep(head, &batch, &mut self.table);
+            self.lanes.keep(head, &batch);
             self.record(Record::Reached(batch));
         }
         self.vote.advance_reaches(&self.lanes);
@@ -161,7 +184,7 @@ impl Round {
     pub(super) fn receive_fork(&mut self, links: Box<[Link; 2]>) {
         let author = links[0].author;
         let news =
-            links[0].scope == self.scope && self.threshold.has(author) && !self.lanes.lane(author).frozen;
+            links[0].scope == self.scope && self.threshold.has(author) && !self.lanes.lane(author).convicted;
         if news && Evidence::Fork(links.clone()).verify(&self.seat.committee, None).is_some() {
             self.convict(links);
         }
@@ -169,7 +192,7 @@ impl Round {
 
     fn convict(&mut self, links: Box<[Link; 2]>) {
         self.counters.forks += 1;
-        self.lanes.freeze(links[0].author);
+        self.lanes.convict(links[0].author);
         self.broadcast(Message::Fork(links.clone()));
         self.actions.push_back(Action::Accuse(Evidence::Fork(links)));
     }

@@ -183,7 +183,7 @@ impl Bench {
         }
     }
 
-    fn tell(&mut self, operator: u8, event: Event) {
+    pub fn tell(&mut self, operator: u8, event: Event) {
         let node = &mut self.nodes[Operator(operator).index()];
         let Some(round) = &mut node.round else { return };
         round.handle(CLOSE_MS + self.now, event);

@@ -69,6 +69,9 @@ impl Attack for Equivocate {
                 denied.for_each(|entry| *entry = plot.phantom(entry.slot, to.0.into()));
                 vec![Body::Judged { passes, fails }]
             }
+            // A second fail for a meter would get the last-moment branch cut off there.
+            Body::Judged { passes, .. } if passes.is_empty() => Vec::new(),
+            Body::Judged { passes, .. } => vec![Body::Judged { passes, fails: Vec::new() }],
             body => vec![body],
         }
     }

@@ -1,0 +1,93 @@
+//! Attacks that once worked. Operator 7 is the liar, and its round is switched off.
+
+use crate::bench::{Bench, CUTOFF_MS};
+use gridsum_aggregator::message::Message;
+use gridsum_aggregator::{Event, Record};
+use gridsum_protocol::evidence::Culprit;
+use gridsum_protocol::lane::{Batch, Body, Entry, Head};
+use gridsum_protocol::{Hash, Operator};
+
+const LIAR: u8 = 7;
+
+fn bench(meters: usize) -> Bench {
+    let mut bench = Bench::new(&[meters]);
+    bench.node(LIAR).round = None;
+    bench
+}
+
+/// Fails of reports that do not exist.
+fn phantoms(slots: &[u32], salt: u8) -> Body {
+    let phantom = |(&slot, index): (&u32, u8)| Entry { slot, id: Hash([salt ^ index; 32]) };
+    Body::Judged { passes: Vec::new(), fails: slots.iter().zip(0..).map(phantom).collect() }
+}
+
+/// Hands one operator a branch of the liar's lane, from its start.
+fn hand(bench: &mut Bench, to: u8, bodies: impl IntoIterator<Item = Body>) {
+    let (seat, mut head) = (bench.node(LIAR).seat.clone(), Head::default());
+    for body in bodies {
+        let batch;
+        (batch, head) = Batch::sign(&seat.scope(0), Operator(LIAR), head, body, &seat.secrets.signing);
+        bench.tell(to, Event::Message(seat.me, Message::Batches(vec![batch])));
+    }
+}
+
+fn followed(bench: &mut Bench, by: u8) -> usize {
+    let is_liars = |record: &&Record| matches!(record, Record::Followed(batch) if batch.author.0 == LIAR);
+    bench.node(by).ledger.iter().filter(is_liars).count()
+}
+
+#[test]
+fn a_batch_that_names_one_meter_twice_is_refused() {
+    let mut bench = bench(50);
+    hand(&mut bench, 1, [phantoms(&[3, 4, 3], 0)]);
+    hand(&mut bench, 2, [phantoms(&[3, 4, 5], 0)]);
+    assert_eq!((followed(&mut bench, 1), followed(&mut bench, 2)), (0, 1));
+}
+
+#[test]
+fn a_lane_that_was_cut_off_for_another_offence_is_still_convicted_of_its_fork() {
+    let mut bench = bench(50);
+    for to in 1..=6 {
+        hand(&mut bench, to, [phantoms(&[0], 0), phantoms(&[0], to)]);
+    }
+    bench.run_until(500);
+    assert!((1..=6).all(|to| bench.node(to).evidence[0].accused() == Culprit::Operator(Operator(LIAR))));
+}
+
+#[test]
+fn forks_at_the_last_moment_stay_short_and_are_fetched_from_their_sealers() {
+    let mut bench = bench(600);
+    bench.send_own_numbers(0..50);
+    bench.run_until(CUTOFF_MS + 200);
+    // Only the sealer of a branch can supply it, and the branches differ in length.
+    for (to, length) in (1..=6).zip([600, 500, 400, 90, 60, 30]) {
+        hand(&mut bench, to, (0..length).map(|slot| phantoms(&[slot], to)));
+    }
+    bench.run_until(CUTOFF_MS + 900);
+    assert!((1..=6).all(|operator| bench.node(operator).totals.is_some()));
+    assert!((1..=6).all(|operator| followed(&mut bench, operator) <= 256));
+}
+
+#[test]
+fn a_long_lane_that_everyone_follows_is_followed_to_its_end() {
+    let mut bench = bench(600);
+    for _ in 0..5 {
+        (1..=6).for_each(|to| hand(&mut bench, to, (0..600).map(|slot| phantoms(&[slot], 0))));
+        bench.run_until(bench.now + 140);
+    }
+    assert!((1..=6).all(|operator| followed(&mut bench, operator) == 600));
+}
+
+#[test]
+fn an_operator_that_followed_no_lane_draws_up_the_list_from_traced_batches() {
+    let mut bench = Bench::new(&[50]);
+    bench.link = |_, to, _| to != 7;
+    let reports: Vec<_> = (0..50).map(|meter| bench.report(meter, 1)).collect();
+    bench.send(&reports[..25], &[1, 2, 3, 4, 5, 6]);
+    bench.run_until(500);
+    bench.send(&reports[25..], &[1, 2, 3, 4, 5, 6]);
+    bench.run_until(CUTOFF_MS + 1_000);
+    bench.link = |from, _, message| !(from == 7 && matches!(message, Message::Pull { .. }));
+    assert_eq!(bench.finish().statements[0].wh(), Some(50));
+    assert!(bench.counters(7).batches_traced > 0);
+}
