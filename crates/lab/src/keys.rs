@@ -62,15 +62,25 @@ impl Keys {
         slices: Slice,
         addresses: impl Fn(Operator, Slice) -> (String, String),
     ) -> Result<Committee> {
-        let mut rehearsal = Rehearsal::new(self.threshold, slices, roster, addresses, &mut self.rng());
+        let mut rehearsal = self.rehearsal(roster, slices, addresses);
         rehearsal.terms.schedule = script.schedule(zero);
         // A partition may leave all of a scenario's intervals undecided at once.
         rehearsal.terms.notice_intervals = rehearsal.terms.notice_intervals.max(script.intervals + 1);
         Ok(rehearsal.sign()?)
     }
 
+    /// The committee before its terms are settled and signed.
+    pub fn rehearsal(
+        &self,
+        roster: Hash,
+        slices: Slice,
+        addresses: impl Fn(Operator, Slice) -> (String, String),
+    ) -> Rehearsal {
+        Rehearsal::new(self.threshold, slices, roster, addresses, &mut self.rng())
+    }
+
     fn unplaced(&self) -> Rehearsal {
-        Rehearsal::new(self.threshold, 1, Hash::default(), |_, _| Default::default(), &mut self.rng())
+        self.rehearsal(Hash::default(), 1, |_, _| Default::default())
     }
 
     fn rng(&self) -> ChaCha20Rng {

@@ -14,6 +14,7 @@ mod meter;
 mod node;
 mod run;
 mod scenario;
+mod simulate;
 mod status;
 mod token;
 mod totals;
@@ -57,6 +58,8 @@ pub enum Command {
     LabNode(lab_node::Args),
     /// Judge the record of a run against each promise.
     Check(check::Args),
+    /// Run the node's code on a simulated clock, network and disk, under faults and liars that a seed picks.
+    Simulate(simulate::Args),
 }
 
 impl Command {
@@ -79,6 +82,7 @@ impl Command {
             Self::Lab(args) => lab::run(args),
             Self::LabNode(args) => lab_node::run(args),
             Self::Check(args) => check::run(args),
+            Self::Simulate(args) => simulate::run(args),
         }
     }
 }

@@ -5,6 +5,8 @@ mod plan;
 mod reports;
 mod sortie;
 
+pub use plan::{Flaw, Reading};
+pub use reports::Maker;
 pub use sortie::Sortie;
 
 use crate::cache::Cache;
@@ -12,7 +14,7 @@ use crate::keys::Keys;
 use crate::scenario::Scenario;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use plan::{Reading, Send};
+use plan::Send;
 
 /// The meters of a scenario, or of a part of it, with all their reports made.
 pub struct Fleet {

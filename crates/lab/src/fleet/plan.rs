@@ -8,19 +8,27 @@ use gridsum_protocol::{Interval, MeterId, OperatorSet, Threshold};
 
 /// One report to be made. Rows that come to the same report share one, and so one outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Reading {
+pub struct Reading {
+    /// Whose.
     pub meter: MeterId,
+    /// The meter's class.
     pub class: Class,
+    /// For when.
     pub interval: Interval,
+    /// The reading, which may be outside the class.
     pub wh: i64,
+    /// What else is wrong with it.
     pub flaw: Flaw,
 }
 
 /// What is wrong with a report, besides a reading outside its class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Flaw {
+pub enum Flaw {
+    /// Nothing.
     None,
+    /// Its commitments do not fit these operators' shares.
     BadShare(OperatorSet),
+    /// It is signed with another key than its meter's.
     Forged,
 }
 

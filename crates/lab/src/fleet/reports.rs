@@ -65,26 +65,31 @@ fn digest(readings: &[Reading], keys: Keys) -> Result<Hash> {
     Ok(Hash(hasher.finalize().into()))
 }
 
-struct Maker {
+/// Makes reports, good and bad, in the name of any meter.
+pub struct Maker {
     keys: Keys,
     keyset: Hash,
     recipient: Recipient,
 }
 
 impl Maker {
-    fn new(keys: Keys) -> Result<Self> {
+    /// Prepares the committee's keys.
+    pub fn new(keys: Keys) -> Result<Self> {
         Ok(Self { keys, keyset: keys.keyset(), recipient: keys.recipient()? })
+    }
+
+    /// Makes one report.
+    pub fn report(&self, reading: &Reading) -> Result<Report> {
+        self.deal(&self.dealer(reading), reading)
     }
 
     fn run(&self, readings: &[Reading]) -> Result<Vec<u8>> {
         let mut run = Vec::with_capacity(readings.len() * (2 + REPORT_BYTES_MAX));
         let signer = |reading: &Reading| (reading.meter, reading.flaw == Flaw::Forged);
         for readings in readings.chunk_by(|a, b| signer(a) == signer(b)) {
-            let (meter, forged) = signer(&readings[0]);
-            let secret = if forged { self.keys.forger(meter) } else { self.keys.meter(meter) };
-            let dealer = Dealer::new(meter, readings[0].class, secret, &self.recipient);
+            let dealer = self.dealer(&readings[0]);
             for reading in readings {
-                let report = self.report(&dealer, reading)?;
+                let report = self.deal(&dealer, reading)?;
                 run.extend((report.bytes().len() as u16).to_le_bytes());
                 run.extend_from_slice(report.bytes());
             }
@@ -92,7 +97,12 @@ impl Maker {
         Ok(run.as_slice().into())
     }
 
-    fn report(&self, dealer: &Dealer, reading: &Reading) -> Result<Report> {
+    fn dealer(&self, &Reading { meter, class, flaw, .. }: &Reading) -> Dealer {
+        let secret = if flaw == Flaw::Forged { self.keys.forger(meter) } else { self.keys.meter(meter) };
+        Dealer::new(meter, class, secret, &self.recipient)
+    }
+
+    fn deal(&self, dealer: &Dealer, reading: &Reading) -> Result<Report> {
         if matches!(reading.flaw, Flaw::BadShare(_)) || !reading.class.range().contains(&reading.wh) {
             return hostile::report(dealer, reading, self.keys.threshold, &self.keyset);
         }

@@ -66,6 +66,14 @@ impl<E: Runtime> Ledger<E> {
     }
 }
 
+/// Reads the records of an interval that no worker has open.
+pub async fn records<E: Runtime>(context: E, interval: Interval) -> Result<Vec<Record>, StoreError> {
+    let mut records = Vec::new();
+    let keep = |line| records.extend(if let Line::Record(record) = line { Some(record) } else { None });
+    Ledger::open(context, interval, keep).await?;
+    Ok(records)
+}
+
 /// Keeps `sound` at the end of the last line that was read.
 async fn replay<E: Runtime>(
     context: E,

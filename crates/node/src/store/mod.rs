@@ -11,6 +11,7 @@ mod shelf;
 mod spool;
 
 pub use archive::{Archive, Held};
+pub use ledger::records;
 pub(crate) use ledger::{Ledger, Line};
 pub(crate) use spool::{Extent, Spool};
 

@@ -1,0 +1,222 @@
+//! One machine: its disk, and the worker that runs on it whenever it is up.
+
+use crate::disk::Disk;
+use crate::judge::Rule;
+use crate::log;
+use crate::machine::{Machine, Process};
+use crate::network::{Network, Port};
+use crate::plan::{Effect, Plan};
+use crate::stock::Stock;
+use bytes::Bytes;
+use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
+use gridsum_aggregator::{Counters, Phase};
+use gridsum_node::net::Inbox;
+use gridsum_node::worker::{Parts, Worker};
+use gridsum_node::{Cores, NoTap, Retention};
+use gridsum_protocol::Interval;
+use gridsum_protocol::keys::PublicKey;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How often a reader asks each worker for what is new.
+const READ_PERIOD: Duration = Duration::from_millis(250);
+
+pub(crate) struct Host {
+    pub index: usize,
+    pub disk: Arc<Mutex<Disk>>,
+    plan: Arc<Plan>,
+    stock: Arc<Stock>,
+    network: Arc<Network>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The process, if there is one, and its first task.
+    run: Option<(Arc<Process>, Handle<()>)>,
+    serving: Option<Serving>,
+    /// Counts the moments after which what the worker had taken in may be lost, or held up.
+    upsets: u64,
+    upset: bool,
+    /// It has lost its pads with its disk.
+    cold: bool,
+}
+
+/// A worker that has started, and what has been seen of it since.
+struct Serving {
+    machine: Machine,
+    worker: Arc<Worker<Machine>>,
+    inbox: Inbox<Machine>,
+    /// The intervals whose totals and list it has served.
+    served: BTreeSet<Interval>,
+    counters: BTreeMap<Interval, Counters>,
+}
+
+impl Host {
+    pub fn new(index: usize, plan: Arc<Plan>, stock: Arc<Stock>, network: Arc<Network>) -> Arc<Self> {
+        let disk = network.judge.disks[index].clone();
+        Arc::new(Self { index, disk, plan, stock, network, state: Mutex::default() })
+    }
+
+    /// Brings the machine into line with the faults that are on it.
+    pub fn adjust(self: &Arc<Self>) {
+        let (mut down, mut paused, mut full, mut sync_ms, mut skew_ms) =
+            (false, false, false, self.plan.sync_ms, 0);
+        for effect in self.network.effects(self.index) {
+            match effect {
+                Effect::Kill(_) => down = true,
+                Effect::Pause => paused = true,
+                Effect::FullDisk => full = true,
+                Effect::SlowDisk { sync_ms: slow_ms } => sync_ms = sync_ms.max(slow_ms),
+                Effect::Skew { ahead_ms } => skew_ms = ahead_ms,
+                Effect::Corrupt | Effect::Lose { .. } | Effect::Delay { .. } => {}
+            }
+        }
+        let (mut disk, mut state) = (self.disk.lock(), self.state.lock());
+        (disk.full, disk.sync_ms) = (full, sync_ms);
+        state.upset = down || paused || full || sync_ms > self.plan.sync_ms;
+        state.upsets += u64::from(state.upset);
+        if down {
+            return state.stop();
+        }
+        let cold = state.cold;
+        let (process, _) = state.run.get_or_insert_with(|| self.start(cold));
+        process.set_frozen(paused);
+        process.set_skew(skew_ms);
+    }
+
+    pub fn stop(&self) {
+        self.state.lock().stop();
+    }
+
+    pub fn lose_pads(&self) {
+        self.state.lock().cold = true;
+    }
+
+    pub fn deliver(&self, from: PublicKey, bytes: Bytes) {
+        if let Some(serving) = &mut self.state.lock().serving {
+            serving.inbox.deliver(from, bytes);
+        }
+    }
+
+    /// The worker, and a place for a task of its process, if it is up.
+    pub fn connect(&self) -> Option<(Machine, Arc<Worker<Machine>>)> {
+        self.state
+            .lock()
+            .serving
+            .as_ref()
+            .map(|serving| (serving.machine.child("door"), serving.worker.clone()))
+    }
+
+    /// A number that stays the same for as long as the machine is well.
+    pub fn health(&self) -> Option<u64> {
+        let state = self.state.lock();
+        (!state.upset).then_some(state.upsets)
+    }
+
+    /// What the worker still owes its readers, unless it is down.
+    pub fn debt(&self) -> Option<String> {
+        let state = self.state.lock();
+        state.run.as_ref()?;
+        let Some(Serving { worker, served, .. }) = &state.serving else {
+            return Some("it has not started".into());
+        };
+        let interval = (0..self.plan.intervals).find(|interval| !served.contains(interval))?;
+        let lacks = if worker.archive().is_published(interval) { "list" } else { "totals" };
+        let round = worker.progress().get(&interval).map(|progress| {
+            let awaited: Vec<_> = progress.waiting_for.iter().map(|operator| operator.0).collect();
+            format!("{:?}, waiting for operators {awaited:?}", progress.phase)
+        });
+        Some(format!(
+            "it lacks the {lacks} of interval {interval} (round: {})",
+            round.as_deref().unwrap_or("none")
+        ))
+    }
+
+    fn start(self: &Arc<Self>, cold: bool) -> (Arc<Process>, Handle<()>) {
+        let peer = self.plan.hosts[self.index];
+        let parts = Parts {
+            seat: if cold { self.stock.cold_seat(peer) } else { self.stock.seat(peer) },
+            transport: Arc::new(Port { network: self.network.clone(), host: self.index }),
+            cores: Cores::inline(),
+            tuning: self.plan.tuning,
+            retention: Retention { reports: self.plan.reports_kept, ..Retention::default() },
+            tap: Arc::new(NoTap),
+        };
+        let process = Arc::new(Process::new(self.index, self.disk.clone()));
+        let context = self.network.context.child("host").with_attribute("host", self.index);
+        let host = self.clone();
+        let task = Machine::new(context, process.clone()).spawn(async move |machine| {
+            let failure = match Worker::start(machine.child("worker"), parts).await {
+                Ok((worker, tasks)) => tokio::select! {
+                    biased;
+                    _ = tasks => "a task of its worker ended".into(),
+                    never = host.serve(&machine, worker) => never,
+                },
+                Err(error) => error.to_string(),
+            };
+            host.network.judge.fail(Rule::Crash, format!("host {} gave up: {failure}", host.index));
+        });
+        (process, task)
+    }
+
+    /// Opens the worker to peers and meters, and shows the judge all that a reader could fetch from it.
+    async fn serve(&self, machine: &Machine, worker: Arc<Worker<Machine>>) -> String {
+        self.state.lock().serving = Some(Serving {
+            machine: machine.child("serving"),
+            worker: worker.clone(),
+            inbox: Inbox::new(machine.child("inbox"), worker.clone()),
+            served: BTreeSet::new(),
+            counters: BTreeMap::new(),
+        });
+        let (judge, archive) = (&self.network.judge, worker.archive());
+        let (mut served, mut rounds) = (BTreeSet::new(), BTreeMap::new());
+        loop {
+            machine.sleep(READ_PERIOD).await;
+            let end = archive.held().borrow().latest().map_or(0, |latest| latest + 1);
+            for interval in (0..end).filter(|interval| !served.contains(interval)).collect::<Vec<_>>() {
+                let Some(totals) = archive.totals(interval).await else { continue };
+                let list = archive.list(interval).await;
+                judge.read(self.index, &totals, list.as_ref());
+                served.extend(list.map(|_| interval));
+            }
+            archive.evidence(..).await.iter().for_each(|evidence| judge.read_evidence(self.index, evidence));
+            let progress = worker.progress();
+            for (interval, progress) in &progress {
+                let before = rounds.insert(*interval, progress.phase);
+                if progress.phase == Phase::Recovering && before != Some(Phase::Recovering) {
+                    log::count("round.recoveries", 1);
+                }
+            }
+            if let Some(serving) = &mut self.state.lock().serving {
+                serving.served.clone_from(&served);
+                serving
+                    .counters
+                    .extend(progress.iter().map(|(interval, progress)| (*interval, progress.counters)));
+            }
+        }
+    }
+}
+
+impl State {
+    fn stop(&mut self) {
+        if let Some((process, task)) = self.run.take() {
+            // An abort takes a moment to reach every task, and none may take another step.
+            process.set_frozen(true);
+            task.abort();
+        }
+        for counters in self.serving.take().into_iter().flat_map(|serving| serving.counters.into_values()) {
+            log::count("round.fetched", counters.fetched);
+            log::count("round.forged", counters.forged);
+            log::count("round.invalid", counters.invalid);
+            log::count("round.conflicts", counters.conflicts);
+            log::count("round.forks", counters.forks);
+            log::count("round.batches_traced", counters.batches_traced);
+            log::count("round.pulls", counters.pulls);
+            log::count("round.unreadable", counters.unreadable);
+            log::count("round.corrections", counters.corrections);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! What workers send each other. Any peer might be a liar, so all that leaves an operator counts as theirs.
+
+use super::totals::{by_district, openable};
+use super::{Judge, Rule};
+use crate::disk::Disk;
+use crate::log;
+use crate::machine::{Machine, Process};
+use crate::plan::{Effect, Role};
+use crate::stock::Pick;
+use bytes::Bytes;
+use commonware_runtime::Supervisor;
+use commonware_runtime::deterministic::Context;
+use foldhash::fast::FixedState;
+use futures::FutureExt;
+use gridsum_aggregator::Record;
+use gridsum_aggregator::message::Message;
+use gridsum_crypto::Share;
+use gridsum_node::net::Envelope;
+use gridsum_protocol::lane::Batch;
+use gridsum_protocol::totals::Summary;
+use gridsum_protocol::{Hash, Interval, Operator, Slice};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
+
+type Shares = Vec<[[u8; 32]; 2]>;
+
+#[derive(Default)]
+pub(super) struct Wire {
+    /// Every distinct message that left an operator that follows the protocol.
+    released: HashSet<Bytes, FixedState>,
+    /// The partial sums that each operator released.
+    sums: BTreeSet<(Interval, Operator, Shares)>,
+    /// The hosts and intervals whose decisions have been found on disk.
+    inspected: BTreeSet<(usize, Interval)>,
+    decisions: BTreeMap<(Interval, Slice), Hash>,
+    summaries: BTreeMap<Interval, Summary>,
+    /// What each honest host has signed at each place in its lane.
+    batches: BTreeMap<(usize, Interval, u32), Batch>,
+}
+
+impl Judge {
+    pub fn overhear(
+        &self,
+        context: &Context,
+        from: usize,
+        to: &[usize],
+        bytes: &Bytes,
+        envelope: Option<&Envelope>,
+    ) {
+        let operator = self.plan.hosts[from].operator;
+        if !self.plan.role(operator).follows_protocol() {
+            return;
+        }
+        let leaves = to.iter().any(|&host| self.plan.hosts[host].operator != operator);
+        if leaves {
+            self.wire.lock().released.insert(bytes.clone());
+        }
+        let Some(&Envelope::Round(interval, ref message)) = envelope else { return };
+        match message {
+            Message::Tally(_) if leaves => {
+                self.fail(Rule::Privacy, format!("host {from} sent its tally to another operator"));
+            }
+            Message::Tally(_) => {
+                log::count("privacy.tallies_checked", 1);
+                self.require_decision(context, from, interval);
+            }
+            Message::Sums(sums) => {
+                self.require_decision(context, from, interval);
+                self.wire.lock().sums.insert((interval, operator, sums.shares.clone()));
+            }
+            Message::Endorsed(summary, _) => {
+                let first = *self.wire.lock().summaries.entry(interval).or_insert(*summary);
+                if first != *summary {
+                    self.fail(
+                        Rule::Agreement,
+                        format!("honest operators sign two totals for interval {interval}"),
+                    );
+                }
+            }
+            Message::Batches(batches) if self.plan.role(operator) == Role::Honest => {
+                for batch in batches.iter().filter(|batch| batch.author == operator) {
+                    let place = (from, interval, batch.previous.batches);
+                    if self.wire.lock().batches.entry(place).or_insert_with(|| batch.clone()) != batch {
+                        self.fail(
+                            Rule::Evidence,
+                            format!("honest host {from} forked its lane in interval {interval}"),
+                        );
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Reads the ledger that a power cut would leave at this very moment.
+    fn require_decision(&self, context: &Context, host: usize, interval: Interval) {
+        let corrupt = self
+            .plan
+            .faults
+            .iter()
+            .any(|fault| fault.effect == Effect::Corrupt && fault.hosts.contains(host));
+        if corrupt || !self.wire.lock().inspected.insert((host, interval)) {
+            return;
+        }
+        let mut disk = Disk::default();
+        disk.restore(self.disks[host].lock().image());
+        let machine = Machine::new(
+            context.child("inspector"),
+            Arc::new(Process::new(host, Arc::new(Mutex::new(disk)))),
+        );
+        let records = gridsum_node::store::records(machine, interval).now_or_never().and_then(Result::ok);
+        let decided =
+            |record| if let Record::Decided(decision) = record { Some(decision.proposal) } else { None };
+        let Some(decision) = records.into_iter().flatten().find_map(decided) else {
+            let detail =
+                format!("host {host} sent sums for interval {interval} with no decision on its disk");
+            return self.fail(Rule::Privacy, detail);
+        };
+        let slice = self.plan.hosts[host].slice;
+        if *self.wire.lock().decisions.entry((interval, slice)).or_insert(decision) != decision {
+            self.fail(Rule::Agreement, format!("slice {slice} of interval {interval} has two decisions"));
+        }
+    }
+
+    /// Partial sums must be over exactly the sets that the final list allows.
+    pub(super) fn check_sums(&self, interval: Interval, counted: &BTreeSet<Pick>) {
+        let sets = openable(counted);
+        for (_, operator, shares) in self.wire.lock().sums.iter().filter(|(during, ..)| *during == interval) {
+            log::count("privacy.sums_checked", shares.len() as u64);
+            if !sets.iter().map(|set| self.sum(*operator, set).to_bytes()).eq(shares.iter().copied()) {
+                let detail =
+                    format!("operator {operator} released sums over other sets than interval {interval}'s");
+                self.fail(Rule::Privacy, detail);
+            }
+        }
+    }
+
+    /// Searches every released byte, whatever message it was in, for a share of one reading, of a refused
+    /// district, or of one worker's part of a district.
+    pub(super) fn check_leaks(&self) {
+        let mut sets: Vec<_> = self.readings.lock().picks().map(|pick| vec![pick]).collect();
+        for counted in self.published().into_iter().filter_map(|interval| self.counted(interval)) {
+            let allowed = openable(&counted);
+            for district in by_district(&counted) {
+                let on = |slice| {
+                    district.iter().filter(move |pick| self.stock.committee.slice_of(pick.meter) == slice)
+                };
+                let parts = (0..self.plan.workers).map(|slice| on(slice).copied().collect::<Vec<_>>());
+                sets.extend(
+                    parts.chain([district.clone()]).filter(|set| set.len() > 1 && !allowed.contains(set)),
+                );
+            }
+        }
+        let shares = sets
+            .iter()
+            .flat_map(|set| self.plan.threshold.operators().map(|operator| self.sum(operator, set)));
+        let secrets: HashSet<_, FixedState> =
+            shares.flat_map(|share| share.to_bytes()).map(|bytes| start(&bytes)).collect();
+        let wire = self.wire.lock();
+        log::count("privacy.bytes_searched", wire.released.iter().map(|bytes| bytes.len() as u64).sum());
+        if wire.released.iter().any(|bytes| bytes.windows(32).any(|window| secrets.contains(&start(window))))
+        {
+            self.fail(Rule::Privacy, "a share of a set that may not be opened has left its operator".into());
+        }
+    }
+
+    fn sum(&self, operator: Operator, set: &[Pick]) -> Share {
+        let mut sum = Share::default();
+        set.iter().for_each(|pick| sum += &self.stock.report(*pick).shares[operator.index()]);
+        sum
+    }
+}
+
+/// Enough of a scalar to know it by.
+fn start(scalar: &[u8]) -> u128 {
+    scalar.first_chunk().map_or(0, |bytes| u128::from_le_bytes(*bytes))
+}

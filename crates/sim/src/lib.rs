@@ -1,0 +1,57 @@
+//! A deterministic simulator: the node's own code, engine included, on a simulated clock, network and disk.
+//!
+//! A seed makes a [`Plan`]: the committee, what its meters do, who lies, and which faults strike. The `world`
+//! plays it. Each worker runs on a `host`, whose `machine` and `disk` can fail; a `network` joins them, and
+//! `meters` send them reports from a `stock` that all seeds share. A `judge` watches from outside and holds
+//! what it sees against the promises. The `log` counts the rare paths that were reached.
+//!
+//! Nothing depends on the real time, on threads or on the system's randomness, so a seed replays exactly.
+
+mod campaign;
+mod disk;
+mod host;
+mod judge;
+mod log;
+mod machine;
+mod meters;
+mod network;
+mod plan;
+mod stock;
+mod world;
+
+pub use campaign::{Failure, Summary, campaign};
+pub use judge::{Rule, Violation};
+pub use log::Counts;
+pub use plan::Plan;
+
+use commonware_runtime::{Runner as _, deterministic};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+/// What came of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The first promise that was broken, if any was.
+    pub violation: Option<Violation>,
+    /// How often each path was reached.
+    pub counts: Counts,
+    /// Covers every step of every task, and every byte sent between workers.
+    pub fingerprint: String,
+}
+
+/// Plays a plan. With `trace`, faults and the nodes' logs go to standard error as they happen.
+pub fn run(plan: &Plan, trace: bool) -> Outcome {
+    let config = deterministic::Config::new()
+        .with_seed(plan.seed)
+        .with_cycle(Duration::from_micros(20))
+        .with_start_time(machine::moment(0))
+        // As in a real node. The log hears of each panic, and the judge decides whether it was called for.
+        .with_catch_panics(true);
+    let play = || deterministic::Runner::new(config).start(|context| world::play(context, plan));
+    let (played, log) = log::keep(trace, || catch_unwind(AssertUnwindSafe(play)));
+    let (violation, fingerprint) = played.unwrap_or_default();
+    let violation = judge::unexpected(plan, &log.panics).or(violation);
+    Outcome { violation, counts: log.counts, fingerprint }
+}
+
+type Rng = rand_chacha::ChaCha8Rng;

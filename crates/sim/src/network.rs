@@ -1,0 +1,201 @@
+//! The links between workers, and the agenda on which their messages wait among the faults.
+
+use crate::judge::Judge;
+use crate::machine::elapsed_ms;
+use crate::plan::{Cue, Effect, Plan, Start};
+use crate::{Rng, log};
+use bytes::Bytes;
+use commonware_runtime::deterministic::Context;
+use gridsum_aggregator::message::Message;
+use gridsum_node::net::{EngineChannel, Envelope};
+use gridsum_protocol::Interval;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::lane::Body;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use tokio::sync::Notify;
+
+/// Something for the world to do. Faults go by their position in the plan.
+pub(crate) enum Event {
+    Deliver { from: usize, to: usize, bytes: Bytes },
+    Snapshot(usize),
+    Strike(usize),
+    Heal(usize),
+    Review,
+}
+
+pub(crate) struct Network {
+    pub context: Context,
+    pub judge: Arc<Judge>,
+    /// By host.
+    pub keys: Vec<PublicKey>,
+    /// Rings when the agenda has a new first event.
+    pub bell: Notify,
+    plan: Arc<Plan>,
+    state: Mutex<State>,
+}
+
+struct State {
+    rng: Rng,
+    /// By time, and then in the order that they were added.
+    agenda: BTreeMap<(u64, u64), Event>,
+    added: u64,
+    /// For each link, its delay, and when its last message arrives.
+    links: Vec<Vec<(u64, u64)>>,
+    active: BTreeSet<usize>,
+    /// The faults that still wait for their cue.
+    uncued: Vec<usize>,
+    traffic: u64,
+}
+
+impl Network {
+    pub fn new(context: Context, plan: Arc<Plan>, committee: &Committee, judge: Arc<Judge>) -> Self {
+        let mut rng = Rng::seed_from_u64(!plan.seed);
+        let mut links_from =
+            |_| plan.hosts.iter().map(|_| (rng.random_range(1..=plan.links.delay_ms), 0)).collect();
+        let links = plan.hosts.iter().map(&mut links_from).collect();
+        let uncued =
+            (0..plan.faults.len()).filter(|&index| matches!(plan.faults[index].start, Start::On { .. }));
+        let (agenda, active, uncued) = (BTreeMap::new(), BTreeSet::new(), uncued.collect());
+        let workers = plan.hosts.iter().filter_map(|peer| committee.worker(peer.operator, peer.slice));
+        let keys = workers.map(|worker| worker.link_key).collect();
+        let state = Mutex::new(State { rng, agenda, added: 0, links, active, uncued, traffic: 0 });
+        Self { context, judge, keys, bell: Notify::new(), plan, state }
+    }
+
+    pub fn schedule(&self, at_ms: u64, event: Event) {
+        let state = &mut *self.state.lock();
+        if state.agenda.first_key_value().is_none_or(|((first_ms, _), _)| at_ms < *first_ms) {
+            self.bell.notify_one();
+        }
+        state.added += 1;
+        state.agenda.insert((at_ms, state.added), event);
+    }
+
+    /// Takes the next event if it is due, and otherwise says when it will be.
+    pub fn next(&self, now_ms: u64) -> Result<Event, u64> {
+        match self.state.lock().agenda.first_entry() {
+            Some(first) if first.key().0 <= now_ms => Ok(first.remove()),
+            first => Err(first.map_or(now_ms + 1_000, |first| first.key().0)),
+        }
+    }
+
+    /// Whether a fault is still to begin or to end, apart from those that have had no cue.
+    pub fn has_faults_ahead(&self) -> bool {
+        self.state.lock().agenda.values().any(|event| matches!(event, Event::Strike(_) | Event::Heal(_)))
+    }
+
+    pub fn set_active(&self, fault: usize, active: bool) {
+        let faults = &mut self.state.lock().active;
+        if active {
+            faults.insert(fault);
+        } else {
+            faults.remove(&fault);
+        }
+    }
+
+    /// The faults that are on a host now.
+    pub fn effects(&self, host: usize) -> Vec<Effect> {
+        let state = self.state.lock();
+        let faults = state.active.iter().map(|&index| &self.plan.faults[index]);
+        faults.filter(|fault| fault.hosts.contains(host)).map(|fault| fault.effect).collect()
+    }
+
+    /// Decided on arrival, so that a cut also takes the messages that are under way.
+    pub fn loses(&self, from: usize, to: usize) -> bool {
+        self.effects(from).into_iter().any(|effect| {
+            matches!(effect, Effect::Lose { to: hosts, percent }
+                if hosts.contains(to) && self.state.lock().rng.random_ratio(percent, 100))
+        })
+    }
+
+    /// A hash of every byte that was sent.
+    pub fn traffic(&self) -> u64 {
+        self.state.lock().traffic
+    }
+
+    pub fn send(&self, from: usize, to: &[PublicKey], bytes: Bytes) {
+        let (plan, now_ms) = (&self.plan, elapsed_ms(&self.context));
+        // A twin's workers talk to their own copy's, and every message for a twin goes to both.
+        let addressed = |&host: &usize| {
+            let sibling = plan.hosts[host].operator == plan.hosts[from].operator;
+            to.contains(&self.keys[host]) && (!sibling || plan.is_second(host) == plan.is_second(from))
+        };
+        let hosts: Vec<_> = (0..plan.hosts.len()).filter(addressed).collect();
+        let envelope = Envelope::decode(&bytes).ok();
+        self.judge.overhear(&self.context, from, &hosts, &bytes, envelope.as_ref());
+        if let Some((cue, interval)) = envelope.as_ref().and_then(cue) {
+            self.give_cue(now_ms, from, cue, interval);
+        }
+        let effects = self.effects(from);
+        log::count("messages", hosts.len() as u64);
+        for to in hosts {
+            let delay = |effect: &Effect| match effect {
+                Effect::Delay { to: hosts, ms } if hosts.contains(to) => *ms,
+                _ => 0,
+            };
+            let mut state = self.state.lock();
+            let extra_ms =
+                state.rng.random_range(0..=plan.links.jitter_ms) + effects.iter().map(delay).sum::<u64>();
+            let (delay_ms, last_ms) = &mut state.links[from][to];
+            *last_ms = (now_ms + *delay_ms + extra_ms).max(if plan.links.reorder { 0 } else { *last_ms });
+            let at_ms = *last_ms;
+            drop(state);
+            self.schedule(at_ms, Event::Deliver { from, to, bytes: bytes.clone() });
+        }
+        let traffic = &mut self.state.lock().traffic;
+        *traffic = foldhash::quality::FixedState::with_seed(*traffic).hash_one((from, &bytes));
+    }
+
+    fn give_cue(&self, now_ms: u64, from: usize, given: Cue, during: Interval) {
+        let mut uncued = std::mem::take(&mut self.state.lock().uncued);
+        uncued.retain(|&index| match self.plan.faults[index].start {
+            Start::On { cue, interval, by, after_ms }
+                if (cue, interval) == (given, during) && by.contains(from) =>
+            {
+                self.schedule(now_ms + after_ms, Event::Strike(index));
+                false
+            }
+            _ => true,
+        });
+        self.state.lock().uncued = uncued;
+    }
+}
+
+fn cue(envelope: &Envelope) -> Option<(Cue, Interval)> {
+    Some(match envelope {
+        Envelope::Round(interval, message) => {
+            let cue = match message {
+                Message::Batches(batches) => match batches.last()?.body {
+                    Body::Judged { .. } => Cue::Pass,
+                    Body::End => Cue::End,
+                    Body::Seal(_) => Cue::Seal,
+                },
+                Message::Proposal(_) => Cue::Proposal,
+                Message::Sums(_) | Message::Tally(_) => Cue::Sums,
+                Message::Endorsed(..) => Cue::Endorsement,
+                _ => return None,
+            };
+            (cue, *interval)
+        }
+        Envelope::Engine(interval, EngineChannel::Votes, _) => (Cue::Vote, *interval),
+        Envelope::Engine(interval, EngineChannel::Certificates, _) => (Cue::Certificate, *interval),
+        _ => return None,
+    })
+}
+
+/// One host's way onto the network.
+pub(crate) struct Port {
+    pub network: Arc<Network>,
+    pub host: usize,
+}
+
+impl gridsum_node::net::Transport for Port {
+    fn send(&self, to: &[PublicKey], bytes: Bytes, _urgent: bool) {
+        self.network.send(self.host, to, bytes);
+    }
+}

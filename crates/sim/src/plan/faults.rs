@@ -1,0 +1,236 @@
+//! Faults, and how a seed draws them.
+//!
+//! Any host may be struck by a fault that ends and that keeps what was synced. Only operators that count
+//! among the `f` lose their disks, or stay down.
+
+use super::{Draft, Hosts, Role, one_of, weighted};
+use crate::stock::SCHEDULE;
+use gridsum_protocol::{Interval, Operator};
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fault {
+    pub hosts: Hosts,
+    pub effect: Effect,
+    pub start: Start,
+    /// `None` for good.
+    pub lasts_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Start {
+    At(u64),
+    /// This long after one of these hosts first sends such a message. A time alone seldom hits the moment.
+    On {
+        cue: Cue,
+        interval: Interval,
+        by: Hosts,
+        after_ms: u64,
+    },
+}
+
+/// A step of the protocol, as the network sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Cue {
+    Pass,
+    End,
+    Seal,
+    Proposal,
+    Vote,
+    Certificate,
+    Sums,
+    Endorsement,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Effect {
+    /// The process dies, and restarts when the fault ends.
+    Kill(Loss),
+    /// One file is damaged, under a running process or not.
+    Corrupt,
+    Pause,
+    FullDisk,
+    SlowDisk {
+        sync_ms: u64,
+    },
+    Skew {
+        ahead_ms: i64,
+    },
+    /// What the hosts send to these is lost, this often.
+    Lose {
+        to: Hosts,
+        percent: u32,
+    },
+    /// What the hosts send to these is late, by this much.
+    Delay {
+        to: Hosts,
+        ms: u64,
+    },
+}
+
+/// What a killed process finds gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Loss {
+    Memory,
+    Unsynced,
+    /// All that was written since this time.
+    Since(u64),
+    Everything,
+}
+
+impl Effect {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Kill(Loss::Memory) => "fault.kills",
+            Self::Kill(Loss::Unsynced) => "fault.power_cuts",
+            Self::Kill(Loss::Since(_)) => "fault.rollbacks",
+            Self::Kill(Loss::Everything) => "fault.wipes",
+            Self::Corrupt => "fault.corrupt_files",
+            Self::Pause => "fault.pauses",
+            Self::FullDisk => "fault.full_disks",
+            Self::SlowDisk { .. } => "fault.slow_disks",
+            Self::Skew { .. } => "fault.skews",
+            Self::Lose { percent: 100, .. } => "fault.cut_links",
+            Self::Lose { .. } => "fault.lossy_links",
+            Self::Delay { .. } => "fault.slow_links",
+        }
+    }
+}
+
+impl Draft {
+    pub(super) fn strike(&mut self, hosts: Hosts, effect: Effect, start: Start, lasts_ms: Option<u64>) {
+        self.plan.faults.push(Fault { hosts, effect, start, lasts_ms });
+    }
+
+    pub(super) fn partition(&mut self, one: Hosts, other: Hosts, start: Start, lasts_ms: Option<u64>) {
+        self.strike(one, Effect::Lose { to: other, percent: 100 }, start, lasts_ms);
+        self.strike(other, Effect::Lose { to: one, percent: 100 }, start, lasts_ms);
+    }
+
+    /// Makes up to `f` operators faulty, most often all `f`.
+    pub(super) fn add_faulty_operators(&mut self) {
+        let faults = self.plan.threshold.faults();
+        let count = if self.rng.random_bool(0.7) { faults } else { self.rng.random_range(0..=faults) };
+        for _ in 0..count {
+            let role = weighted(&mut self.rng, &[(Role::Unreliable, 3), (Role::Twins, 2)]);
+            let operator = self.cast(role);
+            match role {
+                Role::Unreliable => (0..self.rng.random_range(1..=3)).for_each(|_| self.damage(operator)),
+                Role::Twins => self.wire_twins(operator),
+                Role::Honest => {}
+            }
+        }
+    }
+
+    /// Adds one fault of those that any number of operators may have.
+    pub(super) fn add_passing_fault(&mut self) {
+        let everyone = self.plan.everyone();
+        let hosts = match self.rng.random_range(0..10) {
+            0 => everyone,
+            1..4 => self.some_sites(0.4),
+            _ => {
+                let operator = self.shuffled(self.plan.threshold.operators().collect())[0];
+                self.some_workers(operator)
+            }
+        };
+        let (start, lasts_ms) = (self.some_start(hosts), Some(self.some_duration_ms()));
+        let to = if self.rng.random_bool(0.5) { everyone } else { self.some_sites(0.5) };
+        let effect = match self.rng.random_range(0..16) {
+            0 => Effect::Kill(Loss::Memory),
+            1..5 => Effect::Kill(Loss::Unsynced),
+            5 => Effect::Pause,
+            6 => Effect::FullDisk,
+            7 => Effect::SlowDisk { sync_ms: one_of(&mut self.rng, &[100, 400, 1_500]) },
+            8 => {
+                Effect::Skew { ahead_ms: one_of(&mut self.rng, &[-20_000, -2_000, -300, 300, 2_000, 9_000]) }
+            }
+            9 | 10 => Effect::Lose { to, percent: one_of(&mut self.rng, &[10, 50, 100]) },
+            11 | 12 => Effect::Delay { to, ms: one_of(&mut self.rng, &[200, 700, 2_500]) },
+            13 => {
+                // Its last words reach few, so it cannot count on peers to remind it of them.
+                self.strike(hosts, Effect::Lose { to, percent: 100 }, start, lasts_ms);
+                Effect::Kill(Loss::Unsynced)
+            }
+            _ => return self.partition(hosts, everyone.without(hosts), start, lasts_ms),
+        };
+        self.strike(hosts, effect, start, lasts_ms);
+    }
+
+    /// Adds a fault that counts among the `f`.
+    fn damage(&mut self, operator: Operator) {
+        let hosts = self.some_workers(operator);
+        let (start, lasts_ms) = (self.some_start(hosts), Some(self.some_duration_ms()));
+        match self.rng.random_range(0..8) {
+            0 => self.strike(hosts, Effect::Kill(Loss::Memory), start, None),
+            1 | 2 => self.strike(hosts, Effect::Kill(Loss::Everything), start, lasts_ms),
+            3 | 4 => {
+                let at_ms = self.some_time_ms();
+                let since_ms = at_ms.saturating_sub(self.some_duration_ms());
+                self.strike(hosts, Effect::Kill(Loss::Since(since_ms)), Start::At(at_ms), lasts_ms);
+            }
+            _ => {
+                if self.rng.random_bool(0.7) {
+                    self.strike(hosts, Effect::Kill(Loss::Unsynced), start, lasts_ms);
+                }
+                (0..self.rng.random_range(1..=3))
+                    .for_each(|_| self.strike(hosts, Effect::Corrupt, start, Some(0)));
+            }
+        }
+    }
+
+    /// Each copy is heard by one side only, for good or for a while.
+    fn wire_twins(&mut self, operator: Operator) {
+        let (first, second) = self.twins([operator].into_iter().collect());
+        let side = self.some_sites(0.5);
+        let others = self.plan.everyone().without(first).without(second);
+        let lasts_ms = self.rng.random_bool(0.6).then(|| self.some_time_ms());
+        self.partition(first, others.without(side), Start::At(0), lasts_ms);
+        self.partition(second, others.without(others.without(side)), Start::At(0), lasts_ms);
+    }
+
+    /// The first and the second copies of these operators.
+    pub(super) fn twins(&self, operators: gridsum_protocol::OperatorSet) -> (Hosts, Hosts) {
+        let both = self.plan.hosts_of(operators);
+        let second = both.iter().filter(|&host| self.plan.is_second(host)).collect();
+        (both.without(second), second)
+    }
+
+    /// All of an operator's workers, or just one.
+    fn some_workers(&mut self, operator: Operator) -> Hosts {
+        let hosts = self.plan.hosts_of([operator].into_iter().collect());
+        if self.rng.random_bool(0.5) {
+            hosts
+        } else {
+            hosts.iter().choose(&mut self.rng).into_iter().collect()
+        }
+    }
+
+    fn some_start(&mut self, hosts: Hosts) -> Start {
+        use Cue::{Certificate, End, Endorsement, Pass, Proposal, Seal, Sums, Vote};
+        if self.rng.random_bool(0.5) {
+            return Start::At(self.some_time_ms());
+        }
+        Start::On {
+            cue: one_of(
+                &mut self.rng,
+                &[Pass, End, Seal, Seal, Proposal, Vote, Certificate, Sums, Endorsement],
+            ),
+            interval: self.rng.random_range(0..self.plan.intervals),
+            by: if self.rng.random_bool(0.7) { hosts } else { self.plan.everyone() },
+            after_ms: one_of(&mut self.rng, &[0, 0, 3, 20, 100]),
+        }
+    }
+
+    /// Mostly in a burst, or soon after its cutoff.
+    fn some_time_ms(&mut self) -> u64 {
+        let interval = self.rng.random_range(0..self.plan.intervals);
+        let span_ms = SCHEDULE.cutoff_ms + weighted(&mut self.rng, &[(1_500, 9), (6_000, 1)]);
+        SCHEDULE.close(interval) - 300 + self.rng.random_range(0..span_ms)
+    }
+
+    fn some_duration_ms(&mut self) -> u64 {
+        let most_ms = weighted(&mut self.rng, &[(100, 6), (1_000, 12), (4_000, 6), (16_000, 1)]);
+        self.rng.random_range(1..most_ms)
+    }
+}

@@ -1,0 +1,219 @@
+//! What a seed stands for: a committee, what its meters do, who lies, and which faults strike when.
+
+mod attacks;
+mod faults;
+mod sendings;
+
+pub(crate) use faults::{Cue, Effect, Fault, Loss, Start};
+pub(crate) use sendings::Sending;
+
+use crate::Rng;
+use crate::stock::SCHEDULE;
+use gridsum_aggregator::{Peer, Tuning};
+use gridsum_protocol::{Interval, Operator, OperatorSet, Slice, Threshold};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use std::fmt;
+
+/// Everything about a run that is fixed before it starts. Times are milliseconds since its start.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub(crate) seed: u64,
+    pub(crate) theme: &'static str,
+    pub(crate) threshold: Threshold,
+    pub(crate) workers: Slice,
+    /// How many intervals have readings.
+    pub(crate) intervals: Interval,
+    pub(crate) tuning: Tuning,
+    /// For how many intervals nodes keep reports.
+    pub(crate) reports_kept: u64,
+    pub(crate) links: Links,
+    pub(crate) sync_ms: u64,
+    /// By operator. At most `f` are other than honest.
+    pub(crate) roles: Vec<Role>,
+    /// The worker that each host runs. Twins' second copies come last.
+    pub(crate) hosts: Vec<Peer>,
+    pub(crate) faults: Vec<Fault>,
+    pub(crate) sendings: Vec<Sending>,
+}
+
+/// Links between workers, when no fault is on them.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Links {
+    /// Each link has its own delay, up to this.
+    pub delay_ms: u64,
+    /// Each message adds up to this.
+    pub jitter_ms: u64,
+    pub reorder: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// It may crash, pause or be cut off for a while, but keeps what it has synced.
+    Honest,
+    /// It follows the protocol, but may lose its disk or never come back.
+    Unreliable,
+    /// Two copies run with one key, each following the protocol.
+    Twins,
+}
+
+impl Role {
+    pub fn follows_protocol(self) -> bool {
+        matches!(self, Self::Honest | Self::Unreliable)
+    }
+}
+
+/// A set of hosts.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Hosts(u64);
+
+impl Plan {
+    /// The plan that a seed stands for.
+    pub fn from_seed(seed: u64) -> Self {
+        let mut rng = Rng::seed_from_u64(seed);
+        let size = weighted(&mut rng, &[(4, 52), (7, 45), (10, 3)]);
+        let threshold = Threshold::new(size).expect("committees come in these sizes");
+        let workers = weighted(&mut rng, &[(1, 4), (3, 1)]);
+        let tick_ms = one_of(&mut rng, &[20, 50, 50, 100]);
+        let plan = Self {
+            seed,
+            theme: "plan.weather",
+            threshold,
+            workers,
+            intervals: weighted(&mut rng, &[(1, 6), (2, 3), (3, 1)]),
+            tuning: Tuning {
+                tick_ms,
+                status_ms: one_of(&mut rng, &[200, 300, 400]),
+                linger_ms: tick_ms,
+                patience_ms: one_of(&mut rng, &[0, 250]),
+                fetch_delay_ms: one_of(&mut rng, &[100, 1_000]),
+                grace_ms: one_of(&mut rng, &[0, 150, 150, 1_000]),
+                ..Tuning::default()
+            },
+            reports_kept: one_of(&mut rng, &[1, 8]),
+            links: Links {
+                delay_ms: one_of(&mut rng, &[1, 10, 40, 120]),
+                jitter_ms: one_of(&mut rng, &[0, 5, 50]),
+                reorder: rng.random_bool(0.3),
+            },
+            sync_ms: one_of(&mut rng, &[1, 5, 30]),
+            roles: vec![Role::Honest; size],
+            hosts: threshold.operators().flat_map(|operator| peers(operator, workers)).collect(),
+            faults: Vec::new(),
+            sendings: Vec::new(),
+        };
+        let mut draft = Draft { plan, rng };
+        let (theme, compose) = weighted(&mut draft.rng, attacks::THEMES);
+        draft.plan.theme = theme;
+        compose(&mut draft);
+        draft.plan
+    }
+
+    pub(crate) fn role(&self, operator: Operator) -> Role {
+        self.roles[operator.index()]
+    }
+
+    pub(crate) fn operators(&self, test: impl Fn(Role) -> bool) -> OperatorSet {
+        self.threshold.operators().filter(|&operator| test(self.role(operator))).collect()
+    }
+
+    pub(crate) fn everyone(&self) -> Hosts {
+        (0..self.hosts.len()).collect()
+    }
+
+    /// Whether a host belongs to a twin's second copy.
+    pub(crate) fn is_second(&self, host: usize) -> bool {
+        host >= self.threshold.size() * usize::from(self.workers)
+    }
+
+    /// Every host of these operators.
+    pub(crate) fn hosts_of(&self, operators: OperatorSet) -> Hosts {
+        self.everyone().iter().filter(|&host| operators.contains(self.hosts[host].operator)).collect()
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, theme, intervals, tuning, links, sync_ms, .. } = self;
+        writeln!(f, "seed {seed}: {theme}, {intervals} intervals, {SCHEDULE:?}")?;
+        writeln!(f, "{links:?}, syncs take {sync_ms} ms, {tuning:?}")?;
+        for (host, Peer { operator, slice }) in self.hosts.iter().enumerate() {
+            writeln!(f, "host {host}: operator {operator}, worker {slice}, {:?}", self.role(*operator))?;
+        }
+        self.faults.iter().try_for_each(|fault| writeln!(f, "{fault:?}"))?;
+        self.sendings.iter().try_for_each(|sending| writeln!(f, "{sending}"))
+    }
+}
+
+/// A plan in the making.
+struct Draft {
+    plan: Plan,
+    rng: Rng,
+}
+
+impl Draft {
+    /// Gives a role to an operator that is honest so far.
+    fn cast(&mut self, role: Role) -> Operator {
+        let operator = self.shuffled(self.plan.operators(|role| role == Role::Honest))[0];
+        self.plan.roles[operator.index()] = role;
+        if role == Role::Twins {
+            self.plan.hosts.extend(peers(operator, self.plan.workers));
+        }
+        operator
+    }
+
+    fn shuffled(&mut self, operators: OperatorSet) -> Vec<Operator> {
+        let mut operators: Vec<_> = operators.iter().collect();
+        operators.shuffle(&mut self.rng);
+        operators
+    }
+
+    /// Some hosts, with all the workers of a site in or out together.
+    fn some_sites(&mut self, chance: f64) -> Hosts {
+        let workers = usize::from(self.plan.workers);
+        let sites = (0..self.plan.hosts.len()).step_by(workers).filter(|_| self.rng.random_bool(chance));
+        sites.flat_map(|first| first..first + workers).collect()
+    }
+}
+
+fn peers(operator: Operator, workers: Slice) -> impl Iterator<Item = Peer> {
+    (0..workers).map(move |slice| Peer { operator, slice })
+}
+
+fn one_of<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is a choice")
+}
+
+fn weighted<T: Copy>(rng: &mut Rng, choices: &[(T, u32)]) -> T {
+    choices.choose_weighted(rng, |(_, weight)| *weight).expect("some choice has weight").0
+}
+
+impl Hosts {
+    pub fn contains(self, host: usize) -> bool {
+        self.0 >> host & 1 == 1
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        (0..u64::BITS as usize).filter(move |&host| self.contains(host))
+    }
+
+    fn with(self, others: Self) -> Self {
+        Self(self.0 | others.0)
+    }
+
+    fn without(self, others: Self) -> Self {
+        Self(self.0 & !others.0)
+    }
+}
+
+impl FromIterator<usize> for Hosts {
+    fn from_iter<I: IntoIterator<Item = usize>>(hosts: I) -> Self {
+        Self(hosts.into_iter().fold(0, |bits, host| bits | 1 << host))
+    }
+}
+
+impl fmt::Debug for Hosts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.iter()).finish()
+    }
+}

@@ -1,0 +1,171 @@
+//! What meters send, and how a seed draws it.
+
+use super::{Draft, Hosts, one_of, weighted};
+use crate::stock::{DISTRICTS, Kind, METERS, Pick, SCHEDULE};
+use gridsum_protocol::{Interval, MeterId};
+use rand::RngExt;
+use rand::seq::{IteratorRandom, SliceRandom};
+use std::fmt;
+
+/// Only these meters misbehave, which keeps the stock of hostile reports small.
+const HOSTILE_STEP: usize = 9;
+
+/// One upload, from a meter or from a gateway for several. Each worker gets its slice of it.
+#[derive(Clone, Debug)]
+pub(crate) struct Sending {
+    pub at_ms: u64,
+    pub interval: Interval,
+    pub reports: Vec<Pick>,
+    /// The hosts that it goes to at once.
+    pub to: Hosts,
+    /// How much later it reaches the others, if it does.
+    pub others_after_ms: Option<u64>,
+    /// Whether it is sent again until each report has a final answer.
+    pub persistent: bool,
+}
+
+impl fmt::Display for Sending {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { at_ms, interval, to, others_after_ms, persistent, .. } = self;
+        write!(f, "at {at_ms} for interval {interval} to {to:?}, others after {others_after_ms:?}, ")?;
+        write!(f, "persistent {persistent}:")?;
+        self.reports.iter().try_for_each(|pick| match pick.kind {
+            Kind::Honest => write!(f, " {}", pick.meter),
+            kind => write!(f, " {}({kind:?})", pick.meter),
+        })
+    }
+}
+
+impl Draft {
+    /// Most intervals have few meters, since only privacy needs many and each one costs every node a proof.
+    pub(super) fn add_meters(&mut self, interval: Interval) {
+        let [abbey, brook, croft, dale] = DISTRICTS.map(|(_, meters)| meters);
+        let around_minimum = self.rng.random_range(49..=54);
+        let crowd_weight = if self.plan.intervals > 3 { 1 } else { 3 };
+        let mut meters =
+            match weighted(&mut self.rng, &[(0, 30), (1, 2 * crowd_weight), (2, crowd_weight), (3, 1)]) {
+                0 => Vec::new(),
+                1 => abbey.sample(&mut self.rng, around_minimum),
+                2 => brook.chain(croft).chain(dale).sample(&mut self.rng, around_minimum),
+                _ => (0..METERS).collect(),
+            };
+        let (few, hostile) = (self.rng.random_range(0..8), self.rng.random_range(0..6));
+        meters.extend((0..METERS).sample(&mut self.rng, few));
+        let hostile = self.hostile_meters(hostile);
+        meters.retain(|meter| !hostile.contains(meter));
+        meters.sort_unstable();
+        meters.dedup();
+        meters.shuffle(&mut self.rng);
+        while !meters.is_empty() {
+            let count = self.rng.random_range(1..=meters.len());
+            let reports =
+                meters.drain(..count).map(|meter| Pick { interval, meter, kind: Kind::Honest }).collect();
+            let at_ms = self.some_time_to_send(interval);
+            self.send_to_all(at_ms, interval, reports);
+        }
+        hostile.into_iter().for_each(|meter| self.misbehave(interval, meter));
+    }
+
+    pub(super) fn hostile_meters(&mut self, count: usize) -> Vec<MeterId> {
+        (0..METERS).step_by(HOSTILE_STEP).sample(&mut self.rng, count)
+    }
+
+    fn misbehave(&mut self, interval: Interval, meter: MeterId) {
+        let pick = |kind| Pick { interval, meter, kind };
+        let at_ms = self.some_time_to_send(interval);
+        let later_ms = at_ms + one_of(&mut self.rng, &[1, 200, 1_000, 3_000]);
+        let some = self.some_sites(0.45);
+        let flawed = one_of(&mut self.rng, &[Kind::BadShare, Kind::BadShare, Kind::OutOfRange, Kind::Forged]);
+        match self.rng.random_range(0..12) {
+            // Dies mid-send.
+            0 | 1 => self.send_once(at_ms, pick(Kind::Honest), some),
+            // Is on time at some operators only.
+            2 | 3 => {
+                let after_ms = self.rng.random_range(200..1_500);
+                self.straggle(pick(Kind::Honest), some, after_ms);
+            }
+            // Is late, and says so; perhaps so late that the round is over.
+            4 => {
+                let late_ms = weighted(&mut self.rng, &[(1, 6), (300, 6), (2_000, 6), (14_000, 1)]);
+                self.send_to_all(SCHEDULE.cutoff(interval) + late_ms, interval, vec![pick(Kind::Honest)]);
+            }
+            // Reboots and repeats itself, or amends its reading.
+            5 | 6 => {
+                let again = one_of(&mut self.rng, &[Kind::Honest, Kind::Second]);
+                self.send_to_all(at_ms, interval, vec![pick(Kind::Honest)]);
+                self.send_to_all(later_ms, interval, vec![pick(again)]);
+            }
+            // Tells each side another story, and may then tell all of them all.
+            7..10 => {
+                let rest = self.plan.everyone().without(some).with(self.some_sites(0.25));
+                let mut reports = vec![pick(Kind::Honest), pick(Kind::Second), pick(flawed)];
+                reports.shuffle(&mut self.rng);
+                let third = self.some_sites(0.2);
+                for (report, to) in reports.iter().zip([some, rest, third]) {
+                    self.send_once(at_ms, *report, to);
+                }
+                if self.rng.random_bool(0.5) {
+                    self.send_to_all(later_ms, interval, reports);
+                }
+            }
+            // Sends something bad, or has it sent in its name.
+            _ => {
+                match self.rng.random_bool(0.5) {
+                    true => self.send_to_all(at_ms, interval, vec![pick(flawed)]),
+                    false => self.send_once(at_ms, pick(flawed), some),
+                }
+                if flawed == Kind::Forged {
+                    let earlier =
+                        interval.checked_sub(1).map(|interval| Pick { interval, ..pick(Kind::Honest) });
+                    self.send_to_all(
+                        at_ms,
+                        interval,
+                        earlier.into_iter().chain([pick(Kind::Honest)]).collect(),
+                    );
+                }
+            }
+        }
+    }
+
+    pub(super) fn send_to_all(&mut self, at_ms: u64, interval: Interval, reports: Vec<Pick>) {
+        let to = self.plan.everyone();
+        self.plan.sendings.push(Sending {
+            at_ms,
+            interval,
+            reports,
+            to,
+            others_after_ms: None,
+            persistent: true,
+        });
+    }
+
+    pub(super) fn send_once(&mut self, at_ms: u64, report: Pick, to: Hosts) {
+        let (interval, reports) = (report.interval, vec![report]);
+        self.plan.sendings.push(Sending {
+            at_ms,
+            interval,
+            reports,
+            to,
+            others_after_ms: None,
+            persistent: false,
+        });
+    }
+
+    /// Sends a report just before the cutoff, over links of which only some are quick.
+    pub(super) fn straggle(&mut self, report: Pick, to: Hosts, others_after_ms: u64) {
+        self.plan.sendings.push(Sending {
+            at_ms: SCHEDULE.cutoff(report.interval) - self.rng.random_range(25..100),
+            interval: report.interval,
+            reports: vec![report],
+            to,
+            others_after_ms: Some(others_after_ms),
+            persistent: true,
+        });
+    }
+
+    /// On time, and often only just.
+    fn some_time_to_send(&mut self, interval: Interval) -> u64 {
+        let span_ms = one_of(&mut self.rng, &[150, SCHEDULE.cutoff_ms + 300]);
+        SCHEDULE.cutoff(interval) - self.rng.random_range(0..span_ms)
+    }
+}

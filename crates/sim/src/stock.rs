@@ -1,0 +1,159 @@
+//! What all seeds share, because it costs more to make than a run does: keys, pads and reports.
+
+use crate::machine::ORIGIN_MS;
+use gridsum_aggregator::{Peer, Seat};
+use gridsum_crypto::{Scalar, Share, ShareKey};
+use gridsum_lab::fleet::{Flaw, Maker, Reading};
+use gridsum_lab::keys::Keys;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::keys::OperatorSecrets;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::roster::{Class, Roster};
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, Slice, Threshold, wire};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+/// One district that can just reach the minimum of 50, two that can only as a pool, and one lone home.
+pub(crate) const DISTRICTS: [(&str, Range<MeterId>); 4] =
+    [("Abbey", 0..54), ("Brook", 54..84), ("Croft", 84..107), ("Dale", 107..108)];
+
+pub(crate) const METERS: MeterId = DISTRICTS[3].1.end;
+
+/// In a run's own time.
+pub(crate) const SCHEDULE: Schedule =
+    Schedule { first_close_ms: 5_500, interval_ms: 6_000, cutoff_ms: 1_500 };
+
+/// A committee of one shape.
+pub(crate) struct Stock {
+    pub committee: Arc<Committee>,
+    pub roster: Roster,
+    pub secrets: Vec<OperatorSecrets>,
+    seats: BTreeMap<Peer, Arc<Seat>>,
+    maker: Maker,
+    reports: Memo<Pick, Made>,
+}
+
+/// Names a report of the stock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Pick {
+    pub interval: Interval,
+    pub meter: MeterId,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Kind {
+    Honest,
+    /// Another reading, as good as the first.
+    Second,
+    /// Its commitments fit the shares of `f` operators and no others.
+    BadShare,
+    OutOfRange,
+    Forged,
+}
+
+/// A report, with all that it hides.
+pub(crate) struct Made {
+    pub report: Report,
+    pub wh: i64,
+    /// By operator.
+    pub shares: Vec<Share>,
+}
+
+impl Stock {
+    pub fn get(threshold: Threshold, workers: Slice) -> Arc<Self> {
+        static STOCKS: Memo<(usize, Slice), Stock> = Memo::new();
+        STOCKS.get((threshold.size(), workers), || Self::new(threshold, workers))
+    }
+
+    fn new(threshold: Threshold, workers: Slice) -> Self {
+        let keys = Keys { seed: 0, threshold };
+        let enrol = |name, meter| (name, keys.meter(meter).enrolment(meter, class(meter)));
+        let meters =
+            DISTRICTS.into_iter().flat_map(|(name, meters)| meters.map(move |meter| enrol(name, meter)));
+        let roster = Roster::new(meters).expect("the districts share no meter");
+        let mut rehearsal = keys.rehearsal(roster.digest(), workers, |_, _| Default::default());
+        rehearsal.terms.schedule =
+            Schedule { first_close_ms: ORIGIN_MS + SCHEDULE.first_close_ms, ..SCHEDULE };
+        let mut stock = Self {
+            committee: Arc::new(rehearsal.sign().expect("the terms keep every rule")),
+            roster,
+            secrets: rehearsal.operators,
+            seats: BTreeMap::new(),
+            maker: Maker::new(keys).expect("the terms keep every rule"),
+            reports: Memo::new(),
+        };
+        for peer in
+            threshold.operators().flat_map(|operator| (0..workers).map(move |slice| Peer { operator, slice }))
+        {
+            let seat = stock.cold_seat(peer);
+            (0..seat.roll.meters().len() as u32).for_each(|slot| seat.warm(slot));
+            stock.seats.insert(peer, seat);
+        }
+        stock
+    }
+
+    /// A seat with every pad derived.
+    pub fn seat(&self, peer: Peer) -> Arc<Seat> {
+        self.seats[&peer].clone()
+    }
+
+    /// A seat without pads, as after the loss of their cache.
+    pub fn cold_seat(&self, peer: Peer) -> Arc<Seat> {
+        let secrets = self.secrets[peer.operator.index()].clone();
+        let seat = Seat::new(Committee::clone(&self.committee), &self.roster, secrets, peer.slice);
+        Arc::new(seat.expect("the peer is a member"))
+    }
+
+    pub fn report(&self, pick: Pick) -> Arc<Made> {
+        self.reports.get(pick, || self.make(pick))
+    }
+
+    fn make(&self, Pick { interval, meter, kind }: Pick) -> Made {
+        let (threshold, class) = (self.committee.threshold(), class(meter));
+        let dice = wire::digest("gridsum/1 simulated reading", &(interval, meter, kind as u8)).0;
+        let wh = match kind {
+            Kind::OutOfRange => class.range().end() + 1 + i64::from(dice[0]),
+            _ => i64::from(i32::from_le_bytes([dice[0], dice[1], dice[2], dice[3]])) % class.shift(),
+        };
+        let spared = threshold.coalitions().cycle().nth(dice[4].into()).unwrap_or_default();
+        let flaw = match kind {
+            Kind::BadShare => Flaw::BadShare(OperatorSet(!spared.0)),
+            Kind::Forged => Flaw::Forged,
+            _ => Flaw::None,
+        };
+        let report = self.maker.report(&Reading { meter, class, interval, wh, flaw });
+        let report = report.expect("the maker makes every kind of report");
+        let shares = threshold.operators().map(|operator| self.share(operator, &report)).collect();
+        Made { report, wh, shares }
+    }
+
+    fn share(&self, operator: Operator, report: &Report) -> Share {
+        let header = report.header();
+        let seat = &self.seats[&Peer { operator, slice: self.committee.slice_of(header.meter) }];
+        let pads = seat.roll.slot(header.meter).and_then(|slot| seat.keyring.get(slot)).unwrap_or_default();
+        let offset = Scalar::from_bytes_mod_order(header.offset);
+        ShareKey::new(seat.threshold(), operator).share(pads, header.interval, &header.nonce, offset)
+    }
+}
+
+fn class(meter: MeterId) -> Class {
+    if meter % 25 == 3 { Class::Industrial } else { Class::Household }
+}
+
+/// Values that are made once, by whichever thread first needs them.
+struct Memo<K, V>(Mutex<BTreeMap<K, Arc<OnceLock<Arc<V>>>>>);
+
+impl<K: Ord, V> Memo<K, V> {
+    const fn new() -> Self {
+        Self(Mutex::new(BTreeMap::new()))
+    }
+
+    fn get(&self, key: K, make: impl FnOnce() -> V) -> Arc<V> {
+        let cell = self.0.lock().entry(key).or_default().clone();
+        cell.get_or_init(|| Arc::new(make())).clone()
+    }
+}

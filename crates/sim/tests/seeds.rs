@@ -1,0 +1,58 @@
+//! Seeds that every change must pass.
+
+use gridsum_sim::{Plan, campaign, run};
+
+/// A run of seeds that never reaches one of these has stopped testing it.
+const PATHS: &[&str] = &[
+    "catch_up.lists",
+    "catch_up.totals",
+    "disk.writes_lost",
+    "disk.writes_torn",
+    "engine.leader_changes",
+    "evidence.forks",
+    "evidence.two_readings",
+    "fault.all_down_at_once",
+    "fault.rollbacks",
+    "fault.wipes",
+    "meter.conflict",
+    "meter.invalid",
+    "meter.late",
+    "meter.owed_as_on_time",
+    "plan.long_partition",
+    "plan.operators_10",
+    "privacy.sums_checked",
+    "privacy.tallies_checked",
+    "round.batches_traced",
+    "round.corrections",
+    "round.fetched",
+    "round.forged",
+    "round.recoveries",
+    "round.unreadable",
+    "store.files_refetched",
+    "store.write_failures",
+    "totals.districts_opened",
+    "totals.pools_opened",
+];
+
+#[test]
+fn three_hundred_seeds_keep_every_promise_and_reach_the_rare_paths() {
+    let summary = campaign(0..300, 5);
+    assert!(
+        summary.failures.is_empty(),
+        "replay with `gridsum simulate --replay SEED`: {:#?}",
+        summary.failures
+    );
+    for path in PATHS {
+        assert!(summary.counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_thread() {
+    let play = |seed| run(&Plan::from_seed(seed), false);
+    let first: Vec<_> = (0..16).map(play).collect();
+    for (seed, outcome) in first.iter().enumerate().rev() {
+        assert_eq!(*outcome, std::thread::spawn(move || play(seed as u64)).join().unwrap(), "seed {seed}");
+    }
+    assert!(first.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));
+}
