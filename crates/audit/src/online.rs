@@ -7,6 +7,7 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::report::Stub;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, Slice};
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -15,6 +16,8 @@ use tokio::time::timeout;
 
 /// Stubs that are checked together while the next run downloads: about 10 MB.
 const RUN_STUBS: usize = 32_768;
+/// How long a run may take while its source is on trial.
+const RUN_PATIENCE: Duration = Duration::from_secs(3);
 /// Every worker is asked for evidence, and one that hangs must not hold up the audit for long.
 const EVIDENCE_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -89,13 +92,20 @@ struct Download<'a, W> {
 
 impl<W: Write> Download<'_, W> {
     /// Asks one operator after another until every report on the slice's list has been seen.
+    ///
+    /// A liar could drip its answer for an hour. So each is first given a trial, and only if nobody is fast, as
+    /// on a slow link, are the slow ones given all the time that they need.
     fn stubs(&mut self, reader: &Reader, slice: Slice) -> Result<(), FetchError> {
+        let mut turns: VecDeque<_> = reader.sources(slice).map(|source| (source, RUN_PATIENCE)).collect();
         let mut errors = Vec::new();
-        for source in reader.sources(slice) {
-            if !self.audit.lacks_stubs(slice) {
-                break;
+        while self.audit.lacks_stubs(slice)
+            && let Some((source, patience)) = turns.pop_front()
+        {
+            match self.stubs_from(&source, slice, patience)? {
+                Ending::Served => {}
+                Ending::Slow => turns.push_back((source, Duration::MAX)),
+                Ending::Failed(error) => errors.push(error),
             }
-            errors.extend(self.stubs_from(source, slice)?.err());
         }
         // An honest worker serves all or nothing. Unless more than `f` served too few, it may be the liars' doing.
         let short = errors.iter().filter(|error| matches!(error.failure, Failure::Wrong(_))).count();
@@ -107,23 +117,32 @@ impl<W: Write> Download<'_, W> {
         Ok(())
     }
 
-    fn stubs_from(&mut self, source: Source, slice: Slice) -> io::Result<Result<(), ReadError>> {
+    fn stubs_from(&mut self, source: &Source, slice: Slice, patience: Duration) -> io::Result<Ending> {
         let (sender, mut runs) = mpsc::channel(1);
         let download = self.runtime.spawn(send_runs(source.clone(), self.publication.clone(), sender));
-        while let Some(run) = runs.blocking_recv() {
+        loop {
+            let Ok(run) = self.runtime.block_on(async { timeout(patience, runs.recv()).await }) else {
+                download.abort();
+                return Ok(Ending::Slow);
+            };
+            let Some(run) = run else { break };
             let taken = self.audit.add_stubs(&run);
             self.bundle.as_mut().map_or(Ok(()), |bundle| bundle.add_stubs(&taken))?;
         }
-        let outcome = self.runtime.block_on(download)?;
-        let short = || source.error(Failure::Wrong("it left out or changed some listed reports".into()));
-        Ok(outcome.and_then(|()| if self.audit.lacks_stubs(slice) { Err(short()) } else { Ok(()) }))
+        Ok(match self.runtime.block_on(download)? {
+            Err(error) => Ending::Failed(error),
+            Ok(()) if !self.audit.lacks_stubs(slice) => Ending::Served,
+            Ok(()) => Ending::Failed(
+                source.error(Failure::Wrong("it left out or changed some listed reports".into())),
+            ),
+        })
     }
 
     fn finish(
         mut self,
         served: impl Iterator<Item = (Source, Result<Vec<Evidence>, ReadError>)>,
     ) -> Result<Fetched, FetchError> {
-        let mut proofs = std::collections::BTreeMap::new();
+        let mut proofs = BTreeMap::new();
         for (source, evidence) in served {
             let evidence = evidence.map_err(|error| self.complaints.push(error)).unwrap_or_default();
             for evidence in evidence.into_iter().filter(|e| e.interval() == self.publication.interval()) {
@@ -147,6 +166,13 @@ impl<W: Write> Download<'_, W> {
         self.complaints.dedup();
         Ok(Fetched { audit: self.audit, complaints: self.complaints })
     }
+}
+
+/// How one operator's turn at serving stubs ended.
+enum Ending {
+    Served,
+    Slow,
+    Failed(ReadError),
 }
 
 async fn send_runs(

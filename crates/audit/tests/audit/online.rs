@@ -1,6 +1,6 @@
 //! Reading and auditing over HTTP while operators are down or lie.
 
-use crate::server::Conduct::{self, Flooding, Hanging, Honest, Lacking, Stale, Tampering};
+use crate::server::Conduct::{self, Dawdling, Flooding, Hanging, Honest, Lacking, Stale, Tampering};
 use crate::server::serve;
 use crate::world::{INTERVAL, LARGE_POOL, World, in_district, meter};
 use gridsum_audit::online::{self, FetchError};
@@ -84,4 +84,13 @@ fn missing_report_is_a_finding_only_if_more_than_two_operators_leave_it_out() {
     assert!(matches!(two, Err(FetchError::Unanswered("reports", _))));
     let three = audit([Honest, Honest, Honest, Lacking, Lacking, Lacking, Lacking]).unwrap().audit.conclude();
     assert_eq!(three.findings, [in_district(0, Flaw::Unshown { count: 1, meter: meter(0, 1) })]);
+}
+
+#[test]
+fn slow_operator_gets_its_time_when_nobody_is_faster() {
+    let runtime = Runtime::new().unwrap();
+    let conduct = [Dawdling, Tampering, Lacking, Lacking, Lacking, Lacking, Lacking];
+    let (world, reader) = runtime.block_on(serve(World::new(&[50]), conduct));
+    let fetched = online::audit(runtime.handle(), &reader, &world.published.publication, None).unwrap();
+    assert_eq!(fetched.audit.conclude().findings, []);
 }

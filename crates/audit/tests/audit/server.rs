@@ -15,7 +15,9 @@ use gridsum_protocol::roster::Roster;
 use gridsum_protocol::{Slice, wire};
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::net::TcpListener;
+use tokio::time::sleep;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Conduct {
@@ -24,6 +26,8 @@ pub enum Conduct {
     Lacking,
     /// Never answers.
     Hanging,
+    /// Is honest, but takes 4 s over the stubs.
+    Dawdling,
     /// Answers without end.
     Flooding,
     /// Changes one thing in every answer.
@@ -59,7 +63,8 @@ async fn answer(
         world.stubs.values().filter(|s| world.committee.slice_of(s.header.meter) == slice).cloned().collect();
     let mut evidence = false_root(&world, 7);
     match conduct[index] {
-        Conduct::Honest => {}
+        Conduct::Dawdling if path.ends_with("stubs") && slice == 0 => sleep(Duration::from_secs(4)).await,
+        Conduct::Honest | Conduct::Dawdling => {}
         Conduct::Lacking => return StatusCode::NOT_FOUND.into_response(),
         Conduct::Hanging => std::future::pending().await,
         Conduct::Flooding => {
