@@ -108,7 +108,7 @@ pub async fn stubs(State(service): State<Service>, Path(at): Path<At>) -> Result
         let interval = at.publication(archive)?.interval();
         archive
             .stubs(interval)
-            .map_err(|missing| missing.problem(format_args!("every report of interval {interval}")))
+            .map_err(|missing| missing.problem(format_args!("the reports of interval {interval}")))
     };
     service.download(open).await
 }

@@ -44,10 +44,7 @@ impl Access {
     }
 
     pub(crate) fn authorization(&self) -> Result<Option<HeaderValue>, AccessError> {
-        let Some(token) = &self.token else { return Ok(None) };
-        let mut value = HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| AccessError::Token)?;
-        value.set_sensitive(true);
-        Ok(Some(value))
+        self.token.as_deref().map(bearer).transpose()
     }
 
     fn roots(&self) -> Result<rustls::RootCertStore, AccessError> {
@@ -62,6 +59,12 @@ impl Access {
         }
         if roots.is_empty() { Err(AccessError::Ca) } else { Ok(roots) }
     }
+}
+
+pub(crate) fn bearer(token: &str) -> Result<HeaderValue, AccessError> {
+    let mut value = HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| AccessError::Token)?;
+    value.set_sensitive(true);
+    Ok(value)
 }
 
 impl std::fmt::Debug for Access {

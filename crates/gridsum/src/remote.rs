@@ -6,6 +6,7 @@ use gridsum_client::reader::{Reader, Unanswered, WAIT_MAX, Which};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, Operator};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -31,7 +32,10 @@ pub struct Remote {
     /// Trust these certificate authorities (PEM) for https, instead of the system's
     #[arg(long, value_name = "FILE", env = "GRIDSUM_CA")]
     ca: Option<PathBuf>,
-    /// A bearer token to show to the operators
+    /// The bearer token that each operator gave us, in lines like `3 = "token"`
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_TOKENS")]
+    tokens: Option<PathBuf>,
+    /// One bearer token for all operators. Each could use it at the others
     #[arg(long, env = "GRIDSUM_TOKEN", hide_env_values = true)]
     token: Option<String>,
 }
@@ -44,7 +48,9 @@ impl Remote {
     pub fn reader(&self) -> anyhow::Result<Reader> {
         let access =
             Access { ca_pem: self.ca.as_deref().map(read_ca).transpose()?, token: self.token.clone() };
-        let reader = Reader::new(Arc::new(self.committee()?), &access)?;
+        let committee = self.committee()?;
+        let tokens = read_tokens(self.tokens.as_deref(), &committee)?;
+        let reader = Reader::new(Arc::new(committee), &access)?.with_tokens(&tokens)?;
         let Some(operator) = self.operator.map(Operator) else { return Ok(reader) };
         let size = reader.committee().threshold().size();
         ensure!(reader.committee().member(operator).is_some(), "--operator must be 1 to {size}");
@@ -69,6 +75,19 @@ pub fn read_committee(path: &Path) -> anyhow::Result<Committee> {
 
 pub fn read_ca(path: &Path) -> anyhow::Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read the CA file {path:?}"))
+}
+
+/// Each operator's token, if there is a file of them. Errors never quote it.
+pub fn read_tokens(path: Option<&Path>, committee: &Committee) -> anyhow::Result<BTreeMap<Operator, String>> {
+    let Some(path) = path else { return Ok(BTreeMap::new()) };
+    let form = "each line must be an operator's number, `=`, and its token in quotes";
+    let operator = |number: &str| number.parse().ok().map(Operator).filter(|&o| committee.threshold().has(o));
+    let read = || -> anyhow::Result<_> {
+        let table: BTreeMap<String, String> =
+            toml::from_str(&std::fs::read_to_string(path)?).ok().context(form)?;
+        table.into_iter().map(|(number, token)| Ok((operator(&number).context(form)?, token))).collect()
+    };
+    read().with_context(|| format!("cannot use the tokens in {path:?}"))
 }
 
 /// Asks for an interval's totals again and again until `patience` has run out.

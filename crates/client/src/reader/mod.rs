@@ -11,7 +11,7 @@ pub use error::{Failure, ReadError, Unanswered};
 pub use gridsum_protocol::schedule::Which;
 pub use source::{Source, Stubs, WAIT_MAX};
 
-use crate::access::{Access, AccessError};
+use crate::access::{Access, AccessError, bearer};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use gridsum_protocol::committee::Committee;
@@ -19,6 +19,8 @@ use gridsum_protocol::list::{Listed, Page};
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
 use gridsum_protocol::{Interval, Operator, Slice};
+use reqwest::header::HeaderValue;
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +37,7 @@ pub struct Reader {
     committee: Arc<Committee>,
     http: reqwest::Client,
     operators: Vec<Operator>,
+    tokens: Arc<BTreeMap<Operator, HeaderValue>>,
 }
 
 impl Reader {
@@ -43,7 +46,13 @@ impl Reader {
         let http = access.client()?.build().map_err(|error| AccessError::Client(error.to_string()))?;
         let mut operators: Vec<_> = committee.threshold().operators().collect();
         operators.rotate_left(RandomState::new().hash_one(()) as usize % committee.threshold().size());
-        Ok(Self { committee, http, operators })
+        Ok(Self { committee, http, operators, tokens: Arc::default() })
+    }
+
+    /// Shows each operator its own token in place of a common one, which it could use at the others.
+    pub fn with_tokens(self, tokens: &BTreeMap<Operator, String>) -> Result<Self, AccessError> {
+        let tokens = tokens.iter().map(|(&operator, token)| Ok((operator, bearer(token)?)));
+        Ok(Self { tokens: Arc::new(tokens.collect::<Result<_, _>>()?), ..self })
     }
 
     /// A reader that asks this operator and no other.

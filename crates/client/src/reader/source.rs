@@ -11,6 +11,7 @@ use gridsum_protocol::roster::{DISTRICTS_MAX, Roster};
 use gridsum_protocol::status::Status;
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
 use gridsum_protocol::{Hash, Interval, Operator, Slice};
+use reqwest::header::AUTHORIZATION;
 use std::time::Duration;
 
 /// The longest that a worker holds a request for totals that are not published yet.
@@ -162,7 +163,9 @@ impl Source {
     fn get(&self, path: &str) -> Result<reqwest::RequestBuilder, Failure> {
         let worker = self.reader.committee().worker(self.operator, self.slice);
         let worker = worker.ok_or_else(|| Failure::Unreachable("the committee has no such worker".into()))?;
-        Ok(self.reader.http.get(format!("{}/v1/{path}", worker.url.trim_end_matches('/'))))
+        let token = self.reader.tokens.get(&self.operator).map(|token| (AUTHORIZATION, token.clone()));
+        let url = format!("{}/v1/{path}", worker.url.trim_end_matches('/'));
+        Ok(self.reader.http.get(url).headers(token.into_iter().collect()))
     }
 
     async fn blame<T>(&self, read: impl Future<Output = Result<T, Failure>>) -> Result<T, ReadError> {

@@ -57,12 +57,14 @@ impl Archive for Node {
     }
 
     fn list(&self, interval: Interval) -> Result<Box<dyn List>, Missing> {
-        let list = wait(self.worker.archive().list(interval)).ok_or_else(|| self.why_missing(interval))?;
+        let list = wait(self.worker.archive().list(interval))
+            .ok_or_else(|| missing(self.worker.is_pruned(interval)))?;
         Ok(Box::new(Districts(list)))
     }
 
     fn stubs(&self, interval: Interval) -> Result<Pieces, Missing> {
-        let stubs = wait(self.worker.archive().stubs(interval)).ok_or_else(|| self.why_missing(interval))?;
+        let stubs = wait(self.worker.archive().stubs(interval))
+            .ok_or_else(|| missing(self.worker.are_reports_pruned(interval)))?;
         let lost = || io::Error::other("the disk has lost some reports");
         let mut pieces = stubs.map(move |stubs| Ok(wire::encode_each(&stubs.ok_or_else(lost)?))).boxed();
         Ok(Box::new(std::iter::from_fn(move || wait(pieces.next()))))
@@ -73,10 +75,8 @@ impl Archive for Node {
     }
 }
 
-impl Node {
-    fn why_missing(&self, interval: Interval) -> Missing {
-        if self.worker.is_pruned(interval) { Missing::Pruned } else { Missing::Absent }
-    }
+fn missing(pruned: bool) -> Missing {
+    if pruned { Missing::Pruned } else { Missing::Absent }
 }
 
 struct Districts(Arc<gridsum_aggregator::List>);

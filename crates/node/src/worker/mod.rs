@@ -144,6 +144,11 @@ impl<E: Runtime> Worker<E> {
         &self.archive
     }
 
+    /// Whether an interval is too old for its reports to be kept.
+    pub fn are_reports_pruned(&self, interval: Interval) -> bool {
+        interval < self.archive.held().borrow().below.saturating_sub(self.retention.reports)
+    }
+
     /// Whether an interval is too old for its list to be kept.
     pub fn is_pruned(&self, interval: Interval) -> bool {
         interval < self.archive.lists_floor(&self.retention)

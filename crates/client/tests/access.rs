@@ -1,0 +1,70 @@
+//! Reading over TLS, with tokens. What a reader believes is tested with the auditor, which has totals to serve.
+
+#![allow(clippy::unwrap_used)]
+
+use gridsum_client::access::{Access, AccessError};
+use gridsum_client::reader::{Failure, Reader};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::{Hash, Operator, Threshold};
+use rustls::pki_types::PrivatePkcs8KeyDer;
+use std::sync::Arc;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+
+/// Starts a committee whose workers all refuse, quoting the token that they were shown. Returns its certificate too.
+async fn echoing_committee() -> (Arc<Committee>, Vec<u8>) {
+    let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let key = PrivatePkcs8KeyDer::from(issued.signing_key.serialize_der());
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![issued.cert.der().clone()], key.into());
+    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config.unwrap()));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        loop {
+            let Ok(mut stream) = acceptor.accept(listener.accept().await.unwrap().0).await else { continue };
+            let (mut lines, mut shown) = (BufReader::new(&mut stream).lines(), String::new());
+            while let Some(line) = lines.next_line().await.unwrap().filter(|line| !line.is_empty()) {
+                shown.extend(line.strip_prefix("authorization: "));
+            }
+            let response =
+                format!("HTTP/1.1 401 No\r\nconnection: close\r\n\r\n{{\"detail\":\"{shown}\\u001b\"}}");
+            stream.write_all(response.as_bytes()).await.unwrap();
+            let _ = stream.shutdown().await;
+        }
+    });
+    let addresses = |_, _| (String::new(), url.clone());
+    let rehearsal =
+        Rehearsal::new(Threshold::new(4).unwrap(), 1, Hash::default(), addresses, &mut rand::rng());
+    (Arc::new(rehearsal.sign().unwrap()), issued.cert.pem().into_bytes())
+}
+
+async fn ask(reader: &Reader, operator: u8) -> Failure {
+    reader.source(Operator(operator), 0).evidence(None).await.unwrap_err().failure
+}
+
+#[tokio::test]
+async fn each_operator_is_shown_only_its_own_token() {
+    let (committee, ca_pem) = echoing_committee().await;
+    let access = Access { ca_pem: Some(ca_pem), token: Some("common".into()) };
+    let reader =
+        Reader::new(committee, &access).unwrap().with_tokens(&[(Operator(2), "own".into())].into()).unwrap();
+    assert_eq!(ask(&reader, 1).await, Failure::Refused(401, "Bearer common".into()));
+    assert_eq!(ask(&reader, 2).await, Failure::Refused(401, "Bearer own".into()));
+}
+
+#[tokio::test]
+async fn a_certificate_from_another_authority_is_refused() {
+    let ((committee, _), (_, other_pem)) = (echoing_committee().await, echoing_committee().await);
+    for ca_pem in [None, Some(other_pem)] {
+        let reader = Reader::new(committee.clone(), &Access { ca_pem, token: None }).unwrap();
+        assert!(matches!(ask(&reader, 1).await, Failure::Unreachable(why) if why.contains("certificate")));
+    }
+    let junk = Access { ca_pem: Some(b"junk".into()), token: None };
+    assert_eq!(Reader::new(committee, &junk).unwrap_err(), AccessError::Ca);
+}
