@@ -108,11 +108,17 @@ pub enum Nature {
     Forged,
 }
 
+/// A fraction of a millisecond is finer than any record.
+fn milliseconds(text: &str) -> Result<i32> {
+    let time = text.parse::<f64>().ok().filter(|time| time.abs() <= f64::from(i32::MAX));
+    Ok(time.with_context(|| format!("`{text}` is not a time in milliseconds"))? as i32)
+}
+
 fn read_readings(path: &Path, roster: &Roster, intervals: usize) -> Result<Vec<Vec<Reading>>> {
     let mut readings = vec![Vec::new(); intervals];
     let columns = ["meter", "interval", "wh", "send_ms", "behaviour"];
     for_each_row(path, columns, |[meter, interval, wh, send_ms, behaviour]| {
-        let (meter, wh, send_ms) = (number(meter)?, number(wh)?, number(send_ms)?);
+        let (meter, wh, send_ms) = (number(meter)?, number(wh)?, milliseconds(send_ms)?);
         let enrolled = roster.meters.get(&meter).context("the meter is not in meters.csv")?;
         let list = readings.get_mut(number::<usize>(interval)?).context("there is no such interval")?;
         let signed = |wh| {
@@ -128,7 +134,7 @@ fn read_readings(path: &Path, roster: &Roster, intervals: usize) -> Result<Vec<V
             }
             (Some("conflict"), Some(_), Some(other)) => list.extend([first, signed(number(other)?)]),
             (Some("amend"), Some(after_ms), Some(other)) => {
-                let send_ms = send_ms.saturating_add(number(after_ms)?);
+                let send_ms = send_ms.saturating_add(milliseconds(after_ms)?);
                 list.extend([first, Reading { send_ms, ..signed(number(other)?) }]);
             }
             (Some("bad-share"), Some(_), None) => list.push(Reading { nature: Nature::BadShare, ..first }),

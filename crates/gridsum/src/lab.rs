@@ -6,8 +6,10 @@ use gridsum_lab::run::Ending;
 use gridsum_protocol::Threshold;
 use std::io::IsTerminal;
 use std::process::ExitCode;
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+
+/// What a shell reports for a program that Ctrl-C ended.
+const INTERRUPTED: u8 = 130;
 
 #[derive(clap::Args)]
 pub struct KeyArgs {
@@ -40,13 +42,11 @@ pub fn log() {
 pub fn until_interrupted(work: impl Future<Output = anyhow::Result<ExitCode>>) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(async {
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut terminate = signal(SignalKind::terminate())?;
-        // Shells report a signal as 128 plus its number.
+        let interrupted = crate::service::stop_signal()?;
         tokio::select! {
+            biased;
+            () = interrupted => Ok(ExitCode::from(INTERRUPTED)),
             result = work => result,
-            _ = interrupt.recv() => Ok(ExitCode::from(130)),
-            _ = terminate.recv() => Ok(ExitCode::from(143)),
         }
     });
     // Proofs may still be in the making, and nobody wants them now.

@@ -10,6 +10,34 @@ use gridsum_protocol::{Hash, Interval, MeterId, OperatorSet, Slice, UnixMs};
 use std::time::Duration;
 use tokio::sync::oneshot;
 
+/// As much of a report as it takes to deliver it. A fleet keeps millions of these ready, already hashed.
+#[derive(Clone, Debug)]
+pub struct Parcel {
+    meter: MeterId,
+    interval: Interval,
+    id: Hash,
+    bytes: Bytes,
+}
+
+impl Parcel {
+    /// The report's id.
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+}
+
+impl From<Report> for Parcel {
+    fn from(report: Report) -> Self {
+        let header = report.header();
+        Self {
+            meter: header.meter,
+            interval: header.interval,
+            id: report.id(),
+            bytes: report.bytes().clone(),
+        }
+    }
+}
+
 pub(super) struct Batch {
     pub key: BatchKey,
     /// Tells this batch from later ones with the same key.
@@ -26,10 +54,10 @@ impl Batch {
         Self { key, serial, sent_ms: 0, reports: Vec::new(), names: Vec::new(), replies: Vec::new() }
     }
 
-    pub fn push(&mut self, report: Report, sent_ms: UnixMs, reply: oneshot::Sender<Delivery>) {
+    pub fn push(&mut self, report: Parcel, sent_ms: UnixMs, reply: oneshot::Sender<Delivery>) {
         self.sent_ms = self.sent_ms.max(sent_ms);
-        self.names.push((report.header().meter, report.id()));
-        self.reports.push(report.bytes().clone());
+        self.names.push((report.meter, report.id));
+        self.reports.push(report.bytes);
         self.replies.push(Some(reply));
     }
 }
@@ -46,12 +74,12 @@ pub(super) struct BatchKey {
 }
 
 impl BatchKey {
-    pub fn new(committee: &Committee, report: &Report, options: &SendOptions, sent_ms: UnixMs) -> Self {
-        let interval = report.header().interval;
+    pub fn new(committee: &Committee, report: &Parcel, options: &SendOptions, sent_ms: UnixMs) -> Self {
+        let interval = report.interval;
         let chosen = |operator: &_| options.only.is_none_or(|only| only.contains(*operator));
         Self {
             interval,
-            slice: committee.slice_of(report.header().meter),
+            slice: committee.slice_of(report.meter),
             targets: committee.threshold().operators().filter(chosen).collect(),
             once: options.once,
             late: sent_ms > committee.schedule().cutoff(interval),

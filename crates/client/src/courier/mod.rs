@@ -7,13 +7,13 @@ mod batch;
 mod config;
 mod shipment;
 
+pub use batch::Parcel;
 pub use config::{Batching, CourierConfig, SendOptions};
 pub use gridsum_meter::{Delivery, Notices};
 
 use crate::link::{ByteCounter, Link, LinkError, Traffic};
 use batch::{Batch, BatchKey};
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::report::Report;
 use gridsum_protocol::upload::UPLOAD_REPORTS_MAX;
 use gridsum_protocol::{Operator, Slice, UnixMs};
 use parking_lot::Mutex;
@@ -73,8 +73,8 @@ impl Courier {
     /// Starts to deliver a report at once, and returns its result to be awaited.
     ///
     /// There is no deadline but the caller's. Dropping the result stops the retries, though not the first send.
-    pub fn deliver(&self, report: Report, options: SendOptions) -> PendingDelivery {
-        let depot = &self.0;
+    pub fn deliver(&self, report: impl Into<Parcel>, options: SendOptions) -> PendingDelivery {
+        let (depot, report) = (&self.0, report.into());
         let (reply, pending) = oneshot::channel();
         let sent_ms = options.first_sent_ms.unwrap_or_else(now_ms);
         let key = BatchKey::new(&depot.committee, &report, &options, sent_ms);

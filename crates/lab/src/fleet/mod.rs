@@ -13,7 +13,7 @@ use crate::cache::Cache;
 use crate::keys::Keys;
 use crate::scenario::Scenario;
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
+use gridsum_client::courier::Parcel;
 use plan::Send;
 
 /// The meters of a scenario, or of a part of it, with all their reports made.
@@ -21,7 +21,7 @@ pub struct Fleet {
     keys: Keys,
     readings: Vec<Reading>,
     /// One for each reading.
-    reports: Vec<Bytes>,
+    reports: Vec<Parcel>,
     sends: Vec<Send>,
 }
 

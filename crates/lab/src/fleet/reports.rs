@@ -6,6 +6,7 @@ use crate::cache::Cache;
 use crate::keys::Keys;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use gridsum_client::courier::Parcel;
 use gridsum_meter::{Dealer, Recipient};
 use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
 use gridsum_protocol::{Hash, OperatorSet, wire};
@@ -16,8 +17,12 @@ use std::io::Write;
 /// Reports share their memory in runs of this many.
 const RUN_REPORTS: usize = 64;
 
-/// The bytes of each reading's report.
-pub(super) fn prepare(readings: &[Reading], keys: Keys, cache: Option<(&Cache, &str)>) -> Result<Vec<Bytes>> {
+/// Each reading's report.
+pub(super) fn prepare(
+    readings: &[Reading],
+    keys: Keys,
+    cache: Option<(&Cache, &str)>,
+) -> Result<Vec<Parcel>> {
     let Some((cache, kind)) = cache else {
         return split(make(readings, keys)?, readings.len());
     };
@@ -37,7 +42,7 @@ fn make(readings: &[Reading], keys: Keys) -> Result<Vec<Vec<u8>>> {
     readings.par_chunks(RUN_REPORTS).map(|readings| maker.run(readings)).collect()
 }
 
-fn split(runs: Vec<Vec<u8>>, count: usize) -> Result<Vec<Bytes>> {
+fn split(runs: Vec<Vec<u8>>, count: usize) -> Result<Vec<Parcel>> {
     let mut reports = Vec::with_capacity(count);
     for mut run in runs.into_iter().map(Bytes::from) {
         while let Some(&length) = run.first_chunk() {
@@ -47,7 +52,7 @@ fn split(runs: Vec<Vec<u8>>, count: usize) -> Result<Vec<Bytes>> {
         }
     }
     ensure!(reports.len() == count, "there are {} reports, not {count}", reports.len());
-    Ok(reports)
+    reports.into_par_iter().map(|bytes| Ok(Report::decode(bytes)?.into())).collect()
 }
 
 /// Names the reports. It covers a real one, so a change to how reports are made cannot leave stale ones in use.

@@ -5,11 +5,13 @@ use super::plan::{Manner, Send};
 use crate::clock::{Clock, Ms, unix_ms};
 use crate::record::{FleetFigures, Outcome, OwnFigures, Percentiles};
 use anyhow::{Result, ensure};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use gridsum_client::courier::PendingDelivery;
 use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::report::Report;
-use gridsum_protocol::{Hash, OperatorSet, UnixMs};
+use gridsum_protocol::{OperatorSet, UnixMs};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,9 +19,10 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize};
 use std::time::Duration;
 use tokio::runtime::Handle;
 
-/// One thread starts a few hundred thousand sends a second. Timers of a busy runtime would be late.
-const SENDS_PER_THREAD: usize = 250_000;
-const THREADS_MAX: usize = 8;
+/// Sends that are due together are started in waves of at most this many, with one look at the clock.
+const WAVE_SENDS: usize = 512;
+/// Beyond this, the record shows the fleet's limits and not the committee's.
+const LAG_TOLERATED_MS: Ms = 250;
 /// How long the end waits for answers to senders that do not retry.
 const PARTING: Duration = Duration::from_secs(2);
 
@@ -44,7 +47,6 @@ struct Shared {
 
 #[derive(Clone, Copy, Default)]
 struct Fate {
-    id: Hash,
     sent_ms: Option<UnixMs>,
     verdict: Option<(Verdict, UnixMs)>,
     ackers: OperatorSet,
@@ -71,12 +73,9 @@ impl Sortie {
             stopped: false.into(),
             fleet,
         });
-        let threads = shared.fleet.sends.len().div_ceil(SENDS_PER_THREAD).min(THREADS_MAX);
-        for thread in 0..threads {
-            let (shared, runtime) = (shared.clone(), Handle::current());
-            let work = move || shared.dispatch(|send| send.reading % threads == thread, &runtime);
-            std::thread::Builder::new().name("dispatch".into()).spawn(work)?;
-        }
+        // A thread of its own, because the timers of a busy runtime would be late.
+        let (dispatcher, runtime) = (shared.clone(), Handle::current());
+        std::thread::Builder::new().name("dispatch".into()).spawn(move || dispatcher.dispatch(&runtime))?;
         Ok(Self(shared))
     }
 
@@ -104,13 +103,14 @@ impl Sortie {
     /// What has become of each reading that was sent.
     pub fn outcomes(&self) -> impl Iterator<Item = Outcome> {
         let schedule = self.0.courier.committee().schedule();
-        self.0.fleet.readings.iter().zip(&self.0.fates).filter_map(|(reading, fate)| {
+        let Fleet { readings, reports, .. } = &self.0.fleet;
+        readings.iter().zip(reports).zip(&self.0.fates).filter_map(|((reading, report), fate)| {
             let (fate, close) = (*fate.lock(), Clock { zero: schedule.close(reading.interval) });
             Some(Outcome {
                 meter: reading.meter,
                 interval: reading.interval,
                 wh: reading.wh,
-                report: fate.id,
+                report: report.id(),
                 sent_ms: close.at(fate.sent_ms?),
                 verdict: fate.verdict.map(|(verdict, time)| (verdict, close.at(time))),
                 ackers: fate.ackers,
@@ -143,16 +143,31 @@ impl Drop for Sortie {
 }
 
 impl Shared {
-    fn dispatch(self: &Arc<Self>, mine: impl Fn(&Send) -> bool, runtime: &Handle) {
-        for send in self.fleet.sends.iter().filter(|send| mine(send)) {
-            let report = Report::decode(self.fleet.reports[send.reading].clone());
-            if !self.wait_until(send.at_ms) {
-                return;
+    fn dispatch(self: &Arc<Self>, runtime: &Handle) {
+        let mut rest = &self.fleet.sends[..];
+        while let Some(next) = rest.first().filter(|next| self.wait_until(next.at_ms)) {
+            // The real time, not the planned one: a fleet that falls behind says so.
+            let now = unix_ms();
+            let now_ms = self.clock.at(now);
+            let lag_ms = now_ms - next.at_ms;
+            if self.lag_ms_max.fetch_max(lag_ms, Relaxed) <= LAG_TOLERATED_MS && lag_ms > LAG_TOLERATED_MS {
+                tracing::warn!("the fleet is {lag_ms} ms behind its timetable");
             }
-            match report {
-                Ok(report) => self.start(*send, report, runtime),
-                Err(error) => tracing::error!("a cached report is damaged; delete the state folder: {error}"),
-            }
+            let wave;
+            (wave, rest) =
+                rest.split_at(rest.iter().take(WAVE_SENDS).take_while(|s| s.at_ms <= now_ms).count());
+            let started: Vec<_> = wave.iter().map(|&send| (send, self.start(send, now))).collect();
+            // Spawning from outside the runtime wakes a thread each time, so that is done once for the wave.
+            runtime.spawn(self.clone().await_answers(started));
+        }
+    }
+
+    async fn await_answers(self: Arc<Self>, started: Vec<(Send, PendingDelivery)>) {
+        let answer =
+            |(send, delivery): (Send, PendingDelivery)| delivery.map(move |delivery| (send, delivery));
+        let mut meters: FuturesUnordered<_> = started.into_iter().map(answer).collect();
+        while let Some((send, delivery)) = meters.next().await {
+            self.note(send, &delivery);
         }
     }
 
@@ -167,15 +182,8 @@ impl Shared {
         false
     }
 
-    fn start(self: &Arc<Self>, send: Send, report: Report, runtime: &Handle) {
-        // The real time, not the planned one: a fleet that falls behind says so.
-        let now = unix_ms();
-        self.lag_ms_max.fetch_max(self.clock.at(now) - send.at_ms, Relaxed);
-        let first_sent_ms = {
-            let mut fate = self.fates[send.reading].lock();
-            fate.id = report.id();
-            *fate.sent_ms.get_or_insert(now)
-        };
+    fn start(&self, send: Send, now: UnixMs) -> PendingDelivery {
+        let first_sent_ms = *self.fates[send.reading].lock().sent_ms.get_or_insert(now);
         let options = match send.manner {
             Manner::Persistent => SendOptions::default(),
             Manner::Once(operators) | Manner::Dying(operators) => {
@@ -184,9 +192,7 @@ impl Shared {
                 SendOptions::once_to(operators)
             }
         };
-        let delivery = self.courier.deliver(report, options.first_sent(first_sent_ms));
-        let shared = self.clone();
-        runtime.spawn(async move { shared.note(send, &delivery.await) });
+        self.courier.deliver(self.fleet.reports[send.reading].clone(), options.first_sent(first_sent_ms))
     }
 
     fn note(&self, send: Send, delivery: &Delivery) {
@@ -202,7 +208,8 @@ impl Shared {
                 self.saved.fetch_add(usize::from(verdict == Some(Verdict::Saved)), Relaxed);
             }
             (Some((first, _)), Some(second)) if (first == Verdict::Saved) != (second == Verdict::Saved) => {
-                tracing::error!("report {} was answered {first:?}, and then {second:?}", fate.id);
+                let id = self.fleet.reports[send.reading].id();
+                tracing::error!("report {id} was answered {first:?}, and then {second:?}");
                 self.contradictions.fetch_add(1, Relaxed);
             }
             (Some(_), _) => {}

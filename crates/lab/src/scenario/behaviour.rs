@@ -107,10 +107,10 @@ pub fn digits(set: OperatorSet) -> String {
     set.iter().filter_map(|operator| char::from_digit(operator.0.into(), 16)).collect()
 }
 
-/// Reads a time in milliseconds, dropping any fraction.
+/// Reads a time in milliseconds, rounding up so that nothing is sent early.
 pub(super) fn milliseconds(text: &str) -> Result<Ms> {
     let ms = text.parse::<f64>().ok().filter(|ms| ms.abs() <= MS_MAX as f64);
-    Ok(ms.with_context(|| format!("{text:?} is not a time in milliseconds"))?.floor() as Ms)
+    Ok(ms.with_context(|| format!("{text:?} is not a time in milliseconds"))?.ceil() as Ms)
 }
 
 fn operators(text: &str) -> Result<OperatorSet> {
