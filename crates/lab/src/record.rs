@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::{Hash, Interval, MeterId, OperatorSet};
 use serde::Serialize;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
@@ -151,6 +151,15 @@ pub struct Struck {
     /// For liars, how many messages from honest aggregators showed that a lie had reached them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lies_heard: Option<u64>,
+}
+
+/// Makes a folder for a record. An earlier record in it is removed, lest it pass for that of a run that fails.
+pub fn begin(folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    for name in ["outcomes.csv", "totals.jsonl", "included.csv", "summary.json"] {
+        let _ = fs::remove_file(folder.join(name));
+    }
+    Ok(())
 }
 
 /// Writes `outcomes.csv`, or a part of it.

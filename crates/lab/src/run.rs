@@ -9,7 +9,7 @@ use crate::provisions::Provisions;
 use crate::record::{self, Summary};
 use crate::scenario::{Fault, FaultKind, Scenario};
 use crate::testbed::{Setting, Testbed};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use gridsum_protocol::{OperatorSet, Slice};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -52,7 +52,7 @@ impl Run {
     pub async fn play(&self, folder: &Path, out: &Path) -> Result<Ending> {
         let started = unix_ms();
         let scenario = Scenario::load(folder, self.keys.threshold)?;
-        fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
+        record::begin(out)?;
         let state = self.state.as_deref().map(Cache::open).transpose()?;
         // Not in the system's temporary folder: that may be memory, where a sync costs nothing.
         let scratch =

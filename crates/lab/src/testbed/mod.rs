@@ -22,6 +22,7 @@ use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, OperatorSet, Slice, UnixMs};
 use process::Process;
 use proxy::{Link, Proxies};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
@@ -74,6 +75,9 @@ impl Testbed {
     /// Time zero is signed into the committee file, so it must be guessed before the nodes start. If they turn
     /// out to need longer, they are started afresh for a later one.
     pub async fn start(setting: &Setting, provisions: &Provisions, script: &Script) -> Result<Self> {
+        // Each proxied link takes several files, and the usual soft limit is 1,024.
+        let files = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files });
         let mut lead = Duration::from_millis(2500) + Duration::from_micros(5) * provisions.meters as u32;
         loop {
             let started = Instant::now();
