@@ -25,7 +25,7 @@ const UPLOAD_PATIENCE: Duration = Duration::from_secs(120);
 /// Receives parts until it is dropped.
 pub struct Gatherer {
     inbox: Arc<Inbox>,
-    _server: JoinSet<std::io::Result<()>>,
+    server: JoinSet<std::io::Result<()>>,
 }
 
 struct Inbox {
@@ -44,13 +44,16 @@ impl Gatherer {
         let inbox = Arc::new(Inbox { folder: folder.to_owned(), parts, received: watch::Sender::default() });
         let routes = axum::Router::new().route("/outcomes/{part}", axum::routing::put(receive));
         let mut server = JoinSet::new();
-        server.spawn(axum::serve(listener, routes.with_state(inbox.clone())).into_future());
-        Ok(Self { inbox, _server: server })
+        let mut received = inbox.received.subscribe();
+        let all_received = async move { drop(received.wait_for(|received| received.len() == parts).await) };
+        let serve = axum::serve(listener, routes.with_state(inbox.clone()));
+        server.spawn(serve.with_graceful_shutdown(all_received).into_future());
+        Ok(Self { inbox, server })
     }
 
-    /// Waits until every part has come.
-    pub async fn complete(&self) {
-        let _ = self.inbox.received.subscribe().wait_for(|received| received.len() == self.inbox.parts).await;
+    /// Waits until every part has come, and its sender has been told so.
+    pub async fn complete(&mut self) {
+        self.server.join_next().await;
     }
 
     /// The parts that have not come, counted from 1.

@@ -176,7 +176,7 @@ pub async fn observe(
     let mut complete =
         timeout(clock.until(deadline_ms), observer.complete(OperatorSet::default())).await.is_ok();
     let mut fleet = FleetFigures::default();
-    if let Some(gatherer) = gatherer {
+    if let Some(mut gatherer) = gatherer {
         if timeout(clock.until(deadline_ms) + UPLOADS, gatherer.complete()).await.is_err() {
             tracing::error!("parts {:?} never sent their outcomes", gatherer.missing());
             complete = false;
