@@ -20,6 +20,8 @@ impl Log {
         let filter = EnvFilter::try_new(&self.log).map_err(|error| anyhow::anyhow!("--log: {error}"))?;
         let format =
             tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_target(false);
+        // A failed write would be reported on standard error too, and that panics when the log's disk is full.
+        let format = format.log_internal_errors(false);
         if self.log_json {
             format.json().init();
         } else {

@@ -44,7 +44,9 @@ fn machines_that_share_no_disk_make_one_record() {
                 .gridsum(&format!("{} --zero-at {zero} --dir node-{index} --threads 2", prepare(index))),
         );
         let mut node = played.gridsum(&format!("node --config node-{index}/node.toml"));
-        Node(node.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+        // A node must also outlive a log that it cannot write.
+        let log = std::fs::File::options().write(true).open("/dev/full").map_or(Stdio::null(), Stdio::from);
+        Node(node.stdout(Stdio::null()).stderr(log).spawn().unwrap())
     };
     let _nodes: Vec<_> = (0..7).map(start).collect();
     std::thread::scope(|scope| {
