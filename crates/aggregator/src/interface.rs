@@ -29,8 +29,13 @@ pub enum Event {
     Examine(Hash),
     /// The engine has finalized a proposal, or has checked a peer's certificate.
     Decided(Decision),
-    /// These amendments are valid and on disk, so they may be proposed, first one first, and voted for.
-    Amendments(Vec<Hash>),
+    /// These amendments are on disk, and would continue the history as all earlier intervals left it.
+    Amendments {
+        /// The one to propose.
+        propose: Option<Hash>,
+        /// Those to vote for.
+        accept: Vec<Hash>,
+    },
 }
 
 /// Something to do.

@@ -38,4 +38,10 @@ impl List {
             Err(_) => Verdict::Late,
         }
     }
+
+    /// The same when the meter's district is not known, at the cost of searching each.
+    pub fn search(&self, meter: MeterId, id: &Hash) -> Verdict {
+        let mut verdicts = (0..self.districts.len()).map(|district| self.verdict(district, meter, id));
+        verdicts.find(|verdict| *verdict != Verdict::Late).unwrap_or(Verdict::Late)
+    }
 }

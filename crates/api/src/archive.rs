@@ -3,6 +3,7 @@
 use futures::stream::BoxStream;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::history::History;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Interval, Slice};
@@ -12,8 +13,13 @@ use std::sync::Arc;
 
 /// The public data that one worker holds. Methods that can fail may block, and are called only where that is safe.
 pub trait Archive: Send + Sync + 'static {
-    /// The committee in charge.
-    fn committee(&self) -> Arc<Committee>;
+    /// The amendments so far.
+    fn history(&self) -> Arc<History>;
+
+    /// The committee of the newest interval that is published.
+    fn committee(&self) -> Arc<Committee> {
+        self.history().charter().committee_at(self.latest().unwrap_or(0)).clone()
+    }
 
     /// The slice whose lists and stubs this worker holds.
     fn slice(&self) -> Slice;

@@ -1,13 +1,14 @@
-//! What belongs to no one interval: the committee file, rosters and evidence.
+//! What belongs to no one interval: committee files, amendments, rosters and evidence.
 
-use crate::Problem;
 use crate::service::Service;
+use crate::{Archive, Pieces, Problem};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
+use gridsum_protocol::charter::Handover;
 use gridsum_protocol::committee::CommitteeFile;
 use gridsum_protocol::evidence::{Accusation, Labelled};
-use gridsum_protocol::{Hash, Interval};
+use gridsum_protocol::{Hash, Interval, wire};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -20,6 +21,45 @@ const EVIDENCE_INTERVALS: Interval = 96;
 #[utoipa::path(get, path = "/v1/committee", tag = "signed", responses((status = OK, description = "The file.", body = CommitteeFile)))]
 pub async fn committee(State(service): State<Service>) -> Json<CommitteeFile> {
     Json(service.archive.committee().file().clone())
+}
+
+/// Proof that an epoch's committee took over
+///
+/// Verify it against the committee file of the epoch before. A 404 means that this worker knows of no such epoch.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}", tag = "signed",
+    params(("epoch" = u32, Path, description = "From 1.")),
+    responses((status = OK, description = "The committee file, and the old committee's signatures.", body = Handover)),
+)]
+pub async fn handover(
+    State(service): State<Service>,
+    Path(epoch): Path<u32>,
+) -> Result<Json<Handover>, Problem> {
+    let handover = service.archive.history().charter().handover(epoch).cloned();
+    handover
+        .map(Json)
+        .ok_or_else(|| Problem::not_found(format!("no committee has handed over to epoch {epoch}")))
+}
+
+/// Amendments that one interval adopted
+///
+/// Together, the adoptions are the history of the roster and the committee. `gridsum history` verifies them.
+#[utoipa::path(
+    get, path = "/v1/adoptions/{number}", tag = "audit",
+    params(("number" = u32, Path, description = "From 0.")),
+    responses((status = OK, description = "The adoption.", content_type = "application/octet-stream")),
+)]
+pub async fn adoption(State(service): State<Service>, Path(number): Path<u32>) -> Result<Response, Problem> {
+    let pieces = move |archive: &dyn Archive| {
+        let adoption = archive.history().adoptions().get(number as usize).cloned();
+        let adoption =
+            adoption.ok_or_else(|| Problem::not_found(format!("there is no adoption {number}")))?;
+        // One amendment at a time, since an adoption may hold millions of rows.
+        let start = wire::encode_versioned(&(&adoption.proof, adoption.amendments.len() as u32));
+        let amendments = adoption.amendments.clone().into_iter().map(|amendment| wire::encode(&amendment));
+        Ok(Box::new([start].into_iter().chain(amendments).map(Ok)) as Pieces)
+    };
+    service.download(pieces).await
 }
 
 /// A roster

@@ -43,6 +43,8 @@ pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> Router {
         .routes(routes!(lists::entries))
         .routes(routes!(lists::stubs))
         .routes(routes!(documents::committee))
+        .routes(routes!(documents::handover))
+        .routes(routes!(documents::adoption))
         .routes(routes!(documents::roster))
         .routes(routes!(documents::evidence))
         .with_state(Service::new(archive))

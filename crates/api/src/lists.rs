@@ -56,7 +56,11 @@ pub async fn inclusion(
     State(service): State<Service>,
     Path((interval, meter)): Path<(Which, MeterId)>,
 ) -> Result<Json<Inclusion>, Problem> {
-    let slice = service.archive.committee().slice_of(meter);
+    let committee = match interval {
+        Which::Interval(interval) => service.archive.history().charter().committee_at(interval).clone(),
+        Which::Latest => service.archive.committee(),
+    };
+    let slice = committee.slice_of(meter);
     if slice != service.archive.slice() {
         return Err(Problem::not_found(format!(
             "meter {meter} is served by each operator's worker {slice}; ask there"

@@ -2,7 +2,8 @@
 
 use crate::{Participant, files};
 use anyhow::{Context, ensure};
-use gridsum_protocol::committee::{Committee, Terms};
+use gridsum_protocol::Slice;
+use gridsum_protocol::committee::{Committee, CommitteeError, Terms};
 use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
 use std::path::{Path, PathBuf};
 
@@ -25,6 +26,24 @@ impl KeyFolder {
     /// The operator's signing key, which is the same in every epoch.
     pub fn identity(&self) -> anyhow::Result<SigningKey> {
         Ok(files::read_secrets(&self.key_file)?.signing)
+    }
+
+    /// What a node checks as it starts: that every key file is private, and that the operator has a place for
+    /// this worker in the first committee or in one that it has approved. Returns its identity.
+    pub fn check(&self, first: &Committee, slice: Slice) -> anyhow::Result<SigningKey> {
+        let own = files::read_secrets(&self.key_file)?;
+        self.list("key").try_for_each(|(_, path)| files::read_secrets(&path).map(drop))?;
+        let unusable = || format!("cannot use {}", self.key_file.display());
+        if !own.coalitions.is_empty() {
+            first.identify(&own).with_context(unusable)?;
+        }
+        let committees =
+            self.list("toml").filter_map(|(_, path)| read_committee(&path)).chain([first.clone()]);
+        let slices =
+            committees.filter(|c| c.operator_of(&own.signing.public()).is_some()).map(|c| c.slices()).max();
+        let slices = slices.ok_or(CommitteeError::Stranger).with_context(unusable)?;
+        ensure!(slice < slices, "the committee file lists no worker with this number ({slice})");
+        Ok(own.signing)
     }
 
     /// Starts a ceremony, or goes on with the one that is under way. A new operator gets its identity here.
@@ -73,13 +92,11 @@ impl KeyFolder {
         files::write_public(&path, committee.to_toml().as_bytes()).map(|()| path)
     }
 
-    /// The approved committee files of this epoch and later ones.
+    /// The approved committee files of this epoch and later ones, but only of the last two epochs that have any.
     pub fn approved(&self, from_epoch: u32) -> Vec<Committee> {
-        let read = |path| Committee::from_toml(&std::fs::read_to_string(path).ok()?).ok();
-        self.list("toml")
-            .filter(|(epoch, _)| *epoch >= from_epoch)
-            .filter_map(|(_, path)| read(path))
-            .collect()
+        let last = self.list("toml").map(|(epoch, _)| epoch).max().unwrap_or(0);
+        let recent = self.list("toml").filter(|(epoch, _)| *epoch >= from_epoch.max(last.saturating_sub(1)));
+        recent.filter_map(|(_, path)| read_committee(&path)).collect()
     }
 
     /// Erases the secrets of a committee whose time is over, of earlier ones, and of ceremonies for those
@@ -115,4 +132,8 @@ impl KeyFolder {
     fn folder(&self) -> &Path {
         self.key_file.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
     }
+}
+
+fn read_committee(path: &Path) -> Option<Committee> {
+    Committee::from_toml(&std::fs::read_to_string(path).ok()?).ok()
 }

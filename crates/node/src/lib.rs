@@ -4,6 +4,7 @@
 //!   same code runs on real sockets and disks, and in a deterministic simulation.
 //! - [`store`] is the disk, [`net`] the links to peers, and `engine` the BFT agreement.
 //! - `http` is the door for meters and the window for readers, and serves the `metrics`.
+//! - `usher` gives the worker its keys, roster and [`pads`] for each term, and erases them afterwards.
 //! - [`serve`] puts them together from a [`Config`].
 
 mod config;
@@ -14,9 +15,11 @@ mod http;
 mod metrics;
 pub mod net;
 pub mod pads;
+mod rosters;
 mod serve;
 pub mod store;
 mod tap;
+mod usher;
 pub mod worker;
 
 pub use config::{Config, Retention};

@@ -6,12 +6,14 @@
 use gridsum_aggregator::Seat;
 use gridsum_crypto::pad::Pad;
 use gridsum_protocol::lane::Slot;
+use gridsum_protocol::roster::Enrolment;
 use gridsum_protocol::{Hash, Operator, Slice, wire};
 use rayon::prelude::*;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Weak;
 use zeroize::Zeroizing;
 
 const BLOCK_METERS: usize = 4096;
@@ -82,11 +84,19 @@ impl Cache {
         slots.is_empty()
     }
 
-    /// Derives every pad that the seat lacks, on the current thread pool, and writes the cache.
-    pub(crate) fn rebuild(&self, data_dir: &Path, seat: &Seat) -> io::Result<()> {
-        let slots = 0..seat.roll.meters().len() as Slot;
-        slots.clone().into_par_iter().for_each(|slot| seat.warm(slot));
-        self.write(data_dir, slots.map(|slot| seat.keyring.get(slot).unwrap_or_default()))
+    /// Derives every pad that the seat lacks, on the current thread pool, and writes the cache. Gives up, and
+    /// returns `false`, if the seat is left meanwhile.
+    pub(crate) fn rebuild(&self, data_dir: &Path, seat: &Weak<Seat>) -> io::Result<bool> {
+        let meters = seat.upgrade().map_or(0, |seat| seat.roll.meters().len());
+        for start in (0..meters).step_by(BLOCK_METERS) {
+            let Some(seat) = seat.upgrade() else { break };
+            (start..meters.min(start + BLOCK_METERS))
+                .into_par_iter()
+                .for_each(|slot| seat.warm(slot as Slot));
+        }
+        let Some(seat) = seat.upgrade() else { return Ok(false) };
+        self.write(data_dir, (0..meters).map(|slot| seat.keyring.get(slot as Slot).unwrap_or_default()))?;
+        Ok(true)
     }
 
     fn read_block(&self, file: &mut impl io::Read, index: u32) -> Option<Vec<Vec<Pad>>> {
@@ -102,4 +112,26 @@ impl Cache {
     fn digest(&self) -> Hash {
         wire::digest("gridsum/1 pad cache", self)
     }
+}
+
+/// Copies the pads of the meters whose exchange keys two seats of one epoch have in common. Returns how many.
+pub(crate) fn carry_over(old: &Seat, new: &Seat) -> usize {
+    if old.committee.keyset() != new.committee.keyset() {
+        return 0;
+    }
+    let carry = |(meter, slot): (&Enrolment, Slot)| {
+        let was = old.roll.slot(meter.meter)?;
+        let pads = old.keyring.get(was)?;
+        (old.roll.meters()[was as usize].exchange_key == meter.exchange_key)
+            .then(|| new.keyring.restore(slot, pads.into()))
+    };
+    new.roll.meters().iter().zip(0..).filter_map(carry).count()
+}
+
+/// Erases every other cache in a data folder, and every other draft.
+pub(crate) fn erase_except(data_dir: &Path, in_use: &[Cache]) -> anyhow::Result<()> {
+    let paths = data_dir.join("pads").read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    paths
+        .filter(|path| in_use.iter().all(|cache| cache.path(data_dir) != path.with_extension("")))
+        .try_for_each(|path| gridsum_ceremony::files::erase(&path))
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 /// Sees everything that crosses the boundary. By default it changes nothing.
 pub trait Tap: Send + Sync + 'static {
-    /// Called once at the start, with the worker's seat and the means to send peers anything at any time.
+    /// Called with each seat that the worker takes, and the means to send peers anything at any time.
     fn attach(&self, _seat: &Arc<Seat>, _transport: Arc<dyn crate::net::Transport>) {}
 
     /// How far ahead the worker's clock is.

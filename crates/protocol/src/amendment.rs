@@ -78,7 +78,8 @@ impl Amendment {
         }
     }
 
-    pub(crate) fn check_signature(&self, newest: &Committee) -> Result<(), AmendmentError> {
+    /// Checks only that the utility signed it.
+    pub fn check_signature(&self, newest: &Committee) -> Result<(), AmendmentError> {
         let signed = newest.terms().utility.verify(&self.digest, &self.signature);
         if signed { Ok(()) } else { Err(AmendmentError::Unsigned) }
     }

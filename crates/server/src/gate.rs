@@ -68,7 +68,9 @@ impl Gate {
 /// Probes, pages and a browser's preflight hold no data, and every meter needs the committee files.
 fn is_always_open<B>(request: &Request<B>) -> bool {
     let path = request.uri().path();
-    request.method() == Method::OPTIONS || !path.starts_with("/v1/") || path.starts_with("/v1/committee")
+    request.method() == Method::OPTIONS
+        || !path.starts_with("/v1/")
+        || ["/v1/committee", "/v1/epochs/"].iter().any(|open| path.starts_with(open))
 }
 
 /// The accounts of the addresses that have connected lately.

@@ -138,7 +138,7 @@ impl Host {
     fn start(self: &Arc<Self>, cold: bool) -> (Arc<Process>, Handle<()>) {
         let peer = self.plan.hosts[self.index];
         let parts = Parts {
-            seat: if cold { self.stock.cold_seat(peer) } else { self.stock.seat(peer) },
+            post: if cold { self.stock.cold_seat(peer) } else { self.stock.seat(peer) }.into(),
             transport: Arc::new(Port { network: self.network.clone(), host: self.index }),
             cores: Cores::inline(),
             tuning: self.plan.tuning,

@@ -14,7 +14,9 @@ use std::collections::BTreeMap;
 pub(super) struct Vote {
     pub started: bool,
     pub decision: Option<Decision>,
+    /// The amendments to vote for, and the one to propose.
     pub amendments: Vec<Hash>,
+    pub motion: Option<Hash>,
     /// The seals of the followed lanes and of the proposals.
     reaches: BTreeMap<Head, Reach>,
     /// Proposals on disk, each with the heads of its seals.
@@ -82,7 +84,7 @@ impl Round {
 
     pub(super) fn lead(&mut self) {
         let Some(seals) = self.choose_seals() else { return };
-        let amendment = self.vote.amendments.first().copied().filter(|_| self.scope.slice == 0);
+        let amendment = self.vote.motion.filter(|_| self.scope.slice == 0);
         let proposal = Proposal { seals, amendment };
         let digest = proposal.digest(&self.scope);
         self.record(Record::Proposed(proposal.clone()));

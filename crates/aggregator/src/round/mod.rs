@@ -149,7 +149,9 @@ impl Round {
             Event::Lead => self.lead(),
             Event::Examine(digest) => self.examine(digest),
             Event::Decided(decision) => self.decide(decision),
-            Event::Amendments(amendments) => self.vote.amendments = amendments,
+            Event::Amendments { propose, accept } => {
+                (self.vote.motion, self.vote.amendments) = (propose, accept)
+            }
         }
         self.advance_close();
         self.advance_vote();

@@ -8,6 +8,7 @@ use futures::stream::{self, BoxStream};
 use gridsum_api::{Archive, List, Missing, Pieces};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::history::History;
 use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::Rehearsal;
@@ -97,8 +98,8 @@ impl Shelf {
 }
 
 impl Archive for Shelf {
-    fn committee(&self) -> Arc<Committee> {
-        self.committee.clone()
+    fn history(&self) -> Arc<History> {
+        Arc::new(History::new(self.committee.clone()))
     }
 
     fn slice(&self) -> Slice {

@@ -32,8 +32,9 @@ struct Snapshot(Registry);
 
 impl Snapshot {
     fn add_rounds(&self, node: &Node, status: &Status) {
-        let seat = node.worker.seat(status.next);
-        let overdue_ms = status.now_ms.saturating_sub(seat.committee.schedule().cutoff(status.next));
+        let (committee, seat) = (node.worker.committee_at(status.next), node.worker.seat(status.next));
+        let meters = seat.map_or(0, |seat| seat.roll.meters().len());
+        let overdue_ms = status.now_ms.saturating_sub(committee.schedule().cutoff(status.next));
         let backlog: usize = node.worker.progress().values().map(|progress| progress.backlog).sum();
         let undecided = status.intervals.iter().filter(|open| !open.published).count();
         self.gauge("ready", "Whether the worker can save readings.", status.trouble.is_none().into());
@@ -41,8 +42,13 @@ impl Snapshot {
         self.gauge("overdue_seconds", "Time since that interval's cutoff, or 0.", overdue_ms as f64 / 1e3);
         self.gauge("undecided_intervals", "Intervals that are open and unpublished.", undecided as f64);
         self.gauge("backlog_reports", "Reports that have arrived and are not yet judged.", backlog as f64);
-        self.gauge("enrolled_meters", "Meters that this worker serves.", seat.roll.meters().len() as f64);
-        self.gauge("quorum_operators", "How many operators a total needs.", seat.threshold().quorum() as f64);
+        self.gauge("enrolled_meters", "Meters that this worker serves.", meters as f64);
+        self.gauge(
+            "quorum_operators",
+            "How many operators a total needs.",
+            committee.threshold().quorum() as f64,
+        );
+        self.gauge("epoch", "The epoch of the first unpublished interval.", committee.terms().epoch.into());
     }
 
     fn add_peers(&self, node: &Node, status: &Status) {

@@ -4,8 +4,8 @@ use super::Node;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use gridsum_api::{Archive, List, Missing, Pieces};
-use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::history::History;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Interval, Slice, wire};
@@ -18,12 +18,12 @@ use tokio::runtime::Handle;
 const FILE_PIECE_BYTES: u64 = 256 << 10;
 
 impl Archive for Node {
-    fn committee(&self) -> Arc<Committee> {
-        Arc::new(self.worker.seat(self.latest().unwrap_or(0)).committee.clone())
+    fn history(&self) -> Arc<History> {
+        self.worker.standing().history
     }
 
     fn slice(&self) -> Slice {
-        self.worker.seat(0).me.slice
+        self.worker.slice()
     }
 
     fn latest(&self) -> Option<Interval> {
@@ -45,10 +45,7 @@ impl Archive for Node {
     }
 
     fn roster(&self, digest: &Hash) -> Result<Pieces, Missing> {
-        if *digest != self.worker.seat(0).roll.roster() {
-            return Err(Missing::Absent);
-        }
-        let file = File::open(&self.roster_file)?;
+        let file = File::open(self.rosters.find(digest).ok_or(Missing::Absent)?)?;
         Ok(Box::new(std::iter::from_fn(move || {
             let mut piece = Vec::new();
             let length = (&file).take(FILE_PIECE_BYTES).read_to_end(&mut piece);

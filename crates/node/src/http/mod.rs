@@ -1,6 +1,7 @@
 //! The HTTP API: the door for reports and the probes. What anyone may read is served by `gridsum_api`.
 
 mod admin;
+mod amendments;
 mod archive;
 mod door;
 mod listeners;
@@ -8,6 +9,7 @@ mod listeners;
 pub(crate) use listeners::Listeners;
 
 use crate::Config;
+use crate::rosters::Rosters;
 use crate::worker::Worker;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -25,7 +27,7 @@ use utoipa_axum::routes;
 /// What the handlers share.
 pub(crate) struct Node {
     worker: Arc<Worker<Context>>,
-    roster_file: PathBuf,
+    rosters: Rosters,
     pads_ready: Arc<AtomicBool>,
     data_dir: PathBuf,
     callers: Arc<Counts>,
@@ -38,8 +40,8 @@ impl Node {
         pads_ready: Arc<AtomicBool>,
         listeners: &Listeners,
     ) -> Arc<Self> {
-        let (roster_file, data_dir) = (config.roster.clone(), config.data_dir.clone());
-        Arc::new(Self { worker, roster_file, pads_ready, data_dir, callers: listeners.callers() })
+        let (rosters, data_dir) = (Rosters::new(config, &worker.committee_at(0)), config.data_dir.clone());
+        Arc::new(Self { worker, rosters, pads_ready, data_dir, callers: listeners.callers() })
     }
 
     fn status(&self) -> Status {
@@ -52,7 +54,10 @@ impl Node {
 }
 
 fn router(node: Arc<Node>) -> Router {
-    let own = probes().layer(gridsum_api::any_origin()).routes(routes!(door::upload));
+    let own = probes()
+        .layer(gridsum_api::any_origin())
+        .routes(routes!(door::upload))
+        .routes(routes!(amendments::submit));
     gridsum_api::router(node.clone(), own.with_state(node))
 }
 

@@ -30,17 +30,14 @@ pub(crate) struct Links {
     receiver: lookup::Receiver<ed25519::PublicKey>,
     network: Handle<()>,
     /// The network stops if this is dropped.
-    _directory: lookup::Oracle<ed25519::PublicKey>,
+    directory: lookup::Oracle<ed25519::PublicKey>,
+    /// Counts the sets of peers that the directory has been given.
+    editions: u64,
 }
 
 impl Links {
-    /// Listens for the given peers and dials them, each at its `host:port`. Nobody else gets in.
-    pub fn open(
-        context: Context,
-        key: &SigningKey,
-        listen: SocketAddr,
-        peers: &[(PublicKey, String)],
-    ) -> anyhow::Result<Self> {
+    /// Listens, for nobody so far.
+    pub fn open(context: Context, key: &SigningKey, listen: SocketAddr) -> anyhow::Result<Self> {
         // The network only panics, and later, if its port is taken.
         drop(
             std::net::TcpListener::bind(listen)
@@ -66,30 +63,34 @@ impl Links {
                 handshake,
                 b"gridsum/1 links",
                 listen,
-                NZUsize!(2 * (WORKERS_MAX + 10)),
+                NZUsize!(2 * (WORKERS_MAX + 50)),
                 MESSAGE_BYTES_MAX as u32,
                 NZUsize!(256),
             )
         };
-        let (mut network, mut directory) = lookup::Network::new(context, config);
-        let entry = |(key, address): &(PublicKey, String)| {
-            let key = public_key(key).context("a link key in the committee file is unusable")?;
-            anyhow::Ok((
-                key,
-                parse_address(address)
-                    .with_context(|| format!("peer address {address:?} is not host:port"))?,
-            ))
-        };
-        directory
-            .track(0, Map::from_iter_dedup(peers.iter().map(entry).collect::<anyhow::Result<Vec<_>>>()?));
+        let (mut network, directory) = lookup::Network::new(context, config);
         let (sender, receiver) =
             network.register(0, Quota::per_second(NZU32!(4000)).allow_burst(NZU32!(256)));
         Ok(Self {
             transport: Arc::new(Sender(Mutex::new(sender))),
             receiver,
             network: network.start(),
-            _directory: directory,
+            directory,
+            editions: 0,
         })
+    }
+
+    /// Listens for these peers and dials them, each at its `host:port`. Any other is cut off and kept out.
+    pub fn admit<'a>(&mut self, peers: impl Iterator<Item = (&'a PublicKey, &'a String)>) {
+        let entry = |(key, address): (_, &String)| {
+            let parsed = parse_address(address).or_else(|| {
+                tracing::error!(address, "a peer's address is not host:port, so it will have to dial us");
+                parse_address("0.0.0.0:0")
+            });
+            public_key(key).zip(parsed)
+        };
+        self.directory.track(self.editions, Map::from_iter_dedup(peers.filter_map(entry)));
+        self.editions += 1;
     }
 
     /// The next message from any peer, or `None` if the network has failed.

@@ -10,9 +10,10 @@ use crate::metrics::Metrics;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_aggregator::message::{MESSAGE_BYTES_MAX, Message};
+use gridsum_protocol::amendment::Amendment;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Interval, wire};
+use gridsum_protocol::{Hash, Interval, wire};
 use std::sync::Arc;
 
 /// Carries bytes to workers, named by their link keys. It authenticates and encrypts, and may lose anything.
@@ -30,6 +31,8 @@ pub enum Envelope {
     Engine(Interval, EngineChannel, Bytes),
     /// About intervals that are over.
     Archive(ArchiveMessage),
+    /// About changes to the roster and the committee.
+    Amendment(AmendmentMessage),
 }
 
 impl Envelope {
@@ -51,6 +54,8 @@ impl Envelope {
             Self::Archive(ArchiveMessage::Holdings { .. } | ArchiveMessage::ListPiece { .. }) => 100,
             Self::Archive(ArchiveMessage::WantTotals(_) | ArchiveMessage::Totals(_)) => 1_000,
             Self::Archive(ArchiveMessage::WantList { .. }) => 5_000,
+            Self::Amendment(AmendmentMessage::Waiting { .. }) => 500,
+            Self::Amendment(AmendmentMessage::Want(_) | AmendmentMessage::Amendment(_)) => 10_000,
         }
     }
 
@@ -103,6 +108,22 @@ pub enum ArchiveMessage {
         /// The entries.
         entries: Vec<gridsum_protocol::list::Listed>,
     },
+}
+
+/// How amendments spread before they are adopted, and reach a worker that missed them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AmendmentMessage {
+    /// What waits at the sender.
+    Waiting {
+        /// The end of its history.
+        after: Hash,
+        /// In order, each with whether the sender would vote for it.
+        amendments: Vec<(Hash, bool)>,
+    },
+    /// Asks for an amendment.
+    Want(Hash),
+    /// The reply.
+    Amendment(Arc<Amendment>),
 }
 
 /// The way out to peers.

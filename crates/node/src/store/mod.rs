@@ -7,12 +7,14 @@
 
 mod archive;
 mod ledger;
+mod register;
 mod shelf;
 mod spool;
 
 pub use archive::{Archive, Held};
 pub use ledger::records;
 pub(crate) use ledger::{Ledger, Line};
+pub(crate) use register::Register;
 pub(crate) use spool::{Extent, Spool};
 
 use commonware_runtime::Storage;

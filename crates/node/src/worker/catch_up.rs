@@ -3,7 +3,7 @@
 //! Totals carry a quorum's signatures and name their lists, so any one peer can supply either. A worker that
 //! missed an interval never needs its shares.
 
-use super::{Contact, Worker, neighbours};
+use super::{Contact, Worker};
 use crate::Runtime;
 use crate::net::{ArchiveMessage, Envelope};
 use crate::store::Held;
@@ -77,10 +77,7 @@ impl<E: Runtime> CatchUp<E> {
             others: held.others.into_iter().rev().take(HOLDINGS_MAX).collect(),
             now_ms: self.worker.now(),
         };
-        self.worker.outbox.send(
-            neighbours(&self.worker.seat).map(|(_, worker)| worker.link_key),
-            &Envelope::Archive(holdings),
-        );
+        self.worker.outbox.send(self.worker.peer_keys(), &Envelope::Archive(holdings));
     }
 
     async fn receive(&mut self, from: PublicKey, message: ArchiveMessage) {
@@ -101,7 +98,7 @@ impl<E: Runtime> CatchUp<E> {
             ArchiveMessage::Totals(totals) => {
                 let interval = totals.interval();
                 if !self.worker.archive.is_published(interval)
-                    && totals.verify(&self.worker.seat(interval).committee).is_ok()
+                    && totals.verify(&self.worker.committee_at(interval)).is_ok()
                 {
                     tracing::info!(interval, "took the totals from a peer");
                     self.worker.archive.add_totals(totals);
@@ -138,7 +135,7 @@ impl<E: Runtime> CatchUp<E> {
         for interval in claimed.filter(|interval| !mine.contains(*interval)).take(TOTALS_WINDOW) {
             let askees = self.asked.keys().filter(|(asked, _)| *asked == interval).count();
             let busy = self.asked.keys().filter(|(_, peer)| *peer == from).count() >= TOTALS_WINDOW;
-            if askees < self.worker.seat.threshold().witnesses()
+            if askees < self.worker.committee_at(interval).threshold().witnesses()
                 && !busy
                 && !self.asked.contains_key(&(interval, from))
             {
@@ -154,8 +151,12 @@ impl<E: Runtime> CatchUp<E> {
         self.download.take_if(|download| now.abs_diff(download.asked_ms) >= 2 * RETRY_MS);
         let held = worker.archive.held().borrow().clone();
         let kept = (worker.archive.lists_floor(&worker.retention)..held.below).chain(held.others);
+        let served = |interval| worker.place_in(&worker.committee_at(interval)).is_some();
         let due = |interval| (interval, self.listless.get(&interval).copied().unwrap_or(now + OWN_LIST_MS));
-        self.listless = kept.filter(|interval| !worker.archive.has_list(*interval)).map(due).collect();
+        self.listless = kept
+            .filter(|interval| !worker.archive.has_list(*interval) && served(*interval))
+            .map(due)
+            .collect();
         let next = self
             .listless
             .iter_mut()
@@ -164,15 +165,10 @@ impl<E: Runtime> CatchUp<E> {
         let Some((&interval, due)) = next.filter(|_| self.download.is_none()) else { return };
         *due = now + RETRY_MS;
 
-        let contacts = worker.contacts();
-        let holders: Vec<_> = neighbours(&worker.seat)
-            .filter(|(peer, _)| {
-                peer.slice == worker.seat.me.slice
-                    && contacts.get(peer).is_some_and(|contact| contact.held.contains(interval))
-            })
-            .collect();
+        let mut holders = worker.contacts(interval);
+        holders.retain(|(peer, _, contact)| peer.slice == worker.slice() && contact.held.contains(interval));
         self.attempts += 1;
-        let holder = self.attempts.checked_rem(holders.len()).map(|index| holders[index].1.link_key);
+        let holder = self.attempts.checked_rem(holders.len()).map(|index| holders[index].1);
         if let (Some(from), Some(totals)) = (holder, worker.archive.totals(interval).await) {
             self.continue_download(Download { totals, from, entries: Vec::new(), asked_ms: now });
         }
@@ -193,7 +189,7 @@ impl<E: Runtime> CatchUp<E> {
         for count in download.counts(&self.worker) {
             list.push(rest.split_off(..count).unwrap_or_default().to_vec());
         }
-        if list.matches(&download.totals, self.worker.seat.me.slice) {
+        if list.matches(&download.totals, self.worker.slice()) {
             tracing::info!(interval, "took the list from a peer");
             self.worker.archive.add_list(interval, Arc::new(list));
         }
@@ -207,7 +203,7 @@ impl<E: Runtime> CatchUp<E> {
 impl Download {
     /// How many entries each district has in this worker's slice.
     fn counts<E: Runtime>(&self, worker: &Worker<E>) -> impl Iterator<Item = usize> {
-        let slice = usize::from(worker.seat.me.slice);
+        let slice = usize::from(worker.slice());
         self.totals
             .districts()
             .iter()

@@ -7,6 +7,7 @@ use futures::FutureExt;
 use gridsum_protocol::{Interval, UnixMs};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 const PERIOD: Duration = Duration::from_millis(200);
@@ -30,14 +31,15 @@ struct Open {
     published_ms: Option<UnixMs>,
 }
 
-pub(super) async fn run<E: Runtime>(context: E, worker: Arc<Worker<E>>) {
-    let doubtful = worker.seat.committee.schedule().last_opened(worker.now());
-    let unfinished = worker.archive.unfinished().await.into_iter().map(|interval| (interval, 0)).collect();
+pub(super) async fn run<E: Runtime>(context: E, worker: Arc<Worker<E>>, unfinished: Vec<Interval>) {
+    let doubtful = worker.tenure.schedule.last_opened(worker.now());
+    let unfinished = unfinished.into_iter().map(|interval| (interval, 0)).collect();
     let mut clerk = Clerk { context, worker, doubtful, open: BTreeMap::new(), unfinished };
     loop {
         clerk.reap();
         clerk.open_due();
         clerk.retire().await;
+        clerk.note_oldest();
         clerk.context.sleep(PERIOD).await;
     }
 }
@@ -71,27 +73,37 @@ impl<E: Runtime> Clerk<E> {
 
     fn open_due(&mut self) {
         let (worker, now) = (self.worker.clone(), self.worker.now());
-        let terms = worker.seat.committee.terms();
         let held = worker.archive.held().borrow().clone();
-        let contacts = worker.contacts();
         // What an honest peer has published needs no round, only fetching.
         let is_over = |interval| {
-            let claims = contacts.values().filter(|contact| contact.held.contains(interval)).count();
-            held.contains(interval) || claims >= worker.seat.threshold().witnesses()
+            let claims = worker
+                .contacts(interval)
+                .iter()
+                .filter(|(.., contact)| contact.held.contains(interval))
+                .count();
+            held.contains(interval) || claims >= worker.committee_at(interval).threshold().witnesses()
         };
-        let end = terms.schedule.last_opened(now).map_or(0, |last| last + 1);
-        let window = held.below..end.min(held.below.saturating_add(terms.notice_intervals));
+        let end = worker.tenure.schedule.last_opened(now).map_or(0, |last| last + 1);
+        let window = held.below..end.min(worker.standing().horizon());
+        self.unfinished.retain(|interval, _| !is_of_ended_epoch(&worker, *interval));
         let fresh = window.filter(|interval| !is_over(*interval) && !self.unfinished.contains_key(interval));
         let resumed = self.unfinished.iter().filter(|(_, due)| **due <= now).map(|(interval, _)| *interval);
         for interval in
             fresh.chain(resumed).filter(|interval| !self.open.contains_key(interval)).collect::<BTreeSet<_>>()
         {
+            let Some(seat) = worker.seat(interval) else { continue };
             let restarted = self.unfinished.remove(&interval).is_some() || Some(interval) <= self.doubtful;
             let context = self.context.child("round").with_attribute("interval", interval);
-            let (round, task) = driver::spawn(context, worker.clone(), interval, restarted);
+            let (round, task) = driver::spawn(context, worker.clone(), seat, interval, restarted);
             worker.rounds.write().insert(interval, round);
             self.open.insert(interval, Open { task, published_ms: None });
         }
+    }
+
+    fn note_oldest(&self) {
+        let oldest = self.open.keys().chain(self.unfinished.keys()).copied();
+        let oldest = oldest.fold(self.worker.standing().settled, Interval::min);
+        self.worker.tenure.oldest_live.store(oldest, Ordering::Relaxed);
     }
 
     async fn retire(&mut self) {
@@ -99,7 +111,9 @@ impl<E: Runtime> Clerk<E> {
         let finished = self.open.extract_if(.., |&interval, open| {
             let lingered = worker.archive.is_published(interval)
                 && now.abs_diff(*open.published_ms.get_or_insert(now)) >= LINGER_MS;
-            worker.is_pruned(interval) || (lingered && worker.archive.is_saved(interval))
+            // A list that is slow to come does not keep an old epoch's secrets alive.
+            let needless = worker.archive.is_saved(interval) || is_of_ended_epoch(worker, interval);
+            worker.is_pruned(interval) || (lingered && needless)
         });
         for (interval, open) in finished.collect::<Vec<_>>() {
             worker.rounds.write().remove(&interval);
@@ -110,4 +124,9 @@ impl<E: Runtime> Clerk<E> {
             }
         }
     }
+}
+
+/// Whether every interval of this one's epoch is published.
+fn is_of_ended_epoch<E: Runtime>(worker: &Worker<E>, interval: Interval) -> bool {
+    worker.committee_at(interval).terms().epoch < worker.committee_at(worker.standing().settled).terms().epoch
 }

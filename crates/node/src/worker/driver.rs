@@ -8,7 +8,7 @@ use crate::engine::{Command, Engine};
 use crate::metrics::Stopwatch;
 use crate::store::{Ledger, Line, Spool};
 use commonware_runtime::Handle;
-use gridsum_aggregator::{Action, Event, Progress, Round, Source, Ticket};
+use gridsum_aggregator::{Action, Event, Progress, Round, Seat, Source, Ticket};
 use gridsum_protocol::Interval;
 use gridsum_protocol::upload::Upload;
 use parking_lot::Mutex;
@@ -25,6 +25,7 @@ const TURNS_UNWRITTEN_MAX: usize = 256;
 /// The ways in to an open round.
 #[derive(Clone)]
 pub(super) struct RoundHandle {
+    pub seat: Arc<Seat>,
     pub events: mpsc::Sender<Event>,
     /// Apart from the other events, which must not queue behind a burst.
     pub uploads: mpsc::Sender<Submission>,
@@ -42,16 +43,16 @@ pub(super) struct Submission {
 pub(super) fn spawn<E: Runtime>(
     context: E,
     worker: Arc<Worker<E>>,
+    seat: Arc<Seat>,
     interval: Interval,
     restarted: bool,
 ) -> (RoundHandle, Handle<anyhow::Result<()>>) {
     let (events, incoming) = mpsc::channel(256);
     let (uploads, submissions) = mpsc::channel(1024);
     let (engine, commands) = mpsc::channel(256);
-    let handle = RoundHandle { events, uploads, engine, progress: Arc::default() };
+    let handle = RoundHandle { seat: seat.clone(), events, uploads, engine, progress: Arc::default() };
     let own = handle.clone();
     let task = context.dedicated().spawn(async move |mut context| {
-        let seat = worker.seat(interval);
         let restarted = worker.archive.begin(interval).await? || restarted;
         let mut round = Round::new(seat.clone(), interval, restarted, worker.tuning, &mut context);
         let spool = worker.archive.spool(interval).await?;
@@ -62,7 +63,7 @@ pub(super) fn spawn<E: Runtime>(
         .await?;
 
         let (turns, unwritten) = mpsc::channel(TURNS_UNWRITTEN_MAX);
-        let writer = Writer::new(worker.clone(), interval, spool.clone(), own.engine.clone());
+        let writer = Writer::new(worker.clone(), seat.clone(), interval, spool.clone(), own.engine.clone());
         let writer = context.child("writer").spawn(|_| writer.run(ledger, unwritten));
         let (outbox, events) = (worker.outbox.clone(), own.events.clone());
         let engine = context.child("engine").spawn(async move |context| {
@@ -189,7 +190,7 @@ impl<E: Runtime> Driver<E> {
         let metrics = self.worker.metrics();
         metrics.note_counters(&before.as_ref().map(|before| before.counters).unwrap_or_default(), &counters);
         if before.is_none_or(|before| before.phase != phase) {
-            let cutoff = self.worker.seat(self.interval).committee.schedule().cutoff(self.interval);
+            let cutoff = self.worker.tenure.schedule.cutoff(self.interval);
             let after_cutoff_ms = self.worker.now() as i64 - cutoff as i64;
             self.stopwatch.enter(phase, after_cutoff_ms, metrics);
             tracing::info!(

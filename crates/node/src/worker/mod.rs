@@ -2,16 +2,22 @@
 //!
 //! The `clerk` opens a round for each interval and retires it once its totals are safe. A `driver` feeds each
 //! round its events and runs its jobs, and a `writer` carries out its actions behind the disk. `catch_up`
-//! fetches what was published while this worker was away.
+//! fetches what was published while this worker was away. The `registrar` follows amendments, and `tenure` says
+//! what they make of this worker.
 
 mod catch_up;
 mod clerk;
+mod docket;
 mod driver;
+mod registrar;
 mod reply;
 mod status;
+mod tenure;
 mod writer;
 
+pub use registrar::SubmitError;
 pub use reply::Reply;
+pub use tenure::{Post, Standing, neighbours};
 
 use crate::engine::Command;
 use crate::metrics::Metrics;
@@ -20,16 +26,21 @@ use crate::store::{Archive, StoreError};
 use crate::{Cores, Retention, Runtime, Tap};
 use commonware_runtime::Handle;
 use driver::{RoundHandle, Submission};
-use gridsum_aggregator::{Event, List, Peer, Progress, Seat, Source, Tuning};
+use gridsum_aggregator::{Event, List, Peer, Progress, Source, Tuning};
+use gridsum_protocol::amendment::Amendment;
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::report::Report;
 use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, UnixMs};
 use parking_lot::{Mutex, RwLock};
+use registrar::{Errand, Registrar};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::UNIX_EPOCH;
-use tokio::sync::mpsc;
+use tenure::Tenure;
+use tokio::sync::{mpsc, oneshot};
 
 /// A peer that has been silent this long is taken to be down. Idle peers speak twice a second.
 const SILENCE_MS: u64 = 3_000;
@@ -39,7 +50,7 @@ const ENGINE_MESSAGE_BYTES_MAX: usize = 16 << 10;
 /// What a worker is made from.
 pub struct Parts {
     /// Who it is.
-    pub seat: Arc<Seat>,
+    pub post: Post,
     /// Its links.
     pub transport: Arc<dyn Transport>,
     /// Its threads.
@@ -55,7 +66,7 @@ pub struct Parts {
 /// A running worker, shared by its tasks and its HTTP handlers.
 pub struct Worker<E: Runtime> {
     context: E,
-    seat: Arc<Seat>,
+    tenure: Tenure,
     outbox: Outbox,
     cores: Cores,
     tuning: Tuning,
@@ -63,6 +74,7 @@ pub struct Worker<E: Runtime> {
     archive: Archive<E>,
     rounds: RwLock<BTreeMap<Interval, RoundHandle>>,
     catch_up: mpsc::Sender<(PublicKey, ArchiveMessage)>,
+    registrar: mpsc::Sender<Errand>,
     contacts: Mutex<BTreeMap<PublicKey, Contact>>,
     /// The last failure to write, until writing works again.
     trouble: Mutex<Option<String>>,
@@ -82,32 +94,41 @@ pub struct Contact {
 impl<E: Runtime> Worker<E> {
     /// Opens the disk and starts the worker's tasks. The handle ends only if one of them fails.
     pub async fn start(context: E, parts: Parts) -> Result<(Arc<Self>, Handle<()>), StoreError> {
-        let Parts { seat, transport, cores, tuning, retention, tap } = parts;
-        tap.attach(&seat, transport.clone());
+        let Parts { post, transport, cores, tuning, retention, tap } = parts;
+        post.seat.iter().for_each(|seat| tap.attach(seat, transport.clone()));
+        let (registrar, errands) = mpsc::channel(64);
         let (catch_up, messages) = mpsc::channel(64);
         let worker = Arc::new(Self {
             archive: Archive::open(context.child("archive")).await?,
             context: context.child("shared"),
-            seat,
+            tenure: Tenure::new(post),
             outbox: Outbox { transport, tap, metrics: Arc::new(Metrics::new()) },
             cores,
             tuning,
             retention,
             rounds: RwLock::default(),
             catch_up,
+            registrar,
             contacts: Mutex::default(),
             trouble: Mutex::default(),
         });
+        let registrar = Registrar::open(context.child("register"), worker.clone()).await?;
+        let unfinished = worker.archive.unfinished().await;
+        let oldest_live = unfinished.iter().copied().fold(worker.standing().settled, Interval::min);
+        worker.tenure.oldest_live.store(oldest_live, Ordering::Relaxed);
+        worker.relink();
         let (for_clerk, for_catch_up, for_archive) = (worker.clone(), worker.clone(), worker.clone());
         let task = context.spawn(async move |context| {
-            let clerk = context.child("clerk").spawn(|context| clerk::run(context, for_clerk));
+            let clerk = context.child("clerk").spawn(|context| clerk::run(context, for_clerk, unfinished));
             let catch_up =
                 context.child("catch_up").spawn(|context| catch_up::run(context, for_catch_up, messages));
             let archivist = context
                 .child("archivist")
                 .dedicated()
                 .spawn(|context| clerk::keep_archive(context, for_archive));
-            let _ = futures::future::select_all([clerk, catch_up, archivist]).await;
+            let registrar =
+                context.child("registrar").dedicated().spawn(|context| registrar.run(context, errands));
+            let _ = futures::future::select_all([clerk, catch_up, archivist, registrar]).await;
         });
         Ok((worker, task))
     }
@@ -115,15 +136,20 @@ impl<E: Runtime> Worker<E> {
     /// Takes an upload, waiting only for room in the round's queue. The answers follow through the reply.
     pub async fn upload(&self, source: Source, mut upload: Upload) -> Reply<E> {
         let interval = upload.interval;
-        let seat = self.seat(interval);
-        let (answers, reply) =
-            Reply::new(self.context.child("reply"), seat.clone(), self.outbox.metrics.clone(), &upload);
+        let committee = self.committee_at(interval);
+        let (answers, reply) = Reply::new(
+            self.context.child("reply"),
+            committee.fingerprint(),
+            self.tenure.key.clone(),
+            self.outbox.metrics.clone(),
+            &upload,
+        );
         let _ = answers.send(self.outbox.tap.upload(&mut upload));
         let round = self.rounds.read().get(&interval).map(|round| round.uploads.clone());
         let counted =
             round.is_none() || (self.archive.is_published(interval) && self.archive.has_list(interval));
         if counted && let Some(list) = self.archive.list(interval).await {
-            let _ = answers.send(answers_from(&list, &seat, &upload));
+            let _ = answers.send(self.answers_from(list, upload).await);
         } else if let Some(round) = round {
             let _ = round.send(Submission { source, upload, answers }).await;
         } else {
@@ -134,9 +160,11 @@ impl<E: Runtime> Worker<E> {
         reply
     }
 
-    /// The seat from which this worker serves an interval.
-    pub fn seat(&self, _interval: Interval) -> Arc<Seat> {
-        self.seat.clone()
+    /// Checks an amendment and puts it on disk, to be spread and voted for.
+    pub async fn submit(&self, amendment: Amendment) -> Result<(), SubmitError> {
+        let (reply, outcome) = oneshot::channel();
+        self.registrar.try_send(Errand::Submit(Arc::new(amendment), reply)).or(Err(SubmitError::Full))?;
+        outcome.await.unwrap_or(Err(SubmitError::Full))
     }
 
     /// Past intervals.
@@ -163,23 +191,30 @@ impl<E: Runtime> Worker<E> {
             .collect()
     }
 
-    /// The peers that have spoken lately.
-    pub fn contacts(&self) -> BTreeMap<Peer, Contact> {
-        let recent = |(key, contact): (&PublicKey, &Contact)| {
-            (contact.heard_ms.abs_diff(self.now()) < SILENCE_MS)
-                .then_some((peer_of(&self.seat, key)?, contact.clone()))
-        };
-        self.contacts.lock().iter().filter_map(recent).collect()
+    /// The neighbours that have spoken lately, in an interval's committee or the next that this worker is in.
+    pub fn contacts(&self, interval: Interval) -> Vec<(Peer, PublicKey, Contact)> {
+        let Some((committee, me)) = self.engagement(interval) else { return Vec::new() };
+        let (contacts, now) = (self.contacts.lock(), self.now());
+        let recent = |key| contacts.get(&key).filter(|contact| contact.heard_ms.abs_diff(now) < SILENCE_MS);
+        neighbours(&committee, me)
+            .filter_map(|(peer, worker)| Some((peer, worker.link_key, recent(worker.link_key)?.clone())))
+            .collect()
     }
 
-    /// Whether this worker can save readings now; if not, why.
+    /// Whether this worker can save readings now, or as soon as its epoch begins; if not, why.
     pub fn readiness(&self) -> Result<(), String> {
         if let Some(trouble) = self.trouble.lock().clone() {
             return Err(trouble);
         }
-        let threshold = self.seat.threshold();
-        let mut contacts = self.contacts();
-        contacts.retain(|peer, _| peer.slice == self.seat.me.slice);
+        let below = self.standing().settled.min(self.archive.held().borrow().below);
+        let Some((committee, _)) = self.engagement(below) else {
+            return Err(
+                "retired: the committee no longer has this worker, which now only serves its archive".into(),
+            );
+        };
+        let threshold = committee.threshold();
+        let mut contacts = self.contacts(below);
+        contacts.retain(|(peer, ..)| peer.slice == self.slice());
         if contacts.len() + 1 < threshold.quorum() {
             return Err(format!(
                 "linked to {} of the {} peers that are needed",
@@ -188,10 +223,13 @@ impl<E: Runtime> Worker<E> {
             ));
         }
         // One interval's lag is only the moment between two workers learning of the same totals.
-        let below = self.archive.held().borrow().below;
-        if contacts.values().filter(|contact| contact.held.below > below + 1).count() >= threshold.witnesses()
+        if contacts.iter().filter(|(.., contact)| contact.held.below > below + 1).count()
+            >= threshold.witnesses()
         {
             return Err(format!("catching up from interval {below}"));
+        }
+        if self.place_in(&self.committee_at(below)).is_some() && self.seat(below).is_none() {
+            return Err(format!("it lacks its keys or its roster for interval {below}; see the log"));
         }
         Ok(())
     }
@@ -208,32 +246,67 @@ impl<E: Runtime> Worker<E> {
 
     /// Routes a peer's message, waiting for room. One about an interval that is not open here is dropped.
     pub(crate) async fn receive(&self, from: PublicKey, envelope: Envelope) {
-        let Some(peer) = peer_of(&self.seat, &from).filter(|_| self.outbox.tap.inbound(&from, &envelope))
-        else {
+        if !self.is_peer(&from) || !self.outbox.tap.inbound(&from, &envelope) {
             return;
+        }
+        // A peer has a say only in the intervals of its own epochs, and under its number there.
+        let round = |interval| {
+            let round = self.rounds.read().get(&interval).cloned()?;
+            let sender = neighbours(&round.seat.committee, round.seat.me).find(|(_, w)| w.link_key == from);
+            sender.map(|(peer, _)| peer).map(|peer| (peer, round))
         };
-        let round = |interval| self.rounds.read().get(&interval).cloned();
         match envelope {
             Envelope::Round(interval, message) => {
-                if let Some(round) = round(interval) {
+                if let Some((peer, round)) = round(interval) {
                     let _ = round.events.send(Event::Message(peer, message)).await;
                 }
             }
             Envelope::Engine(interval, channel, bytes) => {
-                if let Some(round) = round(interval).filter(|_| bytes.len() <= ENGINE_MESSAGE_BYTES_MAX) {
+                if let Some((_, round)) = round(interval).filter(|_| bytes.len() <= ENGINE_MESSAGE_BYTES_MAX)
+                {
                     let _ = round.engine.send(Command::Message(from, channel, bytes)).await;
                 }
             }
+            Envelope::Amendment(message) => drop(self.registrar.try_send(Errand::Message(from, message))),
             Envelope::Archive(message) => drop(self.catch_up.try_send((from, message))),
         }
     }
 
+    /// The roster of an earlier term is no longer in memory, but the list alone can tell.
+    async fn answers_from(&self, list: Arc<List>, upload: Upload) -> Vec<(u16, Answer)> {
+        let Upload { interval, reports, .. } = upload;
+        let (seat, committee, slice) = (self.seat(interval), self.committee_at(interval), self.slice());
+        let is_quick = seat.is_some();
+        let verdict = move |report: Option<Report>| {
+            let report = report.ok_or(Notice::Malformed)?;
+            let (header, id) = (report.header(), report.id());
+            match &seat {
+                Some(seat) => {
+                    Ok(list.verdict(seat.roll.district_of(seat.screen(interval, header)?), header.meter, &id))
+                }
+                None if header.interval != interval => Err(Notice::WrongInterval),
+                None if header.epoch != committee.terms().epoch => Err(Notice::WrongEpoch),
+                None => match committee.slice_of(header.meter) {
+                    theirs if theirs == slice => Ok(list.search(header.meter, &id)),
+                    theirs => Err(Notice::WrongWorker(theirs)),
+                },
+            }
+        };
+        let answer = move |report| verdict(report).map_or_else(Answer::Notice, Answer::Verdict);
+        let answers = move || (0..=u16::MAX).zip(reports.into_iter().map(answer)).collect();
+        if is_quick { answers() } else { self.cores.run(answers).await }
+    }
+
     /// Why there is neither a round nor a list for an interval.
     fn excuse(&self, interval: Interval) -> Notice {
-        if self.seat.committee.schedule().opening(interval) > self.now() {
+        if self.tenure.schedule.opening(interval) > self.now() {
             Notice::Future
         } else if self.is_pruned(interval) {
             Notice::Unknown
+        } else if interval < self.standing().horizon()
+            && self.place_in(&self.committee_at(interval)).is_none()
+        {
+            Notice::WrongEpoch
         } else {
             Notice::Busy
         }
@@ -246,29 +319,4 @@ impl<E: Runtime> Worker<E> {
             tracing::error!(interval, "{error}");
         }
     }
-}
-
-/// The workers that a seat talks to: its counterparts at other operators, and its own operator's others.
-pub fn neighbours(seat: &Seat) -> impl Iterator<Item = (Peer, &gridsum_protocol::committee::Worker)> {
-    let me = seat.me;
-    let siblings = (0..seat.committee.slices()).map(move |slice| Peer { slice, ..me });
-    let siblings = siblings.filter(move |peer| *peer != me && (peer.slice == 0 || me.slice == 0));
-    seat.counterparts()
-        .chain(siblings)
-        .filter_map(|peer| Some((peer, seat.committee.worker(peer.operator, peer.slice)?)))
-}
-
-fn peer_of(seat: &Seat, key: &PublicKey) -> Option<Peer> {
-    neighbours(seat).find_map(|(peer, worker)| (worker.link_key == *key).then_some(peer))
-}
-
-fn answers_from(list: &List, seat: &Seat, upload: &Upload) -> Vec<(u16, Answer)> {
-    let verdict = |report: &Option<gridsum_protocol::report::Report>| {
-        let report = report.as_ref().ok_or(Notice::Malformed)?;
-        let slot = seat.screen(upload.interval, report.header())?;
-        Ok(list.verdict(seat.roll.district_of(slot), report.header().meter, &report.id()))
-    };
-    (0..=u16::MAX)
-        .zip(upload.reports.iter().map(|report| verdict(report).map_or_else(Answer::Notice, Answer::Verdict)))
-        .collect()
 }

@@ -2,9 +2,9 @@
 
 use crate::Runtime;
 use crate::metrics::Metrics;
-use gridsum_aggregator::Seat;
 use gridsum_protocol::Hash;
 use gridsum_protocol::answer::{Answer, Frame, FrameBody, GROUP_REPORTS, Group, Notice};
+use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::upload::Upload;
 use std::sync::Arc;
@@ -22,7 +22,9 @@ pub(super) type Answers = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
 /// The response to one upload.
 pub struct Reply<E> {
     context: E,
-    seat: Arc<Seat>,
+    /// The fingerprint of the interval's committee.
+    committee: Hash,
+    key: Arc<SigningKey>,
     metrics: Arc<Metrics>,
     answers: mpsc::UnboundedReceiver<Vec<(u16, Answer)>>,
     groups: Vec<Pending>,
@@ -42,7 +44,8 @@ struct Pending {
 impl<E: Runtime> Reply<E> {
     pub(super) fn new(
         context: E,
-        seat: Arc<Seat>,
+        committee: Hash,
+        key: Arc<SigningKey>,
         metrics: Arc<Metrics>,
         upload: &Upload,
     ) -> (Answers, Self) {
@@ -56,7 +59,19 @@ impl<E: Runtime> Reply<E> {
         };
         let groups = upload.reports.chunks(GROUP_REPORTS).map(pending).collect();
         let (sender, answers) = mpsc::unbounded_channel();
-        (sender, Self { began: context.current(), context, seat, metrics, answers, groups, flush_at: None })
+        (
+            sender,
+            Self {
+                began: context.current(),
+                context,
+                committee,
+                key,
+                metrics,
+                answers,
+                groups,
+                flush_at: None,
+            },
+        )
     }
 
     /// The next frames, or `None` once every report has had one.
@@ -108,9 +123,8 @@ impl<E: Runtime> Reply<E> {
                 let body = match answer {
                     Answer::Notice(notice) => FrameBody::Notice(notice),
                     Answer::Verdict(verdict) => {
-                        let digest =
-                            pending.group.digest(&self.seat.committee.fingerprint(), verdict, members);
-                        FrameBody::Verdict(verdict, self.seat.secrets.signing.sign(&digest))
+                        let digest = pending.group.digest(&self.committee, verdict, members);
+                        FrameBody::Verdict(verdict, self.key.sign(&digest))
                     }
                 };
                 frames.push(Frame { group, members, body });

@@ -3,18 +3,18 @@
 use super::{Worker, neighbours};
 use crate::Runtime;
 use gridsum_aggregator::{Peer, Progress};
-use gridsum_protocol::Interval;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::status::{OpenInterval, PeerStatus, Status};
+use gridsum_protocol::{Interval, Operator};
 
 impl<E: Runtime> Worker<E> {
     /// What anyone may know of this worker's state.
     pub fn status(&self) -> Status {
         let next = self.archive.held().borrow().below;
-        let seat = self.seat(next);
+        let engagement = self.engagement(next);
         Status {
-            operator: seat.me.operator,
-            worker: seat.me.slice,
+            operator: engagement.as_ref().map_or(Operator(0), |(_, me)| me.operator),
+            worker: self.slice(),
             version: env!("CARGO_PKG_VERSION").into(),
             now_ms: self.now(),
             trouble: self.readiness().err(),
@@ -24,7 +24,9 @@ impl<E: Runtime> Worker<E> {
                 .iter()
                 .map(|(interval, round)| self.describe(*interval, round))
                 .collect(),
-            peers: neighbours(&seat)
+            peers: engagement
+                .iter()
+                .flat_map(|(committee, me)| neighbours(committee, *me))
                 .map(|(peer, worker)| self.describe_peer(peer, &worker.link_key))
                 .collect(),
         }
@@ -32,13 +34,13 @@ impl<E: Runtime> Worker<E> {
 
     /// Exact counts would let anyone who polls time single reports, and so tie an address to a meter.
     fn describe(&self, interval: Interval, progress: &Progress) -> OpenInterval {
-        let seat = self.seat(interval);
-        let percent = |count: u64| (count * 100 / seat.roll.meters().len().max(1) as u64).min(100) as u8;
+        let meters = self.seat(interval).map_or(0, |seat| seat.roll.meters().len());
+        let percent = |count: u64| (count * 100 / meters.max(1) as u64).min(100) as u8;
         OpenInterval {
             interval,
             phase: progress.phase,
             waiting_for: progress.waiting_for.iter().collect(),
-            after_cutoff_ms: self.now().wrapping_sub(seat.committee.schedule().cutoff(interval)) as i64,
+            after_cutoff_ms: self.now().wrapping_sub(self.tenure.schedule.cutoff(interval)) as i64,
             saved_percent: percent(progress.counters.certified),
             backlog_percent: percent(progress.backlog as u64),
             published: self.archive.is_published(interval),

@@ -38,11 +38,12 @@ pub(super) struct Writer<E: Runtime> {
 impl<E: Runtime> Writer<E> {
     pub fn new(
         worker: Arc<Worker<E>>,
+        seat: Arc<Seat>,
         interval: Interval,
         spool: Arc<Spool<E>>,
         engine: mpsc::Sender<Command>,
     ) -> Self {
-        Self { seat: worker.seat(interval), worker, interval, spool, engine, tickets: BTreeMap::new() }
+        Self { seat, worker, interval, spool, engine, tickets: BTreeMap::new() }
     }
 
     /// Takes all the turns that are waiting at once, so that a slow disk makes syncs larger and not later.

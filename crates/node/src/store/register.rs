@@ -1,0 +1,82 @@
+//! Amendments on disk: those that wait, and those that were adopted.
+
+use super::StoreError;
+use super::shelf::Shelf;
+use crate::Runtime;
+use gridsum_protocol::amendment::Amendment;
+use gridsum_protocol::history::{Adoption, History};
+use gridsum_protocol::{Hash, Interval};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Everything that was adopted is kept for good, since the roster is made from it.
+pub(crate) struct Register<E> {
+    adoptions: Shelf<E>,
+    /// In order of arrival.
+    waiting: Shelf<E>,
+    files: BTreeMap<Hash, u64>,
+    /// One file, which spares a start from reading all totals since the last adoption.
+    bookmark: Shelf<E>,
+}
+
+impl<E: Runtime> Register<E> {
+    pub async fn open(context: E) -> Result<Self, StoreError> {
+        let shelf = |name| Shelf::open(context.child(name), name);
+        Ok(Self {
+            adoptions: shelf("adoptions").await?,
+            waiting: shelf("amendments").await?,
+            bookmark: shelf("bookmark").await?,
+            files: BTreeMap::new(),
+        })
+    }
+
+    /// Extends a history as far as the disk is sound. Returns the interval before which it is complete.
+    pub async fn replay(&self, history: &mut History) -> Interval {
+        for interval in self.adoptions.index(Clone::clone) {
+            let adoption = self.adoptions.get::<Adoption>(interval).await;
+            if adoption.is_none_or(|adoption| history.extend(Arc::new(adoption)).is_err()) {
+                break;
+            }
+        }
+        let bookmark = self.bookmark.get::<(Interval, Hash)>(0).await;
+        let marked = bookmark.filter(|(_, tip)| *tip == history.next_place().previous);
+        let adopted = history.adoptions().last().map(|adoption| adoption.interval() + 1);
+        marked.map(|(settled, _)| settled).max(adopted).unwrap_or(0)
+    }
+
+    /// The amendments that were waiting.
+    pub async fn waiting(&mut self) -> Vec<Amendment> {
+        let mut amendments = Vec::new();
+        for file in self.waiting.index(Clone::clone) {
+            if let Some(amendment) = self.waiting.get::<Amendment>(file).await {
+                self.files.insert(amendment.digest(), file);
+                amendments.push(amendment);
+            }
+        }
+        amendments
+    }
+
+    pub async fn add(&mut self, amendment: &Amendment) -> Result<(), StoreError> {
+        let file = self.waiting.index(|files| files.last().map_or(0, |last| last + 1));
+        self.waiting.put(file, amendment).await?;
+        self.files.insert(amendment.digest(), file);
+        Ok(())
+    }
+
+    /// Removes the files of amendments that no longer wait.
+    pub async fn retain(&mut self, waits: impl Fn(&Hash) -> bool) -> Result<(), StoreError> {
+        for (_, file) in self.files.extract_if(.., |digest, _| !waits(digest)).collect::<Vec<_>>() {
+            self.waiting.remove(file).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn adopt(&self, adoption: &Adoption) -> Result<(), StoreError> {
+        self.adoptions.put(adoption.interval(), adoption).await
+    }
+
+    /// Notes that `history` has every adoption before `settled`.
+    pub async fn mark(&self, settled: Interval, history: &History) -> Result<(), StoreError> {
+        self.bookmark.put(0, &(settled, history.next_place().previous)).await
+    }
+}

@@ -1,0 +1,172 @@
+//! Keeps a worker in seats as the roster and the committee change, and clears up behind it.
+//!
+//! This is the part that needs the operator's own files. It has a thread of its own and works an interval
+//! ahead, so no round waits for it.
+
+use crate::pads::{self, Cache};
+use crate::rosters::Rosters;
+use crate::worker::{Post, Worker};
+use crate::{Config, cores};
+use anyhow::{Context as _, ensure};
+use commonware_runtime::tokio::Context;
+use gridsum_aggregator::Seat;
+use gridsum_ceremony::KeyFolder;
+use gridsum_protocol::Interval;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::history::History;
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+const PERIOD: Duration = Duration::from_millis(200);
+/// How often the key folder is looked at.
+const KEYS_PERIOD: Duration = Duration::from_secs(1);
+
+pub(crate) struct Usher {
+    keys: KeyFolder,
+    rosters: Rosters,
+    data_dir: PathBuf,
+    derivers: rayon::ThreadPool,
+    /// By term.
+    seats: BTreeMap<Interval, Prepared>,
+    /// Whether the pads that the worker needs first are all at hand.
+    pub pads_ready: Arc<AtomicBool>,
+    next_look: Instant,
+    /// The secrets of all epochs before this one are gone.
+    erased_below: u32,
+    /// Whether the data folder may hold a pad cache that no seat uses.
+    unswept: bool,
+    complaint: Option<String>,
+}
+
+struct Prepared {
+    seat: Arc<Seat>,
+    /// Set once its pads are derived and cached.
+    done: Arc<AtomicBool>,
+}
+
+impl Usher {
+    /// Checks the operator's files as far as that can be done without the history.
+    pub fn new(config: &Config, threads: NonZeroUsize) -> anyhow::Result<(Self, Post)> {
+        let read = || anyhow::Ok(Committee::from_toml(&std::fs::read_to_string(&config.committee)?)?);
+        let first = read().with_context(|| format!("cannot use {}", config.committee.display()))?;
+        ensure!(
+            first.terms().epoch == 0,
+            "{} is not the first committee file; a node starts from that one, and follows the rest",
+            config.committee.display()
+        );
+        let keys = KeyFolder::around(&config.key_file);
+        let key = keys.check(&first, config.worker)?;
+        let usher = Self {
+            keys,
+            rosters: Rosters::new(config, &first),
+            data_dir: config.data_dir.clone(),
+            derivers: cores::pool("pads", threads, 19)?,
+            seats: BTreeMap::new(),
+            pads_ready: Arc::default(),
+            next_look: Instant::now(),
+            erased_below: 0,
+            unswept: true,
+            complaint: None,
+        };
+        usher.rosters.first()?;
+        Ok((usher, Post { first: Arc::new(first), key, slice: config.worker, seat: None }))
+    }
+
+    /// Seats the worker now, and then keeps it seated for as long as it lasts.
+    pub fn start(mut self, worker: &Arc<Worker<Context>>) -> std::io::Result<()> {
+        self.step(worker);
+        let worker = Arc::downgrade(worker);
+        let work = move || {
+            while let Some(worker) = worker.upgrade() {
+                self.step(&worker);
+                drop(worker);
+                std::thread::sleep(PERIOD);
+            }
+        };
+        std::thread::Builder::new().name("usher".into()).spawn(work).map(drop)
+    }
+
+    fn step(&mut self, worker: &Worker<Context>) {
+        let (needed, standing) = (worker.terms_needed(), worker.standing());
+        let history = &standing.history;
+        if Instant::now() >= self.next_look {
+            self.next_look = Instant::now() + KEYS_PERIOD;
+            let approved = self.keys.approved(history.charter().newest().terms().epoch + 1);
+            worker.approve(approved.into_iter().map(Arc::new).collect());
+        }
+        // New seats come first, as they take their pads from the old.
+        let mut outcome = Ok(());
+        for &term in &needed {
+            if !self.seats.contains_key(&term) {
+                outcome = outcome.and(self.seat(worker, history, term));
+            }
+        }
+        let is_done = |prepared: &Prepared| prepared.done.load(Ordering::Relaxed);
+        for (term, _) in self.seats.extract_if(.., |term, _| !needed.contains(term)) {
+            worker.leave_seat(term);
+            self.unswept = true;
+        }
+        self.pads_ready.store(self.seats.values().next().is_none_or(is_done), Ordering::Relaxed);
+
+        outcome = outcome.and(self.erase_keys(worker, history));
+        // The cache that a new seat took its pads from stays until the new one is written.
+        let settled = self.seats.len() == needed.len() && self.pads_ready.load(Ordering::Relaxed);
+        if self.unswept && settled && !history.adoptions().is_empty() {
+            let in_use: Vec<_> = self.seats.values().map(|prepared| Cache::of(&prepared.seat)).collect();
+            outcome = outcome.and(pads::erase_except(&self.data_dir, &in_use));
+            self.unswept = false;
+        }
+        outcome = outcome.and(self.rosters.prune(history, |interval| worker.is_pruned(interval)));
+
+        let complaint = outcome.err().map(|error| format!("{error:#}"));
+        if let Some(new) = complaint.as_ref().filter(|_| complaint != self.complaint) {
+            tracing::error!("{new}");
+        }
+        self.complaint = complaint;
+    }
+
+    fn seat(&mut self, worker: &Worker<Context>, history: &History, term: Interval) -> anyhow::Result<()> {
+        let committee = Committee::clone(history.charter().committee_at(term));
+        let epoch = committee.terms().epoch;
+        let secrets = self.keys.secrets(&committee).with_context(|| format!("cannot serve epoch {epoch}"))?;
+        let roster = history.roster_at(self.rosters.first()?, term);
+        let seat = Arc::new(Seat::new(committee, &roster, secrets, worker.slice())?);
+        let cache = Cache::of(&seat);
+        let done = Arc::new(AtomicBool::new(cache.load(&self.data_dir, &seat)));
+        let meters = seat.roll.meters().len();
+        if !done.load(Ordering::Relaxed) {
+            let carried: usize =
+                self.seats.values().map(|old| pads::carry_over(&old.seat, &seat)).max().unwrap_or(0);
+            tracing::info!(meters, carried, "deriving the meters' pads");
+            let (seat, data_dir, done) = (Arc::downgrade(&seat), self.data_dir.clone(), done.clone());
+            self.derivers.spawn_fifo(move || {
+                match cache.rebuild(&data_dir, &seat) {
+                    Ok(true) => tracing::info!(from = term, "the pads are ready"),
+                    Ok(false) => {}
+                    Err(error) => tracing::warn!(%error, "cannot write the pad cache, so the next start will be slow too"),
+                }
+                done.store(true, Ordering::Relaxed);
+            });
+        }
+        tracing::info!(from = term, epoch, operator = %seat.me.operator, meters, "seated");
+        worker.take_seat(term, seat.clone());
+        self.seats.insert(term, Prepared { seat, done });
+        self.rosters.keep(term, &roster)
+    }
+
+    fn erase_keys(&mut self, worker: &Worker<Context>, history: &History) -> anyhow::Result<()> {
+        let live = history.charter().committee_at(worker.oldest_live()).terms().epoch;
+        for (_, committee) in history.charter().epochs().take(live as usize).skip(self.erased_below as usize)
+        {
+            if self.keys.erase_through(committee)? {
+                tracing::info!(epoch = self.erased_below, "the epoch is over, and its secrets are erased");
+            }
+            self.erased_below += 1;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! The amendments that wait to be adopted: a tree, since the utility may have signed rivals for one place.
+
+use gridsum_protocol::Hash;
+use gridsum_protocol::amendment::{Amendment, Change, Place};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub(super) struct Docket(BTreeMap<Hash, Arc<Amendment>>);
+
+impl Docket {
+    pub fn get(&self, digest: &Hash) -> Option<&Arc<Amendment>> {
+        self.0.get(digest)
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn insert(&mut self, amendment: Arc<Amendment>) {
+        self.0.insert(amendment.digest(), amendment);
+    }
+
+    pub fn remove(&mut self, digest: &Hash) {
+        self.0.remove(digest);
+    }
+
+    /// Drops what can no longer follow a history that goes on at `next`.
+    pub fn prune(&mut self, next: Place) {
+        self.0 = self.following(next).into_iter().map(|amendment| (amendment.digest(), amendment)).collect();
+    }
+
+    /// Whether an amendment for `place` would continue the chain from `next`.
+    pub fn has_room_at(&self, place: Place, next: Place) -> bool {
+        place == next || self.following(next).iter().any(|before| leads_to(before, place))
+    }
+
+    /// All that continue the chain from `next`, each after the one that it follows.
+    pub fn following(&self, next: Place) -> Vec<Arc<Amendment>> {
+        let mut sorted: Vec<_> = self.0.values().cloned().collect();
+        sorted.sort_by_key(|amendment| amendment.place().sequence);
+        let mut linked: Vec<Arc<Amendment>> = Vec::new();
+        for amendment in sorted {
+            if amendment.place() == next || linked.iter().any(|before| leads_to(before, amendment.place())) {
+                linked.push(amendment);
+            }
+        }
+        linked
+    }
+
+    /// The chain from `next` to `last`, or else the last amendment of it that is missing.
+    pub fn run(&self, next: Place, last: Hash) -> Result<Vec<Arc<Amendment>>, Hash> {
+        let (mut run, mut digest) = (Vec::new(), last);
+        while digest != next.previous {
+            let amendment = self.0.get(&digest).ok_or(digest)?;
+            digest = amendment.place().previous;
+            run.insert(0, amendment.clone());
+        }
+        Ok(run)
+    }
+}
+
+/// A committee ends a run, since it may bring another key for the utility.
+fn leads_to(before: &Amendment, place: Place) -> bool {
+    before.next_place() == place && matches!(before.change(), Change::Roster(_))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_protocol::amendment::RosterChange;
+    use gridsum_protocol::keys::SigningKey;
+
+    fn removal(place: Place, meter: u64) -> Arc<Amendment> {
+        let change = Change::Roster(RosterChange { remove: vec![meter], enrol: Vec::new() });
+        Arc::new(Amendment::sign(place, change, &SigningKey::from_seed(&[1; 32])))
+    }
+
+    #[test]
+    fn adopting_one_branch_drops_its_rivals_and_keeps_what_follows() {
+        let start = Place { sequence: 0, previous: Hash::default() };
+        let (first, rival) = (removal(start, 1), removal(start, 2));
+        let (second, rivals_second) = (removal(first.next_place(), 3), removal(rival.next_place(), 4));
+        let mut docket = Docket::default();
+        docket.insert(second.clone());
+        assert!(docket.following(start).is_empty() && !docket.has_room_at(second.next_place(), start));
+        assert_eq!(docket.run(start, second.digest()), Err(first.digest()));
+
+        [first.clone(), rival, rivals_second].into_iter().for_each(|amendment| docket.insert(amendment));
+        assert_eq!(docket.run(start, second.digest()), Ok(vec![first.clone(), second.clone()]));
+        docket.prune(first.next_place());
+        assert_eq!((docket.len(), docket.following(first.next_place())), (1, vec![second]));
+    }
+}

@@ -1,0 +1,266 @@
+//! Taking amendments, spreading them, putting them to the vote, and following what the totals adopt.
+//!
+//! Only the round of the first unsettled interval ever hears of an amendment. That is the rule that makes one
+//! summary proof of an adoption (see [`gridsum_protocol::history`]).
+
+use super::docket::Docket;
+use super::{SILENCE_MS, Standing, Worker, neighbours};
+use crate::Runtime;
+use crate::net::{AmendmentMessage, Envelope};
+use crate::store::{Register, StoreError};
+use gridsum_aggregator::Event;
+use gridsum_protocol::amendment::{Amendment, AmendmentError, Change, RUN_AMENDMENTS_MAX};
+use gridsum_protocol::history::{Adoption, History};
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::totals::SignedSummary;
+use gridsum_protocol::{Hash, Interval, UnixMs};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot};
+
+const PERIOD: Duration = Duration::from_millis(250);
+const RETRY_MS: u64 = 2_000;
+/// How many intervals pass between two bookmarks.
+const BOOKMARK_INTERVALS: Interval = 16;
+
+pub(super) enum Errand {
+    Message(PublicKey, AmendmentMessage),
+    Submit(Arc<Amendment>, oneshot::Sender<Result<(), SubmitError>>),
+}
+
+/// Why a worker does not take an amendment.
+#[derive(Debug, thiserror::Error)]
+pub enum SubmitError {
+    /// No honest worker with the same history would.
+    #[error(transparent)]
+    Refused(#[from] AmendmentError),
+    /// Worth trying again.
+    #[error("too many amendments are waiting; try again once some have been adopted")]
+    Full,
+    /// The disk.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+pub(super) struct Registrar<E: Runtime> {
+    worker: Arc<Worker<E>>,
+    register: Register<E>,
+    docket: Docket,
+    /// An amendment that the next totals adopt, and that has yet to be fetched.
+    missing: Option<Hash>,
+    /// What each peer last said that it holds and would vote for, and when.
+    claims: BTreeMap<PublicKey, (UnixMs, Vec<(Hash, bool)>)>,
+    /// The one request that is out with each peer.
+    asked: BTreeMap<PublicKey, (UnixMs, Hash)>,
+}
+
+impl<E: Runtime> Registrar<E> {
+    /// Gives the worker all the history that its disk has.
+    pub async fn open(context: E, worker: Arc<Worker<E>>) -> Result<Self, StoreError> {
+        let mut register = Register::open(context).await?;
+        let mut history = History::clone(&worker.standing().history);
+        let settled = register.replay(&mut history).await;
+        let mut docket = Docket::default();
+        register.waiting().await.into_iter().for_each(|amendment| docket.insert(Arc::new(amendment)));
+        docket.prune(history.next_place());
+        *worker.tenure.standing.write() = Standing { history: Arc::new(history), settled };
+        let (claims, asked) = Default::default();
+        let mut registrar = Self { worker, register, docket, missing: None, claims, asked };
+        registrar.settle().await;
+        Ok(registrar)
+    }
+
+    pub async fn run(mut self, context: E, mut errands: mpsc::Receiver<Errand>) {
+        let mut held = self.worker.archive.held();
+        let mut tick = Box::pin(context.sleep(Duration::ZERO));
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut tick => {
+                    tick.set(context.sleep(PERIOD));
+                    self.worker.relink();
+                    self.canvass();
+                }
+                Ok(()) = held.changed() => {}
+                Some(errand) = errands.recv() => match errand {
+                    Errand::Message(from, message) => self.receive(from, message).await,
+                    Errand::Submit(amendment, reply) => drop(reply.send(self.admit(amendment).await)),
+                },
+            }
+            self.settle().await;
+            self.fetch();
+        }
+    }
+
+    /// Reads the totals in order, and adopts what they name.
+    async fn settle(&mut self) {
+        let Standing { mut history, mut settled } = self.worker.standing();
+        let archive = &self.worker.clone().archive;
+        while archive.is_published(settled)
+            && let Some(totals) = archive.totals(settled).await
+        {
+            if let Some(last) = totals.signed.summary.amendment {
+                let Some(longer) = self.adopt(&history, last, &totals.signed).await else { return };
+                history = longer;
+            }
+            settled += 1;
+            *self.worker.tenure.standing.write() = Standing { history: history.clone(), settled };
+            if settled.is_multiple_of(BOOKMARK_INTERVALS) {
+                // Without it, the next start only reads more.
+                let _ = self.register.mark(settled, &history).await;
+            }
+        }
+    }
+
+    async fn adopt(&mut self, history: &History, last: Hash, proof: &SignedSummary) -> Option<Arc<History>> {
+        let run = self.docket.run(history.next_place(), last);
+        self.missing = run.as_ref().err().copied();
+        let adoption = Arc::new(Adoption { proof: proof.clone(), amendments: run.ok()? });
+        let (mut history, interval) = (history.clone(), adoption.interval());
+        history.extend(adoption.clone()).inspect_err(|e| self.worker.complain(Some(interval), e)).ok()?;
+        let (amendments, epoch) = (adoption.amendments.len(), history.charter().newest().terms().epoch);
+        tracing::info!(interval, amendments, epoch, holds_from = history.holds_from(&adoption), "adopted");
+        self.docket.prune(history.next_place());
+        // What cannot be written is fetched again after the next start.
+        let saved = async {
+            self.register.adopt(&adoption).await?;
+            self.register.retain(|digest| self.docket.get(digest).is_some()).await
+        };
+        saved.await.unwrap_or_else(|error| self.worker.complain(Some(interval), &error));
+        Some(Arc::new(history))
+    }
+
+    /// An amendment is on disk before it is voted for, so whoever needs an adopted one can get it.
+    async fn admit(&mut self, amendment: Arc<Amendment>) -> Result<(), SubmitError> {
+        let (standing, digest) = (self.worker.standing(), amendment.digest());
+        let (newest, next) = (standing.history.charter().newest(), standing.history.next_place());
+        if self.find(&digest).is_some_and(|known| known == amendment) {
+            return Ok(());
+        }
+        if !self.docket.has_room_at(amendment.place(), next) {
+            return Err(AmendmentError::OutOfPlace(next.sequence).into());
+        }
+        amendment.check(newest)?;
+        if self.docket.get(&digest).is_some() {
+            return Ok(());
+        }
+        if self.docket.len() >= RUN_AMENDMENTS_MAX {
+            // Committees that nobody approves must not keep all else out.
+            let unapproved = self.docket.following(next).into_iter().find(|waiting| !self.approves(waiting));
+            self.docket
+                .remove(&unapproved.filter(|_| self.approves(&amendment)).ok_or(SubmitError::Full)?.digest());
+            self.register.retain(|digest| self.docket.get(digest).is_some()).await?;
+        }
+        self.register.add(&amendment).await?;
+        tracing::info!(sequence = amendment.place().sequence, %digest, "took an amendment");
+        if !self.approves(&amendment) {
+            tracing::warn!(
+                "the utility has named a committee that this operator has not approved; not voting for it"
+            );
+        }
+        self.docket.insert(amendment);
+        Ok(())
+    }
+
+    async fn receive(&mut self, from: PublicKey, message: AmendmentMessage) {
+        let history = self.worker.standing().history;
+        match message {
+            AmendmentMessage::Waiting { after, mut amendments } => {
+                amendments.truncate(if after == history.next_place().previous {
+                    RUN_AMENDMENTS_MAX
+                } else {
+                    0
+                });
+                self.claims.insert(from, (self.worker.now(), amendments));
+            }
+            AmendmentMessage::Want(digest) => {
+                if let Some(amendment) = self.find(&digest) {
+                    self.send([from], AmendmentMessage::Amendment(amendment));
+                }
+            }
+            AmendmentMessage::Amendment(amendment) => {
+                let digest = amendment.digest();
+                if self.missing == Some(digest)
+                    && amendment.check_signature(history.charter().newest()).is_ok()
+                {
+                    self.docket.insert(amendment);
+                } else if self.asked.get(&from).is_some_and(|(_, asked)| *asked == digest)
+                    && let Err(error) = self.admit(amendment).await
+                {
+                    tracing::debug!(%error, "a peer sent an amendment that cannot be taken");
+                }
+            }
+        }
+    }
+
+    /// Tells peers what waits here, and the round what to propose and vote for.
+    fn canvass(&self) {
+        let Standing { history, settled } = self.worker.standing();
+        let (next, may_hand_over) = (history.next_place(), history.charter().is_newest_in_charge(settled));
+        let backs =
+            |a: &Amendment| self.approves(a) && (may_hand_over || matches!(a.change(), Change::Roster(_)));
+        let amendments: Vec<_> = self.docket.following(next).iter().map(|a| (a.digest(), backs(a))).collect();
+        if amendments.is_empty() {
+            return;
+        }
+        let accept: Vec<_> =
+            amendments.iter().filter(|(_, backed)| *backed).map(|(digest, _)| *digest).collect();
+        self.send(self.worker.peer_keys(), AmendmentMessage::Waiting { after: next.previous, amendments });
+
+        let Some(round) = self.worker.rounds.read().get(&settled).cloned() else { return };
+        // A proposal that lacks the votes would cost every interval a failed view or more.
+        let has_votes = |digest: &&Hash| {
+            let voters = neighbours(&round.seat.committee, round.seat.me).filter(|(peer, worker)| {
+                let claims = self.claims.get(&worker.link_key);
+                peer.slice == 0 && claims.is_some_and(|(_, claims)| claims.contains(&(**digest, true)))
+            });
+            voters.count() + 1 >= round.seat.threshold().quorum()
+        };
+        let propose = accept.iter().rfind(has_votes).copied();
+        let _ = round.events.try_send(Event::Amendments { propose, accept });
+    }
+
+    /// An amendment is asked of up to `f + 1` peers at once, and the next time of others first.
+    fn fetch(&mut self) {
+        let (now, settled) = (self.worker.now(), self.worker.standing().settled);
+        self.claims.retain(|_, (heard, _)| now.abs_diff(*heard) < SILENCE_MS);
+        if self.missing.is_none() && self.claims.is_empty() {
+            return;
+        }
+        let lacks = |digest: &Hash| self.find(digest).is_none();
+        let mut asked = self.asked.clone();
+        asked.retain(|_, (when, digest)| now.abs_diff(*when) < RETRY_MS && lacks(digest));
+        let mut peers = self.worker.peer_keys();
+        let turn = (now / RETRY_MS).checked_rem(peers.len() as u64).unwrap_or(0);
+        peers.rotate_left(turn as usize);
+        for peer in peers {
+            let has_totals = self.worker.contacts.lock().get(&peer).is_some_and(|c| c.held.contains(settled));
+            let claims = self.claims.get(&peer).filter(|_| self.docket.len() <= RUN_AMENDMENTS_MAX);
+            let offered = claims.and_then(|(_, claims)| claims.iter().map(|(digest, _)| *digest).find(lacks));
+            let Some(digest) = self.missing.filter(|_| has_totals).or(offered) else { continue };
+            let askees = asked.values().filter(|(_, asked)| *asked == digest).count();
+            if !asked.contains_key(&peer)
+                && askees < self.worker.committee_at(settled).threshold().witnesses()
+            {
+                asked.insert(peer, (now, digest));
+                self.send([peer], AmendmentMessage::Want(digest));
+            }
+        }
+        self.asked = asked;
+    }
+
+    fn approves(&self, amendment: &Amendment) -> bool {
+        let Change::Committee(file) = amendment.change() else { return true };
+        self.worker.tenure.approved.read().iter().any(|committee| *committee.terms() == file.terms)
+    }
+
+    fn find(&self, digest: &Hash) -> Option<Arc<Amendment>> {
+        let history = self.worker.standing().history;
+        self.docket.get(digest).or_else(|| history.amendments().rfind(|a| a.digest() == *digest)).cloned()
+    }
+
+    fn send(&self, to: impl IntoIterator<Item = PublicKey>, message: AmendmentMessage) {
+        self.worker.outbox.send(to, &Envelope::Amendment(message));
+    }
+}
