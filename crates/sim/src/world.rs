@@ -169,10 +169,7 @@ impl World {
         let bound =
             |host: &&Arc<Host>| self.plan.role(self.plan.hosts[host.index].operator).follows_protocol();
         let debt = |host: &Arc<Host>| Some(format!("host {} is not done: {}", host.index, host.debt()?));
-        self.hosts
-            .iter()
-            .filter(bound)
-            .find_map(debt)
-            .or_else(|| self.shipments.iter().find_map(|s| s.debt()))
+        let to_readers = self.hosts.iter().filter(bound).find_map(debt).or_else(|| self.network.judge.debt());
+        to_readers.or_else(|| self.shipments.iter().find_map(|shipment| shipment.debt()))
     }
 }

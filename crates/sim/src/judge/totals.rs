@@ -2,14 +2,15 @@
 
 use super::{Judge, Rule};
 use crate::log;
-use crate::plan::Role;
+use crate::plan::{REPORTS_KEPT_FOR_GOOD, Role};
 use crate::stock::{DISTRICTS, Pick};
-use gridsum_aggregator::List;
+use gridsum_aggregator::{List, Peer};
 use gridsum_protocol::committee::METERS_MIN;
 use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::list::Part;
+use gridsum_protocol::report::Stub;
 use gridsum_protocol::totals::{Publication, SignedSummary};
-use gridsum_protocol::{Interval, Slice};
+use gridsum_protocol::{Interval, OperatorSet, Slice};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ use std::sync::Arc;
 pub(super) struct Totals {
     publications: BTreeMap<Interval, Publication>,
     lists: BTreeMap<(Interval, Slice), Arc<List>>,
+    /// The honest operators that have served every listed report.
+    keepers: BTreeMap<(Interval, Slice), OperatorSet>,
     /// What has been verified already.
     signatures: Vec<SignedSummary>,
     evidence: Vec<Evidence>,
@@ -45,6 +48,33 @@ impl Judge {
                 .fail(Rule::List, format!("host {host} serves a list for {interval} that was not signed"));
         }
         totals.lists.entry((interval, slice)).or_insert_with(|| list.clone());
+    }
+
+    /// Takes the reports that a worker serves to auditors, after it has served their list.
+    pub fn read_stubs(&self, host: usize, interval: Interval, stubs: &[Stub]) {
+        let (mut totals, Peer { operator, slice }) = (self.totals.lock(), self.plan.hosts[host]);
+        let Some(list) = totals.lists.get(&(interval, slice)) else { return };
+        let listed = list.districts().iter().flat_map(|(_, entries)| entries).map(|listed| listed.report);
+        if listed.collect::<BTreeSet<_>>() != stubs.iter().map(Stub::id).collect() {
+            self.blame(
+                operator,
+                Rule::List,
+                format!("it serves other reports than interval {interval} lists"),
+            );
+        } else if self.plan.role(operator) == Role::Honest {
+            totals.keepers.entry((interval, slice)).or_default().insert(operator);
+        }
+    }
+
+    /// What auditors are still owed: `f + 1` honest operators that serve every listed report.
+    pub fn debt(&self) -> Option<String> {
+        let totals = self.totals.lock();
+        let keepers = |part: &(_, _)| totals.keepers.get(part).map_or(0, |keepers| keepers.len());
+        let (interval, slice) = (0..self.plan.intervals)
+            .flat_map(|interval| (0..self.plan.workers).map(move |slice| (interval, slice)))
+            .find(|part| keepers(part) < self.plan.threshold.witnesses())
+            .filter(|_| self.plan.reports_kept == REPORTS_KEPT_FOR_GOOD)?;
+        Some(format!("too few honest operators serve the reports of slice {slice} of interval {interval}"))
     }
 
     pub fn read_evidence(&self, host: usize, evidence: &Evidence) {

@@ -1,22 +1,34 @@
-//! The themes of plans. Most seeds draw everything at random; the rest aim at one of the protocol's traps.
+//! The themes of plans. Most seeds draw everything at random. The rest stage one of the protocol's traps,
+//! which takes more coincidences than chance supplies, and draw only the cast and the timing.
 
-use super::{Draft, Start, weighted};
-use crate::stock::SCHEDULE;
+use super::{Cue, Draft, Effect, Hosts, Loss, Role, Start, weighted};
+use crate::stock::{Kind, METERS, Pick, SCHEDULE};
+use gridsum_liars::Strategy;
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 type Theme = (&'static str, fn(&mut Draft));
 
 /// Each with its weight.
-pub(super) const THEMES: &[(Theme, u32)] =
-    &[(("plan.weather", Draft::weather), 80), (("plan.long_partition", Draft::long_partition), 2)];
+pub(super) const THEMES: &[(Theme, u32)] = &[
+    (("plan.weather", Draft::weather), 78),
+    (("plan.long_partition", Draft::long_partition), 2),
+    (("plan.straggler", Draft::straggler), 8),
+    (("plan.turncoats", Draft::turncoats), 4),
+    (("plan.feint", Draft::feint), 4),
+    (("plan.poisoned_well", Draft::poisoned_well), 4),
+];
 
 impl Draft {
-    /// Any mix of meters, faulty operators and passing faults.
+    /// Any mix of meters, faulty operators and other faults.
     fn weather(&mut self) {
         self.add_faulty_operators();
         (0..self.plan.intervals).for_each(|interval| self.add_meters(interval));
         let faults = weighted(&mut self.rng, &[(0, 1), (1, 2), (2, 3), (4, 3), (8, 1)]);
         (0..faults).for_each(|_| self.add_passing_fault());
+        if self.rng.random_ratio(1, 8) {
+            self.add_chronic_fault();
+        }
     }
 
     /// No side has a quorum for up to nine intervals, and all must be published once that heals.
@@ -24,10 +36,105 @@ impl Draft {
         self.plan.intervals = self.rng.random_range(4..=9);
         self.plan.tuning.tick_ms = 100;
         self.weather();
-        let operators = self.shuffled(self.plan.threshold.operators().collect());
-        let side = self.plan.hosts_of(operators.into_iter().take(self.plan.threshold.witnesses()).collect());
+        let (side, _) = self.split_honest(self.plan.threshold.witnesses());
         let start_ms = SCHEDULE.close(0) + self.rng.random_range(0..2 * SCHEDULE.cutoff_ms);
         let lasts_ms = SCHEDULE.cutoff(self.plan.intervals - 1) - start_ms;
         self.partition(side, self.plan.everyone().without(side), Start::At(start_ms), Some(lasts_ms));
+    }
+
+    /// A report is on time at one slow operator, so it is certified only after most have sealed without it.
+    fn straggler(&mut self) {
+        let report = self.lone_report();
+        let (everyone, cutoff_ms) = (self.plan.everyone(), SCHEDULE.cutoff(0));
+        let operators = self.shuffled(self.plan.threshold.operators().collect());
+        let holder = self.plan.hosts_of(operators[..1].iter().copied().collect());
+        let behind =
+            self.plan.hosts_of(operators[..self.plan.threshold.witnesses()].iter().copied().collect());
+        let (ahead, start) = (everyone.without(behind), Start::At(cutoff_ms - 200));
+        let silence_ms = self.rng.random_range(600..1_200) + self.plan.tuning.grace_ms;
+        self.straggle(report, holder, 600);
+        self.strike(holder, Effect::Lose { to: everyone, percent: 100 }, start, Some(silence_ms));
+        match self.rng.random_range(0..3) {
+            // Those behind may still ack, since they have not heard enough to seal.
+            0 => {
+                self.strike(ahead, Effect::Lose { to: behind, percent: 100 }, start, Some(silence_ms + 1_200))
+            }
+            // The vote is held up while the certificate forms.
+            1 => {
+                let vote = Start::On { cue: Cue::Vote, interval: 0, by: everyone, after_ms: 0 };
+                self.strike(everyone, Effect::Lose { to: everyone, percent: 50 }, vote, Some(300));
+            }
+            // One that is ahead loses power as it seals, and no peer can remind it that it did.
+            _ => {
+                let sealer = self.plan.hosts_of(operators.last().copied().into_iter().collect());
+                let seal = Start::On { cue: Cue::Seal, interval: 0, by: sealer, after_ms: 0 };
+                self.strike(sealer, Effect::Lose { to: everyone, percent: 100 }, seal, Some(300));
+                self.strike(sealer, Effect::Kill(Loss::Unsynced), seal, Some(300));
+            }
+        }
+        self.add_surprise();
+    }
+
+    /// Twins help `f + 1` honest operators to ack one of a meter's two readings. Those restart, and from then
+    /// on hear only the copies that passed the other.
+    fn turncoats(&mut self) {
+        let (ackers, rest, helpers, deniers) = self.two_readings();
+        let turn_ms = SCHEDULE.close(0) + self.rng.random_range(500..SCHEDULE.cutoff_ms);
+        self.partition(ackers.with(helpers), rest.with(deniers), Start::At(0), Some(turn_ms));
+        self.strike(helpers, Effect::Kill(Loss::Memory), Start::At(turn_ms), None);
+        let down_ms = self.rng.random_range(1..500);
+        self.strike(ackers, Effect::Kill(Loss::Unsynced), Start::At(turn_ms), Some(down_ms));
+        self.add_surprise();
+    }
+
+    /// The passes that would complete a certificate come on forks, which no seal will ever reach.
+    fn feint(&mut self) {
+        let (ackers, rest, helpers, deniers) = self.two_readings();
+        let late = Effect::Delay { to: ackers, ms: self.rng.random_range(200..700) };
+        self.partition(helpers, rest.with(deniers), Start::At(0), None);
+        self.strike(helpers, late, Start::At(0), None);
+        self.strike(helpers, Effect::Kill(Loss::Memory), Start::At(SCHEDULE.close(0) + 500), None);
+        self.add_surprise();
+    }
+
+    /// Liars see some reports seconds before anyone else, and use the time to hand out damaged copies and the
+    /// same meters' older reports. The real ones reach `f + 1` honest operators at the last moment.
+    fn poisoned_well(&mut self) {
+        self.plan.intervals = 2;
+        let liars = self.cast_all(Role::Liar(Strategy::Phantom));
+        let (liars, (holders, _)) =
+            (self.plan.hosts_of(liars), self.split_honest(self.plan.threshold.witnesses()));
+        for meter in (0..METERS).sample(&mut self.rng, 4) {
+            let [older, report] = [0, 1].map(|interval| Pick { interval, meter, kind: Kind::Honest });
+            self.send_once(SCHEDULE.close(0), older, liars);
+            self.send_once(SCHEDULE.opening(1) + 1_500, report, liars);
+            self.send_once(SCHEDULE.cutoff(1) - 30, report, holders);
+        }
+        self.add_surprise();
+    }
+
+    /// Sends one reading to `f + 1` honest operators and the first copies of `f` twins, and another to the rest.
+    /// Returns those honest ones, the other honest ones, the first copies and the second.
+    fn two_readings(&mut self) -> (Hosts, Hosts, Hosts, Hosts) {
+        let report = self.lone_report();
+        let twins = self.cast_all(Role::Twins);
+        let ((ackers, rest), (first, second)) =
+            (self.split_honest(self.plan.threshold.witnesses()), self.twins(twins));
+        let at_ms = SCHEDULE.close(0) - 1_000;
+        self.send_once(at_ms, report, ackers.with(first));
+        self.send_once(at_ms, Pick { kind: Kind::Second, ..report }, rest.with(second));
+        (ackers, rest, first, second)
+    }
+
+    fn lone_report(&mut self) -> Pick {
+        self.plan.intervals = 1;
+        Pick { interval: 0, meter: self.hostile_meters(1)[0], kind: Kind::Honest }
+    }
+
+    /// Now and then, something that the script did not plan for.
+    fn add_surprise(&mut self) {
+        if self.rng.random_ratio(1, 3) {
+            self.add_passing_fault();
+        }
     }
 }

@@ -5,7 +5,8 @@
 
 use super::{Draft, Hosts, Role, one_of, weighted};
 use crate::stock::SCHEDULE;
-use gridsum_protocol::{Interval, Operator};
+use gridsum_liars::Strategy;
+use gridsum_protocol::{Interval, Operator, OperatorSet};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -112,13 +113,22 @@ impl Draft {
     pub(super) fn add_faulty_operators(&mut self) {
         let faults = self.plan.threshold.faults();
         let count = if self.rng.random_bool(0.7) { faults } else { self.rng.random_range(0..=faults) };
+        let liar = match one_of(&mut self.rng, &Strategy::PURE) {
+            _ if self.rng.random_ratio(1, 8) => Role::Liar(Strategy::All),
+            strategy => Role::Liar(strategy),
+        };
+        let roles = [(Role::Unreliable, 3), (Role::Twins, 2), (liar, 4)];
+        let mut role = weighted(&mut self.rng, &roles);
         for _ in 0..count {
-            let role = weighted(&mut self.rng, &[(Role::Unreliable, 3), (Role::Twins, 2)]);
+            // Faults of one kind reinforce each other, and so do a liar and a node with amnesia.
+            if self.rng.random_bool(0.5) {
+                role = weighted(&mut self.rng, &roles);
+            }
             let operator = self.cast(role);
             match role {
                 Role::Unreliable => (0..self.rng.random_range(1..=3)).for_each(|_| self.damage(operator)),
                 Role::Twins => self.wire_twins(operator),
-                Role::Honest => {}
+                Role::Honest | Role::Liar(_) => {}
             }
         }
     }
@@ -157,6 +167,21 @@ impl Draft {
         self.strike(hosts, effect, start, lasts_ms);
     }
 
+    /// Adds a fault that never ends, and is mild enough for the deadline to stand.
+    pub(super) fn add_chronic_fault(&mut self) {
+        let to = self.plan.everyone();
+        let hosts = if self.rng.random_bool(0.3) { to } else { self.some_sites(0.4) };
+        let effects = [
+            Effect::Delay { to, ms: 400 },
+            Effect::Lose { to, percent: 10 },
+            Effect::SlowDisk { sync_ms: 150 },
+            Effect::Skew { ahead_ms: -3_000 },
+            Effect::Skew { ahead_ms: 1_000 },
+        ];
+        let effect = one_of(&mut self.rng, &effects);
+        self.strike(hosts, effect, Start::At(0), None);
+    }
+
     /// Adds a fault that counts among the `f`.
     fn damage(&mut self, operator: Operator) {
         let hosts = self.some_workers(operator);
@@ -190,7 +215,7 @@ impl Draft {
     }
 
     /// The first and the second copies of these operators.
-    pub(super) fn twins(&self, operators: gridsum_protocol::OperatorSet) -> (Hosts, Hosts) {
+    pub(super) fn twins(&self, operators: OperatorSet) -> (Hosts, Hosts) {
         let both = self.plan.hosts_of(operators);
         let second = both.iter().filter(|&host| self.plan.is_second(host)).collect();
         (both.without(second), second)

@@ -10,10 +10,14 @@ pub(crate) use sendings::Sending;
 use crate::Rng;
 use crate::stock::SCHEDULE;
 use gridsum_aggregator::{Peer, Tuning};
+use gridsum_liars::Strategy;
 use gridsum_protocol::{Interval, Operator, OperatorSet, Slice, Threshold};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use std::fmt;
+
+/// No run lasts this many intervals.
+pub(crate) const REPORTS_KEPT_FOR_GOOD: u64 = 1_000;
 
 /// Everything about a run that is fixed before it starts. Times are milliseconds since its start.
 #[derive(Clone, Debug)]
@@ -55,6 +59,8 @@ pub(crate) enum Role {
     Unreliable,
     /// Two copies run with one key, each following the protocol.
     Twins,
+    /// It colludes with every other liar.
+    Liar(Strategy),
 }
 
 impl Role {
@@ -90,7 +96,7 @@ impl Plan {
                 grace_ms: one_of(&mut rng, &[0, 150, 150, 1_000]),
                 ..Tuning::default()
             },
-            reports_kept: one_of(&mut rng, &[1, 8]),
+            reports_kept: one_of(&mut rng, &[1, REPORTS_KEPT_FOR_GOOD]),
             links: Links {
                 delay_ms: one_of(&mut rng, &[1, 10, 40, 120]),
                 jitter_ms: one_of(&mut rng, &[0, 5, 50]),
@@ -160,6 +166,19 @@ impl Draft {
             self.plan.hosts.extend(peers(operator, self.plan.workers));
         }
         operator
+    }
+
+    /// Gives a role to `f` operators.
+    fn cast_all(&mut self, role: Role) -> OperatorSet {
+        (0..self.plan.threshold.faults()).map(|_| self.cast(role)).collect()
+    }
+
+    /// The hosts of this many honest operators, and those of the other honest ones.
+    fn split_honest(&mut self, count: usize) -> (Hosts, Hosts) {
+        let honest = self.plan.operators(|role| role == Role::Honest);
+        let some = self.shuffled(honest).into_iter().take(count).collect();
+        let some = self.plan.hosts_of(some);
+        (some, self.plan.hosts_of(honest).without(some))
     }
 
     fn shuffled(&mut self, operators: OperatorSet) -> Vec<Operator> {
