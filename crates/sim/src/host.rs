@@ -191,6 +191,9 @@ impl Host {
         });
         let (judge, archive) = (&self.network.judge, worker.archive());
         let (mut served, mut audited, mut rounds) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+        if elapsed_ms(machine.world()) > 0 {
+            machine.sleep(Duration::from_millis(self.plan.unread_ms)).await;
+        }
         loop {
             machine.sleep(READ_PERIOD).await;
             let end = archive.held().borrow().latest().map_or(0, |latest| latest + 1);

@@ -1,7 +1,7 @@
 //! The themes of plans. Most seeds draw everything at random. The rest stage one of the protocol's traps,
 //! which takes more coincidences than chance supplies, and draw only the cast and the timing.
 
-use super::{Cue, Draft, Effect, Hosts, Loss, Role, Start, weighted};
+use super::{Cue, Draft, Effect, Hosts, Loss, Role, Start, UNREAD_MS, one_of, weighted};
 use crate::stock::{Kind, METERS, Pick, SCHEDULE};
 use gridsum_liars::Strategy;
 use rand::RngExt;
@@ -11,8 +11,11 @@ type Theme = (&'static str, fn(&mut Draft));
 
 /// Each with its weight.
 pub(super) const THEMES: &[(Theme, u32)] = &[
-    (("plan.weather", Draft::weather), 78),
+    (("plan.weather", Draft::weather), 72),
     (("plan.long_partition", Draft::long_partition), 2),
+    (("plan.long_absence", Draft::long_absence), 1),
+    (("plan.blackout", Draft::blackout), 2),
+    (("plan.hearsay", Draft::hearsay), 3),
     (("plan.straggler", Draft::straggler), 8),
     (("plan.turncoats", Draft::turncoats), 4),
     (("plan.feint", Draft::feint), 4),
@@ -40,6 +43,45 @@ impl Draft {
         let start_ms = SCHEDULE.close(0) + self.rng.random_range(0..2 * SCHEDULE.cutoff_ms);
         let lasts_ms = SCHEDULE.cutoff(self.plan.intervals - 1) - start_ms;
         self.partition(side, self.plan.everyone().without(side), Start::At(start_ms), Some(lasts_ms));
+    }
+
+    /// Some hosts, perhaps too many for a quorum, are down for more intervals than may be open at once.
+    fn long_absence(&mut self) {
+        self.plan.tuning.tick_ms = 100;
+        self.weather();
+        let (hosts, down_ms) = (self.some_sites(0.3), self.rng.random_range(3..16) * SCHEDULE.interval_ms);
+        let start = self.some_start(hosts);
+        self.strike(hosts, Effect::Kill(Loss::Unsynced), start, Some(down_ms));
+    }
+
+    /// Every host loses power while it writes the totals to a slow disk.
+    fn blackout(&mut self) {
+        (self.plan.intervals, self.plan.unread_ms) = (1, UNREAD_MS);
+        self.add_meters(0);
+        let everyone = self.plan.everyone();
+        let on_signing = |after_ms| Start::On { cue: Cue::Endorsement, interval: 0, by: everyone, after_ms };
+        let (cut_ms, down_ms) = (self.rng.random_range(0..2_500), self.rng.random_range(1..1_000));
+        self.strike(everyone, Effect::SlowDisk { sync_ms: 1_000 }, on_signing(0), Some(cut_ms));
+        self.strike(everyone, Effect::Kill(Loss::Unsynced), on_signing(cut_ms), Some(down_ms));
+        self.add_surprise();
+    }
+
+    /// A report reaches `f + 1` operators on time, just after they fetched it from one that then falls silent.
+    fn hearsay(&mut self) {
+        let (report, cutoff_ms) = (self.lone_report(), SCHEDULE.cutoff(0));
+        self.plan.tuning.fetch_delay_ms = 100;
+        self.plan.tuning.patience_ms = one_of(&mut self.rng, &[250, 1_000, 2_000]);
+        let operators = self.shuffled(self.plan.threshold.operators().collect());
+        let source = self.plan.hosts_of(operators[..1].iter().copied().collect());
+        let hearers =
+            self.plan.hosts_of(operators[1..=self.plan.threshold.witnesses()].iter().copied().collect());
+        let (everyone, told_ms) = (self.plan.everyone(), cutoff_ms - self.rng.random_range(200..700));
+        self.send_once(SCHEDULE.close(0) - 4_000, report, source);
+        self.send_once(cutoff_ms - 30, report, hearers);
+        self.strike(source, Effect::Lose { to: hearers, percent: 100 }, Start::At(0), Some(told_ms));
+        self.partition(source, everyone.without(hearers), Start::At(0), Some(cutoff_ms));
+        self.partition(source, everyone, Start::At(cutoff_ms), Some(4_000));
+        self.add_surprise();
     }
 
     /// A report is on time at one slow operator, so it is certified only after most have sealed without it.

@@ -185,7 +185,9 @@ impl Draft {
     /// Adds a fault that counts among the `f`.
     fn damage(&mut self, operator: Operator) {
         let hosts = self.some_workers(operator);
-        let (start, lasts_ms) = (self.some_start(hosts), Some(self.some_duration_ms()));
+        // Now and then it stays away until its peers have closed the round, and must fetch the results.
+        let away_ms = weighted(&mut self.rng, &[(0, 9), (12_000, 1)]);
+        let (start, lasts_ms) = (self.some_start(hosts), Some(away_ms + self.some_duration_ms()));
         match self.rng.random_range(0..8) {
             0 => self.strike(hosts, Effect::Kill(Loss::Memory), start, None),
             1 | 2 => self.strike(hosts, Effect::Kill(Loss::Everything), start, lasts_ms),
@@ -231,7 +233,7 @@ impl Draft {
         }
     }
 
-    fn some_start(&mut self, hosts: Hosts) -> Start {
+    pub(super) fn some_start(&mut self, hosts: Hosts) -> Start {
         use Cue::{Certificate, End, Endorsement, Pass, Proposal, Seal, Sums, Vote};
         if self.rng.random_bool(0.5) {
             return Start::At(self.some_time_ms());

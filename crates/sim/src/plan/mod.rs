@@ -19,6 +19,9 @@ use std::fmt;
 /// No run lasts this many intervals.
 pub(crate) const REPORTS_KEPT_FOR_GOOD: u64 = 1_000;
 
+/// Longer than a node keeps a round open once its totals are out.
+const UNREAD_MS: u64 = 13_000;
+
 /// Everything about a run that is fixed before it starts. Times are milliseconds since its start.
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -31,6 +34,8 @@ pub struct Plan {
     pub(crate) tuning: Tuning,
     /// For how many intervals nodes keep reports.
     pub(crate) reports_kept: u64,
+    /// How long readers leave a restarted node alone. Reading finds damage, and so may hide what it would do.
+    pub(crate) unread_ms: u64,
     pub(crate) links: Links,
     pub(crate) sync_ms: u64,
     /// By operator. At most `f` are other than honest.
@@ -91,12 +96,13 @@ impl Plan {
                 tick_ms,
                 status_ms: one_of(&mut rng, &[200, 300, 400]),
                 linger_ms: tick_ms,
-                patience_ms: one_of(&mut rng, &[0, 250]),
+                patience_ms: one_of(&mut rng, &[0, 250, 250, 1_000]),
                 fetch_delay_ms: one_of(&mut rng, &[100, 1_000]),
                 grace_ms: one_of(&mut rng, &[0, 150, 150, 1_000]),
                 ..Tuning::default()
             },
             reports_kept: one_of(&mut rng, &[1, REPORTS_KEPT_FOR_GOOD]),
+            unread_ms: weighted(&mut rng, &[(0, 19), (UNREAD_MS, 1)]),
             links: Links {
                 delay_ms: one_of(&mut rng, &[1, 10, 40, 120]),
                 jitter_ms: one_of(&mut rng, &[0, 5, 50]),
