@@ -77,7 +77,7 @@ pub enum Record {
     Spooled {
         /// The chunk.
         chunk: ChunkId,
-        /// Whether its reports came through the door, so that the lane must not end before they are judged.
+        /// Whether its reports came while the door was open, so that the lane must not end before they are judged.
         on_time: bool,
         /// Its reports, in order.
         reports: Vec<Entry>,

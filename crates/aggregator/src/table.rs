@@ -22,7 +22,7 @@ pub(crate) struct Candidate {
     /// Who failed it, likewise.
     pub fails: OperatorSet,
     pub judgement: Judgement,
-    /// It came through the door, and the lane may not end until it is judged.
+    /// It came while the door was open, and the lane may not end until it is judged.
     pub due: bool,
     /// Some peer has been asked for it.
     pub asked: bool,

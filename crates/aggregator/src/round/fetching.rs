@@ -69,7 +69,9 @@ impl Round {
             }
         }
         self.counters.fetched += fresh.len() as u64;
-        self.spool(fresh.into_iter().collect(), false);
+        // The door passes over what is held already, so a copy that may yet come on time must be judged as one.
+        let on_time = !self.door.is_shut() || self.door.len() > 0;
+        self.spool(fresh.into_iter().collect(), on_time);
         self.peers[from.index()].fetcher.finish(self.now, request, &mut self.table);
     }
 
