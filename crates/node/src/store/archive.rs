@@ -86,7 +86,7 @@ impl<E: Runtime> Archive<E> {
         for interval in totals.index(Clone::clone) {
             held.insert(interval);
         }
-        Ok(Self {
+        let archive = Self {
             totals,
             lists: shelf("lists").await?,
             listed: shelf("listed").await?,
@@ -98,7 +98,13 @@ impl<E: Runtime> Archive<E> {
             spools: Default::default(),
             unsaved: Mutex::default(),
             context,
-        })
+        };
+        // A crash may have torn these files. Taken for whole, they would get the ledger that can redo them removed.
+        for interval in archive.unfinished().await {
+            archive.totals(interval).await;
+            archive.list(interval).await;
+        }
+        Ok(archive)
     }
 
     /// Which intervals are published, now and as that changes.
