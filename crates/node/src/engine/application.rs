@@ -4,7 +4,7 @@ use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Activity, Context, Finalization};
-use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter};
+use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
 use gridsum_protocol::Hash;
@@ -16,7 +16,11 @@ pub(super) enum Signal {
     /// There is no "no": a proposal that is never approved costs its leader the view.
     Examine(Hash, oneshot::Sender<bool>),
     Finalized(Box<Finalization<Scheme, Digest>>),
-    ViewFailed,
+    /// A quorum has left this view. Restarts and peers repeat these, in any order.
+    ViewEnded {
+        view: u64,
+        failed: bool,
+    },
 }
 
 #[derive(Clone)]
@@ -79,7 +83,8 @@ impl Reporter for Application {
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         let signal = match activity {
             Activity::Finalization(finalization) => Signal::Finalized(Box::new(finalization)),
-            Activity::Nullification(_) => Signal::ViewFailed,
+            Activity::Nullification(votes) => Signal::ViewEnded { view: votes.view().get(), failed: true },
+            Activity::Notarization(votes) => Signal::ViewEnded { view: votes.view().get(), failed: false },
             _ => return Feedback::Ok,
         };
         let _ = self.0.try_send(signal);

@@ -40,8 +40,9 @@ use tokio::sync::{mpsc, oneshot};
 
 /// A dead leader costs this long, and a stalling one twice as long. It allows for two syncs and a round trip.
 pub const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
-/// Simplex never lengthens its timeouts. If every leader has failed, links are slower than they allow, so the
-/// instance is restarted with twice as long, up to this many times.
+/// Simplex never lengthens its timeouts. Once every leader has had a view, links are slower than they allow, so
+/// the instance is restarted with twice as long, up to this many times. The view's number says how often, so all
+/// nodes agree on it, however often they restart.
 const DOUBLINGS_MAX: u32 = 6;
 /// How many of a peer's messages are kept for an instance that has not started yet.
 const EARLY_MESSAGES_MAX: usize = 32;
@@ -67,6 +68,7 @@ pub(crate) struct Engine<E> {
     outbox: Outbox,
     instance: Option<Instance>,
     doublings: u32,
+    last_failed_view: u64,
     early: BTreeMap<PublicKey, VecDeque<(EngineChannel, Bytes)>>,
     proposing: Option<oneshot::Sender<Digest>>,
     examining: Option<(Hash, oneshot::Sender<bool>)>,
@@ -76,7 +78,6 @@ struct Instance {
     task: Handle<()>,
     channels: [mpsc::Sender<(ed25519::PublicKey, Bytes)>; 3],
     signals: mpsc::Receiver<Signal>,
-    failed_views: usize,
 }
 
 /// The instance stopped by itself, which it does when it cannot use its journal.
@@ -99,6 +100,7 @@ impl<E: Runtime> Engine<E> {
             outbox,
             instance: None,
             doublings: 0,
+            last_failed_view: 0,
             early,
             proposing: None,
             examining: None,
@@ -161,12 +163,14 @@ impl<E: Runtime> Engine<E> {
                 Some(Event::Examine(digest))
             }
             Signal::Finalized(finalization) => Some(decided(&finalization)),
-            Signal::ViewFailed => {
-                let instance = self.instance.as_mut()?;
-                instance.failed_views += 1;
-                tracing::info!(interval = self.scope.interval, "a leader failed; trying the next");
-                if instance.failed_views > self.participants.len() && self.doublings < DOUBLINGS_MAX {
-                    self.doublings += 1;
+            Signal::ViewEnded { view, failed } => {
+                if failed && view > self.last_failed_view {
+                    self.last_failed_view = view;
+                    tracing::info!(interval = self.scope.interval, view, "a leader failed; trying the next");
+                }
+                let doublings = (view / self.participants.len() as u64).min(DOUBLINGS_MAX.into()) as u32;
+                if doublings > self.doublings {
+                    self.doublings = doublings;
                     self.stop().await;
                     // Its tasks have been told to end, and need a moment to let go of the journal.
                     self.context.sleep(LEADER_TIMEOUT).await;
@@ -239,8 +243,7 @@ impl<E: Runtime> Engine<E> {
             [EngineChannel::Votes, EngineChannel::Certificates, EngineChannel::Repair].map(open);
         let context = self.context.child("simplex").with_attribute("doublings", self.doublings);
         let task = simplex::Engine::new(context, config).start(votes.1, certificates.1, repair.1);
-        self.instance =
-            Some(Instance { task, channels: [votes.0, certificates.0, repair.0], signals, failed_views: 0 });
+        self.instance = Some(Instance { task, channels: [votes.0, certificates.0, repair.0], signals });
         for (from, messages) in std::mem::take(&mut self.early) {
             messages.into_iter().for_each(|(channel, bytes)| self.deliver(from, channel, bytes));
         }
