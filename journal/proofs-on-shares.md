@@ -2,7 +2,7 @@
 
 ## The question
 
-The range proof was most of an operator's work: 147 of the 193 µs that a fully checked reading took (see
+The range proof was most of an operator's work: 4.2 of the 5.6 units of CPU that a fully checked reading took (see
 [verifier.md](verifier.md)). Operators hold shares, so they could instead check a proof *on the shares*, as Prio3
 does, with no curve arithmetic at all. We expected that to be several times cheaper.
 
@@ -18,8 +18,8 @@ busy machine, where one Ed25519 verification (the unit) took 38 to 53 µs.
 | `prio` 0.18.1, 7 aggregators | 27.4 | 0.72 | 16 | 832 | 24 |
 | `prio` 0.17, 2 aggregators | 20.9 | 0.40 | 24 | 1,312 | 24 |
 | `prio` 0.17, 7 aggregators | 19.4 | 0.40 | 46 | 1,472 | 24 |
-| gridsum on library calls, 3 proofs in 7 | 110 | 2.9 | 2,500 | 680 | none for the check |
-| gridsum now, 3 proofs in 7 | 28 | 0.72 | 750 | 680 | none for the check |
+| gridsum on library calls, 3 proofs in 7 | 125 | 3.15 | 2,700 | 680 | none for the check |
+| gridsum now, with AVX-512 IFMA | 28 | 0.70 | 800 | 680 | none for the check |
 
 gridsum's rows include the meter's signature and the check of the share; Prio3's have no counterpart to either.
 Prio3 was dearer than we had guessed. Without link-time optimisation, 58% of the whole run was multiplication in its
@@ -40,6 +40,6 @@ We did not build a threshold version, so what follows is reasoning and arithmeti
   reading of a meter that died mid-send gets counted. And only a publicly checkable proof can be skipped on the word of three passes.
 - It would be new cryptography, in need of a proof and a review.
 
-On library calls the gap was four to seven times, which might have paid for all that. After the work on the verifier it
-is under two, so the public proof stays. Where Prio3 remains far ahead is the meter, by 15 to 100 times; at one reading
+On library calls the gap was four to eight times, which might have paid for all that. After the work on the verifier it
+is under two, so the public proof stays. Where Prio3 remains far ahead is the meter, by 17 to 130 times; at one reading
 in 15 minutes that does not matter.

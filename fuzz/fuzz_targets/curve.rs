@@ -1,4 +1,4 @@
-//! Both engines against `curve25519-dalek`, on encodings and factors of the fuzzer's choosing.
+//! Every engine against `curve25519-dalek`, on encodings and factors of the fuzzer's choosing.
 
 #![no_main]
 
@@ -14,7 +14,7 @@ libfuzzer_sys::fuzz_target!(|input: Vec<([u8; 32], [u8; 32])>| {
     let factors: Vec<_> = numbers.iter().map(Factor::reduce).collect();
     let sum: RistrettoPoint = points.iter().zip(&scalars).map(|(&point, scalar)| point * scalar).sum();
 
-    for engine in [Engine::PORTABLE, Engine::fastest()] {
+    for engine in Engine::available() {
         let elements = engine.decode(&encodings);
         assert!(elements.iter().map(Option::is_some).eq(decoded.iter().map(Option::is_some)));
         let elements: Vec<_> = elements.into_iter().flatten().collect();

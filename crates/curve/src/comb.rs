@@ -4,30 +4,18 @@
 //! that piece's place. With eight lanes, a whole sum takes 28 doublings and eight additions for each base.
 
 use crate::edwards::{Addend, Point};
-#[cfg(target_arch = "x86_64")]
-use crate::field::{EightLanes, Wide};
-use crate::field::{Field, LANES_MAX, Lanes, OneLane, Serial};
+use crate::field::{LANES_MAX, Lanes};
 use crate::secret::{Choice, DIGITS, RANKS, digits};
 use crate::{Element, Engine, Factor};
-use alloc::vec::Vec;
+use alloc::{boxed::Box, vec::Vec};
 
-/// Fixed elements with their tables: 10 KiB for each with AVX-512, and 1.25 KiB without.
-pub struct Bases(Tables);
-
-enum Tables {
-    Portable(Comb<Serial>),
-    #[cfg(target_arch = "x86_64")]
-    Wide(EightLanes, Comb<Wide>),
-}
+/// Fixed elements with their tables: 10 KiB for each with vector instructions, and 1.25 KiB without.
+pub struct Bases(Box<dyn Tables>);
 
 impl Bases {
     /// Prepares the tables.
     pub fn new(engine: Engine, bases: &[Element]) -> Self {
-        Self(match engine.0 {
-            crate::engine::Kind::Portable => Tables::Portable(Comb::new(OneLane, bases)),
-            #[cfg(target_arch = "x86_64")]
-            crate::engine::Kind::Wide(lanes) => Tables::Wide(lanes, Comb::new(lanes, bases)),
-        })
+        Self(engine.tables(bases))
     }
 
     /// Adds up each factor times the base at its index. The factors may be secret, but not the indices.
@@ -36,19 +24,23 @@ impl Bases {
     ///
     /// If there is no base at an index.
     pub fn sum(&self, terms: &[(usize, Factor)]) -> Element {
-        match &self.0 {
-            Tables::Portable(comb) => comb.sum(OneLane, terms),
-            #[cfg(target_arch = "x86_64")]
-            Tables::Wide(lanes, comb) => comb.sum(*lanes, terms),
-        }
+        self.0.sum(terms)
     }
 }
 
-/// For each base, its multiples from 1 to 8.
-struct Comb<F>(Vec<[Addend<F>; RANKS]>);
+/// A [`Comb`], whatever its lanes.
+pub(crate) trait Tables: Send + Sync {
+    fn sum(&self, terms: &[(usize, Factor)]) -> Element;
+}
 
-impl<F: Field> Comb<F> {
-    fn new<L: Lanes<Field = F>>(lanes: L, bases: &[Element]) -> Self {
+pub(crate) struct Comb<L: Lanes> {
+    lanes: L,
+    /// For each base, its multiples from 1 to 8.
+    tables: Vec<[Addend<L::Field>; RANKS]>,
+}
+
+impl<L: Lanes> Comb<L> {
+    pub fn new(lanes: L, bases: &[Element]) -> Self {
         let table = |base: &Element| {
             let mut shifted = [*base; LANES_MAX];
             for lane in 1..L::COUNT {
@@ -67,11 +59,15 @@ impl<F: Field> Comb<F> {
                 },
             )
         };
-        Self(bases.iter().map(table).collect())
+        Self { lanes, tables: bases.iter().map(table).collect() }
     }
+}
 
-    fn sum<L: Lanes<Field = F>>(&self, lanes: L, terms: &[(usize, Factor)]) -> Element {
-        let terms: Vec<_> = terms.iter().map(|(index, factor)| (&self.0[*index], digits(factor))).collect();
+impl<L: Lanes> Tables for Comb<L> {
+    fn sum(&self, terms: &[(usize, Factor)]) -> Element {
+        let lanes = self.lanes;
+        let terms: Vec<_> =
+            terms.iter().map(|(index, factor)| (&self.tables[*index], digits(factor))).collect();
         let piece = DIGITS / L::COUNT;
         let mut pieces = [Point::IDENTITY; LANES_MAX];
         lanes.enter(

@@ -1,21 +1,24 @@
-//! The choice between one lane and eight, made while the program runs.
+//! The choice of lanes, made while the program runs.
 
 use crate::buckets::{self, Term};
+use crate::comb::{Comb, Tables};
 use crate::field::OneLane;
 #[cfg(target_arch = "x86_64")]
-use crate::field::{EightLanes, Lanes};
+use crate::field::{EightLanes, FourLanes, Lanes};
 use crate::{Element, Factor, horner, ristretto, secret};
-use alloc::vec::Vec;
+use alloc::{boxed::Box, vec::Vec};
 
 /// Does the work that gains from having many elements at hand. Every engine gives the same answers.
 #[derive(Clone, Copy, Debug)]
-pub struct Engine(pub(crate) Kind);
+pub struct Engine(Kind);
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Kind {
+enum Kind {
     Portable,
     #[cfg(target_arch = "x86_64")]
-    Wide(EightLanes),
+    Avx2(FourLanes),
+    #[cfg(target_arch = "x86_64")]
+    Ifma(EightLanes),
 }
 
 /// Compiles `$work` once for each kind of lanes, and runs the one that `$engine` has.
@@ -27,7 +30,12 @@ macro_rules! with_lanes {
                 $work
             }
             #[cfg(target_arch = "x86_64")]
-            Kind::Wide($lanes) => $lanes.enter(
+            Kind::Avx2($lanes) => $lanes.enter(
+                #[inline(always)]
+                || $work,
+            ),
+            #[cfg(target_arch = "x86_64")]
+            Kind::Ifma($lanes) => $lanes.enter(
                 #[inline(always)]
                 || $work,
             ),
@@ -41,11 +49,19 @@ impl Engine {
 
     /// The fastest engine that this processor can run.
     pub fn fastest() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(lanes) = EightLanes::detect().filter(|_| !cfg!(feature = "portable")) {
-            return Self(Kind::Wide(lanes));
-        }
-        Self::PORTABLE
+        Self::available().last().unwrap_or(Self::PORTABLE)
+    }
+
+    /// Every engine that this processor can run and this build allows, slowest first.
+    pub fn available() -> impl Iterator<Item = Self> {
+        let kinds = [
+            Some(Kind::Portable),
+            #[cfg(target_arch = "x86_64")]
+            FourLanes::detect().filter(|_| !cfg!(feature = "no-avx2")).map(Kind::Avx2),
+            #[cfg(target_arch = "x86_64")]
+            EightLanes::detect().filter(|_| !cfg!(feature = "no-avx512")).map(Kind::Ifma),
+        ];
+        kinds.into_iter().flatten().map(Self)
     }
 
     /// A name for logs and benchmarks.
@@ -53,7 +69,9 @@ impl Engine {
         match self.0 {
             Kind::Portable => "portable",
             #[cfg(target_arch = "x86_64")]
-            Kind::Wide(_) => "AVX-512 IFMA",
+            Kind::Avx2(_) => "AVX2",
+            #[cfg(target_arch = "x86_64")]
+            Kind::Ifma(_) => "AVX-512 IFMA",
         }
     }
 
@@ -80,6 +98,10 @@ impl Engine {
     /// Multiplies one element by each factor, in constant time.
     pub fn multiples(self, element: &Element, factors: &[Factor]) -> Vec<Element> {
         with_lanes!(self, |lanes| secret::multiples(lanes, element, factors))
+    }
+
+    pub(crate) fn tables(self, bases: &[Element]) -> Box<dyn Tables> {
+        with_lanes!(self, |lanes| Box::new(Comb::new(lanes, bases)))
     }
 
     /// Not generic, so that it is compiled once, and with this crate's optimisations.

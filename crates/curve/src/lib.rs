@@ -2,9 +2,10 @@
 //!
 //! An operator decodes about ten points for each reading, and adds each into a long sum. General libraries
 //! work on one point at a time. Here the formulas are written once, over a field whose elements have several
-//! *lanes*, and an [`Engine`] runs them on eight points at once with AVX-512 IFMA, or on one anywhere else.
+//! *lanes*, and an [`Engine`] runs them on eight points at once with AVX-512 IFMA, on four with AVX2, or on
+//! one anywhere else.
 //!
-//! Every operation is tested against `curve25519-dalek` on both engines. `docs/verifier.md` has the details.
+//! Every operation is tested against `curve25519-dalek` on every engine. `docs/verifier.md` has the details.
 
 #![no_std]
 

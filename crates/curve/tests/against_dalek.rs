@@ -9,11 +9,6 @@ use gridsum_curve::{Bases, Element, Engine, Factor};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 
-fn engines() -> [Engine; 2] {
-    eprintln!("the fastest engine here is {}", Engine::fastest().name());
-    [Engine::PORTABLE, Engine::fastest()]
-}
-
 fn random<const N: usize>(seed: u64) -> impl Iterator<Item = [u8; N]> {
     let mut rng = ChaCha20Rng::seed_from_u64(seed);
     std::iter::repeat_with(move || std::array::from_fn(|_| rng.next_u32() as u8))
@@ -64,7 +59,7 @@ fn decoding_accepts_exactly_what_dalek_does() {
         .flat_map(|low| [(0, 0), (0, 0x80), (0xff, 0x7f), (0xff, 0xff)].map(|(f, h)| ending(low, f, h)));
     let even = random::<32>(3).map(|bytes| std::array::from_fn(|i| bytes[i] & ending(0xfe, 0xff, 0x7f)[i]));
     let encodings: Vec<[u8; 32]> = edges.chain(even.take(20_000)).chain(random(4).take(1001)).collect();
-    for engine in engines() {
+    for engine in Engine::available() {
         let decoded = engine.decode(&encodings);
         let valid = encodings.iter().map(|bytes| CompressedRistretto(*bytes).decompress().map(|_| *bytes));
         assert!(decoded.iter().map(Option::is_some).eq(valid.clone().map(|bytes| bytes.is_some())));
@@ -91,7 +86,7 @@ fn public_sums_of_every_size() {
     let short = random(5).map(|bytes| Scalar::from(u128::from_le_bytes(bytes) >> 8)).take(1500).collect();
     let awkward = awkward_scalars().into_iter().cycle().take(1500).collect();
     let kinds: [Vec<_>; 3] = [random_scalars().take(1500).collect(), short, awkward];
-    for engine in engines() {
+    for engine in Engine::available() {
         for (scalars, count) in
             kinds.iter().flat_map(|k| [0, 1, 2, 9, 70, 150, 300, 600, 1500].map(|n| (k, n)))
         {
@@ -107,7 +102,7 @@ fn awkward_factors_alone_in_every_multiplication() {
     let (points, scalars) = (points(1), [awkward_scalars(), random_scalars().take(51).collect()].concat());
     let (elements, factors) = (elements(&points), scalars.iter().map(factor).collect::<Vec<_>>());
     let theirs: Vec<_> = scalars.iter().map(|scalar| points[0] * scalar).collect();
-    for engine in engines() {
+    for engine in Engine::available() {
         let bases = Bases::new(engine, &elements);
         let each =
             |multiply: &dyn Fn(Factor) -> Element| factors.iter().copied().map(multiply).collect::<Vec<_>>();
@@ -120,7 +115,7 @@ fn awkward_factors_alone_in_every_multiplication() {
 #[test]
 fn secret_sums_of_fixed_bases() {
     let (points, scalars) = (points(34), random_scalars().take(34).collect::<Vec<_>>());
-    for engine in engines() {
+    for engine in Engine::available() {
         let bases = Bases::new(engine, &elements(&points));
         for start in [0, 5, 33, 34] {
             let terms: Vec<_> = scalars.iter().map(factor).enumerate().skip(start).collect();
@@ -140,7 +135,7 @@ fn polynomials_of_mixed_lengths() {
         let at = |span: std::ops::Range<usize>| {
             points[span].iter().rfold(RistrettoPoint::default(), |sum, c| sum * Scalar::from(x) + c)
         };
-        for engine in engines() {
+        for engine in Engine::available() {
             assert_same(engine, &engine.evaluate(&polynomials, x), &spans().map(at).collect::<Vec<_>>());
         }
     }

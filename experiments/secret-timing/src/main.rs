@@ -1,7 +1,8 @@
 //! `cargo build --release && valgrind target/release/secret-timing`, on x86-64.
 //!
 //! Secrets are marked as uninitialised, so memcheck reports each branch and address that depends on one.
-//! `docs/verifier.md` lists the reports to expect. Valgrind has no AVX-512, so this covers the portable engine.
+//! `docs/verifier.md` lists the reports to expect. Valgrind has no AVX-512, so this covers the AVX2
+//! engine, or with `--features gridsum-curve/no-avx2` the portable one.
 
 use gridsum_crypto::pad::{ExchangeSecret, Pad, operator_pads};
 use gridsum_crypto::range::{Statement, Width};

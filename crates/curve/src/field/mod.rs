@@ -1,19 +1,23 @@
-//! The integers modulo `p = 2^255 - 19`, in one lane or in eight.
+//! The integers modulo `p = 2^255 - 19`, in one lane, four or eight.
 //!
-//! Both forms have five limbs of 51 bits, and every operation leaves each limb below `2^51 + 2^15`. So
-//! results can be combined freely, and moved between the forms as they are. Nothing here branches on a value.
+//! Values rest as [`Serial`]: five limbs of 51 bits, each below `2^51 + 2^15`. Every operation of every form
+//! restores its bounds, so results can be combined freely. Nothing here branches on a value.
 //!
 //! The compiler only emits vector instructions for code that is inlined into [`Lanes::enter`]. That is why
 //! generic code in this crate is `#[inline(always)]`, and prefers loops to iterator adaptors.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 mod serial;
-#[cfg(target_arch = "x86_64")]
-mod wide;
 
-use core::ops::{Add, Mul, Sub};
-pub(crate) use serial::{OneLane, Serial};
 #[cfg(target_arch = "x86_64")]
-pub(crate) use wide::{EightLanes, Wide};
+pub(crate) use avx2::FourLanes;
+use core::ops::{Add, Mul, Sub};
+#[cfg(target_arch = "x86_64")]
+pub(crate) use ifma::EightLanes;
+pub(crate) use serial::{OneLane, Serial};
 
 /// The most lanes that any form has.
 pub(crate) const LANES_MAX: usize = 8;
@@ -26,7 +30,7 @@ const LIMB_MASK: u64 = (1 << 51) - 1;
 const TWICE_P: [u64; 5] = [2 * (LIMB_MASK - 18), 2 * LIMB_MASK, 2 * LIMB_MASK, 2 * LIMB_MASK, 2 * LIMB_MASK];
 
 /// Proof that the processor can work on this many lanes.
-pub(crate) trait Lanes: Copy {
+pub(crate) trait Lanes: Copy + Send + Sync {
     const COUNT: usize;
     type Field: Field;
 
@@ -39,7 +43,9 @@ pub(crate) trait Lanes: Copy {
 }
 
 /// One field element in each lane.
-pub(crate) trait Field: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> {
+pub(crate) trait Field:
+    Copy + Send + Sync + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self>
+{
     fn square(self) -> Self;
     /// Takes `other` in the lanes of `mask`.
     fn select(self, other: Self, mask: Mask) -> Self;

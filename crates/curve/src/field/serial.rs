@@ -53,7 +53,7 @@ impl Serial {
     }
 
     #[inline(always)]
-    fn carry(limbs: [u64; 5]) -> Self {
+    pub(super) fn carry(limbs: [u64; 5]) -> Self {
         let incoming = |i: usize| if i == 0 { 19 * (limbs[4] >> 51) } else { limbs[i - 1] >> 51 };
         Self(from_fn(|i| (limbs[i] & LIMB_MASK) + incoming(i)))
     }

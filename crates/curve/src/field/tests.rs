@@ -47,6 +47,10 @@ fn agrees<L: Lanes>(lanes: L) {
 fn extreme_limbs_give_right_answers_within_bounds() {
     agrees(OneLane);
     #[cfg(target_arch = "x86_64")]
+    if let Some(lanes) = super::FourLanes::detect() {
+        agrees(lanes);
+    }
+    #[cfg(target_arch = "x86_64")]
     if let Some(lanes) = super::EightLanes::detect() {
         agrees(lanes);
     }

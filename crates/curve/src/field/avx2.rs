@@ -1,0 +1,219 @@
+//! Four lanes, with AVX2. It multiplies only 32-bit numbers, so each limb is split into 26 and 25 bits.
+//!
+//! Every operation leaves each of the ten short limbs less than 2^16 above its width's limit.
+
+// Indices name columns here, and iterator adaptors are not reliably inlined.
+#![allow(clippy::needless_range_loop)]
+
+use super::{Field, Lanes, Mask, Serial};
+use core::arch::x86_64::__m256i as Vector;
+use core::ops::{Add, Mul, Sub};
+use pulp::bytemuck::cast;
+
+const EVEN_MASK: u64 = (1 << 26) - 1;
+const ODD_MASK: u64 = (1 << 25) - 1;
+
+/// Repeats the body for each index. Loops this long are not unrolled, and would then keep their branches.
+macro_rules! unrolled {
+    ($index:ident in [$($value:literal),*] $body:block) => { $({ let $index: usize = $value; $body })* };
+}
+
+pulp::simd_type! {
+    pub(crate) struct FourLanes {
+        avx: "avx",
+        avx2: "avx2",
+    }
+}
+
+impl FourLanes {
+    pub fn detect() -> Option<Self> {
+        // Without std, pulp asks the processor but not whether the system saves these registers.
+        cpufeatures::new!(enabled, "avx2");
+        Self::try_new().filter(|_| enabled::get())
+    }
+
+    #[inline(always)]
+    fn all(self, number: u64) -> Vector {
+        self.avx._mm256_set1_epi64x(number.cast_signed())
+    }
+
+    #[inline(always)]
+    fn add(self, a: Vector, b: Vector) -> Vector {
+        self.avx2._mm256_add_epi64(a, b)
+    }
+
+    /// Multiplies numbers below 2^32.
+    #[inline(always)]
+    fn mul(self, a: Vector, b: Vector) -> Vector {
+        self.avx2._mm256_mul_epu32(a, b)
+    }
+
+    /// What fits in short limb `i`, and the rest.
+    #[inline(always)]
+    fn split(self, limb: Vector, i: usize) -> (Vector, Vector) {
+        let avx2 = self.avx2;
+        if i.is_multiple_of(2) {
+            (avx2._mm256_and_si256(limb, self.all(EVEN_MASK)), avx2._mm256_srli_epi64::<26>(limb))
+        } else {
+            (avx2._mm256_and_si256(limb, self.all(ODD_MASK)), avx2._mm256_srli_epi64::<25>(limb))
+        }
+    }
+
+    /// Takes limbs below 2^61, in two interleaved chains. Limbs 1 and 5 keep a last carry below 2^16.
+    #[inline(always)]
+    fn carry(self, mut limbs: [Vector; 10]) -> Quad {
+        unrolled!(i in [0, 4, 1, 5, 2, 6, 3, 7, 4, 8, 9, 0] {
+            let (kept, mut carry) = self.split(limbs[i], i);
+            if i == 9 {
+                carry = self.add(self.avx2._mm256_slli_epi64::<4>(carry), self.add(carry, self.add(carry, carry)));
+            }
+            limbs[i] = kept;
+            limbs[(i + 1) % 10] = self.add(limbs[(i + 1) % 10], carry);
+        });
+        Quad { cpu: self, limbs }
+    }
+
+    /// The schoolbook product. For a square, only half of the pairs are taken, twice each.
+    ///
+    /// A pair counts double if both limbs are odd, as their places are each rounded up by half a bit, and 19
+    /// times if it lies beyond `2^255`. No term reaches 2^58, so no column reaches 2^61.
+    #[inline(always)]
+    fn product<const SQUARE: bool>(self, a: [Vector; 10], b: [Vector; 10]) -> Quad {
+        // If the compiler can see that these fit in 32 bits, it forgets again later and multiplies all 64.
+        let a = core::hint::black_box(a);
+        let b = if SQUARE { a } else { core::hint::black_box(b) };
+        let mut wrapped = b;
+        for j in 1..10 {
+            wrapped[j] = self.mul(b[j], self.all(19));
+        }
+        let wrapped = core::hint::black_box(wrapped);
+        let mut columns = [self.all(0); 10];
+        unrolled!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
+            let twice = self.add(a[i], a[i]);
+            let multiples = [a[i], twice, self.add(twice, twice)];
+            for j in if SQUARE { i } else { 0 }..10 {
+                let left = multiples[(i & j & 1) + usize::from(SQUARE && i != j)];
+                let right = if i + j < 10 { b[j] } else { wrapped[j] };
+                columns[(i + j) % 10] = self.add(columns[(i + j) % 10], self.mul(left, right));
+            }
+        });
+        self.carry(columns)
+    }
+}
+
+impl Lanes for FourLanes {
+    const COUNT: usize = 4;
+    type Field = Quad;
+
+    #[inline(always)]
+    fn enter<T>(self, work: impl FnOnce() -> T) -> T {
+        self.vectorize(work)
+    }
+
+    #[inline(always)]
+    fn splat(self, value: &Serial) -> Quad {
+        self.gather(|_| value)
+    }
+
+    #[inline(always)]
+    fn gather<'a>(self, lane: impl Fn(usize) -> &'a Serial) -> Quad {
+        let mut limbs = [self.all(0); 10];
+        for i in 0..5 {
+            let long = cast([lane(0).0[i], lane(1).0[i], lane(2).0[i], lane(3).0[i]]);
+            (limbs[2 * i], limbs[2 * i + 1]) = self.split(long, 0);
+        }
+        Quad { cpu: self, limbs }
+    }
+}
+
+/// Four field elements.
+#[derive(Clone, Copy)]
+pub(crate) struct Quad {
+    cpu: FourLanes,
+    limbs: [Vector; 10],
+}
+
+impl Quad {
+    #[inline(always)]
+    fn test(self, test: fn(Serial) -> Mask) -> Mask {
+        let mut mask = 0;
+        self.scatter(|lane, value| mask |= test(value) << lane);
+        mask
+    }
+}
+
+impl Field for Quad {
+    #[inline(always)]
+    fn square(self) -> Self {
+        self.cpu.product::<true>(self.limbs, self.limbs)
+    }
+
+    #[inline(always)]
+    fn select(mut self, other: Self, mask: Mask) -> Self {
+        let (avx2, bits) = (self.cpu.avx2, cast([1u64, 2, 4, 8]));
+        let mask = avx2._mm256_cmpeq_epi64(avx2._mm256_and_si256(self.cpu.all(mask.into()), bits), bits);
+        for i in 0..10 {
+            self.limbs[i] = avx2._mm256_blendv_epi8(self.limbs[i], other.limbs[i], mask);
+        }
+        self
+    }
+
+    #[inline(always)]
+    fn is_zero(self) -> Mask {
+        self.test(Serial::is_zero)
+    }
+
+    #[inline(always)]
+    fn is_negative(self) -> Mask {
+        self.test(Serial::is_negative)
+    }
+
+    #[inline(always)]
+    fn scatter(self, mut put: impl FnMut(usize, Serial)) {
+        let Self { cpu, limbs } = self;
+        let mut long = [[0u64; 4]; 5];
+        for i in 0..5 {
+            long[i] = cast(cpu.add(limbs[2 * i], cpu.avx2._mm256_slli_epi64::<26>(limbs[2 * i + 1])));
+        }
+        let [a, b, c, d, e] = long;
+        for lane in 0..4 {
+            put(lane, Serial::carry([a[lane], b[lane], c[lane], d[lane], e[lane]]));
+        }
+    }
+}
+
+impl Add for Quad {
+    type Output = Self;
+
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        let Self { cpu, mut limbs } = self;
+        for i in 0..10 {
+            limbs[i] = cpu.add(limbs[i], other.limbs[i]);
+        }
+        cpu.carry(limbs)
+    }
+}
+
+impl Sub for Quad {
+    type Output = Self;
+
+    #[inline(always)]
+    fn sub(self, other: Self) -> Self {
+        let Self { cpu, mut limbs } = self;
+        for i in 0..10 {
+            let p = if i == 0 { EVEN_MASK - 18 } else { [EVEN_MASK, ODD_MASK][i % 2] };
+            limbs[i] = cpu.avx2._mm256_sub_epi64(cpu.add(limbs[i], cpu.all(2 * p)), other.limbs[i]);
+        }
+        cpu.carry(limbs)
+    }
+}
+
+impl Mul for Quad {
+    type Output = Self;
+
+    #[inline(always)]
+    fn mul(self, other: Self) -> Self {
+        self.cpu.product::<false>(self.limbs, other.limbs)
+    }
+}

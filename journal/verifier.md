@@ -1,0 +1,113 @@
+# Checking reports: our own arithmetic and verifier
+
+## The problem
+
+The aim for a whole node is 1.2 units of CPU a reading, and 1.1 times that with 1% bad reports. A unit is one
+`ed25519-dalek` verification, about 40 µs here. On library calls the cryptography *alone* took 3.2 units, even with
+only three proofs in seven checked, and 8.1 with 1% bad.
+
+All figures come from `cargo run --release -p gridsum-crypto --example costs`, or small variations of it, in thread
+CPU time. The machine was an Emerald Rapids Xeon under heavy load from other work, so the unit is timed again beside
+each step. Even so, runs differ by about 10%, and on one lane by up to 25%. "1% bad" is half bad shares and half bad
+proofs, all well-formed, so that only a hunt finds them. [docs/verifier.md](../docs/verifier.md) has the algebra.
+
+## Result
+
+Units a reading, in batches of 512; the median of three runs.
+
+| | libraries (`96e08bd`) | ours, AVX-512 IFMA | ours, AVX2 | ours, portable |
+|---|---|---|---|---|
+| signature | 0.49 | 0.11 | 0.35 | 0.54 |
+| take the share | 0.24 | 0.06 | 0.06 | 0.06 |
+| decode the commitments | 0.36 | 0.05 | 0.16 | 0.35 |
+| check the share | 0.26 | 0.04 | 0.14 | 0.17 |
+| check the share and the proof | 4.5 | 1.04 | 2.9 | 5.4 |
+| **operator, 3 proofs in 7** | **3.15** | **0.70** | **1.9** | **3.4** |
+| **the same, 1% bad** | **8.1** | **0.81** | **2.4** | **4.2** |
+| operator's pads, once an epoch | 14.4 | 2.5 | 9.5 | 10.5 |
+| meter: deal and commit | 2.9 | 1.1 | 3.9 | 4.9 |
+| meter: prove | 65 | 17 | 54 | 85 |
+
+The libraries use AVX2 themselves, so the first column is to be set against the third. On such processors dealing got
+slower, which we accept for having one code path.
+
+Bad reports add 0.11 to 0.16 units. Against the cryptography alone that is 1.2 times, so the aim of 1.1 is missed by
+a little unless the rest of the node costs as much again. Without IFMA, 1.2 units is out of reach.
+
+## Options
+
+**dalek's own IFMA backend** (`--cfg curve25519_dalek_backend="avx512"`): 2.91 and 3.12 units, against 3.15 and
+3.41 in runs beside them. We had hoped for far more. It spreads the four coordinates of *one* point over four lanes,
+and does nothing for decoding, which stayed at 4.6 µs a point. The flag is not set: dalek is no longer on a hot path.
+
+**Our own verifier on dalek's points** was ruled out by arithmetic, and not built. A reading has 2 + 3 + 11 × 3/7 = 9.7
+points, so decoding alone is 45 µs, or 1.1 units. dalek cannot be handed coordinates, so faster decoding means owning
+the sums as well.
+
+**Our own arithmetic, one point to a lane** (`fb8532f`): chosen. Decoding is a fixed chain of 250 squarings, which is
+ideal for lanes. In Pippenger's method the obvious choice, eight points at a time, has lanes collide on a bucket, so
+the lanes are eight digit positions of one scalar instead.
+
+| µs a point, the least of many tries | IFMA | AVX2 | portable |
+|---|---|---|---|
+| decode (dalek: 4.6) | 0.63 | 2.0 | 4.5 |
+| a sum of 6,144 | 1.1 | 3.7 | 5.5 |
+| a sum of 768 | 1.4 | 5.4 | 7.2 |
+| a sum of 96 | 2.7 | 8.9 | 12.5 |
+
+The price is about 1,500 lines of arithmetic to keep right. It is held to dalek by tests, and by 217,000 fuzzed inputs, of
+which 63,000 came after the AVX2 engine. The prover and verifier were held to the library on 28,000. None differed, but those
+were runs of minutes.
+
+### Smaller steps
+
+| tried | effect | kept |
+|---|---|---|
+| add masks as integers, reduce once, and wipe the hasher once | 9.3 → 2.3 µs a share | yes |
+| decode a whole job's commitments together | 5.1 → 2.1 µs a report | yes |
+| Horner's rule on points, so a share is one term and not three | 3.1 → 1.7 µs; with 1% bad 7.8 → 4.0 | yes |
+| transpose buckets with shuffles | sums 2 to 3% faster | yes |
+| skip a product for points with `z = 1` | sums 4% faster, or 0.4 µs a reading | no |
+| interleave two chains of squarings (a timing probe only) | decoding 5% faster | no |
+| one sum for signatures, shares and proofs | not built: sharing `C_0` saves one short term in 50 passes, and every hunt would pay for proofs | no |
+
+The compiler twice undid the vector code. It turned shifts and adds that multiply by 19 back into a slow 64-bit
+multiplication; rotations stopped most of that, for 4 to 6%. With AVX2 it widened 32-bit products to 64, so decoding
+took 4.5 µs, no better than one lane. Hiding the operands from it gave 2.0, though sums got 9% slower.
+
+### Hunting
+
+µs to check a share and a proof, in a batch of 512. *Locating* finds a lone bad item with one more sum.
+
+| first sums cover | then | all good | 1% bad |
+|---|---|---|---|
+| libraries: 256 | verify each half from scratch | 186 | 651 |
+| 512 | halve, keeping decoded points | 36 | 70 |
+| 512 | halve to 64, then locate | 36 | 64 |
+| 128 | locate | 38 | 53 |
+| **64** | **locate** | **42** | **52** |
+| 32 | locate | 48 | 56 |
+
+We expected locating to be the big win, and it was not: most of the cost is in the first few halvings, which repeat
+long sums. Starting with short sums avoids those, and costs 6 µs a proof when all is well. We took 64 because the
+deadline is tested under attack. Choosing the length from the recent rate of bad reports would get the best of both,
+but needs state that outlives a call.
+
+Batch size matters little from 256 up: 1.19 units at 16, 0.79 at 64, 0.77 at 256, 0.72 at 512 and 0.70 at 2,048 (one run each).
+
+## The prover
+
+We meant to keep the library's. Reading it, we found two reasons not to.
+
+- It computes `A`, `L` and `R` with variable-time multiplications, whose scalars are the bits of the reading or come
+  from them. Its time depends on the secret. We did not try to exploit that.
+- It links `std` even without its `std` feature, so our `#![no_std]` was an empty claim. `scripts/check-no-std`
+  fails on the old code and passes now.
+
+Ours gives the same bytes, so the pinned vectors did not change. It is four times faster with IFMA, which is what the
+lab needs, and 30% slower on one lane, which is what a real meter has: the price of constant time.
+
+## What is left
+
+By estimate from the parts, a proof's 40 µs are 17 of sums, 7 of decoding, 5 of scalars and 5 of Keccak. Running eight
+transcripts in step might save 4 µs a proof, or 6% of the total, for a second implementation of Merlin.
