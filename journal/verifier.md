@@ -55,7 +55,7 @@ the lanes are eight digit positions of one scalar instead.
 | a sum of 768 | 1.4 | 5.4 | 7.2 |
 | a sum of 96 | 2.7 | 8.9 | 12.5 |
 
-The price is about 1,500 lines of arithmetic to keep right. It is held to dalek by tests, and by 217,000 fuzzed inputs, of
+The price is about 1,600 lines of arithmetic to keep right. It is held to dalek by tests, and by 217,000 fuzzed inputs, of
 which 63,000 came after the AVX2 engine. The prover and verifier were held to the library on 28,000. None differed, but those
 were runs of minutes.
 
