@@ -1,0 +1,179 @@
+"""Whether what a quorum signed is right: steps 4 to 9 of the wire format's audit. There is no I/O here."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import pairwise
+
+from . import group
+from .committee import Committee
+from .errors import Invalid, require
+from .lists import Listed
+from .receipt import Receipt
+from .roster import District, Enrolment, Roster
+from .stub import Stub
+from .totals import Publication, Published, Refused, Statement
+
+
+@dataclass(frozen=True)
+class Audit:
+    """The result of auditing one interval. It is true if the interval passed."""
+
+    interval: int
+    signers: tuple[int, ...]
+    reports: int
+    """How many listed reports were found good."""
+    findings: tuple[str, ...]
+    """What is wrong, each with its place."""
+
+    @property
+    def passed(self) -> bool:
+        return not self.findings
+
+    def __bool__(self) -> bool:
+        return self.passed
+
+    def __str__(self) -> str:
+        if self.passed:
+            return f"Interval {self.interval} passed the audit: {self.reports} signed reports add up to its totals."
+        return "\nWrong: ".join((f"Interval {self.interval} failed the audit.", *self.findings))
+
+
+@dataclass(frozen=True)
+class _Tally:
+    """What a set of meters adds up to."""
+
+    counted: int = 0
+    enrolled: int = 0
+    shift: int = 0
+    commitment: group.Point = group.IDENTITY
+
+    def __add__(self, other: "_Tally") -> "_Tally":
+        commitment = group.add(self.commitment, other.commitment)
+        return _Tally(
+            self.counted + other.counted, self.enrolled + other.enrolled, self.shift + other.shift, commitment
+        )
+
+    def verify_opening(self, total: Published) -> None:
+        opened = group.commit(total.wh + self.shift, group.scalar(total.blinding))
+        require(opened == self.commitment, f"the listed reports' commitments do not add up to {total.wh} Wh")
+
+
+class Auditor:
+    """Checks one verified publication, and notes what is wrong rather than stopping at it."""
+
+    def __init__(self, committee: Committee, publication: Publication) -> None:
+        self._committee = committee
+        self._publication = publication
+        self._interval = publication.signed.summary.interval
+        self._findings: list[str] = []
+        self._reports = 0
+        self._listed: set[Listed] = set()
+
+    def check_shape(self, roster: Roster) -> bool:
+        """Whether the statements match the roster. If not, nothing else can be checked."""
+        statements = self._publication.statements
+        with self._at("the totals"):
+            names = [*(district.name for district in roster.districts), None]
+            require(
+                [each.district for each in statements] == names, "they are not one for each district and the system"
+            )
+            parts = [self._committee.slices] * len(roster.districts) + [0]
+            require([len(each.list) for each in statements] == parts, "a list does not have one part for each worker")
+        return not self._findings
+
+    def check_totals(
+        self, roster: Roster, lists: Sequence[Sequence[list[Listed]]], stubs: Mapping[bytes, Stub]
+    ) -> None:
+        """`lists[slice][district]` must already match its signed root, and `stubs` is keyed by id."""
+        *statements, system = self._publication.statements
+        tallies = []
+        for index, (district, statement) in enumerate(zip(roster.districts, statements, strict=True)):
+            parts = [of_slice[index] for of_slice in lists]
+            self._listed.update(*parts)
+            with self._at(f'district "{district.name}"'):
+                tally = self._tally(district, parts, stubs)
+                if tally is not None:
+                    tallies.append(tally)
+                    self._verify_district(statement, tally)
+        # A district that could not be added up would only be reported a second time.
+        if len(tallies) == len(statements):
+            with self._at("the system"):
+                self._verify_system(system, tallies)
+
+    def check_receipts(self, receipts: Iterable[Receipt]) -> None:
+        for receipt in receipts:
+            with self._at(f"the receipt of meter {receipt.meter}"):
+                require(receipt.interval == self._interval, f"it is for interval {receipt.interval}")
+                listed = Listed(receipt.meter, receipt.report) in self._listed
+                if receipt.verify(self._committee) == "saved":
+                    require(listed, "the report was saved, but is not on the list")
+                else:
+                    require(not listed, "the report was rejected, but is on the list")
+
+    def conclude(self) -> Audit:
+        signers = sorted(endorsement.operator for endorsement in self._publication.signed.signatures)
+        return Audit(self._interval, tuple(signers), self._reports, tuple(self._findings))
+
+    def _tally(self, district: District, parts: list[list[Listed]], stubs: Mapping[bytes, Stub]) -> _Tally | None:
+        """Adds up a district's listed reports, unless one of them is at fault."""
+        commitments, shift = [], 0
+        for slice_index, part in enumerate(parts):
+            require(all(a.meter < b.meter for a, b in pairwise(part)), "its list is out of order, or repeats a meter")
+            for entry in part:
+                with self._at(f"meter {entry.meter}"):
+                    require(entry.meter in district.meters, f'it is not enrolled in "{district.name}"')
+                    require(self._committee.slice_of(entry.meter) == slice_index, "it is listed by the wrong worker")
+                    require(entry.report in stubs, "the listed report does not exist")
+                    enrolment, stub = district.meters[entry.meter], stubs[entry.report]
+                    self._verify_report(stub, entry.meter, enrolment)
+                    commitments.append(group.point(stub.commitment))
+                    shift += enrolment.meter_class.shift
+        self._reports += len(commitments)
+        if len(commitments) < sum(map(len, parts)):
+            return None
+        return _Tally(len(commitments), len(district.meters), shift, group.total(commitments))
+
+    def _verify_report(self, stub: Stub, meter: int, enrolment: Enrolment) -> None:
+        require(stub.meter == meter, "the listed report is another meter's")
+        require(stub.epoch == self._committee.terms.epoch, "the listed report is of another epoch")
+        require(stub.interval == self._interval, "the listed report is of another interval")
+        require(stub.meter_class == enrolment.meter_class, "the listed report is of another class")
+        require(stub.commitment_count == self._committee.faults + 1, "the listed report has the wrong degree")
+        stub.verify_signature(enrolment.signing_key, self._committee.keyset)
+
+    def _verify_district(self, statement: Statement, tally: _Tally) -> None:
+        _verify_counts(statement, tally.counted, tally.enrolled)
+        refusal = self._refusal(tally)
+        if isinstance(statement.outcome, Published):
+            require(refusal is None, f"it is published, but must be refused ({refusal})")
+            tally.verify_opening(statement.outcome)
+        else:
+            require(refusal is not None, "it is refused, but must be published")
+            require(refusal == statement.outcome.reason, f"the reason for its refusal must be {refusal}")
+
+    def _verify_system(self, statement: Statement, tallies: list[_Tally]) -> None:
+        published = sum((tally for tally in tallies if not self._refusal(tally)), _Tally())
+        pool = sum((tally for tally in tallies if self._refusal(tally)), _Tally())
+        covered = published if self._refusal(pool) else published + pool
+        _verify_counts(statement, covered.counted, published.enrolled + pool.enrolled)
+        if isinstance(statement.outcome, Refused):
+            require(covered.counted == 0, "it is refused, but must be published")
+        else:
+            require(covered.counted > 0, "it is published, but covers no meter")
+            covered.verify_opening(statement.outcome)
+
+    def _refusal(self, tally: _Tally) -> str | None:
+        return self._committee.terms.refusal(tally.counted, tally.enrolled)
+
+    @contextmanager
+    def _at(self, place: str) -> Iterator[None]:
+        try:
+            yield
+        except Invalid as error:
+            self._findings.append(f"{place}: {error}")
+
+
+def _verify_counts(statement: Statement, counted: int, enrolled: int) -> None:
+    require(statement.counted == counted, f"it claims {statement.counted} counted meters, and has {counted}")
+    require(statement.enrolled == enrolled, f"it claims {statement.enrolled} enrolled meters, and has {enrolled}")

@@ -1,0 +1,179 @@
+"""What a user calls."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
+from os import PathLike, fspath
+from typing import Literal, Self
+
+import pandas as pd
+import requests
+
+from .audit import Audit, Auditor
+from .committee import Committee
+from .errors import Unavailable, require
+from .receipt import Receipt
+from .source import COMMITTEE_BYTES_MAX, Source
+from .stub import Stub
+from .table import Time, tabulate, to_ms
+from .totals import Statement
+from .transport import Request, Transport
+
+File = str | PathLike[str]
+
+
+class Client:
+    """Reads from a committee, and believes only what verifies against the committee file or a successor of it.
+
+    An operator that is down, slow or lying costs time: another is asked, and a lie is logged to `gridsum`.
+    Use one client from one thread at a time.
+    """
+
+    def __init__(
+        self,
+        committee: Committee | File,
+        *,
+        fingerprint: str | None = None,
+        ca: File | None = None,
+        tokens: Mapping[int, str] | None = None,
+        timeout_s: float = 30,
+        session: requests.Session | None = None,
+    ) -> None:
+        """
+        Args:
+            committee: the committee file that you trust. It verifies its own epoch and later ones.
+            fingerprint: if given, the file must have this fingerprint.
+            ca: a PEM file of the authorities behind the operators' certificates, if those are private.
+            tokens: bearer tokens by operator number, for operators that demand one.
+            timeout_s: how long an operator may stay silent before it is given up.
+            session: for proxies and the like.
+        """
+        self.committee = committee if isinstance(committee, Committee) else Committee.load(committee)
+        if fingerprint is not None:
+            _pinned(self.committee, fingerprint)
+        tokens_by_url = {
+            worker.url: tokens[operator]
+            for operator, member in enumerate(self.committee.terms.members, start=1)
+            for worker in member.workers
+            if tokens and operator in tokens
+        }
+        self._source = Source(self.committee, Transport(_trusting(ca, session), tokens_by_url, timeout_s))
+
+    @classmethod
+    def from_url(cls, url: str, *, fingerprint: str, ca: File | None = None, timeout_s: float = 30) -> Self:
+        """Takes the committee file from any node. Get the fingerprint by another channel: all trust rests on it."""
+        transport = Transport(_trusting(ca, None), {}, timeout_s)
+        request = Request("/v1/committee", COMMITTEE_BYTES_MAX)
+        committee = transport.first([url], request, lambda body: _pinned(Committee.parse(body), fingerprint))
+        return cls(committee, ca=ca, timeout_s=timeout_s)
+
+    def totals(
+        self,
+        district: str | None = None,
+        *,
+        scope: Literal["system", "districts"] | None = None,
+        start: Time | None = None,
+        end: Time | None = None,
+        last: int | None = None,
+        allow_gaps: bool = False,
+    ) -> pd.DataFrame:
+        """Signed totals, oldest first. With no arguments: every district's and the system's, for the latest interval.
+
+        `net_wh` is energy taken from the grid less energy fed in, and is missing where `refusal` says why.
+        The system's row has no `district`, and is not always the sum of the districts'.
+
+        Args:
+            district: only this district.
+            scope: only the system, or only the districts.
+            start: intervals that start at or after this time, which must have a time zone.
+            end: intervals that start before this time. Those after the latest published one are never included.
+            last: the last so many intervals of that range. The default is 1 without `start`, and else all.
+            allow_gaps: leave out intervals for which no operator gives a verified total, unless that is all of them.
+
+        Raises:
+            Unavailable: no operator gave a verified total for one of the intervals.
+        """
+        if scope not in (None, "system", "districts") or (scope and district is not None):
+            raise ValueError("give a district, or a scope of 'system' or 'districts', but not both")
+        intervals = self._intervals(start, end, last)
+        rows: Iterable[tuple[int, Statement]]
+        if district is not None or scope == "system":
+            rows = sorted(self._source.statements(district, intervals, allow_gaps=allow_gaps).items())
+        else:
+            rows = self._all_statements(intervals, allow_gaps)
+        if scope == "districts":
+            rows = (row for row in rows if row[1].district is not None)
+        table = tabulate(self.committee.terms.schedule, rows)
+        if intervals and table.empty:
+            raise Unavailable("no operator gave any of these totals; ask without `allow_gaps` to see why")
+        return table
+
+    def audit(self, interval: int | None = None, *, receipts: Iterable[Receipt | File] = ()) -> Audit:
+        """Checks that an interval's totals are the sums of its listed reports. This would catch even all operators.
+
+        Args:
+            interval: by default that of the first receipt, or without one the latest.
+            receipts: each must verify, and be on the list exactly if it says "saved".
+
+        Raises:
+            Unavailable: the audit could not be done. The interval is not published yet, pruned, or out of reach.
+        """
+        source, loaded = self._source, [_receipt(each) for each in receipts]
+        source.follow_epochs()
+        if interval is None:
+            interval = loaded[0].interval if loaded else source.latest()
+        publication = source.publication(interval)
+        committee = source.epochs.in_charge(interval)
+        roster = source.roster(publication)
+
+        auditor = Auditor(committee, publication)
+        if auditor.check_shape(roster):
+            lists = [source.entries(publication, slice_index) for slice_index in range(committee.slices)]
+            stubs: dict[bytes, Stub] = {}
+            for slice_index, parts in enumerate(lists):
+                stubs |= source.stubs(interval, slice_index, chain(*parts))
+            auditor.check_totals(roster, lists, stubs)
+            auditor.check_receipts(loaded)
+        return auditor.conclude()
+
+    def verify_receipt(self, receipt: Receipt | File) -> Literal["saved", "rejected"]:
+        """Says what a meter's receipt proves, or raises `Invalid`. Only `audit` compares it with the list."""
+        receipt = _receipt(receipt)
+        self._source.follow_epochs()
+        return receipt.verify(self._source.epochs.in_charge(receipt.interval))
+
+    def _intervals(self, start: Time | None, end: Time | None, last: int | None) -> range:
+        if last is not None and last < 1:
+            raise ValueError("last must be at least 1")
+        schedule = self.committee.terms.schedule
+        first = 0 if start is None else schedule.first_from(to_ms(start))
+        stop = None if end is None else schedule.first_from(to_ms(end))
+        self._source.follow_epochs()
+        intervals = range(self._source.latest() + 1)[first:stop]
+        if last is None and start is not None:
+            return intervals
+        return intervals[-(last or 1) :]
+
+    def _all_statements(self, intervals: range, allow_gaps: bool) -> Iterator[tuple[int, Statement]]:
+        for interval in intervals:
+            try:
+                yield from ((interval, statement) for statement in self._source.publication(interval).statements)
+            except Unavailable:
+                if not allow_gaps:
+                    raise
+
+
+def _pinned(committee: Committee, fingerprint: str) -> Committee:
+    actual = committee.fingerprint.hex()
+    require(actual == fingerprint.lower(), f"the committee's fingerprint is {actual}, not {fingerprint}")
+    return committee
+
+
+def _trusting(ca: File | None, session: requests.Session | None) -> requests.Session:
+    session = session or requests.Session()
+    if ca is not None:
+        session.verify = fspath(ca)
+    return session
+
+
+def _receipt(receipt: Receipt | File) -> Receipt:
+    return receipt if isinstance(receipt, Receipt) else Receipt.load(receipt)

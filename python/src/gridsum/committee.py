@@ -1,0 +1,179 @@
+"""The committee file, from which everything else is verified."""
+
+import tomllib
+from functools import cached_property
+from math import comb
+from os import PathLike
+from pathlib import Path
+from typing import Literal, Self
+
+from pydantic import ConfigDict, model_validator
+
+from . import ed25519, group
+from .encoding import U8, U32, U64, Bytes32, Record, Signature, sequence, string, u8, u32, u64
+from .errors import Invalid, require
+from .hashing import digest
+
+Refusal = Literal["too_few_meters", "low_coverage"]
+
+
+class _Closed(Record):
+    """An unknown field would look as if it had been signed."""
+
+    model_config = ConfigDict(extra="forbid")
+
+
+class Schedule(_Closed):
+    first_close_ms: U64
+    interval_ms: U64
+    cutoff_ms: U64
+
+    def start_ms(self, interval: int) -> int:
+        """An interval's energy flows before its close, so interval 0 starts before `first_close_ms`."""
+        return self.first_close_ms + (interval - 1) * self.interval_ms
+
+    def first_from(self, time_ms: int) -> int:
+        """The first interval that starts at or after a time."""
+        return max(0, -((self.start_ms(0) - time_ms) // self.interval_ms))
+
+    def encode(self) -> bytes:
+        return u64(self.first_close_ms) + u64(self.interval_ms) + u64(self.cutoff_ms)
+
+
+class Worker(_Closed):
+    link_key: Bytes32
+    peer_address: str
+    url: str
+
+    def encode(self) -> bytes:
+        return self.link_key + string(self.peer_address) + string(self.url)
+
+
+class Member(_Closed):
+    name: str
+    key: Bytes32
+    workers: tuple[Worker, ...]
+
+    def encode(self) -> bytes:
+        return string(self.name) + self.key + sequence(worker.encode() for worker in self.workers)
+
+
+class Terms(_Closed):
+    version: U8
+    epoch: U32
+    previous: Bytes32
+    utility: Bytes32
+    first_roster: Bytes32
+    notice_intervals: U64
+    meters_min: U32
+    coverage_min_percent: U8
+    coalition_keys: tuple[Bytes32, ...]
+    schedule: Schedule
+    members: tuple[Member, ...]
+
+    def refusal(self, counted: int, enrolled: int) -> Refusal | None:
+        """Why a set of meters may not be opened, or None if it may."""
+        if counted < self.meters_min:
+            return "too_few_meters"
+        if 100 * counted < self.coverage_min_percent * enrolled:
+            return "low_coverage"
+        return None
+
+    def encode(self) -> bytes:
+        return (
+            u8(self.version)
+            + u32(self.epoch)
+            + self.previous
+            + self.utility
+            + self.first_roster
+            + u64(self.notice_intervals)
+            + u32(self.meters_min)
+            + u8(self.coverage_min_percent)
+            + sequence(self.coalition_keys)
+            + self.schedule.encode()
+            + sequence(member.encode() for member in self.members)
+        )
+
+
+class Committee(_Closed):
+    """A valid committee file: one that breaks a rule, or lacks a signature, cannot be constructed.
+
+    Anyone can make a valid file. Only its fingerprint says that it is the right one.
+    """
+
+    signatures: tuple[Signature, ...]
+    terms: Terms
+
+    @classmethod
+    def load(cls, path: str | PathLike[str]) -> Self:
+        """Reads a `committee.toml`."""
+        try:
+            return cls.parse(tomllib.loads(Path(path).read_text(encoding="utf-8")))
+        except (tomllib.TOMLDecodeError, UnicodeDecodeError, Invalid) as error:
+            raise Invalid(f"{path} is not a valid committee file: {error}") from None
+
+    @cached_property
+    def fingerprint(self) -> bytes:
+        """What operators sign under."""
+        return digest("committee", self.terms.encode())
+
+    @cached_property
+    def keyset(self) -> bytes:
+        """What meters sign under."""
+        return digest("keyset", u32(self.terms.epoch), sequence(self.terms.coalition_keys))
+
+    @property
+    def faults(self) -> int:
+        return (len(self.terms.members) - 1) // 3
+
+    @property
+    def quorum(self) -> int:
+        return 2 * self.faults + 1
+
+    @property
+    def slices(self) -> int:
+        return len(self.terms.members[0].workers)
+
+    def slice_of(self, meter: int) -> int:
+        return int.from_bytes(digest("slice", u64(meter))[:4], "little") % self.slices
+
+    def urls(self, slice_index: int = 0) -> list[str]:
+        """Each operator's worker for one slice."""
+        return [member.workers[slice_index].url for member in self.terms.members]
+
+    def verify_signature(self, operator: int, message: bytes, signature: bytes) -> None:
+        require(1 <= operator <= len(self.terms.members), f"there is no operator {operator}")
+        key = self.terms.members[operator - 1].key
+        require(ed25519.verifies(key, message, signature), f"operator {operator}'s signature does not verify")
+
+    def encode(self) -> bytes:
+        return sequence(self.signatures) + self.terms.encode()
+
+    @model_validator(mode="after")
+    def _verify(self) -> Self:
+        self._verify_rules()
+        self._verify_keys()
+        require(len(self.signatures) == len(self.terms.members), "every member must sign, once")
+        for operator, signature in enumerate(self.signatures, start=1):
+            self.verify_signature(operator, self.fingerprint, signature)
+        return self
+
+    def _verify_rules(self) -> None:
+        terms = self.terms
+        require(terms.version == 1, f"version {terms.version} needs a newer release of this package")
+        require(len(terms.members) in (4, 7, 10), "a committee has 4, 7 or 10 members")
+        require(terms.meters_min >= 50, "meters_min is below 50")
+        require(terms.coverage_min_percent <= 100, "coverage_min_percent is above 100")
+        periods = (terms.notice_intervals, terms.schedule.interval_ms, terms.schedule.cutoff_ms)
+        require(all(periods), "notice_intervals, interval_ms or cutoff_ms is 0")
+        alike = all(len(member.workers) == self.slices for member in terms.members)
+        require(alike and 1 <= self.slices <= 64, "all members must have the same number of workers, from 1 to 64")
+
+    def _verify_keys(self) -> None:
+        members, coalition_keys = self.terms.members, self.terms.coalition_keys
+        distinct = {group.point(key) for key in coalition_keys} - {group.IDENTITY}
+        expected = comb(len(members), self.faults)
+        require(len(coalition_keys) == len(distinct) == expected, "each coalition must have a key of its own")
+        keys = [member.key for member in members] + [worker.link_key for each in members for worker in each.workers]
+        require(len(set(keys)) == len(keys), "two members or workers share a key")
+        require(all(map(ed25519.is_usable, keys)), "a member's or worker's key is invalid or weak")

@@ -1,0 +1,102 @@
+"""The two forms of every record: the text that is served, and the bytes that are hashed (Borsh)."""
+
+import re
+from collections.abc import Iterable, Mapping
+from typing import Annotated, Self
+
+from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, PlainSerializer, ValidationError
+
+from .errors import Invalid, require
+
+
+class Record(BaseModel):
+    """Parsed text. Every field is in its type's range, so encoding cannot fail."""
+
+    model_config = ConfigDict(frozen=True)
+
+    @classmethod
+    def parse(cls, data: bytes | str | Mapping[str, object]) -> Self:
+        """Reads JSON text, or what a JSON or TOML parser made of it. This verifies nothing."""
+        try:
+            return cls.model_validate_json(data) if isinstance(data, bytes | str) else cls.model_validate(data)
+        except ValidationError as error:
+            first = error.errors()[0]
+            place = ".".join(map(str, (cls.__name__, *first["loc"])))
+            raise Invalid(f"{place} is malformed: {first['msg']}") from None
+
+
+def _from_hex(text: object) -> bytes:
+    if not isinstance(text, str) or not re.fullmatch("[0-9a-f]*", text):
+        raise ValueError("expected lowercase hex")
+    return bytes.fromhex(text)
+
+
+_Hex = Annotated[bytes, BeforeValidator(_from_hex), PlainSerializer(bytes.hex)]
+Bytes32 = Annotated[_Hex, Field(min_length=32, max_length=32)]
+Signature = Annotated[_Hex, Field(min_length=64, max_length=64)]
+U8 = Annotated[int, Field(strict=True, ge=0, lt=2**8)]
+U32 = Annotated[int, Field(strict=True, ge=0, lt=2**32)]
+U64 = Annotated[int, Field(strict=True, ge=0, lt=2**64)]
+I64 = Annotated[int, Field(strict=True, ge=-(2**63), lt=2**63)]
+
+
+def u8(number: int) -> bytes:
+    return number.to_bytes(1, "little")
+
+
+def u32(number: int) -> bytes:
+    return number.to_bytes(4, "little")
+
+
+def u64(number: int) -> bytes:
+    return number.to_bytes(8, "little")
+
+
+def i64(number: int) -> bytes:
+    return number.to_bytes(8, "little", signed=True)
+
+
+def string(text: str) -> bytes:
+    encoded = text.encode()
+    return u32(len(encoded)) + encoded
+
+
+def option(value: bytes | None) -> bytes:
+    return b"\x00" if value is None else b"\x01" + value
+
+
+def sequence(items: Iterable[bytes]) -> bytes:
+    encoded = list(items)
+    return u32(len(encoded)) + b"".join(encoded)
+
+
+class Reader:
+    """Takes untrusted bytes apart, from the front."""
+
+    def __init__(self, data: bytes, what: str) -> None:
+        self._data = data
+        self._what = what
+        self._offset = 0
+
+    @property
+    def done(self) -> bool:
+        return self._offset == len(self._data)
+
+    def take(self, size: int) -> bytes:
+        end = self._offset + size
+        if end > len(self._data):
+            raise Invalid(f"{self._what} is cut short")
+        taken, self._offset = self._data[self._offset : end], end
+        return taken
+
+    def number(self, size: int) -> int:
+        return int.from_bytes(self.take(size), "little")
+
+    def string(self) -> str:
+        try:
+            return self.take(self.number(4)).decode()
+        except UnicodeDecodeError:
+            raise Invalid(f"{self._what} has text that is not UTF-8") from None
+
+    def finish(self) -> None:
+        require(self.done, f"{self._what} has bytes left over")

@@ -1,0 +1,58 @@
+"""Which committee is in charge of which interval."""
+
+from .committee import Committee
+from .ed25519 import verifies
+from .encoding import U64, Bytes32, Record, Signature, u64
+from .errors import require
+from .hashing import digest
+from .totals import SignedSummary
+
+
+class Epochs:
+    """A trusted committee and its successors, each verified against the one before."""
+
+    def __init__(self, trusted: Committee) -> None:
+        self._reigns = [(0, trusted)]
+
+    @property
+    def newest(self) -> Committee:
+        return self._reigns[-1][1]
+
+    def in_charge(self, interval: int) -> Committee:
+        """The only committee whose word counts for an interval. A retired one's keys may have leaked since."""
+        return next(committee for first, committee in reversed(self._reigns) if first <= interval)
+
+    def follow(self, handover: "Handover") -> None:
+        first, committee = self._reigns[-1]
+        handover.verify(committee)
+        adopted = handover.adoption.summary.interval
+        require(adopted >= first, "the handover was adopted by a committee that was not in charge yet")
+        self._reigns.append((adopted + committee.terms.notice_intervals, handover.committee))
+
+
+class Place(Record):
+    sequence: U64
+    previous: Bytes32
+
+
+class Handover(Record):
+    """The utility's amendment that names the next committee, with the signed summary that adopted it."""
+
+    place: Place
+    committee: Committee
+    signature: Signature
+    adoption: SignedSummary
+
+    @property
+    def digest(self) -> bytes:
+        return digest("amendment", u64(self.place.sequence), self.place.previous, b"\x01", self.committee.encode())
+
+    def verify(self, outgoing: Committee) -> None:
+        old, new = outgoing.terms, self.committee.terms
+        require(verifies(old.utility, self.digest, self.signature), "the utility did not sign the handover")
+        self.adoption.verify(outgoing)
+        require(self.adoption.summary.amendment == self.digest, "the operators adopted another amendment")
+        require((new.epoch, new.previous) == (old.epoch + 1, outgoing.fingerprint), "the committee is not the next")
+        for fixed in ("schedule", "notice_intervals", "first_roster"):
+            require(getattr(new, fixed) == getattr(old, fixed), f"the new committee changes {fixed}")
+        require(set(new.coalition_keys).isdisjoint(old.coalition_keys), "the new committee keeps a coalition key")

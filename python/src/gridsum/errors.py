@@ -1,0 +1,18 @@
+"""What can go wrong."""
+
+
+class Error(Exception):
+    """The base of this package's errors."""
+
+
+class Invalid(Error):
+    """Something is malformed, or does not verify."""
+
+
+class Unavailable(Error):
+    """No operator gave an answer that verifies. The message says what each did instead."""
+
+
+def require(holds: bool, otherwise: str) -> None:
+    if not holds:
+        raise Invalid(otherwise)

@@ -1,0 +1,184 @@
+"""The committee as one trustworthy source: every method returns only what it has verified."""
+
+import logging
+from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime, timedelta
+from typing import TypeVar
+
+from . import lists
+from .committee import Committee
+from .encoding import Record
+from .epochs import Epochs, Handover
+from .errors import Invalid, Unavailable, require
+from .roster import DISTRICTS_MAX, Roster
+from .stub import STUB_BYTES_MAX, Stub
+from .totals import Publication, SignedTotal, Statement
+from .transport import Request, Transport, unavailable
+
+Signed = TypeVar("Signed", Publication, SignedTotal)
+log = logging.getLogger("gridsum")
+
+COMMITTEE_BYTES_MAX = 2**20
+_STATEMENT_BYTES_MAX = 1024
+_PART_BYTES_MAX = 128
+_TOTAL_BYTES_MAX = 2**14
+_TOTALS_PER_REQUEST = 500
+
+
+class _Row(Record):
+    """Only the proof is signed, so the row's other fields are not even read."""
+
+    proof: SignedTotal
+
+
+class _Rows(Record):
+    totals: tuple[_Row, ...]
+
+
+class Source:
+    def __init__(self, trusted: Committee, transport: Transport) -> None:
+        self.epochs = Epochs(trusted)
+        self._transport = transport
+
+    def follow_epochs(self) -> None:
+        while self._follow_handover():
+            pass
+
+    def latest(self) -> int:
+        """An old total verifies as well as a new one, so this is the newest of a quorum's answers."""
+        committee, request = self.epochs.newest, Request("/v1/intervals/latest/total", _TOTAL_BYTES_MAX)
+        troubles: list[str] = []
+        intervals = []
+
+        def verify(body: bytes) -> int:
+            return self._verified(SignedTotal.parse(body)).signed.summary.interval
+
+        for interval in self._transport.verified(committee.urls(), request, verify, troubles, at_once=True):
+            intervals.append(interval)
+            if len(intervals) == committee.quorum:
+                break
+        if not intervals:
+            raise unavailable(request, troubles)
+        if len(intervals) <= committee.faults:
+            log.warning("only %d operators answered, so there may be totals after %d", len(intervals), max(intervals))
+        return max(intervals)
+
+    def publication(self, interval: int) -> Publication:
+        def verify(body: bytes) -> Publication:
+            publication = self._verified(Publication.parse(body))
+            require(publication.signed.summary.interval == interval, "the totals are another interval's")
+            return publication
+
+        statement_bytes = _STATEMENT_BYTES_MAX + self.epochs.in_charge(interval).slices * _PART_BYTES_MAX
+        request = Request(f"/v1/intervals/{interval}", _TOTAL_BYTES_MAX + DISTRICTS_MAX * statement_bytes)
+        return self._transport.first(self._urls(interval), request, verify)
+
+    def statements(self, district: str | None, intervals: range, *, allow_gaps: bool) -> dict[int, Statement]:
+        """One district's statements, or the system's. What one operator leaves out is asked of the next."""
+        found: dict[int, Statement] = {}
+        for start in range(0, len(intervals), _TOTALS_PER_REQUEST):
+            wanted = intervals[start : start + _TOTALS_PER_REQUEST]
+            try:
+                while missing := [interval for interval in wanted if interval not in found]:
+                    found |= self._some_statements(district, missing)
+            except Unavailable:
+                if not allow_gaps:
+                    raise
+        return found
+
+    def roster(self, publication: Publication) -> Roster:
+        summary = publication.signed.summary
+
+        def verify(body: bytes) -> Roster:
+            roster = Roster.decode(body)
+            require(roster.digest == summary.roster, "the roster is not the one that was signed")
+            return roster
+
+        # Adding the system's count to the districts' leaves room to fetch, and so expose, a roster that is understated.
+        meters = sum(statement.enrolled for statement in publication.statements)
+        request = Request(f"/v1/rosters/{summary.roster.hex()}", Roster.bytes_max(summary.statements, meters))
+        return self._transport.first(self._urls(summary.interval), request, verify)
+
+    def entries(self, publication: Publication, slice_index: int) -> list[list[lists.Listed]]:
+        """One slice of each district's list."""
+        interval = publication.signed.summary.interval
+        parts = [statement.list[slice_index] for statement in publication.statements[:-1]]
+        request = Request(f"/v1/intervals/{interval}/entries", sum(part.count for part in parts) * lists.ENTRY_BYTES)
+        urls = self.epochs.in_charge(interval).urls(slice_index)
+        return self._transport.first(urls, request, lambda body: lists.split(body, parts))
+
+    def stubs(self, interval: int, slice_index: int, entries: Iterable[lists.Listed]) -> dict[bytes, Stub]:
+        """The listed reports by id. One is left out only if more operators lack it than can be lying."""
+        committee, reports = self.epochs.in_charge(interval), [entry.report for entry in entries]
+        missing = set(reports)
+        found: dict[bytes, Stub] = {}
+        if not missing:
+            return found
+
+        def take(body: bytes) -> None:
+            for stub in Stub.read_all(body):
+                if (report := stub.id) in missing:
+                    missing.remove(report)
+                    found[report] = stub
+
+        request = Request(f"/v1/intervals/{interval}/stubs", len(reports) * STUB_BYTES_MAX)
+        troubles: list[str] = []
+        served = 0
+        for _ in self._transport.verified(committee.urls(slice_index), request, take, troubles):
+            served += 1
+            if not missing:
+                break
+        if missing and served <= committee.faults:
+            raise unavailable(request, [*troubles, f"the rest lack {len(missing)} of the listed reports"])
+        return found
+
+    def _follow_handover(self) -> bool:
+        committee = self.epochs.newest
+        request = Request(f"/v1/epochs/{committee.terms.epoch + 1}", COMMITTEE_BYTES_MAX)
+        denials = 0
+        for answer in self._transport.answers(committee.urls(), request, at_once=True):
+            if answer.trouble is None:
+                try:
+                    self.epochs.follow(Handover.parse(answer.body))
+                    return True
+                except Invalid as error:
+                    self._transport.distrust(answer.url, request, error)
+            denials += answer.status == 404
+            if denials == committee.quorum:
+                break
+        return False
+
+    def _some_statements(self, district: str | None, missing: Sequence[int]) -> dict[int, Statement]:
+        """At least one of the missing statements. The answer's `next` is not followed: a liar would choose it."""
+        query = {"from": self._start(missing[0]), "to": self._start(missing[-1] + 1)}
+        if district is not None:
+            query["district"] = district
+        request = Request("/v1/signed-totals", (missing[-1] - missing[0] + 1) * _TOTAL_BYTES_MAX, query)
+
+        def verify(body: bytes) -> dict[int, Statement]:
+            totals = [self._verified(row.proof) for row in _Rows.parse(body).totals]
+            require(all(total.statement.district == district for total in totals), "a total is another district's")
+            by_interval = {total.signed.summary.interval: total.statement for total in totals}
+            return {interval: by_interval[interval] for interval in missing if interval in by_interval}
+
+        troubles: list[str] = []
+        found: dict[int, Statement] = {}
+        for some in self._transport.verified(self._urls(missing[0]), request, verify, troubles):
+            found |= some
+            if len(found) == len(missing):
+                break
+        if not found:
+            raise unavailable(request, [*troubles, f"none has the total of interval {missing[0]}"])
+        return found
+
+    def _verified(self, totals: Signed) -> Signed:
+        totals.verify(self.epochs.in_charge(totals.signed.summary.interval))
+        return totals
+
+    def _urls(self, interval: int) -> list[str]:
+        """Today's operators, and any who have left since that interval."""
+        return list(dict.fromkeys(self.epochs.newest.urls() + self.epochs.in_charge(interval).urls()))
+
+    def _start(self, interval: int) -> str:
+        start_ms = self.epochs.newest.terms.schedule.start_ms(interval)
+        return (datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=start_ms)).isoformat()

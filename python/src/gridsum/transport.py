@@ -1,0 +1,155 @@
+"""Asking operators, any of which may be down, slow or lying."""
+
+import json
+import logging
+import random
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from queue import Empty, SimpleQueue
+from threading import Thread
+from typing import TypeVar
+
+import requests
+
+from .errors import Invalid, Unavailable
+
+T = TypeVar("T")
+log = logging.getLogger("gridsum")
+
+# Asking a second operator too soon only costs it an answer; asking too late lets a silent one set the pace.
+_HEDGE_S = 1.0
+# A large answer gets more time. Below the first rate the next operator is asked; below the second this one is dropped.
+_BYTES_PER_S_USUAL = 10_000_000
+_BYTES_PER_S_MIN = 500_000
+_PROBLEM_BYTES_MAX = 4096
+
+
+@dataclass(frozen=True)
+class Request:
+    path: str
+    bytes_max: int
+    """A longer answer is dropped, so that a liar cannot fill the memory."""
+    query: Mapping[str, str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Answer:
+    url: str
+    body: bytes = b""
+    status: int | None = None
+    trouble: str | None = None
+
+
+class Transport:
+    def __init__(self, session: requests.Session, tokens: Mapping[str, str], timeout_s: float) -> None:
+        """`tokens` is keyed by URL, so that no operator ever sees another's."""
+        self._session = session
+        self._tokens = tokens
+        self._timeout_s = timeout_s
+        self._ranks: dict[str, float] = {}
+
+    def first(self, urls: Sequence[str], request: Request, verify: Callable[[bytes], T]) -> T:
+        """What `verify` makes of the first answer for which it does not raise `Invalid`."""
+        troubles: list[str] = []
+        for value in self.verified(urls, request, verify, troubles):
+            return value
+        raise unavailable(request, troubles)
+
+    def verified(
+        self,
+        urls: Sequence[str],
+        request: Request,
+        verify: Callable[[bytes], T],
+        troubles: list[str],
+        *,
+        at_once: bool = False,
+    ) -> Iterator[T]:
+        """Every answer that verifies. What came in place of the others is added to `troubles`."""
+        for answer in self.answers(urls, request, at_once=at_once):
+            if answer.trouble is not None:
+                troubles.append(f"{answer.url}: {answer.trouble}")
+                continue
+            try:
+                value = verify(answer.body)
+            except Invalid as error:
+                self.distrust(answer.url, request, error)
+                troubles.append(f"{answer.url}: {error}")
+            else:
+                yield value
+
+    def answers(self, urls: Sequence[str], request: Request, *, at_once: bool = False) -> Iterator[Answer]:
+        """One answer for each URL, as they arrive. The next is asked only when the caller is left waiting."""
+        # The random start spreads readers over the operators.
+        unasked = deque(sorted(urls, key=lambda url: self._ranks.setdefault(url, random.random())))
+        hedge_s = 0 if at_once else _HEDGE_S + request.bytes_max / _BYTES_PER_S_USUAL
+        arrivals: SimpleQueue[Answer] = SimpleQueue()
+        waiting: set[str] = set()
+        deadline = 0.0
+        while unasked or waiting:
+            if unasked and arrivals.empty():
+                url = unasked.popleft()
+                waiting.add(url)
+                deadline = time.monotonic() + self._timeout_s + request.bytes_max / _BYTES_PER_S_MIN
+                # A daemon, so that a silent operator cannot keep the program from ending.
+                Thread(target=self._deliver, args=(url, request, deadline, arrivals), daemon=True).start()
+            try:
+                answer = arrivals.get(timeout=hedge_s if unasked else max(0, deadline - time.monotonic()))
+            except Empty:
+                if not unasked:
+                    break
+                if not at_once:
+                    self._demote(url)
+                continue
+            waiting.discard(answer.url)
+            if answer.trouble is not None:
+                self._demote(answer.url)
+            yield answer
+        yield from (Answer(url, trouble="too slow") for url in waiting)
+
+    def distrust(self, url: str, request: Request, error: Invalid) -> None:
+        log.warning("%s gave a wrong answer to %s: %s", url, request.path, error)
+        self._demote(url)
+
+    def _demote(self, url: str) -> None:
+        self._ranks[url] = max(self._ranks.values()) + 1
+
+    def _deliver(self, url: str, request: Request, deadline: float, arrivals: SimpleQueue[Answer]) -> None:
+        try:
+            arrivals.put(self._get(url, request, deadline))
+        except requests.exceptions.SSLError:
+            arrivals.put(Answer(url, trouble="its certificate is not trusted; pass its authority as `ca`"))
+        except (OSError, ValueError) as error:
+            arrivals.put(Answer(url, trouble=f"unreachable ({type(error).__name__})"))
+
+    def _get(self, url: str, request: Request, deadline: float) -> Answer:
+        with self._session.get(
+            url.rstrip("/") + request.path,
+            params=request.query,
+            headers={"Authorization": f"Bearer {self._tokens[url]}"} if url in self._tokens else None,
+            # Left out, this would give way to the environment's REQUESTS_CA_BUNDLE.
+            verify=self._session.verify,
+            timeout=self._timeout_s,
+            allow_redirects=False,
+            stream=True,
+        ) as response:
+            status, body = response.status_code, bytearray()
+            for chunk in response.iter_content(65536):
+                body += chunk
+                if len(body) > (request.bytes_max if status == 200 else _PROBLEM_BYTES_MAX):
+                    return Answer(url, trouble="the answer is too long")
+                if time.monotonic() > deadline:
+                    return Answer(url, trouble="too slow")
+        return Answer(url, bytes(body), status, None if status == 200 else f"{status} {_detail(body)}")
+
+
+def unavailable(request: Request, troubles: Sequence[str]) -> Unavailable:
+    return Unavailable("\n  ".join((f"too few operators gave a good answer to {request.path}:", *sorted(troubles))))
+
+
+def _detail(problem: bytearray) -> str:
+    try:
+        return repr(json.loads(problem)["detail"])
+    except (ValueError, LookupError, TypeError, RecursionError):
+        return "with no explanation"

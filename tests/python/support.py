@@ -1,0 +1,98 @@
+"""The vectors, a committee whose every key the tests hold, and a network that they can tamper with."""
+
+import io
+import json
+import struct
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import requests
+from gridsum import Committee, group
+from gridsum.committee import Terms
+from gridsum.hashing import digest, merkle_root
+from gridsum.totals import Statement, Summary
+from nacl.signing import SigningKey
+
+VECTORS = Path(__file__).resolve().parents[2] / "docs/vectors"
+
+
+def vector(name):
+    return json.loads((VECTORS / f"{name}.json").read_text(encoding="utf-8"))
+
+
+def flip(text):
+    """Hex with its lowest bit changed."""
+    return f"{int(text[:2], 16) ^ 1:02x}{text[2:]}"
+
+
+class Cabal:
+    """Operators and a utility who will sign anything. The vectors' reports are good under their first committee."""
+
+    def __init__(self, name="first", **changes):
+        self.keys = [SigningKey(digest("test", name.encode(), bytes([index]))) for index in range(7)]
+        self.utility = SigningKey(bytes(32))
+        terms = vector("committee")["file"]["terms"] | {"utility": bytes(self.utility.verify_key).hex()} | changes
+        for member, key in zip(terms["members"], self.keys, strict=True):
+            member["key"] = bytes(key.verify_key).hex()
+        self.fingerprint = digest("committee", Terms.parse(terms).encode())
+        self.file = {"terms": terms, "signatures": [key.sign(self.fingerprint).signature.hex() for key in self.keys]}
+
+    @property
+    def committee(self):
+        return Committee.parse(self.file)
+
+    def sign(self, **fields):
+        named = {"committee": self.fingerprint.hex(), "epoch": self.file["terms"]["epoch"]}
+        summary = vector("publication")["publication"]["signed"]["summary"] | named | fields
+        return {"summary": summary, "signatures": self._endorse(Summary.parse(summary).digest, 5)}
+
+    def publish(self, statements, **fields):
+        root = merkle_root(Statement.parse(statement).leaf for statement in statements)
+        return {"signed": self.sign(root=root.hex(), statements=len(statements), **fields), "statements": statements}
+
+    def receipt(self, meter, report, verdict, signers):
+        """For a report of interval 5 that was alone in its upload."""
+        leaf = digest("answer leaf", struct.pack("<Q", meter), report)
+        tag = ["saved", "late"].index(verdict)
+        signed = digest("answer", self.fingerprint, struct.pack("<QB32sBI", 5, 1, leaf, tag, 1))
+        verdicts = [each | {"verdict": verdict, "members": 1} for each in self._endorse(signed, signers)]
+        placement = {"position": 0, "count": 1, "path": [], "verdicts": verdicts}
+        return {"epoch": 0, "meter": meter, "interval": 5, "report": report.hex(), "placements": [placement]}
+
+    def successor(self, **changes):
+        keys = [group.times_base(index + 1).hex() for index in range(21)]
+        return Cabal("second", **{"epoch": 1, "previous": self.fingerprint.hex(), "coalition_keys": keys} | changes)
+
+    def hand_over(self, successor, interval):
+        amendment = digest("amendment", bytes(8), self.fingerprint, b"\x01", successor.committee.encode())
+        return {
+            "place": {"sequence": 0, "previous": self.fingerprint.hex()},
+            "committee": successor.file,
+            "signature": self.utility.sign(amendment).signature.hex(),
+            "adoption": self.sign(interval=interval, amendment=amendment.hex()),
+        }
+
+    def _endorse(self, message, signers):
+        keys = enumerate(self.keys[:signers], start=1)
+        return [{"operator": operator, "signature": key.sign(message).signature.hex()} for operator, key in keys]
+
+
+class Network(requests.Session):
+    """Answers each request with `serve(origin, path, request)`: bytes, JSON, or None for a 404."""
+
+    def __init__(self, serve):
+        super().__init__()
+        self.serve = serve
+
+    def send(self, request, **_):
+        url = urlsplit(request.url)
+        body = self.serve(f"{url.scheme}://{url.netloc}", url.path, request)
+        response = requests.Response()
+        response.status_code = 404 if body is None else 200
+        response.raw = io.BytesIO(body if isinstance(body, bytes) else json.dumps(body).encode())
+        return response
+
+
+def serving(bodies):
+    """A network on which every operator gives the same answers, by path."""
+    return Network(lambda origin, path, request: bodies.get(path))

@@ -1,0 +1,124 @@
+"""Times, gaps, epochs and silent operators, against a committee that exists only in memory."""
+
+import threading
+
+import pandas as pd
+import pytest
+from gridsum import Client, Invalid, Unavailable
+from gridsum.epochs import Epochs, Handover
+from support import Cabal, Network, flip, serving, vector
+
+FIRST = Cabal()
+SECOND = FIRST.successor()
+# The vectors' interval 0 closes at 08:00, and a handover adopted in interval 5 holds from 17.
+DAY = "2027-01-15"
+
+
+def history(signers):
+    """The answers of operators who have `signers[k]`'s totals for each interval k. Only the system has one."""
+    system = vector("publication")["publication"]["statements"][-1]
+    bodies, rows = {}, []
+    for interval, cabal in signers.items():
+        publication = bodies[f"/v1/intervals/{interval}"] = cabal.publish([system], interval=interval)
+        rows.append({"proof": {"statement": system, "position": 0, "path": [], "signed": publication["signed"]}})
+    return bodies | {"/v1/signed-totals": {"totals": rows}, "/v1/intervals/latest/total": rows[-1]["proof"]}
+
+
+def client(bodies):
+    return Client(FIRST.committee, session=serving(bodies))
+
+
+def test_an_interval_ends_at_its_close():
+    [row] = client(history({0: FIRST})).totals().itertuples()
+    assert (row.start_utc, row.end_utc) == (pd.Timestamp(f"{DAY}T07:45Z"), pd.Timestamp(f"{DAY}T08:00Z"))
+
+
+@pytest.mark.parametrize(
+    ("query", "intervals"),
+    [
+        ({}, [3]),
+        ({"last": 9}, [0, 1, 2, 3]),
+        ({"start": "1960-01-01T00:00Z", "end": "2200-01-01T00:00Z"}, [0, 1, 2, 3]),
+        ({"start": f"{DAY}T09:00+01:00", "end": f"{DAY}T08:30Z"}, [1, 2]),
+        ({"start": f"{DAY}T08:00:00.0001Z", "end": f"{DAY}T08:30:00.0001Z"}, [2, 3]),
+        ({"end": f"{DAY}T08:30Z"}, [2]),
+        ({"start": "2200-01-01T00:00Z"}, []),
+    ],
+)
+def test_a_range_selects_intervals_by_their_start(query, intervals):
+    table = client(history(dict.fromkeys(range(4), FIRST))).totals(**query)
+    assert (list(table.interval), table.net_wh.dtype) == (intervals, "Int64")
+
+
+def test_a_time_needs_a_zone():
+    with pytest.raises(ValueError, match="no time zone"):
+        client({}).totals(start=DAY)
+
+
+@pytest.mark.parametrize("scope", [None, "system"])
+def test_a_gap_is_never_silent(scope):
+    reader = client(history({0: FIRST, 2: FIRST}))
+    with pytest.raises(Unavailable):
+        reader.totals(scope=scope, last=3)
+    assert list(reader.totals(scope=scope, last=3, allow_gaps=True).interval) == [0, 2]
+
+
+def test_two_operators_cannot_pass_off_old_totals_as_the_latest():
+    old, new, liars = history({0: FIRST}), history({0: FIRST, 1: FIRST}), FIRST.committee.urls()[:2]
+    network = Network(lambda url, path, _: (old if url in liars else new).get(path))
+    for _ in range(20):
+        assert list(Client(FIRST.committee, session=network).totals(scope="system", last=2).interval) == [0, 1]
+
+
+def test_a_silent_operator_is_not_waited_for():
+    bodies, first_asked, release = history({0: FIRST}), threading.Lock(), threading.Event()
+
+    def serve(url, path, request):
+        if path == "/v1/intervals/0" and first_asked.acquire(blocking=False):
+            release.wait()
+        return bodies.get(path)
+
+    try:
+        assert len(Client(FIRST.committee, session=Network(serve), timeout_s=3600).totals()) == 1
+    finally:
+        release.set()
+
+
+def test_a_token_goes_only_to_its_operator():
+    seen = {}
+    network = Network(lambda url, path, request: seen.update({url: request.headers.get("Authorization")}))
+    with pytest.raises(Unavailable):
+        Client(FIRST.committee, session=network, tokens={3: "secret"}).totals()
+    assert {url: token for url, token in seen.items() if token} == {"https://operator3.example": "Bearer secret"}
+
+
+@pytest.mark.parametrize("scope", [None, "system"])
+def test_epochs_are_followed(scope):
+    bodies = history({16: FIRST, 17: SECOND}) | {"/v1/epochs/1": FIRST.hand_over(SECOND, 5)}
+    assert list(client(bodies).totals(scope=scope, last=2).interval) == [16, 17]
+
+
+@pytest.mark.parametrize("signers", [{17: FIRST}, {16: SECOND}], ids=["retired", "early"])
+def test_only_the_committee_in_charge_is_believed(signers):
+    with pytest.raises(Unavailable, match="another committee"):
+        client(history(signers) | {"/v1/epochs/1": FIRST.hand_over(SECOND, 5)}).totals()
+
+
+TRUE_HANDOVER = FIRST.hand_over(SECOND, 5)
+
+
+@pytest.mark.parametrize(
+    ("complaint", "handover"),
+    [
+        ("utility did not sign", TRUE_HANDOVER | {"signature": flip(TRUE_HANDOVER["signature"])}),
+        ("adopted another", TRUE_HANDOVER | {"adoption": FIRST.sign()}),
+        ("another committee", TRUE_HANDOVER | {"adoption": SECOND.sign()}),
+        ("not the next", FIRST.hand_over(FIRST.successor(epoch=2), 5)),
+        ("not the next", FIRST.hand_over(FIRST.successor(previous="00" * 32), 5)),
+        ("changes notice_intervals", FIRST.hand_over(FIRST.successor(notice_intervals=1), 5)),
+        ("keeps a coalition key", FIRST.hand_over(Cabal(epoch=1, previous=FIRST.fingerprint.hex()), 5)),
+    ],
+)
+def test_a_false_handover_is_refused(complaint, handover):
+    with pytest.raises(Invalid, match=complaint):
+        Epochs(FIRST.committee).follow(Handover.parse(handover))

@@ -1,0 +1,190 @@
+"""Seven real nodes, read as they are, and through a network that changes their answers."""
+
+import io
+import json
+import logging
+
+import pandas as pd
+import pytest
+import requests
+from gridsum import Client, Committee, Invalid, Unavailable
+from support import Cabal, Network, flip
+
+DISTRICT = "D001"
+
+
+@pytest.fixture
+def client(committee):
+    committee.publication(1)
+    return Client(committee.file)
+
+
+@pytest.mark.parametrize("query", [{}, {"district": DISTRICT}, {"scope": "system"}, {"scope": "districts"}])
+def test_the_table_is_the_nodes_own(committee, client, query):
+    table = client.totals(**query, last=2)
+    span = {"from": table.start_utc.min().isoformat(), "to": table.end_utc.max().isoformat()}
+    committee.publication(table.interval.max())
+    rows = requests.get(f"{committee.urls[0]}/v1/totals.csv", params=query | span, timeout=60).text
+    pd.testing.assert_frame_equal(table, pd.read_csv(io.StringIO(rows), dtype=str).astype(table.dtypes))
+    pd.testing.assert_frame_equal(table, client.totals(**query, start=span["from"], end=span["to"]))
+    assert table.interval.nunique() == 2
+
+
+def test_the_latest_interval_passes_its_audit(client):
+    audit = client.audit()
+    assert audit.passed, audit
+    assert audit.reports > 500
+
+
+def test_a_fingerprint_is_enough(committee, client):
+    pinned = Client.from_url(committee.urls[0], fingerprint=client.committee.fingerprint.hex())
+    assert len(pinned.totals()) > 1
+    with pytest.raises(Unavailable, match="fingerprint"):
+        Client.from_url(committee.urls[0], fingerprint="00" * 32)
+    with pytest.raises(Invalid, match="fingerprint"):
+        Client(committee.file, fingerprint="00" * 32)
+
+
+def in_json(change):
+    def tamper(body, _):
+        document = json.loads(body)
+        change(document)
+        return document
+
+    return tamper
+
+
+def in_statement(change):
+    return in_json(lambda publication: change(publication["statements"][0]))
+
+
+def in_signed(change):
+    return in_json(lambda publication: change(publication["signed"]["summary"], publication["signed"]["signatures"]))
+
+
+def in_proof(change):
+    return in_json(lambda rows: change(rows["totals"][0]["proof"]))
+
+
+def at_byte(offset):
+    return lambda body, _: body[:offset] + bytes([body[offset] ^ 1]) + body[offset + 1 :]
+
+
+def in_sorted_stubs(tamper):
+    """Operators serve reports in different orders. Unsorted, each would damage another, and the rest would mend it."""
+    return lambda body, url: tamper(b"".join(sorted(body[at : at + 262] for at in range(0, len(body), 262))), url)
+
+
+def answer_to(old, new):
+    """A true answer to another question."""
+    return lambda _, url: requests.get(url.replace(old, new), timeout=60).content
+
+
+def unreachable(*_):
+    raise requests.ConnectionError
+
+
+def keep_four(_, signatures):
+    del signatures[4:]
+
+
+def flip_signature(_, signatures):
+    signatures[-1]["signature"] = flip(signatures[-1]["signature"])
+
+
+def read_interval(client):
+    return client.totals(end=start_of(client, 2)).to_csv()
+
+
+def read_district(client):
+    return client.totals(DISTRICT, end=start_of(client, 2), last=2).to_csv()
+
+
+def audit(client):
+    return client.audit().passed
+
+
+def start_of(client, interval):
+    return pd.Timestamp(client.committee.terms.schedule.start_ms(interval), unit="ms", tz="UTC")
+
+
+WHOLE, ROWS = (read_interval, "/v1/intervals/1"), (read_district, "/v1/signed-totals")
+UNSIGNED = "that w(as|ere) signed"
+TAMPERINGS = {
+    "total": (*WHOLE, in_statement(lambda it: it["outcome"].update(wh=it["outcome"]["wh"] + 1)), UNSIGNED),
+    "refusal": (
+        *WHOLE,
+        in_statement(lambda it: it["outcome"].update(status="refused", reason="low_coverage")),
+        UNSIGNED,
+    ),
+    "count": (*WHOLE, in_statement(lambda it: it.update(counted=1)), UNSIGNED),
+    "name": (*WHOLE, in_statement(lambda it: it.update(district="Elsewhere")), UNSIGNED),
+    "list root": (*WHOLE, in_statement(lambda it: it["list"][0].update(root="00" * 32)), UNSIGNED),
+    "overflow": (*WHOLE, in_statement(lambda it: it["outcome"].update(wh=2**64)), "malformed"),
+    "district dropped": (*WHOLE, in_json(lambda it: it["statements"].pop(0)), "missing or spare"),
+    "four signatures": (*WHOLE, in_signed(keep_four), "4 operators signed"),
+    "signer twice": (*WHOLE, in_signed(lambda _, signatures: signatures[0].update(signatures[1])), "twice"),
+    "signer unknown": (*WHOLE, in_signed(lambda _, signatures: signatures[0].update(operator=0)), "no operator 0"),
+    "signature": (*WHOLE, in_signed(flip_signature), "does not verify"),
+    "interval": (*WHOLE, in_signed(lambda summary, _: summary.update(interval=0)), "does not verify"),
+    "other committee": (*WHOLE, in_json(lambda it: it.update(Cabal().publish(it["statements"]))), "another committee"),
+    "replay": (*WHOLE, answer_to("intervals/1", "intervals/0"), "another interval's"),
+    "junk": (*WHOLE, lambda *_: b"[" * 100_000, "malformed"),
+    "flood": (*WHOLE, lambda *_: bytes(20_000_000), "too long"),
+    "down": (*WHOLE, unreachable, "unreachable"),
+    "proven total": (*ROWS, in_proof(lambda it: it["statement"]["outcome"].update(wh=0)), UNSIGNED),
+    "path": (*ROWS, in_proof(lambda it: it["path"].pop()), "too short"),
+    "position": (*ROWS, in_proof(lambda it: it.update(position=1)), UNSIGNED),
+    "other district": (*ROWS, answer_to(DISTRICT, "D002"), "another district's"),
+    "row dropped": (*ROWS, in_json(lambda it: it["totals"].pop(0)), "none has the total of interval 0"),
+    "roster": (audit, "/v1/rosters/", at_byte(40), UNSIGNED),
+    "list entry": (audit, "/entries", at_byte(8), UNSIGNED),
+    "list cut": (audit, "/entries", lambda body, _: body[:-40], "cut short"),
+    "report cut": (audit, "/stubs", in_sorted_stubs(lambda body, _: body[:-1]), "cut short"),
+}
+
+
+def tampering(committee, target, tamper, lies):
+    def serve(origin, path, request):
+        response = requests.get(request.url, timeout=60)
+        if not response.ok:
+            return None
+        return tamper(response.content, request.url) if target in path and lies(origin) else response.content
+
+    return Client(Committee.load(committee.file), session=Network(serve))
+
+
+def first_two_asked():
+    liars = []
+
+    def lies(origin):
+        if origin not in liars and len(liars) < 2:
+            liars.append(origin)
+        return origin in liars
+
+    return lies
+
+
+@pytest.mark.parametrize(("read", "target", "tamper", "complaint"), TAMPERINGS.values(), ids=TAMPERINGS)
+def test_tampering_is_rejected_and_two_liars_change_nothing(committee, client, read, target, tamper, complaint):
+    with pytest.raises(Unavailable, match=complaint):
+        read(tampering(committee, target, tamper, lambda origin: True))
+    assert read(tampering(committee, target, tamper, first_two_asked())) == read(client)
+
+
+def test_a_changed_report_is_not_the_listed_one(committee):
+    commitment = in_sorted_stubs(at_byte(70))
+    [finding] = tampering(committee, "/stubs", commitment, lambda origin: True).audit().findings
+    assert "does not exist" in finding
+    assert tampering(committee, "/stubs", commitment, first_two_asked()).audit().passed
+
+
+def test_figures_beside_a_proof_are_ignored(committee, client):
+    tamper = in_json(lambda rows: rows["totals"][0].update(net_wh=1, interval=7, start_utc="2000-01-01T00:00:00Z"))
+    assert read_district(tampering(committee, ROWS[1], tamper, lambda origin: True)) == read_district(client)
+
+
+def test_a_liar_is_named(committee, client, caplog):
+    with caplog.at_level(logging.WARNING, "gridsum"):
+        read_interval(tampering(committee, WHOLE[1], in_signed(flip_signature), first_two_asked()))
+    assert any(f"{url} gave a wrong answer" in caplog.text for url in committee.urls)

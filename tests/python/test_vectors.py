@@ -1,0 +1,119 @@
+"""The vectors that the Rust code writes, read by code that shares nothing with it."""
+
+import struct
+
+import pytest
+from blake3 import blake3
+from gridsum import Committee, Invalid, Receipt, group, lists
+from gridsum.epochs import Epochs, Handover
+from gridsum.hashing import climb
+from gridsum.roster import Roster
+from gridsum.stub import Stub
+from gridsum.totals import Publication, SignedTotal
+from support import Cabal, flip, vector
+
+COMMITTEE = Committee.parse(vector("committee")["file"])
+
+
+def test_committee():
+    expected = vector("committee")
+    assert COMMITTEE.terms.encode().hex() == expected["terms_bytes"]
+    assert (COMMITTEE.fingerprint.hex(), COMMITTEE.keyset.hex()) == (expected["fingerprint"], expected["keyset"])
+
+
+def test_roster():
+    expected = vector("roster")
+    roster = Roster.decode(bytes.fromhex(expected["bytes"]))
+    assert roster.digest.hex() == expected["digest"]
+    found = [{"name": each.name, "digest": each.digest.hex(), "meters": len(each.meters)} for each in roster.districts]
+    assert found == expected["districts"]
+
+
+def test_reports():
+    for report, keys in zip(vector("report"), vector("meter-keys"), strict=True):
+        [stub] = Stub.read_all(bytes.fromhex(report["stub_bytes"]))
+        assert (stub.digest.hex(), stub.id.hex()) == (report["digest"], report["id"])
+        assert (stub.commitment.hex(), stub.meter_class.name.lower()) == (report["commitments"][0], report["class"])
+        stub.verify_signature(bytes.fromhex(keys["enrolment"]["signing_key"]), COMMITTEE.keyset)
+
+
+def test_commitments():
+    shares, report = vector("shares"), vector("report")[0]
+    assert (group.times_base(1).hex(), group.BLINDING_BASE.hex()) == (shares["G"], shares["H"])
+    blinding = group.scalar(bytes.fromhex(shares["opening"]["blinding"]))
+    assert group.commit(report["wh"] + 2**15, blinding).hex() == report["commitments"][0]
+
+
+def test_lists():
+    expected = vector("list")
+    meters = (struct.pack("<Q", meter) for meter in range(1, 515))
+    entries = b"".join(meter + blake3(b"test\x00" + meter).digest() for meter in meters)
+    assert lists.root(entries).hex() == expected["part"]["root"]
+    leaf, path = bytes.fromhex(expected["leaves"][2]), map(bytes.fromhex, expected["last_page"]["path"])
+    assert climb(leaf, 2, 3, path).hex() == expected["part"]["root"]
+
+
+def test_totals():
+    expected = vector("publication")
+    publication = Publication.parse(expected["publication"])
+    assert [statement.encode().hex() for statement in publication.statements] == expected["statement_bytes"]
+    assert publication.signed.summary.digest.hex() == expected["summary_digest"]
+    publication.verify(COMMITTEE)
+    SignedTotal.parse(expected["total"]).verify(COMMITTEE)
+
+
+def test_receipt():
+    assert Receipt.parse(vector("receipt")["receipt"]).verify(COMMITTEE) == "saved"
+
+
+def test_handover():
+    expected = vector("amendments")
+    handover, epochs = Handover.parse(expected["handover"]), Epochs(COMMITTEE)
+    assert handover.digest.hex() == expected["amendments"][1]["digest"]
+    epochs.follow(handover)
+    assert [epochs.in_charge(expected["holds_from"] + step).terms.epoch for step in (-1, 0)] == [0, 1]
+
+
+@pytest.mark.parametrize("encoding", [group.BLINDING_BASE[:31] + bytes([group.BLINDING_BASE[31] | 0x80]), b"\x01" * 32])
+def test_points_that_the_rfc_refuses_are_refused(encoding):
+    with pytest.raises(Invalid):
+        group.point(encoding)
+
+
+@pytest.mark.parametrize(
+    ("complaint", "tamper"),
+    [
+        ("signature does not verify", lambda file: file["terms"]["members"][0]["workers"][0].update(url="http://x")),
+        ("signature does not verify", lambda file: file["signatures"].reverse()),
+        ("every member must sign", lambda file: file["signatures"].pop()),
+        ("malformed", lambda file: file["terms"].update(unsigned=1)),
+        ("below 50", lambda file: file.update(Cabal(meters_min=49).file)),
+        ("a key of its own", lambda file: file.update(Cabal(coalition_keys=["00" * 32] * 21).file)),
+        ("weak", lambda file: file["terms"]["members"][0]["workers"][0].update(link_key="00" * 32)),
+    ],
+)
+def test_a_tampered_committee_file_is_refused(complaint, tamper):
+    file = vector("committee")["file"]
+    tamper(file)
+    with pytest.raises(Invalid, match=complaint):
+        Committee.parse(file)
+
+
+@pytest.mark.parametrize(
+    ("complaint", "tamper"),
+    [
+        ("does not verify", lambda receipt, _: receipt.update(meter=2)),
+        ("does not verify", lambda receipt, _: receipt.update(interval=6)),
+        ("does not verify", lambda receipt, _: receipt.update(report=flip(receipt["report"]))),
+        ("another epoch", lambda receipt, _: receipt.update(epoch=1)),
+        ("does not verify", lambda _, verdicts: verdicts[0].update(verdict="late")),
+        ("other reports", lambda _, verdicts: verdicts[0].update(members=4)),
+        ("too few", lambda _, verdicts: verdicts.pop()),
+        ("too few", lambda _, verdicts: verdicts[0].update(verdicts[1])),
+    ],
+)
+def test_a_tampered_receipt_is_refused(complaint, tamper):
+    receipt = vector("receipt")["receipt"]
+    tamper(receipt, receipt["placements"][0]["verdicts"])
+    with pytest.raises(Invalid, match=complaint):
+        Receipt.parse(receipt).verify(COMMITTEE)
