@@ -103,6 +103,14 @@ def test_low_coverage_must_be_refused():
     assert "must be refused (low_coverage)" in Interval(coverage_min_percent=99).audit().findings[0]
 
 
+@pytest.mark.parametrize("reason", ["too_few_meters", "low_coverage"])
+def test_a_system_that_covers_nothing_is_refused_for_the_pools_reason(reason):
+    interval = Interval(meters_min=60)
+    interval.harbour.update(outcome=interval.valley["outcome"])
+    interval.system.update(outcome={"status": "refused", "reason": reason}, counted=0)
+    assert interval.audit().passed == (reason == "too_few_meters")
+
+
 def test_two_operators_cannot_make_a_report_seem_missing():
     interval = Interval()
     interval.stubs.pop()

@@ -159,6 +159,7 @@ class Auditor:
         _verify_counts(statement, covered.counted, published.enrolled + pool.enrolled)
         if isinstance(statement.outcome, Refused):
             require(covered.counted == 0, "it is refused, but must be published")
+            require(statement.outcome.reason == self._refusal(pool), "the reason for its refusal is not the pool's")
         else:
             require(covered.counted > 0, "it is published, but covers no meter")
             covered.verify_opening(statement.outcome)

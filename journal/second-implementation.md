@@ -1,0 +1,59 @@
+# A second implementation, from the documents alone
+
+**Problem.** "Anyone can verify a total" is only true if someone can do it without the Rust source. Code that checks
+itself cannot show that: a field hashed in the wrong order passes every test. So the Python package was written from
+`docs/`, the vectors and a running committee, without opening a Rust file.
+
+**Result.** Every byte format that it needs was right. Its first run verified and audited a live committee, and it
+matched the vectors with no change. What was missing was meaning: what a reader must do around the bytes.
+
+## What the documents did not say
+
+All of these are in them now.
+
+| gap | how it was settled |
+|---|---|
+| Whether an interval's energy flows before its close or after. A wrong guess moves every row by 15 minutes, and still verifies | a live row: interval 1 ends at `first_close_ms + interval_ms` |
+| That only a row's figures have a proof. Its times must come from the schedule, and a row can be left out | reasoning; a test drops a row, and another changes a row's times |
+| That a verifier must compare the interval and district with its question | reasoning; tests replay true answers to other questions |
+| How to verify a `Handover`. The rules were written for an `Adoption`, whose chain a reader does not have | `amendments.json` |
+| That "the committee file that you trust" changes with the interval, and that one must look for a handover before believing a total | reasoning: else a retired committee's leaked keys sign today's totals |
+| That `/v1/epochs/{e}` exists, in the API's table | the wire format had it |
+| That a district has exactly `K` parts, and a listed report `f + 1` commitments, as steps of the audit | implied elsewhere; both are checked |
+| Whether a worker serves all totals or only its slice's | a live committee with two workers: all |
+| The fingerprint's text form, and the status for an unknown district | the vectors; a live node: 404 |
+
+The reason for which the system is refused was missing too, and was added while the package was being written. One
+statement was found untrue: for reports too old to be kept, a node answered 404 "ask later", not 410.
+
+## Libraries
+
+| for | tried | outcome |
+|---|---|---|
+| ristretto255 | PyNaCl | has no bindings for it |
+| | pyristretto | no wheel to install |
+| | pysodium | not run: it needs libsodium on the system, so `pip install` would not be enough |
+| | rbcl | chosen; it brings its own libsodium |
+| Ed25519 | PyNaCl | libsodium's rules are the strict ones |
+| parsing | pydantic | every number is in its range before it is encoded |
+
+rbcl has three traps, and `group.py` guards each. It accepts a point with the top bit set, which RFC 9496 refuses, so
+the two implementations could have disagreed about one signature. Adding an invalid point gives the identity and no
+error, so points have a type that only decoding makes. And each import leaves a 2.8 MB file in the temporary folder.
+
+## Choices
+
+**The unsigned tables are never read.** `/v1/totals` would be one request for a whole range, but it is one operator's
+word. One district comes from `/v1/signed-totals`, 500 intervals a request; all districts take a request an interval.
+
+**`next` is not followed.** A liar would choose where it leads. The client works out the intervals from the schedule
+and asks for those it lacks, which also shows when one was left out. A gap raises by default, since a day's sum with an
+interval missing looks like any other.
+
+**A wrong guess in a test.** It had all seven operators damage "the first report", and expected the audit to fail. It
+passed. Operators serve reports in different orders, so each damaged another one, and the client rightly took the good
+copies from the rest. The test now sorts them first.
+
+**Measured** (CPU time, one run, busy machine) on a live committee with 10,000 meters, 400 districts and two workers:
+the latest 401 totals in 46 ms, and the audit of 9,976 reports in 1.5 s. At that rate two million would take five
+minutes; that was not run. The package does not batch signatures, since its job is to be easy to check.
