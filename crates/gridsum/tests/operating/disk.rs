@@ -1,0 +1,189 @@
+//! Files that are torn, rotten or from a newer program, and disks that fill up.
+
+use crate::site::{Burst, Site, until};
+use crate::support::expect;
+use gridsum_client::{Courier, SendOptions};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+#[test]
+fn torn_files_of_every_kind_are_repaired_or_fetched_again() {
+    survives(|bytes| bytes.truncate(bytes.len() - 1.max(bytes.len().saturating_sub(4096) / 2)));
+}
+
+#[test]
+fn rotten_files_of_every_kind_are_repaired_or_fetched_again() {
+    // The storage library's header takes the first page, and a journal's last page is mostly padding.
+    survives(|bytes| bytes.iter_mut().skip(4100).step_by(97).for_each(|byte| *byte ^= 0x10));
+}
+
+#[test]
+fn files_of_every_kind_that_are_noise_throughout_are_replaced() {
+    survives(|bytes| bytes.fill_with(rand::random));
+}
+
+/// Damages all of one node's files, with one interval published and another open, and then makes it a node
+/// that no quorum can do without.
+fn survives(damage: fn(&mut Vec<u8>)) {
+    let mut site = Site::running();
+    let data = site.nodes[0].folder.data();
+    let published = site.burst();
+    site.assert_served(0, &published);
+    let name = format!("{:016x}", published.interval);
+    until("the list is on disk", || data.join("store/lists").join(&name).exists().then_some(()));
+    let open = site.burst();
+    site.nodes[0].kill();
+
+    let mut kinds = BTreeSet::new();
+    for (path, mut bytes) in files(&data).into_iter().filter(|(_, bytes)| !bytes.is_empty()) {
+        damage(&mut bytes);
+        // The pads are a link into a cache that the other nodes share.
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, bytes).unwrap();
+        let folder = path.parent().unwrap().file_name().unwrap().to_str().unwrap();
+        kinds.insert(folder.split('-').next().unwrap().to_owned());
+    }
+    for kind in ["data", "pads", "totals", "lists", "rounds", "ledger", "spool"] {
+        assert!(kinds.contains(kind), "no file in {kind} was damaged");
+    }
+
+    site.start_all();
+    site.assert_served(0, &published);
+    site.assert_served(0, &open);
+    site.nodes[1].kill();
+    let after = site.burst();
+    site.assert_served(0, &after);
+    site.wait_ready(0);
+    assert_eq!(site.metric(0, "gridsum_disk_errors_total"), Some(0.0));
+}
+
+#[test]
+fn a_limit_on_file_size_stops_acks_until_it_is_lifted() {
+    let site = Site::running();
+    let pid = site.nodes[0].pid();
+    let limit = |current| {
+        prlimit(Some(pid), Resource::Fsize, Rlimit { current, ..getrlimit(Resource::Fsize) }).unwrap();
+    };
+    stops_acks_and_recovers(site, || limit(Some(0)), || limit(getrlimit(Resource::Fsize).current));
+}
+
+#[test]
+fn a_full_disk_stops_acks_until_it_has_room() {
+    let mut site = Site::prepare("http");
+    let data = site.nodes[0].folder.data();
+    // The small disk exists only for the node, and goes when it does.
+    let on_small_disk = |program: &std::ffi::OsStr| {
+        let mut command = Command::new("unshare");
+        command.args(["-rm", "sh", "-c", r#"mount -t tmpfs -o size=8m small "$0" && exec "$@""#]);
+        command.arg(&data).arg(program);
+        command
+    };
+    if !on_small_disk("true".as_ref()).output().is_ok_and(|output| output.status.success()) {
+        return eprintln!("skipped: this user may not mount a tmpfs in a namespace of its own");
+    }
+    let plain = site.nodes[0].command();
+    let mut command = on_small_disk(plain.get_program());
+    command.args(plain.get_args()).envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    site.nodes[0].start_as(command);
+    site.start_all();
+    let ballast = format!("/proc/{}/root{}/ballast", site.nodes[0].pid().as_raw_nonzero(), data.display());
+    let fill = || {
+        let mut file = fs::File::options().create(true).append(true).open(&ballast).unwrap();
+        std::io::copy(&mut std::io::repeat(0), &mut file).unwrap_err();
+    };
+    stops_acks_and_recovers(site, fill, || fs::remove_file(&ballast).unwrap());
+}
+
+/// `fill` is called again and again, as the node frees what it can.
+fn stops_acks_and_recovers(mut site: Site, fill: impl Fn() + Sync, empty: impl Fn()) {
+    let before = site.burst();
+    site.nodes[1].kill();
+    let (interval, reports) = site.reports();
+    let full = std::sync::atomic::AtomicBool::new(true);
+    std::thread::scope(|scope| {
+        fill();
+        scope.spawn(|| {
+            let start = std::time::Instant::now();
+            while full.load(std::sync::atomic::Ordering::Relaxed) && start.elapsed().as_secs() < 120 {
+                fill();
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        });
+        site.runtime.block_on(async {
+            let courier = Courier::new(site.committee.clone(), site.client.clone()).unwrap();
+            let pending = reports.iter().map(|report| courier.deliver(report.clone(), SendOptions::once_to(everyone(&site))));
+            for pending in pending.collect::<Vec<_>>().into_iter().take(3) {
+                if let Ok(delivery) = tokio::time::timeout(Duration::from_secs(1), pending).await {
+                    assert!(delivery.ackers().is_empty(), "a quorum needs the node that cannot write");
+                }
+            }
+        });
+        let (_, why) = until("it is not ready", || site.admin(0, "/readyz").filter(|(status, _)| *status == 503));
+        assert!(why.contains("data folder") && why.contains("room"), "{why}");
+        assert!(site.nodes[0].log().contains("nothing is acked"));
+        full.store(false, std::sync::atomic::Ordering::Relaxed);
+    });
+
+    empty();
+    let during = Burst::of(interval, &site.deliver(reports));
+    site.assert_served(0, &before);
+    site.assert_served(0, &during);
+    let after = site.burst();
+    site.assert_served(0, &after);
+    site.wait_ready(0);
+}
+
+fn everyone(site: &Site) -> gridsum_protocol::OperatorSet {
+    site.committee.threshold().operators().collect()
+}
+
+#[test]
+fn data_from_a_newer_program_is_refused_and_left_alone() {
+    let mut site = Site::running();
+    let data = site.nodes[0].folder.data();
+    let totals = data.join("store/totals");
+    until("totals are on disk", || totals.join(format!("{:016x}", 1)).exists().then_some(()));
+    kill_process(site.nodes[0].pid(), Signal::TERM).unwrap();
+    assert!(site.nodes[0].child.take().unwrap().wait().unwrap().success(), "SIGTERM is a clean stop");
+
+    let refused = |words: &str| {
+        let before = files(&data);
+        let error = expect(3, &mut site.nodes[0].command());
+        assert!(error.contains(words) && error.to_lowercase().contains("upgrade gridsum"), "{error}");
+        assert!(files(&data) == before, "the folder was changed");
+    };
+    let label = fs::read(data.join("FORMAT")).unwrap();
+    fs::write(data.join("FORMAT"), "gridsum data, format 2\n").unwrap();
+    refused("format 2");
+    fs::write(data.join("FORMAT"), label).unwrap();
+
+    // A sound file: the storage library's page, a checksum, then the version and the rest.
+    let mut bytes = fs::read(totals.join(format!("{:016x}", 0))).unwrap();
+    let (checksum, value) = bytes[4096..].split_at_mut(32);
+    value[0] = 2;
+    checksum.copy_from_slice(blake3::hash(value).as_bytes());
+    fs::write(totals.join(format!("{:016x}", 1000)), bytes).unwrap();
+    refused("version 2");
+}
+
+#[test]
+fn a_second_process_on_one_data_folder_is_refused() {
+    let mut site = Site::prepare("http");
+    site.nodes[0].start();
+    until("it is up", || site.admin(0, "/healthz"));
+    let mut second = site.nodes[1].command();
+    let error = expect(3, second.env("GRIDSUM_NODE_DATA_DIR", site.nodes[0].folder.data()));
+    assert!(error.contains("data_dir") && error.contains("another process"), "{error}");
+}
+
+fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let read = |path: PathBuf| match path.is_dir() {
+        true => files(&path),
+        false => BTreeMap::from([(path.clone(), fs::read(path).unwrap())]),
+    };
+    fs::read_dir(folder).unwrap().flat_map(|entry| read(entry.unwrap().path())).collect()
+}

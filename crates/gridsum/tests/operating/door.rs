@@ -1,0 +1,70 @@
+//! TLS and tokens on real nodes, set up with the public commands.
+
+use crate::site::{METERS, Site, until};
+use crate::support::{expect, gridsum};
+use gridsum_client::access::Access;
+use gridsum_protocol::Operator;
+use gridsum_protocol::upload::Upload;
+use std::fs;
+
+#[test]
+fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
+    let mut site = Site::prepare("https");
+    let mut authorities = Vec::new();
+    let (reader, small) = (site.folder.path().join("reader"), site.folder.path().join("small"));
+    let settings = |arguments: &str, out| {
+        let output = gridsum(arguments).arg("--out").arg(out).output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let shared = settings("token reader", reader.clone()) + &settings("token small --reports-per-interval 5", small.clone());
+    let token = |path| fs::read_to_string(path).unwrap().trim().to_owned();
+    for (node, operator) in site.nodes.iter().zip((1..).map(Operator)) {
+        let (tls, gateway) = (node.folder.path().join("tls"), node.folder.path().join("gateway"));
+        node.configure(&format!("[access]\nanonymous_uploads = false\nanonymous_reads = false\n{shared}"));
+        node.configure(&settings("certificate --host 127.0.0.1", tls.clone()));
+        node.configure(&settings("token gateway --reports-per-interval 10000", gateway.clone()));
+        authorities.extend(fs::read(tls.join("ca.pem")).unwrap());
+        site.client.tokens.insert(operator, token(gateway));
+    }
+    let with = |token: Option<String>| Access { ca_pem: Some(authorities.clone()), token };
+    site.client.access = with(Some(token(reader)));
+    site.start_all();
+    let burst = site.burst();
+    site.assert_served(0, &burst);
+
+    let url = format!("https://{}", site.nodes[0].public.address());
+    let (interval, reports) = site.reports();
+    let upload = Upload::encode(interval, 0, reports.iter().map(|report| &report.bytes()[..]));
+    let post = |access: Access| {
+        let request = access.client().unwrap().build().unwrap().post(format!("{url}/v1/reports"));
+        site.runtime.block_on(async { request.body(upload.clone()).send().await.unwrap().status().as_u16() })
+    };
+    assert_eq!(post(with(None)), 401);
+    assert_eq!(post(with(Some(site.client.tokens[&Operator(2)].clone()))), 401, "another operator's token");
+    assert_eq!(post(site.client.access.clone()), 403);
+    assert_eq!(post(with(Some(token(small)))), 429, "{METERS} reports are over a quota of 5");
+    let get = |path| site.get(&with(None), &format!("{url}{path}")).unwrap().0;
+    let paths = ["/v1/totals", "/v1/status", "/v1/committee", "/healthz", "/metrics"];
+    assert_eq!(paths.map(get), [401, 401, 200, 200, 404]);
+    assert_eq!(site.get(&Access::default(), &format!("{url}/healthz")), None, "the authority is private");
+    assert_eq!(site.metric(0, r#"gridsum_refusals_total{reason="quota"}"#), Some(1.0));
+
+    let seen = site.nodes[0].log() + &until("it has metrics", || site.admin(0, "/metrics")).1;
+    assert!(site.client.tokens.values().all(|token| !seen.contains(token)));
+}
+
+#[test]
+fn a_wrong_setting_is_named() {
+    let site = Site::prepare("http");
+    for (variables, named) in [
+        (&[("LIMITS__IDLE_S", "0")][..], "limits.idle_s"),
+        (&[("LISTEN", "nowhere")], "`listen`"),
+        (&[("ACCESS__ANONYMOUS_UPLOADS", "false")], "access.anonymous_uploads"),
+        (&[("TLS__CERTIFICATE", "absent.pem"), ("TLS__KEY", "absent.pem")], "tls.certificate"),
+    ] {
+        let variables = variables.iter().map(|(name, value)| (format!("GRIDSUM_NODE_{name}"), value));
+        let error = expect(3, site.nodes[0].command().envs(variables));
+        assert!(error.contains(named), "{error}");
+    }
+}

@@ -1,0 +1,10 @@
+//! Nodes as their operators meet them: the door, the metrics, and disks that fail.
+
+#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
+
+mod disk;
+mod door;
+mod site;
+#[path = "../support/mod.rs"]
+mod support;
+mod watching;

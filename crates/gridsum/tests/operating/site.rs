@@ -1,0 +1,244 @@
+//! A committee of four whose processes, files and settings a test handles one by one.
+
+use crate::support::{Turn, gridsum, town};
+use gridsum_client::access::Access;
+use gridsum_client::courier::now_ms;
+use gridsum_client::reader::{Reader, Which};
+use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
+use gridsum_lab::cache::Cache;
+use gridsum_lab::folder::{Addresses, NodeFolder};
+use gridsum_lab::keys::Keys;
+use gridsum_lab::provisions::Provisions;
+use gridsum_lab::scenario::Script;
+use gridsum_lab::testbed::Port;
+use gridsum_meter::Dealer;
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::{Interval, Operator, Threshold};
+use parking_lot::Mutex;
+use rustix::process::Pid;
+use std::io::{BufRead, BufReader, Write};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+pub const METERS: u64 = 60;
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Site {
+    pub nodes: Vec<Node>,
+    pub committee: Arc<Committee>,
+    /// How the test's meters and readers reach the nodes.
+    pub client: CourierConfig,
+    pub runtime: Runtime,
+    pub folder: TempDir,
+    dealers: Vec<Dealer>,
+    /// The last interval that the meters have reported for.
+    used: Option<Interval>,
+    _turn: Turn,
+}
+
+/// One interval's readings, once each has a final answer.
+pub struct Burst {
+    pub interval: Interval,
+    pub saved: Vec<u64>,
+}
+
+impl Site {
+    /// Writes every node's folder, and starts none. Meter `m` always reads `m` Wh.
+    pub fn prepare(scheme: &str) -> Self {
+        let (turn, folder) = (Turn::wait(), tempfile::tempdir().unwrap());
+        let keys = Keys { seed: 0, threshold: Threshold::new(4).unwrap() };
+        let cache = Cache::open(&folder.path().join("cache")).unwrap();
+        let provisions = Provisions::prepare(&town(&[("A", METERS as usize)]), keys, 1, None, &cache).unwrap();
+        let nodes: Vec<_> = (1..=4).map(|number| Node::new(folder.path().join(format!("{number}")))).collect();
+        let addresses = |operator: Operator, _| {
+            let node = &nodes[operator.index()];
+            (node.peer.address().to_string(), format!("{scheme}://{}", node.public.address()))
+        };
+        let script = Script::new(3.0, 1.0, 8, Vec::new()).unwrap();
+        let committee = provisions.committee(&script, now_ms(), addresses).unwrap();
+        for (node, operator) in nodes.iter().zip(keys.threshold.operators()) {
+            let addresses =
+                Addresses { listen: node.public.address(), peer_listen: node.peer.address(), detours: Vec::new() };
+            node.folder.fill(&provisions, &committee, (operator, 0), addresses, Some(1)).unwrap();
+        }
+        std::fs::write(folder.path().join("committee.toml"), committee.to_toml()).unwrap();
+        let recipient = keys.recipient().unwrap();
+        let dealers = (1..=METERS).map(|m| Dealer::new(m, Class::Household, keys.meter(m), &recipient)).collect();
+        let (committee, runtime) = (Arc::new(committee), Runtime::new().unwrap());
+        Self { nodes, committee, client: CourierConfig::default(), runtime, folder, dealers, used: None, _turn: turn }
+    }
+
+    /// Four nodes in plain HTTP, all ready.
+    pub fn running() -> Self {
+        let mut site = Self::prepare("http");
+        site.start_all();
+        site
+    }
+
+    pub fn start_all(&mut self) {
+        self.nodes.iter_mut().filter(|node| node.child.is_none()).for_each(Node::start);
+        (0..4).for_each(|node| self.wait_ready(node));
+    }
+
+    pub fn wait_ready(&self, node: usize) {
+        until("a node is ready", || self.admin(node, "/readyz").filter(|(status, _)| *status == 200));
+    }
+
+    /// A GET on a node's admin listener.
+    pub fn admin(&self, node: usize, path: &str) -> Option<(u16, String)> {
+        self.get(&Access::default(), &format!("http://{}{path}", self.nodes[node].admin.address()))
+    }
+
+    pub fn get(&self, access: &Access, url: &str) -> Option<(u16, String)> {
+        self.runtime.block_on(async {
+            let response = access.client().ok()?.timeout(PATIENCE).build().ok()?.get(url).send().await.ok()?;
+            Some((response.status().as_u16(), response.text().await.ok()?))
+        })
+    }
+
+    /// The value of one series, written as in `gridsum_peer_up{peer="2",peer_worker="0"}`.
+    pub fn metric(&self, node: usize, series: &str) -> Option<f64> {
+        let (_, text) = self.admin(node, "/metrics")?;
+        text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
+    }
+
+    pub fn reader(&self) -> Reader {
+        Reader::new(self.committee.clone(), &self.client.access).unwrap()
+    }
+
+    /// Every meter's report for the newest open interval that they have not used.
+    pub fn reports(&mut self) -> (Interval, Vec<Report>) {
+        let fresh = || self.committee.schedule().last_opened(now_ms()).filter(|k| Some(*k) > self.used);
+        let interval = until("an interval opens", fresh);
+        self.used = Some(interval);
+        (interval, self.dealers.iter().zip(1..).map(|(dealer, wh)| dealer.report(interval, wh).unwrap()).collect())
+    }
+
+    pub fn deliver(&self, reports: Vec<Report>) -> Vec<Delivery> {
+        self.runtime.block_on(async {
+            let courier = Courier::new(self.committee.clone(), self.client.clone()).unwrap();
+            let pending: Vec<_> = reports.into_iter().map(|r| courier.deliver(r, SendOptions::default())).collect();
+            let mut deliveries = Vec::new();
+            for pending in pending {
+                deliveries.push(tokio::time::timeout(PATIENCE, pending).await.expect("a final answer"));
+            }
+            deliveries
+        })
+    }
+
+    /// Sends readings until an interval has saved enough for a total. On a busy machine some come too late.
+    pub fn burst(&mut self) -> Burst {
+        until("an interval saves enough readings", || {
+            let (interval, reports) = self.reports();
+            Some(Burst::of(interval, &self.deliver(reports))).filter(|burst| burst.saved.len() >= 50)
+        })
+    }
+
+    /// Waits until this node serves a burst's total and list, which must hold the saved readings and no others.
+    pub fn assert_served(&self, node: usize, burst: &Burst) {
+        let source = self.reader().source(Operator(node as u8 + 1), 0);
+        let (publication, list) = until("a node serves the total and the list", || {
+            self.runtime.block_on(async {
+                let publication = source.publication(Which::Interval(burst.interval), Duration::ZERO).await.ok()?;
+                let list = source.list(&publication).await.ok()?;
+                Some((publication, list))
+            })
+        });
+        assert_eq!(list[0].iter().map(|listed| listed.meter).collect::<Vec<_>>(), burst.saved);
+        let sum = burst.saved.iter().sum::<u64>() as i64;
+        assert_eq!(publication.districts()[0].wh(), (burst.saved.len() >= 50).then_some(sum));
+    }
+}
+
+impl Burst {
+    pub fn of(interval: Interval, deliveries: &[Delivery]) -> Self {
+        let saved = (1..).zip(deliveries).filter(|(_, delivery)| delivery.outcome == Some(Verdict::Saved));
+        Self { interval, saved: saved.map(|(meter, _)| meter).collect() }
+    }
+}
+
+pub struct Node {
+    pub folder: NodeFolder,
+    pub public: Port,
+    pub admin: Port,
+    peer: Port,
+    pub child: Option<Child>,
+    /// Read through a pipe, since some tests leave the node no disk to log to.
+    log: Arc<Mutex<String>>,
+}
+
+impl Node {
+    fn new(folder: PathBuf) -> Self {
+        let [public, admin, peer] = [(); 3].map(|()| Port::reserve().unwrap());
+        Self { folder: NodeFolder::at(&folder).unwrap(), public, admin, peer, child: None, log: Arc::default() }
+    }
+
+    /// Adds tables to its settings.
+    pub fn configure(&self, text: &str) {
+        writeln!(std::fs::File::options().append(true).open(self.folder.config()).unwrap(), "\n{text}").unwrap();
+    }
+
+    /// The command that runs it until this test's thread ends.
+    pub fn command(&self) -> Command {
+        let mut command = gridsum(&format!("lab tether {} -- node --log-json --config", std::process::id()));
+        command.arg(self.folder.config()).env("GRIDSUM_NODE_ADMIN_LISTEN", self.admin.address().to_string());
+        command
+    }
+
+    pub fn start(&mut self) {
+        self.start_as(self.command());
+    }
+
+    pub fn start_as(&mut self, mut command: Command) {
+        let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+        let (lines, log) = (BufReader::new(child.stderr.take().unwrap()).lines(), self.log.clone());
+        std::thread::spawn(move || lines.map_while(Result::ok).for_each(|line| *log.lock() += &(line + "\n")));
+        self.child = Some(child);
+    }
+
+    pub fn pid(&self) -> Pid {
+        Pid::from_child(self.child.as_ref().unwrap())
+    }
+
+    pub fn kill(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+
+    pub fn log(&self) -> String {
+        self.log.lock().clone()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+        if std::thread::panicking() {
+            let log = self.log();
+            let lines: Vec<_> = log.lines().collect();
+            eprintln!("--- {}\n{}", self.folder.path().display(), lines[lines.len().saturating_sub(25)..].join("\n"));
+        }
+    }
+}
+
+/// Asks until there is an answer.
+#[track_caller]
+pub fn until<T>(what: &str, mut ask: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(answer) = ask() {
+            return answer;
+        }
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}

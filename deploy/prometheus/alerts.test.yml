@@ -1,0 +1,167 @@
+# promtool test rules alerts.test.yml
+# Each alert is shown quiet at one moment and firing at a later one.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a total past its deadline pages, and one within it does not
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_overdue_seconds{instance="a"}', values: 0 50 110}
+    alert_rule_test:
+      - {alertname: GridsumTotalLate, eval_time: 1m}
+      - alertname: GridsumTotalLate
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "A total is past its deadline. Run `gridsum status`."
+              runbook: A total is late
+
+  - name: a restart does not page, and an outage does
+    interval: 1m
+    input_series:
+      - {series: 'up{job="gridsum",instance="a"}', values: 1 0 1 0x5}
+    alert_rule_test:
+      - {alertname: GridsumDown, eval_time: 3m}
+      - alertname: GridsumDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page, job: gridsum}
+            exp_annotations:
+              summary: "The node does not answer scrapes."
+              runbook: A node is down
+
+  - name: a node gets ten minutes to be ready
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_ready{instance="a"}', values: 0x12}
+    alert_rule_test:
+      - {alertname: GridsumNotReady, eval_time: 9m}
+      - alertname: GridsumNotReady
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "The node is not ready. /readyz says why."
+              runbook: A node is down
+
+  - name: of seven, one operator may be away without a page, and two may not
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_peer_up{instance="a",peer="2",peer_worker="0"}', values: 0x9}
+      - {series: 'gridsum_peer_up{instance="a",peer="3",peer_worker="0"}', values: 1x4 0x4}
+      - {series: 'gridsum_operators{instance="a"}', values: 7x9}
+      - {series: 'gridsum_quorum_operators{instance="a"}', values: 5x9}
+    alert_rule_test:
+      - {alertname: GridsumNoSpareOperator, eval_time: 4m}
+      - alertname: GridsumNoSpareOperator
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "2 operators are out of reach, and the committee can lose no more."
+              runbook: A partition
+
+  - name: a silent peer is named
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_peer_up{instance="a",peer="2",peer_worker="0"}', values: 0x20}
+    alert_rule_test:
+      - {alertname: GridsumPeerDown, eval_time: 10m}
+      - alertname: GridsumPeerDown
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket, peer: "2", peer_worker: "0"}
+            exp_annotations:
+              summary: "Operator 2 has been silent for 15 minutes."
+              runbook: A partition
+
+  - name: the first proof against an operator pages
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_accusations_total{instance="a",accused="6"}', values: 0 0 1}
+    alert_rule_test:
+      - {alertname: GridsumOperatorAccused, eval_time: 1m}
+      - alertname: GridsumOperatorAccused
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page, accused: "6"}
+            exp_annotations:
+              summary: "There is proof that operator 6 broke the protocol."
+              runbook: A liar is found
+
+  - name: one peer's wild clock is not ours
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_peer_clock_offset_seconds{instance="a",peer="2"}', values: 900x20}
+      - {series: 'gridsum_peer_clock_offset_seconds{instance="a",peer="3"}', values: 0x9 -3x10}
+      - {series: 'gridsum_peer_clock_offset_seconds{instance="a",peer="4"}', values: 0x9 -3x10}
+    alert_rule_test:
+      - {alertname: GridsumClockOff, eval_time: 9m}
+      - alertname: GridsumClockOff
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "This node's clock is more than a second from its peers'."
+              runbook: A clock is off
+
+  - name: a failed write pages
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_disk_errors_total{instance="a"}', values: 0 0 4}
+    alert_rule_test:
+      - {alertname: GridsumDiskErrors, eval_time: 1m}
+      - alertname: GridsumDiskErrors
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "The node cannot write to its data folder, and acks nothing."
+              runbook: A full disk
+
+  - name: room is measured in intervals
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_disk_available_bytes{instance="a"}', values: 20000000000x9 8000000000x10}
+      - {series: 'gridsum_enrolled_meters{instance="a"}', values: 2000000x20}
+    alert_rule_test:
+      - {alertname: GridsumDiskLow, eval_time: 9m}
+      - alertname: GridsumDiskLow
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The data folder's disk is nearly full."
+              runbook: A full disk
+
+  - name: a spent quota is reported, and strangers without tokens are not
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_refusals_total{instance="a",reason="no_token"}', values: 0+100x3}
+      - {series: 'gridsum_refusals_total{instance="a",reason="quota"}', values: 0 0 9}
+    alert_rule_test:
+      - {alertname: GridsumCallersRefused, eval_time: 1m}
+      - alertname: GridsumCallersRefused
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket, reason: quota}
+            exp_annotations:
+              summary: "Uploads are being turned away: quota."
+              runbook: A flood
+
+  - name: a few late readings are normal
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_answers_total{instance="a",answer="late"}', values: 0 5 5 900}
+      - {series: 'gridsum_enrolled_meters{instance="a"}', values: 10000x3}
+    alert_rule_test:
+      - {alertname: GridsumManyLate, eval_time: 2m}
+      - alertname: GridsumManyLate
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "More than one reading in a hundred is arriving after the cutoff."
+              runbook: A flood
