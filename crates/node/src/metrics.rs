@@ -96,8 +96,9 @@ impl Metrics {
         }
     }
 
-    pub fn note_accusation(&self, operator: Operator) {
-        self.accusations.with_label_values(&[operator.to_string()]).inc();
+    /// Adding 0 makes the series exist, without which Prometheus would see no increase at the first proof.
+    pub fn note_accusations(&self, operator: Operator, count: u64) {
+        self.accusations.with_label_values(&[operator.to_string()]).inc_by(count);
     }
 }
 

@@ -11,6 +11,7 @@ use gridsum_aggregator::Tuning;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs a node until it is told to stop, with SIGTERM or SIGINT.
 pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
@@ -27,6 +28,8 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
         .with_catch_panics(true);
 
     runtime::Runner::new(runtime).start(async |context| {
+        // With a handler, a write past the limit on file size fails as on a full disk, and does not kill.
+        let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
         let mut links = Links::open(context.child("links"), &post.key.link_key(post.slice), config.peer_listen)?;
         let (transport, cores) = (links.transport.clone(), Cores::threads(threads)?);
         let parts = Parts { post, transport, cores, tuning: Tuning::default(), retention: config.retention, tap };

@@ -64,7 +64,8 @@ pub mod decimal {
     }
 }
 
-pub(crate) fn after_version(bytes: &[u8]) -> Result<&[u8], DecodeError> {
+/// What follows the version byte, if that is the one that this program reads.
+pub fn after_version(bytes: &[u8]) -> Result<&[u8], DecodeError> {
     match bytes {
         [VERSION, rest @ ..] => Ok(rest),
         [other, ..] => Err(DecodeError::Version(*other)),

@@ -1,7 +1,6 @@
 //! Files that are torn, rotten or from a newer program, and disks that fill up.
 
-use crate::site::{Burst, Site, until};
-use crate::support::expect;
+use crate::site::{Burst, Site, refusal, until};
 use gridsum_client::{Courier, SendOptions};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,7 +46,7 @@ fn survives(damage: fn(&mut Vec<u8>)) {
         let folder = path.parent().unwrap().file_name().unwrap().to_str().unwrap();
         kinds.insert(folder.split('-').next().unwrap().to_owned());
     }
-    for kind in ["data", "pads", "totals", "lists", "rounds", "ledger", "spool"] {
+    for kind in ["data", "pads", "totals", "lists", "rounds", "ledger", "spool", "votes"] {
         assert!(kinds.contains(kind), "no file in {kind} was damaged");
     }
 
@@ -115,14 +114,17 @@ fn stops_acks_and_recovers(mut site: Site, fill: impl Fn() + Sync, empty: impl F
         });
         site.runtime.block_on(async {
             let courier = Courier::new(site.committee.clone(), site.client.clone()).unwrap();
-            let pending = reports.iter().map(|report| courier.deliver(report.clone(), SendOptions::once_to(everyone(&site))));
+            let pending = reports
+                .iter()
+                .map(|report| courier.deliver(report.clone(), SendOptions::once_to(everyone(&site))));
             for pending in pending.collect::<Vec<_>>().into_iter().take(3) {
                 if let Ok(delivery) = tokio::time::timeout(Duration::from_secs(1), pending).await {
                     assert!(delivery.ackers().is_empty(), "a quorum needs the node that cannot write");
                 }
             }
         });
-        let (_, why) = until("it is not ready", || site.admin(0, "/readyz").filter(|(status, _)| *status == 503));
+        let (_, why) =
+            until("it is not ready", || site.admin(0, "/readyz").filter(|(status, _)| *status == 503));
         assert!(why.contains("data folder") && why.contains("room"), "{why}");
         assert!(site.nodes[0].log().contains("nothing is acked"));
         full.store(false, std::sync::atomic::Ordering::Relaxed);
@@ -152,7 +154,7 @@ fn data_from_a_newer_program_is_refused_and_left_alone() {
 
     let refused = |words: &str| {
         let before = files(&data);
-        let error = expect(3, &mut site.nodes[0].command());
+        let error = refusal(&mut site.nodes[0].command());
         assert!(error.contains(words) && error.to_lowercase().contains("upgrade gridsum"), "{error}");
         assert!(files(&data) == before, "the folder was changed");
     };
@@ -176,7 +178,7 @@ fn a_second_process_on_one_data_folder_is_refused() {
     site.nodes[0].start();
     until("it is up", || site.admin(0, "/healthz"));
     let mut second = site.nodes[1].command();
-    let error = expect(3, second.env("GRIDSUM_NODE_DATA_DIR", site.nodes[0].folder.data()));
+    let error = refusal(second.env("GRIDSUM_NODE_DATA_DIR", site.nodes[0].folder.data()));
     assert!(error.contains("data_dir") && error.contains("another process"), "{error}");
 }
 

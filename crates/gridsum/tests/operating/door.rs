@@ -1,7 +1,7 @@
 //! TLS and tokens on real nodes, set up with the public commands.
 
-use crate::site::{METERS, Site, until};
-use crate::support::{expect, gridsum};
+use crate::site::{METERS, Site, refusal, until};
+use crate::support::gridsum;
 use gridsum_client::access::Access;
 use gridsum_protocol::Operator;
 use gridsum_protocol::upload::Upload;
@@ -17,7 +17,8 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
         assert!(output.status.success());
         String::from_utf8(output.stdout).unwrap()
     };
-    let shared = settings("token reader", reader.clone()) + &settings("token small --reports-per-interval 5", small.clone());
+    let shared = settings("token reader", reader.clone())
+        + &settings("token small --reports-per-interval 5", small.clone());
     let token = |path| fs::read_to_string(path).unwrap().trim().to_owned();
     for (node, operator) in site.nodes.iter().zip((1..).map(Operator)) {
         let (tls, gateway) = (node.folder.path().join("tls"), node.folder.path().join("gateway"));
@@ -64,7 +65,7 @@ fn a_wrong_setting_is_named() {
         (&[("TLS__CERTIFICATE", "absent.pem"), ("TLS__KEY", "absent.pem")], "tls.certificate"),
     ] {
         let variables = variables.iter().map(|(name, value)| (format!("GRIDSUM_NODE_{name}"), value));
-        let error = expect(3, site.nodes[0].command().envs(variables));
+        let error = refusal(site.nodes[0].command().envs(variables));
         assert!(error.contains(named), "{error}");
     }
 }

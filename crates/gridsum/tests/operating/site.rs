@@ -55,8 +55,10 @@ impl Site {
         let (turn, folder) = (Turn::wait(), tempfile::tempdir().unwrap());
         let keys = Keys { seed: 0, threshold: Threshold::new(4).unwrap() };
         let cache = Cache::open(&folder.path().join("cache")).unwrap();
-        let provisions = Provisions::prepare(&town(&[("A", METERS as usize)]), keys, 1, None, &cache).unwrap();
-        let nodes: Vec<_> = (1..=4).map(|number| Node::new(folder.path().join(format!("{number}")))).collect();
+        let provisions =
+            Provisions::prepare(&town(&[("A", METERS as usize)]), keys, 1, None, &cache).unwrap();
+        let nodes: Vec<_> =
+            (1..=4).map(|number| Node::new(folder.path().join(format!("{number}")))).collect();
         let addresses = |operator: Operator, _| {
             let node = &nodes[operator.index()];
             (node.peer.address().to_string(), format!("{scheme}://{}", node.public.address()))
@@ -64,15 +66,28 @@ impl Site {
         let script = Script::new(3.0, 1.0, 8, Vec::new()).unwrap();
         let committee = provisions.committee(&script, now_ms(), addresses).unwrap();
         for (node, operator) in nodes.iter().zip(keys.threshold.operators()) {
-            let addresses =
-                Addresses { listen: node.public.address(), peer_listen: node.peer.address(), detours: Vec::new() };
+            let addresses = Addresses {
+                listen: node.public.address(),
+                peer_listen: node.peer.address(),
+                detours: Vec::new(),
+            };
             node.folder.fill(&provisions, &committee, (operator, 0), addresses, Some(1)).unwrap();
         }
         std::fs::write(folder.path().join("committee.toml"), committee.to_toml()).unwrap();
         let recipient = keys.recipient().unwrap();
-        let dealers = (1..=METERS).map(|m| Dealer::new(m, Class::Household, keys.meter(m), &recipient)).collect();
+        let dealers =
+            (1..=METERS).map(|m| Dealer::new(m, Class::Household, keys.meter(m), &recipient)).collect();
         let (committee, runtime) = (Arc::new(committee), Runtime::new().unwrap());
-        Self { nodes, committee, client: CourierConfig::default(), runtime, folder, dealers, used: None, _turn: turn }
+        Self {
+            nodes,
+            committee,
+            client: CourierConfig::default(),
+            runtime,
+            folder,
+            dealers,
+            used: None,
+            _turn: turn,
+        }
     }
 
     /// Four nodes in plain HTTP, all ready.
@@ -98,7 +113,8 @@ impl Site {
 
     pub fn get(&self, access: &Access, url: &str) -> Option<(u16, String)> {
         self.runtime.block_on(async {
-            let response = access.client().ok()?.timeout(PATIENCE).build().ok()?.get(url).send().await.ok()?;
+            let response =
+                access.client().ok()?.timeout(PATIENCE).build().ok()?.get(url).send().await.ok()?;
             Some((response.status().as_u16(), response.text().await.ok()?))
         })
     }
@@ -118,13 +134,17 @@ impl Site {
         let fresh = || self.committee.schedule().last_opened(now_ms()).filter(|k| Some(*k) > self.used);
         let interval = until("an interval opens", fresh);
         self.used = Some(interval);
-        (interval, self.dealers.iter().zip(1..).map(|(dealer, wh)| dealer.report(interval, wh).unwrap()).collect())
+        (
+            interval,
+            self.dealers.iter().zip(1..).map(|(dealer, wh)| dealer.report(interval, wh).unwrap()).collect(),
+        )
     }
 
     pub fn deliver(&self, reports: Vec<Report>) -> Vec<Delivery> {
         self.runtime.block_on(async {
             let courier = Courier::new(self.committee.clone(), self.client.clone()).unwrap();
-            let pending: Vec<_> = reports.into_iter().map(|r| courier.deliver(r, SendOptions::default())).collect();
+            let pending: Vec<_> =
+                reports.into_iter().map(|r| courier.deliver(r, SendOptions::default())).collect();
             let mut deliveries = Vec::new();
             for pending in pending {
                 deliveries.push(tokio::time::timeout(PATIENCE, pending).await.expect("a final answer"));
@@ -146,7 +166,8 @@ impl Site {
         let source = self.reader().source(Operator(node as u8 + 1), 0);
         let (publication, list) = until("a node serves the total and the list", || {
             self.runtime.block_on(async {
-                let publication = source.publication(Which::Interval(burst.interval), Duration::ZERO).await.ok()?;
+                let publication =
+                    source.publication(Which::Interval(burst.interval), Duration::ZERO).await.ok()?;
                 let list = source.list(&publication).await.ok()?;
                 Some((publication, list))
             })
@@ -177,12 +198,20 @@ pub struct Node {
 impl Node {
     fn new(folder: PathBuf) -> Self {
         let [public, admin, peer] = [(); 3].map(|()| Port::reserve().unwrap());
-        Self { folder: NodeFolder::at(&folder).unwrap(), public, admin, peer, child: None, log: Arc::default() }
+        Self {
+            folder: NodeFolder::at(&folder).unwrap(),
+            public,
+            admin,
+            peer,
+            child: None,
+            log: Arc::default(),
+        }
     }
 
     /// Adds tables to its settings.
     pub fn configure(&self, text: &str) {
-        writeln!(std::fs::File::options().append(true).open(self.folder.config()).unwrap(), "\n{text}").unwrap();
+        writeln!(std::fs::File::options().append(true).open(self.folder.config()).unwrap(), "\n{text}")
+            .unwrap();
     }
 
     /// The command that runs it until this test's thread ends.
@@ -199,7 +228,9 @@ impl Node {
     pub fn start_as(&mut self, mut command: Command) {
         let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
         let (lines, log) = (BufReader::new(child.stderr.take().unwrap()).lines(), self.log.clone());
-        std::thread::spawn(move || lines.map_while(Result::ok).for_each(|line| *log.lock() += &(line + "\n")));
+        std::thread::spawn(move || {
+            lines.map_while(Result::ok).for_each(|line| *log.lock() += &(line + "\n"))
+        });
         self.child = Some(child);
     }
 
@@ -225,9 +256,24 @@ impl Drop for Node {
         if std::thread::panicking() {
             let log = self.log();
             let lines: Vec<_> = log.lines().collect();
-            eprintln!("--- {}\n{}", self.folder.path().display(), lines[lines.len().saturating_sub(25)..].join("\n"));
+            eprintln!(
+                "--- {}\n{}",
+                self.folder.path().display(),
+                lines[lines.len().saturating_sub(25)..].join("\n")
+            );
         }
     }
+}
+
+/// What a node that must refuse to start says. One that starts after all fails the test, and does not hang it.
+#[track_caller]
+pub fn refusal(command: &mut Command) -> String {
+    let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+    until("the node has refused to start", || child.try_wait().unwrap());
+    let output = child.wait_with_output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert_eq!(output.status.code(), Some(3), "{error}");
+    error
 }
 
 /// Asks until there is an answer.

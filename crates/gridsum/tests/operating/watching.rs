@@ -30,7 +30,9 @@ fn status_names_the_operators_that_a_late_total_waits_for() {
     assert!(text.contains("LATE") && text.contains("Waiting for operators 2, 4."), "{text}");
 
     site.start_all();
-    until("the totals are out", || status(&site, "--late-after 1").output().unwrap().status.success().then_some(()));
+    until("the totals are out", || {
+        status(&site, "--late-after 1").output().unwrap().status.success().then_some(())
+    });
     for line in site.nodes[0].log().lines() {
         assert!(serde_json::from_str::<Value>(line).is_ok_and(|entry| entry["level"].is_string()), "{line}");
     }
@@ -39,7 +41,10 @@ fn status_names_the_operators_that_a_late_total_waits_for() {
 #[test]
 fn promtool_accepts_the_alert_rules_and_their_tests() {
     if has_prometheus() {
-        expect(0, Command::new("promtool").args(["check", "config"]).arg(deploy("prometheus/prometheus.yml")));
+        expect(
+            0,
+            Command::new("promtool").args(["check", "config"]).arg(deploy("prometheus/prometheus.yml")),
+        );
         expect(0, Command::new("promtool").args(["test", "rules"]).arg(deploy("prometheus/alerts.test.yml")));
     }
 }
@@ -51,7 +56,8 @@ fn a_real_prometheus_scrapes_a_node_and_has_data_for_every_panel_and_alert() {
     }
     let mut site = Site::running();
     let (folder, port) = (site.folder.path().to_owned(), Port::reserve().unwrap());
-    let scrape = json!({"job_name": "gridsum", "static_configs": [{"targets": [site.nodes[0].admin.address()]}]});
+    let scrape =
+        json!({"job_name": "gridsum", "static_configs": [{"targets": [site.nodes[0].admin.address()]}]});
     let config = json!({"global": {"scrape_interval": "1s"}, "scrape_configs": [scrape]});
     fs::write(folder.join("prometheus.yml"), config.to_string()).unwrap();
     let mut command = Command::new("prometheus");
@@ -63,26 +69,39 @@ fn a_real_prometheus_scrapes_a_node_and_has_data_for_every_panel_and_alert() {
 
     let query = |expression: &str| {
         let http = Access::default().client().unwrap().build().unwrap();
-        let request = http.get(format!("http://{}/api/v1/query", port.address())).query(&[("query", expression)]);
+        let request =
+            http.get(format!("http://{}/api/v1/query", port.address())).query(&[("query", expression)]);
         let text = site.runtime.block_on(async { request.send().await.ok()?.text().await.ok() })?;
         serde_json::from_str::<Value>(&text).ok()?["data"]["result"].get(0).cloned()
     };
-    until("Prometheus has seen readings saved", || query(r#"gridsum_round_events_total{event="certified"} > 0"#));
-    let dashboard: Value = serde_json::from_slice(&fs::read(deploy("grafana/dashboard.json")).unwrap()).unwrap();
+    until("Prometheus has seen readings saved", || {
+        query(r#"gridsum_round_events_total{event="certified"} > 0"#)
+    });
+    let dashboard: Value =
+        serde_json::from_slice(&fs::read(deploy("grafana/dashboard.json")).unwrap()).unwrap();
     for panel in dashboard["panels"].as_array().unwrap() {
         for target in panel["targets"].as_array().unwrap() {
-            let expression = target["expr"].as_str().unwrap().replace("$instance", ".*").replace("$__rate_interval", "1m");
+            let expression =
+                target["expr"].as_str().unwrap().replace("$instance", ".*").replace("$__rate_interval", "1m");
             until(&format!("{expression} has data"), || query(&expression));
         }
     }
 
     let (_, metrics) = site.admin(0, "/metrics").unwrap();
     fs::write(folder.join("metrics"), &metrics).unwrap();
-    expect(0, Command::new("promtool").args(["check", "metrics"]).stdin(fs::File::open(folder.join("metrics")).unwrap()));
+    expect(
+        0,
+        Command::new("promtool")
+            .args(["check", "metrics"])
+            .stdin(fs::File::open(folder.join("metrics")).unwrap()),
+    );
     let rules = fs::read_to_string(deploy("prometheus/alerts.yml")).unwrap();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for name in words.filter(|word| word.starts_with("gridsum_") || word.starts_with("process_")) {
-        assert!(metrics.lines().any(|line| line.split(['{', ' ']).next() == Some(name)), "no node has {name}");
+        assert!(
+            metrics.lines().any(|line| line.split(['{', ' ']).next() == Some(name)),
+            "no node has {name}"
+        );
     }
 }
 

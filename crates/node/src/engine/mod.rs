@@ -10,7 +10,7 @@ mod channels;
 use crate::Runtime;
 use crate::net::links::{link_key, private_key, public_key};
 use crate::net::{EngineChannel, Outbox};
-use crate::store::Folder;
+use crate::store::{Folder, votes};
 use application::{Application, Signal};
 use bytes::Bytes;
 use channels::{Forgiving, Sender};
@@ -25,9 +25,8 @@ use commonware_cryptography::ed25519;
 use commonware_cryptography::sha256::{Digest, Sha256};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
-use commonware_runtime::buffer::paged::CacheRef;
 use commonware_utils::ordered::Set;
-use commonware_utils::{NZDuration, NZU16, NZUsize};
+use commonware_utils::{NZDuration, NZUsize};
 use gridsum_aggregator::{Decision, Event, Seat};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
@@ -228,7 +227,7 @@ impl<E: Runtime> Engine<E> {
             mailbox_size: NZUsize!(256),
             replay_buffer: NZUsize!(1 << 14),
             write_buffer: NZUsize!(1 << 14),
-            page_cache: CacheRef::new(NZU16!(4084), NZUsize!(8)),
+            page_cache: votes::page_cache(),
         };
         let others: Vec<_> =
             self.participants.iter().filter(|key| link_key(key) != self.me).cloned().collect();

@@ -48,6 +48,11 @@ impl Snapshot {
             "How many operators a total needs.",
             committee.threshold().quorum() as f64,
         );
+        self.gauge("operators", "The size of the committee.", committee.threshold().size() as f64);
+        committee
+            .threshold()
+            .operators()
+            .for_each(|operator| node.worker.metrics().note_accusations(operator, 0));
         self.gauge("epoch", "The epoch of the first unpublished interval.", committee.terms().epoch.into());
     }
 

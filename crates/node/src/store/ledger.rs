@@ -1,7 +1,7 @@
 //! An interval's ledger: the records of its round, in order.
 
 use super::spool::Extent;
-use super::{Folder, SECTION, StoreError};
+use super::{Folder, SECTION, StoreError, is_damage};
 use crate::Runtime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -12,6 +12,7 @@ use commonware_storage::journal::segmented::variable::{Config, Journal};
 use commonware_utils::{NZU16, NZUsize};
 use gridsum_aggregator::message::MESSAGE_BYTES_MAX;
 use gridsum_aggregator::{ChunkId, Record};
+use gridsum_protocol::wire::DecodeError;
 use gridsum_protocol::{Interval, wire};
 
 /// A write that fails takes the ledger with it: only opening it again says what reached the disk.
@@ -40,17 +41,20 @@ impl<E: Runtime> Ledger<E> {
         };
         let mut sound = 0;
         let journal = match replay(context.child("journal"), config.clone(), &mut read, &mut sound).await {
-            Ok(journal) => journal,
+            Ok(Ok(journal)) => journal,
+            Ok(Err(version)) => return Err(StoreError::Foreign(config.partition, version)),
+            Err(error) if !is_damage(&error) => return Err(error.into()),
             Err(error) => {
                 tracing::warn!(interval, %error, "the ledger is damaged; the rest will be fetched from peers");
-                match Journal::init_at_most(context.child("repaired"), config.clone(), SECTION, sound).await {
-                    Ok(journal) => journal,
-                    Err(error) => {
-                        // What was read out is no longer on disk, so the round must not go on from it.
-                        Folder::Ledger.remove(&context, interval).await?;
-                        return Err(error.into());
-                    }
+                if sound == 0 {
+                    Folder::Ledger.remove(&context, interval).await?;
                 }
+                let repaired = Journal::init_at_most(context.child("repaired"), config, SECTION, sound).await;
+                // What was read out is then no longer on disk, so the round must not go on from it.
+                if repaired.as_ref().is_err_and(is_damage) {
+                    Folder::Ledger.remove(&context, interval).await?;
+                }
+                repaired?
             }
         };
         // What was read may have been written, but never synced, by a round that failed.
@@ -74,20 +78,24 @@ pub async fn records<E: Runtime>(context: E, interval: Interval) -> Result<Vec<R
     Ok(records)
 }
 
-/// Keeps `sound` at the end of the last line that was read.
+/// Keeps `sound` at the end of the last line that was read. The inner error is a line of another version.
 async fn replay<E: Runtime>(
     context: E,
     config: Config<<Bytes as commonware_codec::Read>::Cfg>,
     read: &mut impl FnMut(Line),
     sound: &mut u64,
-) -> Result<Journal<E, Bytes>, Error> {
+) -> Result<Result<Journal<E, Bytes>, DecodeError>, Error> {
     let journal = Journal::<E, Bytes>::init(context, config).await?;
     let mut lines = journal.replay(SECTION, 0, NZUsize!(1 << 20), ReadOptions::default()).await?;
     while let Some(line) = lines.next().await {
         let (_, offset, size, bytes) = line?;
-        read(wire::decode_versioned(&bytes).map_err(|error| Error::Corruption(error.to_string()))?);
+        match wire::decode_versioned(&bytes) {
+            Ok(line) => read(line),
+            Err(error @ DecodeError::Version(_)) => return Ok(Err(error)),
+            Err(error) => return Err(Error::Corruption(error.to_string())),
+        }
         let framed = commonware_codec::EncodeSize::encode_size(&commonware_codec::varint::UInt(size)) as u64;
         *sound = offset + framed + u64::from(size);
     }
-    lines.finish()
+    lines.finish().map(Ok)
 }

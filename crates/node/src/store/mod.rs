@@ -3,13 +3,16 @@
 //! An open interval has a `ledger`, which is replayed after a restart, and a `spool` of reports. Both are
 //! Commonware's checksummed journals. What outlives the interval goes to the [`Archive`].
 //!
-//! Damage is never an error here. What cannot be read is treated as missing, and is fetched again.
+//! Damage is never an error here. What cannot be read is treated as missing, and is fetched again. Two things
+//! look like damage and are not: a disk that refuses a write, and a sound file from a newer program. Neither may
+//! cost a byte of what is there.
 
 mod archive;
 mod ledger;
 mod register;
 mod shelf;
 mod spool;
+pub(crate) mod votes;
 
 pub use archive::{Archive, Held};
 pub use ledger::records;
@@ -19,22 +22,45 @@ pub(crate) use spool::{Extent, Spool};
 
 use commonware_runtime::Storage;
 use gridsum_protocol::Interval;
+use gridsum_protocol::wire::DecodeError;
 
-/// A write that failed, most often for lack of room.
+/// Why the disk cannot be used.
 #[derive(Debug, thiserror::Error)]
-#[error("cannot write to the data folder ({0}); nothing is acked until it has room and works again")]
-pub struct StoreError(String);
+pub enum StoreError {
+    /// Most often for lack of room.
+    #[error("cannot write to the data folder ({0}); nothing is acked until it has room and works again")]
+    Failed(String),
+    /// A file is sound, but of an unknown version.
+    #[error("store/{0} in the data folder is from another program, and is left as it is: {1}")]
+    Foreign(String, DecodeError),
+}
 
 impl From<commonware_runtime::Error> for StoreError {
     fn from(error: commonware_runtime::Error) -> Self {
-        Self(error.to_string())
+        Self::Failed(error.to_string())
     }
 }
 
 impl From<commonware_storage::journal::Error> for StoreError {
     fn from(error: commonware_storage::journal::Error) -> Self {
-        Self(error.to_string())
+        Self::Failed(error.to_string())
     }
+}
+
+/// Whether the fault is in a journal's bytes, and not in a system that is short of room or of open files.
+fn is_damage(error: &commonware_storage::journal::Error) -> bool {
+    use commonware_runtime::Error::*;
+    let commonware_storage::journal::Error::Runtime(error) = error else { return true };
+    matches!(
+        error,
+        PartitionCorrupt(_)
+            | BlobCorrupt(..)
+            | BlobInsufficientLength
+            | BlobLayoutMismatch { .. }
+            | BlobVersionMismatch { .. }
+            | InvalidChecksum
+            | OffsetOverflow
+    )
 }
 
 /// One of an interval's folders.

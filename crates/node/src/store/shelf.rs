@@ -5,8 +5,9 @@ use crate::Runtime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::{Blob, Error, ReadOptions, WriteOptions};
+use gridsum_protocol::wire::DecodeError;
 use gridsum_protocol::{Interval, wire};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::sync::Mutex;
 
 /// Each file starts with the hash of the rest, so one that is torn or damaged reads as absent.
@@ -15,9 +16,12 @@ pub(crate) struct Shelf<E> {
     storage: Mutex<E>,
     name: &'static str,
     intervals: parking_lot::Mutex<BTreeSet<Interval>>,
+    /// Sound files of an unknown version, with that version. They are never written over.
+    foreign: parking_lot::Mutex<BTreeMap<Interval, u8>>,
 }
 
 impl<E: Runtime> Shelf<E> {
+    /// Checks the newest file, which is the one that a crash would tear, and that a newer program would write.
     pub async fn open(storage: E, name: &'static str) -> Result<Self, StoreError> {
         let files = match storage.scan(name).await {
             Err(Error::PartitionMissing(_)) => Vec::new(),
@@ -25,7 +29,18 @@ impl<E: Runtime> Shelf<E> {
         };
         let intervals: BTreeSet<_> =
             files.iter().filter_map(|file| Some(u64::from_be_bytes(*file.first_chunk()?))).collect();
-        Ok(Self { storage: Mutex::new(storage), name, intervals: intervals.into() })
+        let newest = intervals.last().copied();
+        let shelf = Self {
+            storage: Mutex::new(storage),
+            name,
+            intervals: intervals.into(),
+            foreign: Default::default(),
+        };
+        if let Some(newest) = newest {
+            shelf.is_sound(newest).await;
+            shelf.refuse_foreign(newest)?;
+        }
+        Ok(shelf)
     }
 
     pub fn has(&self, interval: Interval) -> bool {
@@ -42,6 +57,7 @@ impl<E: Runtime> Shelf<E> {
         interval: Interval,
         value: &(impl BorshSerialize + Sync),
     ) -> Result<(), StoreError> {
+        self.refuse_foreign(interval)?;
         let bytes = Bytes::from(wire::encode_versioned(value));
         let checksum = Bytes::copy_from_slice(blake3::hash(&bytes).as_bytes());
         let storage = self.storage.lock().await;
@@ -56,6 +72,15 @@ impl<E: Runtime> Shelf<E> {
 
     /// A file that turns out to be damaged leaves the index, so that it is fetched again.
     pub async fn get<T: BorshDeserialize>(&self, interval: Interval) -> Option<T> {
+        self.read(interval, wire::decode).await
+    }
+
+    /// Whether [`Self::get`] would find a file whole, without the cost of decoding it.
+    pub async fn is_sound(&self, interval: Interval) -> bool {
+        self.read(interval, |_| Ok(())).await.is_some()
+    }
+
+    async fn read<T>(&self, interval: Interval, decode: fn(&[u8]) -> Result<T, DecodeError>) -> Option<T> {
         let storage = self.storage.lock().await;
         if !self.has(interval) {
             return None;
@@ -65,16 +90,25 @@ impl<E: Runtime> Shelf<E> {
             let bytes = file.read_at(0, size as usize, ReadOptions::default()).await?.coalesce();
             match bytes.as_ref().split_first_chunk::<{ blake3::OUT_LEN }>() {
                 Some((checksum, value)) if blake3::hash(value) == *checksum => {
-                    anyhow::Ok(wire::decode_versioned(value)?)
+                    anyhow::Ok(decode(wire::after_version(value)?)?)
                 }
                 _ => anyhow::bail!("its checksum is wrong"),
             }
         };
         let forget = |error: &anyhow::Error| {
-            tracing::warn!(shelf = self.name, interval, %error, "a file cannot be read, and is treated as missing");
+            if let Some(DecodeError::Version(version)) = error.downcast_ref() {
+                self.foreign.lock().insert(interval, *version);
+            } else {
+                tracing::warn!(shelf = self.name, interval, %error, "a file cannot be read, and is treated as missing");
+            }
             self.intervals.lock().remove(&interval);
         };
         read.await.inspect_err(forget).ok()
+    }
+
+    fn refuse_foreign(&self, interval: Interval) -> Result<(), StoreError> {
+        let Some(version) = self.foreign.lock().get(&interval).copied() else { return Ok(()) };
+        Err(StoreError::Foreign(format!("{}/{interval:016x}", self.name), DecodeError::Version(version)))
     }
 
     pub async fn remove(&self, interval: Interval) -> Result<(), StoreError> {

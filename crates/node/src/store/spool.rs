@@ -1,6 +1,6 @@
 //! An interval's reports: written once, and read by many jobs at a time.
 
-use super::{Folder, SECTION, StoreError};
+use super::{Folder, SECTION, StoreError, is_damage};
 use crate::Runtime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -44,13 +44,7 @@ impl<E: Runtime> Spool<E> {
         };
         let glob = match Glob::init(context.child("glob"), config.clone()).await {
             Ok(glob) => glob,
-            Err(
-                error @ commonware_storage::journal::Error::Runtime(
-                    commonware_runtime::Error::BlobAlreadyOpen(..),
-                ),
-            ) => {
-                return Err(error.into());
-            }
+            Err(error) if !is_damage(&error) => return Err(error.into()),
             Err(error) => {
                 tracing::warn!(interval, %error, "the spool is damaged; its reports will be fetched from peers");
                 Folder::Spool.remove(&context, interval).await?;
@@ -123,5 +117,5 @@ impl<E: Runtime> Spool<E> {
 }
 
 fn broken() -> StoreError {
-    StoreError("an earlier write to the spool failed".into())
+    StoreError::Failed("an earlier write to the spool failed".into())
 }

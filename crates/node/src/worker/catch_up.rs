@@ -157,12 +157,14 @@ impl<E: Runtime> CatchUp<E> {
             .filter(|interval| !worker.archive.has_list(*interval) && served(*interval))
             .map(due)
             .collect();
+        // A list that cannot be written stays in memory.
+        let can_store = worker.trouble.lock().archive.is_none();
         let next = self
             .listless
             .iter_mut()
             .filter(|(_, due)| **due <= now)
             .min_by_key(|(interval, due)| (**due, !**interval));
-        let Some((&interval, due)) = next.filter(|_| self.download.is_none()) else { return };
+        let Some((&interval, due)) = next.filter(|_| self.download.is_none() && can_store) else { return };
         *due = now + RETRY_MS;
 
         let mut holders = worker.contacts(interval);

@@ -19,7 +19,7 @@ const REOPEN_MS: u64 = 1_000;
 struct Clerk<E: Runtime> {
     context: E,
     worker: Arc<Worker<E>>,
-    /// An earlier run may have taken part in any interval up to this one.
+    /// An earlier run, or an earlier round, may have taken part in any interval up to this one.
     doubtful: Option<Interval>,
     open: BTreeMap<Interval, Open>,
     /// Intervals that have a ledger and no round, and when to open them.
@@ -37,6 +37,7 @@ pub(super) async fn run<E: Runtime>(context: E, worker: Arc<Worker<E>>, unfinish
     let mut clerk = Clerk { context, worker, doubtful, open: BTreeMap::new(), unfinished };
     loop {
         clerk.reap();
+        clerk.close_finished().await;
         clerk.open_due();
         clerk.retire().await;
         clerk.note_oldest();
@@ -50,8 +51,9 @@ pub(super) async fn keep_archive<E: Runtime>(context: E, worker: Arc<Worker<E>>)
         let oldest_open = worker.rounds.read().keys().next().copied().unwrap_or(Interval::MAX);
         // Pruning comes first, as it may make the room that saving needs.
         let pruned = worker.archive.prune(&worker.retention, oldest_open).await;
-        if let Err(error) = worker.archive.save().await.and(pruned) {
-            worker.complain(None, &error);
+        match worker.archive.save().await.and(pruned) {
+            Ok(()) => worker.trouble.lock().archive = None,
+            Err(error) => worker.complain(None, &error),
         }
         context.sleep(2 * PERIOD).await;
     }
@@ -69,6 +71,22 @@ impl<E: Runtime> Clerk<E> {
             self.unfinished.insert(interval, self.worker.now() + REOPEN_MS);
             false
         });
+    }
+
+    /// An interval that was published while its round was down needs no round. Without this, a long spell on a
+    /// full disk would have every interval in it opened again each second.
+    async fn close_finished(&mut self) {
+        let (worker, now) = (&self.worker, self.worker.now());
+        let due = self.unfinished.iter().filter(|(_, due)| **due <= now).map(|(interval, _)| *interval);
+        for interval in due.filter(|interval| worker.archive.is_published(*interval)).collect::<Vec<_>>() {
+            let needless = worker.is_pruned(interval) || worker.archive.is_soundly_saved(interval).await;
+            if needless && worker.archive.finish(interval).await.is_ok() {
+                self.unfinished.remove(&interval);
+                worker.trouble.lock().round = None;
+            } else if worker.trouble.lock().archive.is_some() {
+                self.unfinished.insert(interval, now + REOPEN_MS);
+            }
+        }
     }
 
     fn open_due(&mut self) {
@@ -117,6 +135,8 @@ impl<E: Runtime> Clerk<E> {
         });
         for (interval, open) in finished.collect::<Vec<_>>() {
             worker.rounds.write().remove(&interval);
+            // Should its totals rot on disk, a second round for it must not take itself for the first.
+            self.doubtful = self.doubtful.max(Some(interval));
             open.task.abort();
             let _ = open.task.await;
             if let Err(error) = worker.archive.finish(interval).await {

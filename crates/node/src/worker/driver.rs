@@ -6,7 +6,7 @@ use super::writer::{Step, Writer};
 use crate::Runtime;
 use crate::engine::{Command, Engine};
 use crate::metrics::Stopwatch;
-use crate::store::{Ledger, Line, Spool};
+use crate::store::{Ledger, Line, Spool, votes};
 use commonware_runtime::Handle;
 use gridsum_aggregator::{Action, Event, Progress, Round, Seat, Source, Ticket};
 use gridsum_protocol::Interval;
@@ -55,6 +55,9 @@ pub(super) fn spawn<E: Runtime>(
     let task = context.dedicated().spawn(async move |mut context| {
         let restarted = worker.archive.begin(interval).await? || restarted;
         let mut round = Round::new(seat.clone(), interval, restarted, worker.tuning, &mut context);
+        if restarted {
+            votes::check(context.child("votes"), interval).await?;
+        }
         let spool = worker.archive.spool(interval).await?;
         let ledger = Ledger::open(context.child("ledger"), interval, |line| match line {
             Line::Record(record) => round.replay(record),

@@ -76,8 +76,14 @@ pub struct Worker<E: Runtime> {
     catch_up: mpsc::Sender<(PublicKey, ArchiveMessage)>,
     registrar: mpsc::Sender<Errand>,
     contacts: Mutex<BTreeMap<PublicKey, Contact>>,
-    /// The last failure to write, until writing works again.
-    trouble: Mutex<Option<String>>,
+    trouble: Mutex<Trouble>,
+}
+
+/// The last failures to write, until that kind of writing works again.
+#[derive(Default)]
+struct Trouble {
+    round: Option<String>,
+    archive: Option<String>,
 }
 
 /// What a peer last said of itself.
@@ -203,7 +209,7 @@ impl<E: Runtime> Worker<E> {
 
     /// Whether this worker can save readings now, or as soon as its epoch begins; if not, why.
     pub fn readiness(&self) -> Result<(), String> {
-        if let Some(trouble) = self.trouble.lock().clone() {
+        if let Some(trouble) = self.disk_trouble() {
             return Err(trouble);
         }
         let below = self.standing().settled.min(self.archive.held().borrow().below);
@@ -312,10 +318,17 @@ impl<E: Runtime> Worker<E> {
         }
     }
 
+    fn disk_trouble(&self) -> Option<String> {
+        let trouble = self.trouble.lock();
+        trouble.round.as_ref().or(trouble.archive.as_ref()).cloned()
+    }
+
     fn complain(&self, interval: Option<Interval>, error: &dyn std::fmt::Display) {
         self.metrics().disk_errors.inc();
         let error = error.to_string();
-        if self.trouble.lock().replace(error.clone()).is_none() {
+        let mut trouble = self.trouble.lock();
+        let last = if interval.is_some() { &mut trouble.round } else { &mut trouble.archive };
+        if last.replace(error.clone()).is_none() {
             tracing::error!(interval, "{error}");
         }
     }

@@ -80,7 +80,7 @@ impl<E: Runtime> Writer<E> {
                     ledger = ledger.append(line).await?;
                 }
                 ledger = ledger.sync().await?;
-                *self.worker.trouble.lock() = None;
+                self.worker.trouble.lock().round = None;
             }
             for action in held_back {
                 self.perform(action).await;
@@ -110,7 +110,7 @@ impl<E: Runtime> Writer<E> {
             Action::Publish(totals) => archive.add_totals(totals),
             Action::Accuse(evidence) => {
                 if let Culprit::Operator(operator) = evidence.accused() {
-                    self.worker.metrics().note_accusation(operator);
+                    self.worker.metrics().note_accusations(operator, 1);
                     tracing::warn!(interval = self.interval, %operator, kind = evidence.kind(), "an operator broke the protocol");
                 }
                 archive.add_evidence(evidence);

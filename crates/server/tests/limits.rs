@@ -1,0 +1,184 @@
+//! A server whose one handler names its caller, met by callers who take too much.
+
+#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
+
+use axum::body::Body;
+use axum::routing::post;
+use axum::{Extension, Router};
+use gridsum_client::access::Access;
+use gridsum_server::{Caller, Counts, Issued, Refusal, Server, Settings, Token};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+const BODY_BYTES_MAX: usize = 200_000;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Stage {
+    url: String,
+    counts: Arc<Counts>,
+    /// Dropping it stops the server.
+    running: oneshot::Sender<()>,
+}
+
+impl Stage {
+    fn new(settings: &str) -> Self {
+        let settings: Settings = toml::from_str(settings).unwrap();
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), settings, Duration::from_secs(3600)).unwrap();
+        let (url, counts) = (server.url().unwrap(), server.counts());
+        let name = async |Extension(caller): Extension<Caller>, body: Body| {
+            caller.receive(body, BODY_BYTES_MAX).await.map(|_| caller.id().to_string())
+        };
+        let (running, stop) = oneshot::channel();
+        tokio::spawn(
+            server.serve(Router::new().route("/v1/up", post(name)), async { stop.await.unwrap_or(()) }),
+        );
+        Self { url, counts, running }
+    }
+
+    /// On a connection of its own.
+    async fn post(&self, access: &Access, bytes: usize) -> reqwest::Result<reqwest::Response> {
+        let http = access.client().unwrap().build()?;
+        http.post(format!("{}/v1/up", self.url)).body(vec![0; bytes]).send().await
+    }
+
+    async fn status(&self, access: &Access, bytes: usize) -> u16 {
+        self.post(access, bytes).await.map_or(0, |response| response.status().as_u16())
+    }
+
+    async fn connect(&self) -> TcpStream {
+        TcpStream::connect(self.url.trim_start_matches("http://")).await.unwrap()
+    }
+
+    /// Sends all of a body but its last byte.
+    async fn stall(&self, bytes: usize) -> TcpStream {
+        let mut socket = self.connect().await;
+        let head = format!("POST /v1/up HTTP/1.1\r\nhost: a\r\ncontent-length: {}\r\n\r\n", bytes + 1);
+        let _ = socket.write_all(&[head.as_bytes(), &vec![0; bytes]].concat()).await;
+        socket
+    }
+}
+
+fn client(reports: u32) -> (Access, String) {
+    let token = Token::generate();
+    let settings = format!(
+        "[access.clients.a]\ntoken_sha256 = \"{}\"\nreports_per_interval = {reports}\n",
+        token.hash()
+    );
+    (Access { ca_pem: None, token: Some(token.reveal().into()) }, settings)
+}
+
+/// All that the server says before it hangs up.
+async fn last_words(mut socket: TcpStream) -> String {
+    let mut words = Vec::new();
+    let _ = timeout(PATIENCE, socket.read_to_end(&mut words)).await.expect("the server hangs up");
+    String::from_utf8_lossy(&words).into()
+}
+
+async fn until(mut holds: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !holds().await {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(PATIENCE, wait).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_token_is_one_caller_over_all_its_connections_and_a_stranger_is_not() {
+    let (gateway, settings) = client(10);
+    let stage = Stage::new(&settings);
+    let id = async |access| stage.post(access, 1).await.unwrap().text().await.unwrap();
+    let stranger = Access::default();
+    assert_eq!(id(&gateway).await, id(&gateway).await);
+    assert_ne!(id(&stranger).await, id(&stranger).await);
+}
+
+#[tokio::test]
+async fn a_quota_outlasts_a_connection_and_is_nobody_elses() {
+    let (gateway, settings) = client(3);
+    let stage = Stage::new(&format!("[access]\nanonymous_reports_per_interval = 2\n{settings}"));
+    for (access, expected) in [(Access::default(), [200, 200, 429, 429]), (gateway, [200, 200, 200, 429])] {
+        for status in expected {
+            assert_eq!(stage.status(&access, 1).await, status);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_body_that_is_too_long_is_refused_unread() {
+    let stage = Stage::new("");
+    let mut socket = stage.connect().await;
+    socket.write_all(b"POST /v1/up HTTP/1.1\r\nhost: a\r\ncontent-length: 200001\r\n\r\n").await.unwrap();
+    assert!(last_words(socket).await.starts_with("HTTP/1.1 413"));
+    assert_eq!(stage.status(&Access::default(), BODY_BYTES_MAX).await, 200);
+}
+
+#[tokio::test]
+async fn stalled_bodies_fill_only_their_senders_share() {
+    let (gateway, settings) = client(10);
+    let stage = Stage::new(&format!("[limits]\nupload_memory_mib = 1\nupload_s = 600\n{settings}"));
+    let stalled = [stage.stall(150_000).await, stage.stall(150_000).await];
+    until(async || stage.counts.refusals(Refusal::NoRoom) > 0).await;
+    assert_eq!(stage.status(&gateway, BODY_BYTES_MAX).await, 200);
+    drop(stalled);
+    until(async || stage.status(&Access::default(), BODY_BYTES_MAX).await == 200).await;
+}
+
+#[tokio::test]
+async fn a_stalled_body_is_given_up_on() {
+    let stage = Stage::new("[limits]\nupload_s = 1");
+    assert!(last_words(stage.stall(10).await).await.starts_with("HTTP/1.1 408"));
+}
+
+#[tokio::test]
+async fn idle_connections_are_closed() {
+    let stage = Stage::new("[limits]\nidle_s = 1");
+    last_words(stage.connect().await).await;
+    until(async || stage.counts.connections() == 0).await;
+}
+
+#[tokio::test]
+async fn one_address_gets_only_so_many_connections() {
+    let stage = Stage::new("[limits]\nconnections_per_address = 2");
+    let held = [stage.connect().await, stage.connect().await];
+    last_words(stage.connect().await).await;
+    assert_eq!(stage.counts.refusals(Refusal::Connections), 1);
+    drop(held);
+    until(async || stage.status(&Access::default(), 1).await == 200).await;
+}
+
+#[tokio::test]
+async fn a_request_under_way_is_answered_after_the_stop() {
+    let stage = Stage::new("");
+    let mut socket = stage.connect().await;
+    let head = "POST /v1/up HTTP/1.1\r\nhost: a\r\nexpect: 100-continue\r\ncontent-length: 1\r\n\r\n";
+    socket.write_all(head.as_bytes()).await.unwrap();
+    socket.read_u8().await.unwrap();
+    let address = socket.peer_addr().unwrap();
+    drop(stage.running);
+    until(async || TcpStream::connect(address).await.is_err()).await;
+    socket.write_all(b"x").await.unwrap();
+    assert!(last_words(socket).await.contains("200 OK"));
+}
+
+#[tokio::test]
+async fn tls_offers_http_2_and_takes_up_a_renewed_certificate() {
+    let folder = tempfile::tempdir().unwrap();
+    let (certificate, key) = (folder.path().join("certificate"), folder.path().join("key"));
+    let issue = || {
+        let issued = Issued::new(&["127.0.0.1".into()], 1).unwrap();
+        std::fs::write(&certificate, issued.certificate).unwrap();
+        std::fs::write(&key, &issued.key).unwrap();
+        Access { ca_pem: Some(issued.authority.into()), token: None }
+    };
+    let old = issue();
+    let stage = Stage::new(&format!("[tls]\ncertificate = {certificate:?}\nkey = {key:?}"));
+    assert_eq!(stage.post(&old, 1).await.unwrap().version(), reqwest::Version::HTTP_2);
+    let new = issue();
+    until(async || stage.status(&new, 1).await == 200).await;
+    assert!(stage.post(&old, 1).await.is_err());
+}

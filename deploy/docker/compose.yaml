@@ -1,0 +1,42 @@
+# One operator: its node, and a Prometheus with the alert rules.
+#
+# ./config holds node.toml (see ../node.toml), the committee file, the roster and tls/, readable by user 7100.
+# The key file goes in the volume, where the node can erase it when its epoch ends; see docs/operating.md.
+name: gridsum
+
+services:
+  node:
+    image: gridsum
+    build:
+      context: ../..
+      dockerfile: deploy/docker/Dockerfile
+    restart: unless-stopped
+    environment:
+      GRIDSUM_LOG_JSON: "true"
+    ports:
+      - "7100:7100"
+      - "7200:7200"
+      - "127.0.0.1:9090:9090"
+    volumes:
+      - ./config:/etc/gridsum:ro
+      - state:/var/lib/gridsum
+    read_only: true
+    cap_drop: [ALL]
+    security_opt: ["no-new-privileges:true"]
+    ulimits:
+      core: 0
+      nofile: 262144
+    stop_grace_period: 15s
+
+  prometheus:
+    image: prom/prometheus:v2.53.0
+    restart: unless-stopped
+    # Sharing the node's network keeps its metrics on loopback.
+    network_mode: service:node
+    volumes:
+      - ../prometheus:/etc/prometheus:ro
+      - series:/prometheus
+
+volumes:
+  state:
+  series:
