@@ -1,24 +1,28 @@
 //! A bundle: one interval's public data in one file, to audit after the operators have pruned it.
 //!
 //! The file is [`MAGIC`], a version byte, then sections, each a 32-bit little-endian length and that many bytes
-//! of Borsh: the publication, the roster file, the lists, any number of runs of stubs, an empty run, and the
-//! evidence. It needs no checksum, because the audit checks all of it against the committee's signatures.
+//! of Borsh: the handovers between committees, the publication, the roster file, the lists, any number of runs of
+//! stubs, an empty run, and the evidence. It needs no checksum, because
+//! the audit checks all of it against the committee's signatures.
 
 use crate::{Audit, Published};
 use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_protocol::charter::{Charter, Handover};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::report::Stub;
 use gridsum_protocol::roster::Roster;
+use gridsum_protocol::totals::Publication;
 use gridsum_protocol::wire;
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 /// How every bundle starts.
 pub const MAGIC: &[u8; 15] = b"gridsum bundle\n";
 /// The version of the layout.
 pub const VERSION: u8 = 1;
 
-/// Audits a bundle, holding one run of stubs at a time.
+/// Audits a bundle against its own committee or an earlier one, holding one run of stubs at a time.
 pub fn audit(committee: &Committee, mut input: impl Read) -> Result<Audit, BundleError> {
     let mut start = Vec::new();
     input.by_ref().take(MAGIC.len() as u64 + 1).read_to_end(&mut start)?;
@@ -27,7 +31,13 @@ pub fn audit(committee: &Committee, mut input: impl Read) -> Result<Audit, Bundl
         Some([other]) => return Err(BundleError::Version(*other)),
         _ => return Err(BundleError::NotABundle),
     }
-    let publication = read(&mut input, "totals")?;
+    let mut charter = Charter::new(Arc::new(committee.clone()));
+    let handovers: Vec<Handover> = read(&mut input, "handovers")?;
+    for handover in handovers.into_iter().filter(|h| h.committee.terms.epoch > committee.terms().epoch) {
+        charter.extend(handover).map_err(|error| damaged("handovers", error))?;
+    }
+    let publication: Publication = read(&mut input, "totals")?;
+    let committee = charter.committee_at(publication.interval());
     let roster = Roster::decode(&section(&mut input, "roster")?).map_err(|error| damaged("roster", error))?;
     let lists = read(&mut input, "lists")?;
     let mut audit = Audit::new(committee, Published { publication, roster, lists });
@@ -51,10 +61,11 @@ pub struct Writer<W>(W);
 
 impl<W: Write> Writer<W> {
     /// Writes everything that comes before the reports.
-    pub fn new(mut output: W, published: &Published) -> io::Result<Self> {
+    pub fn new(mut output: W, handovers: &[&Handover], published: &Published) -> io::Result<Self> {
         output.write_all(MAGIC)?;
         output.write_all(&[VERSION])?;
         let mut writer = Self(output);
+        writer.write(handovers)?;
         writer.write(&published.publication)?;
         published.roster.encode().serialize(&mut writer.0)?;
         writer.write(&published.lists)?;

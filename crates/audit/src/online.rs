@@ -50,13 +50,15 @@ pub fn audit(
     publication: &Publication,
     bundle: Option<&mut dyn Write>,
 ) -> Result<Fetched, FetchError> {
+    let reader = &reader.at(publication.interval());
+    let handovers: Vec<_> = reader.charter().handovers().collect();
     let slices = 0..reader.committee().slices();
     let sources = slices.clone().flat_map(|slice| reader.sources(slice));
     let accusers: Vec<_> =
         sources.map(|source| runtime.spawn(evidence(source, publication.interval()))).collect();
 
     let published = runtime.block_on(published(reader, publication))?;
-    let bundle = bundle.map(|output| bundle::Writer::new(output, &published)).transpose()?;
+    let bundle = bundle.map(|output| bundle::Writer::new(output, &handovers, &published)).transpose()?;
     let audit = Audit::new(reader.committee(), published);
     let mut download = Download { runtime, publication, bundle, audit, complaints: Vec::new() };
     for slice in slices {

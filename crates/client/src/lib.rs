@@ -2,10 +2,12 @@
 
 pub mod access;
 pub mod courier;
+mod follower;
 mod link;
 pub mod reader;
 pub mod survey;
 pub mod uplink;
 
 pub use courier::{Courier, CourierConfig, Delivery, SendOptions};
+pub use follower::Follower;
 pub use link::{LinkError, Traffic};

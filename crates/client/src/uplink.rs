@@ -3,11 +3,14 @@
 //! A gateway is trusted with nothing. Its receipt is verified, and its refusal or its silence only brings on the
 //! next route. Connections last for one report, since a meter has nothing to say for the rest of the interval.
 
+use crate::Follower;
+use crate::access::AccessError;
 use crate::courier::{Courier, CourierConfig, SendOptions, now_ms};
 use crate::link::{Link, LinkError};
 use futures::stream::{FuturesUnordered, StreamExt};
 use gridsum_meter::{Backoff, Posted};
 use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::upload::Upload;
@@ -61,6 +64,18 @@ impl Uplink {
             }
         }
         Ok(uplink)
+    }
+
+    /// The same ways, to another epoch's committee.
+    pub fn to(&self, committee: Arc<Committee>) -> Self {
+        Self { committee, ..self.clone() }
+    }
+
+    /// Learns of new epochs by the same ways.
+    pub fn follower(&self, charter: Charter) -> Result<Follower, AccessError> {
+        let url = |route: &Route| if let Route::Gateway(url) = route { Some(url.clone()) } else { None };
+        let gateways = self.routes.iter().filter_map(url).collect();
+        Follower::new(charter, &self.config.access, gateways, self.routes.contains(&Route::Direct))
     }
 
     /// Sends a report until there is a verified receipt, every route has refused it, or `patience` has run out.

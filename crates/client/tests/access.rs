@@ -52,8 +52,10 @@ async fn ask(reader: &Reader, operator: u8) -> Failure {
 async fn each_operator_is_shown_only_its_own_token() {
     let (committee, ca_pem) = echoing_committee().await;
     let access = Access { ca_pem: Some(ca_pem), token: Some("common".into()) };
-    let reader =
-        Reader::new(committee, &access).unwrap().with_tokens(&[(Operator(2), "own".into())].into()).unwrap();
+    let reader = Reader::new(committee.clone(), &access)
+        .unwrap()
+        .with_tokens(&[(committee.terms().members[1].key, "own".into())].into())
+        .unwrap();
     assert_eq!(ask(&reader, 1).await, Failure::Refused(401, "Bearer common".into()));
     assert_eq!(ask(&reader, 2).await, Failure::Refused(401, "Bearer own".into()));
 }

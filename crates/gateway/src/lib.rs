@@ -3,9 +3,11 @@
 //! It holds no secret of a meter's and keeps nothing on disk. A meter keeps its own report until it has verified
 //! the receipt, so a gateway that crashes or lies can cost time and nothing else.
 
+mod couriers;
 mod relay;
 mod server;
 
+pub use couriers::{Couriers, MakeCourier};
 pub use server::serve;
 
 use std::time::Duration;

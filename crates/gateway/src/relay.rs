@@ -1,14 +1,14 @@
 //! `POST /v1/relay`: one report in, one receipt out.
 
-use crate::Limits;
+use crate::{Couriers, Limits};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Json, Response};
 use gridsum_api::Problem;
+use gridsum_client::SendOptions;
 use gridsum_client::courier::now_ms;
-use gridsum_client::{Courier, SendOptions};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
@@ -25,15 +25,15 @@ const BODY_BYTES_MAX: usize = REPORT_BYTES_MAX + 64;
 
 #[derive(Clone)]
 pub struct Relay {
-    courier: Courier,
+    couriers: Arc<Couriers>,
     room: Arc<Semaphore>,
     patience: Duration,
 }
 
 impl Relay {
-    pub fn new(courier: Courier, limits: &Limits) -> Self {
+    pub fn new(couriers: Arc<Couriers>, limits: &Limits) -> Self {
         Self {
-            courier,
+            couriers,
             room: Arc::new(Semaphore::new(limits.reports_max as usize)),
             patience: limits.patience,
         }
@@ -58,7 +58,8 @@ impl Relay {
 
     /// Turns away what no operator would take. A meter's clock is believed only if it is behind ours.
     fn admit(&self, upload: Upload, now: UnixMs) -> Result<(Report, UnixMs), Notice> {
-        let committee = self.courier.committee();
+        let charter = self.couriers.follower.charter();
+        let committee = charter.committee_at(upload.interval);
         let Ok([Some(report)]) = <[_; 1]>::try_from(upload.reports) else { return Err(Notice::Malformed) };
         if report.header().interval != upload.interval {
             return Err(Notice::WrongInterval);
@@ -77,8 +78,11 @@ impl Relay {
         let full =
             |_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the gateway is full; try again shortly");
         let place = self.room.clone().try_acquire_owned().map_err(full)?;
+        let unusable =
+            |_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the gateway cannot use this epoch's settings");
+        let courier = self.couriers.to(report.header().interval).map_err(unusable)?;
         let pending =
-            timeout(self.patience, self.courier.deliver(report, SendOptions::default().first_sent(sent_ms)));
+            timeout(self.patience, courier.deliver(report, SendOptions::default().first_sent(sent_ms)));
         let errand = tokio::spawn(async move {
             let _place = place;
             pending.await.ok()

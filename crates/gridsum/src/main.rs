@@ -1,5 +1,6 @@
 //! The `gridsum` program. Each command parses its arguments, calls a library and prints the result.
 
+mod amending;
 mod commands;
 mod lab;
 mod remote;

@@ -4,6 +4,8 @@ use anyhow::{Context, ensure};
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, Unanswered, WAIT_MAX, Which};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::history::History;
+use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, Operator};
 use std::collections::BTreeMap;
@@ -17,15 +19,21 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Remote {
-    /// The committee file. Everything is verified against it, so get it from a source that you trust
-    #[arg(long, value_name = "FILE", env = "GRIDSUM_COMMITTEE")]
-    committee: PathBuf,
+    #[command(flatten)]
+    pub connection: Connection,
     /// The interval's number, or `latest` (the default)
     #[arg(long, value_name = "K")]
     interval: Option<Which>,
     /// Wait this long for the totals to be published
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
+}
+
+#[derive(clap::Args)]
+pub struct Connection {
+    /// The committee file, of this epoch or an earlier one. Everything is verified from it, so get it from a source that you trust
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_COMMITTEE")]
+    committee: PathBuf,
     /// Ask only this operator, instead of any that answers truthfully
     #[arg(long, value_name = "N")]
     operator: Option<u8>,
@@ -40,7 +48,7 @@ pub struct Remote {
     token: Option<String>,
 }
 
-impl Remote {
+impl Connection {
     pub fn committee(&self) -> anyhow::Result<Committee> {
         read_committee(&self.committee)
     }
@@ -57,13 +65,27 @@ impl Remote {
         Ok(reader.only(operator))
     }
 
+    /// The whole history, and a reader of the committee that is in charge now.
+    pub async fn history(&self) -> anyhow::Result<(Reader, History)> {
+        let reader = self.reader()?.follow().await;
+        let first = reader.charter().trusted().clone();
+        ensure!(
+            first.terms().epoch == 0,
+            "the history starts at the first committee file; give that as --committee"
+        );
+        let history = reader.complete(History::new(first)).await.context("cannot fetch the history")?;
+        Ok((reader, history))
+    }
+}
+
+impl Remote {
     /// Chooses the interval, unless the command line has.
     pub fn default_to(&mut self, interval: Option<Interval>) {
         self.interval = self.interval.or(interval.map(Which::Interval));
     }
 
     /// The totals that the options ask for.
-    pub async fn publication(&self, reader: &Reader) -> Result<Publication, Unanswered> {
+    pub async fn publication(&self, reader: &mut Reader) -> Result<Publication, Unanswered> {
         wait_for(reader, self.interval.unwrap_or(Which::Latest), Duration::from_secs(self.wait.into())).await
     }
 }
@@ -78,10 +100,17 @@ pub fn read_ca(path: &Path) -> anyhow::Result<Vec<u8>> {
 }
 
 /// Each operator's token, if there is a file of them. Errors never quote it.
-pub fn read_tokens(path: Option<&Path>, committee: &Committee) -> anyhow::Result<BTreeMap<Operator, String>> {
+///
+/// Numbers are those of the given committee. A token goes with the key, so a successor is never shown it.
+pub fn read_tokens(
+    path: Option<&Path>,
+    committee: &Committee,
+) -> anyhow::Result<BTreeMap<PublicKey, String>> {
     let Some(path) = path else { return Ok(BTreeMap::new()) };
-    let form = "each line must be an operator's number, `=`, and its token in quotes";
-    let operator = |number: &str| number.parse().ok().map(Operator).filter(|&o| committee.threshold().has(o));
+    let form = "each line must be an operator's number or key, `=`, and its token in quotes";
+    let member = |number| committee.member(Operator(number)).map(|member| member.key);
+    let operator =
+        |name: &str| name.parse().map_or_else(|_| hex::FromHex::from_hex(name).ok().map(PublicKey), member);
     let read = || -> anyhow::Result<_> {
         let table: BTreeMap<String, String> =
             toml::from_str(&std::fs::read_to_string(path)?).ok().context(form)?;
@@ -90,10 +119,15 @@ pub fn read_tokens(path: Option<&Path>, committee: &Committee) -> anyhow::Result
     read().with_context(|| format!("cannot use the tokens in {path:?}"))
 }
 
-/// Asks for an interval's totals again and again until `patience` has run out.
-pub async fn wait_for(reader: &Reader, which: Which, patience: Duration) -> Result<Publication, Unanswered> {
+/// Asks for an interval's totals again and again until `patience` has run out. The reader follows the epochs.
+pub async fn wait_for(
+    reader: &mut Reader,
+    which: Which,
+    patience: Duration,
+) -> Result<Publication, Unanswered> {
     let start = Instant::now();
     loop {
+        *reader = reader.follow().await;
         match reader.publication(which, patience.saturating_sub(start.elapsed()).min(WAIT_MAX)).await {
             Err(_) if start.elapsed() < patience => tokio::time::sleep(RETRY_PAUSE).await,
             outcome => return outcome,

@@ -3,9 +3,14 @@
 use anyhow::{Context, ensure};
 use gridsum_crypto::Point;
 use gridsum_protocol::MeterId;
-use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, Enrolment, Roster};
+use gridsum_protocol::amendment::RosterChange;
+use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, District, Enrolment, Roster};
 use rayon::prelude::*;
+use std::collections::{HashMap, HashSet};
+use std::io::ErrorKind;
 use std::path::Path;
+
+const COLUMNS: [&str; 5] = ["meter", "district", "class", "signing_key", "exchange_key"];
 
 /// One line. In a change, an empty field keeps what the roster has.
 #[derive(serde::Deserialize)]
@@ -67,11 +72,10 @@ pub fn read_rows(path: &Path) -> anyhow::Result<Vec<Row>> {
         for record in csv.records() {
             let record = record?;
             if rows.is_empty() && record.get(0) == Some("meter") {
-                let known = ["meter", "district", "class", "signing_key", "exchange_key"];
                 ensure!(
-                    record.iter().all(|name| known.contains(&name)),
+                    record.iter().all(|name| COLUMNS.contains(&name)),
                     "the columns are {}",
-                    known.join(",")
+                    COLUMNS.join(",")
                 );
                 header = Some(record);
             } else {
@@ -82,4 +86,75 @@ pub fn read_rows(path: &Path) -> anyhow::Result<Vec<Row>> {
         Ok(rows)
     };
     read().with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// How many meters a change affects in each way.
+#[derive(Default, serde::Serialize)]
+pub struct Tally {
+    pub added: usize,
+    pub removed: usize,
+    moved: usize,
+    reclassed: usize,
+    rekeyed: usize,
+}
+
+impl std::fmt::Display for Tally {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { added, removed, moved, reclassed, rekeyed } = self;
+        write!(
+            f,
+            "{added} added, {removed} removed, {moved} moved, {reclassed} in another class, {rekeyed} with new keys"
+        )
+    }
+}
+
+/// What it takes to bring a roster into line with these rows. Rows that it meets already are left out, so
+/// handing in the same files twice does no harm.
+pub fn changes(roster: &Roster, enrol: &[Row], remove: &[Row]) -> anyhow::Result<(Vec<RosterChange>, Tally)> {
+    let mut named = HashSet::new();
+    if let Some(row) = enrol.iter().chain(remove).find(|row| !named.insert(row.meter)) {
+        anyhow::bail!("meter {} is named twice", row.meter);
+    }
+    let enrolled = roster.districts().iter().flat_map(District::enrolments);
+    let old: HashMap<_, _> =
+        enrolled.filter(|(_, e)| named.contains(&e.meter)).map(|old| (old.1.meter, old)).collect();
+    let removals: Vec<_> =
+        remove.iter().map(|row| row.meter).filter(|meter| old.contains_key(meter)).collect();
+    let (mut tally, mut enrolments) = (Tally { removed: removals.len(), ..Tally::default() }, Vec::new());
+    for row in enrol {
+        let was = old.get(&row.meter).copied();
+        let (district, new) = row.resolve(was)?;
+        match was {
+            Some(was) if was == (district, &new) => continue,
+            Some((old_district, old)) => {
+                tally.moved += usize::from(old_district != district);
+                tally.reclassed += usize::from(old.class != new.class);
+                tally.rekeyed +=
+                    usize::from((old.signing_key, old.exchange_key) != (new.signing_key, new.exchange_key));
+            }
+            None => tally.added += 1,
+        }
+        enrolments.push((district, new));
+    }
+    enrolments.sort_by_key(|(district, enrolment)| (*district, enrolment.meter));
+    Ok((RosterChange::split(&removals, enrolments), tally))
+}
+
+/// Prints a roster in the form that [`read_roster`] reads.
+pub fn print(roster: &Roster) -> anyhow::Result<()> {
+    let mut csv = csv::Writer::from_writer(std::io::stdout().lock());
+    let mut write = || {
+        csv.write_record(COLUMNS)?;
+        for (district, e) in roster.districts().iter().flat_map(District::enrolments) {
+            csv.serialize((e.meter, district, e.class, e.signing_key, e.exchange_key))?;
+        }
+        csv::Result::Ok(csv.flush()?)
+    };
+    match write() {
+        // Whoever reads the output, such as `head`, has had enough.
+        Err(error) if matches!(error.kind(), csv::ErrorKind::Io(io) if io.kind() == ErrorKind::BrokenPipe) => {
+            Ok(())
+        }
+        written => Ok(written?),
+    }
 }

@@ -39,7 +39,7 @@ impl<'a> Bookkeeper<'a> {
             }
             position => position?.unwrap_or_default(),
         };
-        let ledger = Ledger::new(*station.committee.schedule(), timing.tolerance_ms, saved.mark.clone());
+        let ledger = Ledger::new(station.schedule, timing.tolerance_ms, saved.mark.clone());
         Ok(Self { station, ledger, path, saved, complaint: None })
     }
 
@@ -68,16 +68,16 @@ impl<'a> Bookkeeper<'a> {
         Ok(posted)
     }
 
-    fn post(&self, interval: Interval, wh: i64) -> Result<Option<Interval>, OutboxError> {
+    fn post(&self, interval: Interval, wh: i64) -> Result<Option<Interval>, StationError> {
         let early = self.station.time_to_opening(interval);
         if early > AHEAD_MAX {
             tracing::warn!(interval, "an interval gets no reading: it is in the future; check the clocks");
             return Ok(None);
         }
         std::thread::sleep(early);
-        match self.station.outbox.post(interval, wh, now_ms()) {
+        match self.station.desks.at(interval)?.outbox.post(interval, wh, now_ms()) {
             Ok(_) => Ok(Some(interval)),
-            Err(error @ OutboxError::Store(StoreError::Io(..))) => Err(error),
+            Err(error @ OutboxError::Store(StoreError::Io(..))) => Err(error.into()),
             Err(refusal) => {
                 tracing::warn!(interval, "a reading is not sent: {refusal}");
                 Ok(None)

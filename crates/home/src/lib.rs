@@ -5,6 +5,7 @@
 //! outbox and sends it until there is a receipt.
 
 mod bookkeeper;
+mod desks;
 mod ledger;
 pub mod p1;
 mod sample;

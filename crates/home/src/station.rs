@@ -1,15 +1,18 @@
 //! One meter at work: its folder, its outbox and its ways to the committee.
 
 use crate::bookkeeper::Bookkeeper;
+use crate::desks::{Desk, Desks};
 use crate::sample::Timing;
 use crate::source::Source;
 use futures::stream::{FuturesUnordered, StreamExt};
+use gridsum_client::access::AccessError;
 use gridsum_client::courier::now_ms;
 use gridsum_client::uplink::{Undelivered, Uplink};
 use gridsum_meter::store::StoreError;
-use gridsum_meter::{Identity, IdentityError, Outbox, OutboxError};
+use gridsum_meter::{IdentityError, OutboxError};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Hash, Interval, MeterId};
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -28,9 +31,8 @@ const RESEND_AGE_MAX_MS: u64 = 24 * 3_600_000;
 /// One meter, ready to report.
 pub struct Station {
     pub(crate) folder: PathBuf,
-    pub(crate) committee: Arc<Committee>,
-    pub(crate) outbox: Outbox,
-    uplink: Uplink,
+    pub(crate) schedule: Schedule,
+    pub(crate) desks: Desks,
     patience: Duration,
 }
 
@@ -55,13 +57,13 @@ impl Station {
         uplink: Uplink,
         patience: Duration,
     ) -> Result<Self, StationError> {
-        let outbox = Outbox::open(folder, &Identity::load(folder)?, &committee)?;
-        Ok(Self { folder: folder.into(), committee, outbox, uplink, patience })
+        let schedule = *committee.schedule();
+        Ok(Self { folder: folder.into(), schedule, desks: Desks::open(folder, committee, uplink)?, patience })
     }
 
     /// The interval that closed last, if any has.
     pub fn last_closed(&self) -> Option<Interval> {
-        self.committee.schedule().last_closed(now_ms())
+        self.schedule.last_closed(now_ms())
     }
 
     /// Signs one reading and sends it. The same reading may be submitted any number of times.
@@ -72,7 +74,7 @@ impl Station {
             return Err(StationError::Future { interval, seconds: early.as_secs() });
         }
         tokio::time::sleep(early).await;
-        self.outbox.post(interval, wh, now_ms())?;
+        self.desks.at(interval)?.outbox.post(interval, wh, now_ms())?;
         self.send(interval).await
     }
 
@@ -91,6 +93,7 @@ impl Station {
         let mut sends = FuturesUnordered::new();
         let mut resend = tokio::time::interval(RESEND_INTERVAL);
         resend.reset();
+        let mut watch = std::pin::pin!(self.desks.watch());
         let mut reading = true;
         while reading || !queued.is_empty() || !sends.is_empty() {
             while let Some(&interval) = queued.last()
@@ -111,6 +114,7 @@ impl Station {
                     on_the_way.remove(&interval);
                     outcome.map_or_else(|error| tracing::error!(interval, "{error}"), &mut tell);
                 }
+                error = &mut watch => return Err(error.into()),
                 _ = resend.tick(), if reading => queued.extend(self.backlog()?),
             }
         }
@@ -141,33 +145,55 @@ impl Station {
         receiver
     }
 
+    /// A reading that fails may be for a committee that has handed over. It is then dealt again for the next.
     async fn send(&self, interval: Interval) -> Result<Outcome, StationError> {
-        let posted = self.outbox.posted(interval)?;
+        loop {
+            let desk = self.desks.at(interval)?;
+            let outcome = self.send_from(&desk, interval).await?;
+            if outcome.answer.is_err() {
+                self.desks.refresh().await?;
+            }
+            if outcome.answer.is_ok()
+                || self.desks.at(interval)?.committee.fingerprint() == desk.committee.fingerprint()
+            {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    async fn send_from(&self, desk: &Desk, interval: Interval) -> Result<Outcome, StationError> {
+        let posted = desk.outbox.posted(interval)?;
         let (meter, report) = (posted.report.header().meter, posted.report.id());
         // A kept receipt that is damaged, or for another report, is simply earned again.
-        let kept = self.outbox.receipt(interval).ok().flatten().filter(|receipt| receipt.report == report);
-        let verdict = match kept.and_then(|receipt| receipt.verify(&self.committee).ok()) {
+        let kept = desk.outbox.receipt(interval).ok().flatten().filter(|receipt| receipt.report == report);
+        let verdict = match kept.and_then(|receipt| receipt.verify(&desk.committee).ok()) {
             Some(verdict) => Ok(verdict),
-            None => match self.uplink.send(&posted, self.patience).await {
-                Ok((verdict, receipt)) => self.outbox.keep(&receipt).map(|()| Ok(verdict))?,
+            None => match desk.uplink.send(&posted, self.patience).await {
+                Ok((verdict, receipt)) => desk.outbox.keep(&receipt).map(|()| Ok(verdict))?,
                 Err(undelivered) => Err(undelivered),
             },
         };
-        let answer = verdict.map(|verdict| (verdict, self.outbox.receipt_path(interval)));
+        let answer = verdict.map(|verdict| (verdict, desk.outbox.receipt_path(interval)));
         Ok(Outcome { meter, interval, report, answer })
     }
 
-    fn backlog(&self) -> Result<BTreeSet<Interval>, StoreError> {
-        let oldest = self.committee.schedule().last_closed(now_ms().saturating_sub(RESEND_AGE_MAX_MS));
-        Ok(self.outbox.waiting(oldest.unwrap_or(0)..)?.into_iter().collect())
+    fn backlog(&self) -> Result<BTreeSet<Interval>, StationError> {
+        let oldest = self.schedule.last_closed(now_ms().saturating_sub(RESEND_AGE_MAX_MS));
+        Ok(self
+            .desks
+            .at(self.last_closed().unwrap_or(0))?
+            .outbox
+            .waiting(oldest.unwrap_or(0)..)?
+            .into_iter()
+            .collect())
     }
 
     fn is_urgent(&self, interval: Interval) -> bool {
-        now_ms() <= self.committee.schedule().cutoff(interval)
+        now_ms() <= self.schedule.cutoff(interval)
     }
 
     pub(crate) fn time_to_opening(&self, interval: Interval) -> Duration {
-        Duration::from_millis(self.committee.schedule().opening(interval).saturating_sub(now_ms()))
+        Duration::from_millis(self.schedule.opening(interval).saturating_sub(now_ms()))
     }
 
     /// Two runs on one folder would each move the other's place in the ledger.
@@ -192,6 +218,9 @@ pub enum StationError {
     /// The outbox refused, or failed.
     #[error(transparent)]
     Outbox(#[from] OutboxError),
+    /// The certificates are unusable.
+    #[error(transparent)]
+    Access(#[from] AccessError),
     /// The disk failed.
     #[error(transparent)]
     Store(#[from] StoreError),

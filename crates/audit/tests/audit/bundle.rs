@@ -6,7 +6,7 @@ use gridsum_audit::bundle::{self, BundleError, MAGIC, Writer};
 
 fn write(world: &World) -> Vec<u8> {
     let mut bytes = Vec::new();
-    let mut writer = Writer::new(&mut bytes, &world.published).unwrap();
+    let mut writer = Writer::new(&mut bytes, &[], &world.published).unwrap();
     for run in world.stubs.values().collect::<Vec<_>>().chunks(20) {
         writer.add_stubs(run).unwrap();
     }

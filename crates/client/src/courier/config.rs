@@ -1,7 +1,8 @@
 //! The courier's settings, and the options for one report.
 
 use crate::access::Access;
-use gridsum_protocol::{Operator, OperatorSet, UnixMs};
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::{OperatorSet, UnixMs};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -20,8 +21,8 @@ pub struct CourierConfig {
     pub straggler_bytes_max: usize,
     /// Certificates, and a token for all operators.
     pub access: Access,
-    /// A token for each operator, in place of the common one. An operator could use a common one at the others.
-    pub tokens: BTreeMap<Operator, String>,
+    /// A token for each operator, by its key, in place of the common one. An operator could use a common one at the others.
+    pub tokens: BTreeMap<PublicKey, String>,
 }
 
 impl Default for CourierConfig {

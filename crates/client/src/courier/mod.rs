@@ -41,9 +41,9 @@ impl Courier {
     pub fn new(committee: Arc<Committee>, config: CourierConfig) -> Result<Self, LinkError> {
         let counter = Arc::<ByteCounter>::default();
         let mut routes = Vec::new();
-        for (operator, member) in committee.threshold().operators().zip(&committee.terms().members) {
+        for member in &committee.terms().members {
             let mut access = config.access.clone();
-            access.token = config.tokens.get(&operator).cloned().or(access.token);
+            access.token = config.tokens.get(&member.key).cloned().or(access.token);
             let link = |url: &str| {
                 let url = format!("{}/v1/reports", url.trim_end_matches('/'));
                 Link::new(&url, &access, config.connections, counter.clone())

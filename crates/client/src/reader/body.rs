@@ -13,7 +13,7 @@ const PROBLEM_BYTES_MAX: usize = 4096;
 
 /// The body of a successful response.
 #[derive(Debug)]
-pub(super) struct Body {
+pub(crate) struct Body {
     response: reqwest::Response,
     bytes_left: usize,
     /// Only time spent waiting counts, so a reader that is busy between chunks does not blame the server.

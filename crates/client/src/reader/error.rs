@@ -33,7 +33,7 @@ pub enum Failure {
 }
 
 impl Failure {
-    pub(super) fn wrong(reason: impl fmt::Display) -> Self {
+    pub(crate) fn wrong(reason: impl fmt::Display) -> Self {
         Self::Wrong(printable(&reason.to_string()))
     }
 }

@@ -3,7 +3,8 @@
 //! A [`Source`] is one worker. A [`Reader`] asks one after another until it has an answer that verifies, so an
 //! operator that is down or lies costs a little time and nothing else.
 
-mod body;
+pub(crate) mod body;
+mod epochs;
 mod error;
 mod source;
 
@@ -14,7 +15,9 @@ pub use source::{Source, Stubs, WAIT_MAX};
 use crate::access::{Access, AccessError, bearer};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::list::{Listed, Page};
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
@@ -34,33 +37,35 @@ const HEAD_START_BULK: Duration = Duration::from_secs(5);
 /// Reads from any operator of one committee. Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Reader {
+    charter: Arc<Charter>,
+    /// The one whose operators are asked.
     committee: Arc<Committee>,
     http: reqwest::Client,
     operators: Vec<Operator>,
-    tokens: Arc<BTreeMap<Operator, HeaderValue>>,
+    only: Option<Operator>,
+    tokens: Arc<BTreeMap<PublicKey, HeaderValue>>,
 }
 
 impl Reader {
     /// Prepares to read from the addresses in the committee file, starting at a random one to spread the load.
     pub fn new(committee: Arc<Committee>, access: &Access) -> Result<Self, AccessError> {
         let http = access.client()?.build().map_err(|error| AccessError::Client(error.to_string()))?;
-        let mut operators: Vec<_> = committee.threshold().operators().collect();
-        operators.rotate_left(RandomState::new().hash_one(()) as usize % committee.threshold().size());
-        Ok(Self { committee, http, operators, tokens: Arc::default() })
+        let (charter, operators) = (Arc::new(Charter::new(committee.clone())), shuffled(&committee));
+        Ok(Self { charter, committee, http, operators, only: None, tokens: Arc::default() })
     }
 
-    /// Shows each operator its own token in place of a common one, which it could use at the others.
-    pub fn with_tokens(self, tokens: &BTreeMap<Operator, String>) -> Result<Self, AccessError> {
+    /// Shows each operator, known by its key, its own token in place of a common one, which it could use at the others.
+    pub fn with_tokens(self, tokens: &BTreeMap<PublicKey, String>) -> Result<Self, AccessError> {
         let tokens = tokens.iter().map(|(&operator, token)| Ok((operator, bearer(token)?)));
         Ok(Self { tokens: Arc::new(tokens.collect::<Result<_, _>>()?), ..self })
     }
 
     /// A reader that asks this operator and no other.
     pub fn only(&self, operator: Operator) -> Self {
-        Self { operators: vec![operator], ..self.clone() }
+        Self { operators: vec![operator], only: Some(operator), ..self.clone() }
     }
 
-    /// The committee that answers are verified against.
+    /// The committee that is asked.
     pub fn committee(&self) -> &Arc<Committee> {
         &self.committee
     }
@@ -132,6 +137,20 @@ impl Reader {
     where
         F: Future<Output = Result<T, ReadError>>,
     {
+        self.first_unless_denied(slice, head_start, usize::MAX, read).await
+    }
+
+    /// The same, but gives up once `denials` operators have said that there is no such thing.
+    async fn first_unless_denied<T, F>(
+        &self,
+        slice: Slice,
+        head_start: Duration,
+        denials: usize,
+        read: impl Fn(Source) -> F,
+    ) -> Result<T, Unanswered>
+    where
+        F: Future<Output = Result<T, ReadError>>,
+    {
         let mut waiting: Vec<_> = self.sources(slice).collect();
         let (mut running, mut errors) = (FuturesUnordered::new(), Vec::new());
         waiting.reverse();
@@ -142,6 +161,9 @@ impl Reader {
                 Ok(Some(Err(error))) => errors.push(error),
                 Ok(None) => return Err(Unanswered::sorted(errors)),
                 Err(_) => {}
+            }
+            if errors.iter().filter(|error| matches!(error.failure, Failure::Absent(_))).count() >= denials {
+                return Err(Unanswered::sorted(errors));
             }
         }
     }
@@ -166,4 +188,10 @@ impl Reader {
         }
         answers.into_iter().max_by_key(interval).ok_or_else(|| Unanswered::sorted(errors))
     }
+}
+
+fn shuffled(committee: &Committee) -> Vec<Operator> {
+    let mut operators: Vec<_> = committee.threshold().operators().collect();
+    operators.rotate_left(RandomState::new().hash_one(()) as usize % committee.threshold().size());
+    operators
 }

@@ -7,10 +7,11 @@ use borsh::BorshDeserialize;
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::list::{Listed, Page, Part};
 use gridsum_protocol::report::{STUB_BYTES_MAX, Stub};
-use gridsum_protocol::roster::{DISTRICTS_MAX, Roster};
+use gridsum_protocol::roster::{DISTRICTS_MAX, Enrolment, Roster};
 use gridsum_protocol::status::Status;
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
 use gridsum_protocol::{Hash, Interval, Operator, Slice};
+use reqwest::Method;
 use reqwest::header::AUTHORIZATION;
 use std::time::Duration;
 
@@ -19,8 +20,7 @@ pub const WAIT_MAX: Duration = Duration::from_secs(30);
 
 const SMALL_BYTES_MAX: usize = 256 << 10;
 const EVIDENCE_BYTES_MAX: usize = 64 << 20;
-/// An enrolment takes 73 bytes, and the districts' names fit in the rest.
-const ENROLMENT_BYTES: usize = 73;
+/// What the districts' names take in a roster, at most.
 const NAMES_BYTES_MAX: usize = 1 << 20;
 
 /// One worker of one operator.
@@ -40,12 +40,13 @@ impl Source {
     /// An interval's totals, waiting up to `wait` (at most [`WAIT_MAX`]) for them to be published.
     pub async fn publication(&self, which: Which, wait: Duration) -> Result<Publication, ReadError> {
         self.blame(async {
-            let committee = self.reader.committee();
+            let charter = self.reader.charter();
+            let slices = charter.epochs().map(|(_, committee)| committee.slices()).max().unwrap_or(1);
             let wait = wait.min(WAIT_MAX);
             let request = self.get(&format!("intervals/{which}?wait_ms={}", wait.as_millis()))?;
-            let bytes_max = (DISTRICTS_MAX + 1) * (1024 + 128 * usize::from(committee.slices()));
+            let bytes_max = (DISTRICTS_MAX + 1) * (1024 + 128 * usize::from(slices));
             let publication: Publication = Body::open(request, wait, bytes_max).await?.json().await?;
-            publication.verify(committee).map_err(Failure::wrong)?;
+            publication.verify(charter.committee_at(publication.interval())).map_err(Failure::wrong)?;
             check_interval(which, publication.interval())?;
             Ok(publication)
         })
@@ -73,7 +74,9 @@ impl Source {
             let request = self.get(&format!("intervals/{which}/total"))?.query(&[("district", district)]);
             let total: SignedTotal =
                 Body::open(request, Duration::ZERO, SMALL_BYTES_MAX).await?.json().await?;
-            total.verify(self.reader.committee()).map_err(Failure::wrong)?;
+            total
+                .verify(self.reader.charter().committee_at(total.signed.summary.interval))
+                .map_err(Failure::wrong)?;
             check_interval(which, total.signed.summary.interval)?;
             if total.statement.district.as_deref() != district {
                 return Err(Failure::wrong("it is another district's total"));
@@ -121,7 +124,7 @@ impl Source {
     /// The roster with this digest. `meters_max` bounds the download: a publication says how many are enrolled.
     pub async fn roster(&self, digest: Hash, meters_max: usize) -> Result<Roster, ReadError> {
         self.blame(async {
-            let bytes_max = meters_max.saturating_mul(ENROLMENT_BYTES).saturating_add(NAMES_BYTES_MAX);
+            let bytes_max = meters_max.saturating_mul(Enrolment::BYTES).saturating_add(NAMES_BYTES_MAX);
             let body = Body::open(self.get(&format!("rosters/{digest}"))?, Duration::ZERO, bytes_max).await?;
             let roster = Roster::decode(&body.all().await?).map_err(Failure::wrong)?;
             if roster.digest() == digest { Ok(roster) } else { Err(Failure::wrong("it is another roster")) }
@@ -160,15 +163,25 @@ impl Source {
         ReadError { operator: self.operator, slice: self.slice, failure }
     }
 
-    fn get(&self, path: &str) -> Result<reqwest::RequestBuilder, Failure> {
-        let worker = self.reader.committee().worker(self.operator, self.slice);
-        let worker = worker.ok_or_else(|| Failure::Unreachable("the committee has no such worker".into()))?;
-        let token = self.reader.tokens.get(&self.operator).map(|token| (AUTHORIZATION, token.clone()));
-        let url = format!("{}/v1/{path}", worker.url.trim_end_matches('/'));
-        Ok(self.reader.http.get(url).headers(token.into_iter().collect()))
+    pub(super) fn get(&self, path: &str) -> Result<reqwest::RequestBuilder, Failure> {
+        self.request(Method::GET, path)
     }
 
-    async fn blame<T>(&self, read: impl Future<Output = Result<T, Failure>>) -> Result<T, ReadError> {
+    pub(super) fn request(&self, method: Method, path: &str) -> Result<reqwest::RequestBuilder, Failure> {
+        let worker = self.reader.committee().worker(self.operator, self.slice);
+        let worker = worker.ok_or_else(|| Failure::Unreachable("the committee has no such worker".into()))?;
+        let member = self.reader.committee().member(self.operator);
+        let token = member
+            .and_then(|member| self.reader.tokens.get(&member.key))
+            .map(|token| (AUTHORIZATION, token.clone()));
+        let url = format!("{}/v1/{path}", worker.url.trim_end_matches('/'));
+        Ok(self.reader.http.request(method, url).headers(token.into_iter().collect()))
+    }
+
+    pub(super) async fn blame<T>(
+        &self,
+        read: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, ReadError> {
         read.await.map_err(|failure| self.error(failure))
     }
 

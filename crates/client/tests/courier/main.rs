@@ -177,7 +177,7 @@ async fn over_tls_a_stranger_is_not_trusted_and_each_operator_sees_its_own_token
     assert!(stage.courier(CourierConfig::default()).deliver(report(1), once).await.ackers().is_empty());
 
     let access = Access { ca_pem: Some(made.cert.pem().into()), token: None };
-    let tokens = [(Operator(2), "for two".into())].into();
+    let tokens = [(stage.committee.terms().members[1].key, "for two".into())].into();
     let courier = stage.courier(CourierConfig { access, tokens, ..CourierConfig::default() });
     assert_eq!(courier.deliver(report(1), once).await.outcome, Some(Verdict::Saved));
     courier.idle().await;

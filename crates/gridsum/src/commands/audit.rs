@@ -40,14 +40,14 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     let accusations = accusations.transpose()?.unwrap_or_default();
 
     let Fetched { mut audit, complaints } = if let Some(path) = &args.bundle {
-        let committee = args.remote.committee()?;
+        let committee = args.remote.connection.committee()?;
         let read = || anyhow::Ok(bundle::audit(&committee, BufReader::new(File::open(path)?))?);
         let audit = read().with_context(|| format!("cannot audit {}", path.display()))?;
         Fetched { audit, complaints: Vec::new() }
     } else {
         args.remote.default_to(receipts.first().map(|receipt| receipt.interval));
-        let (reader, runtime) = (args.remote.reader()?, tokio::runtime::Runtime::new()?);
-        match runtime.block_on(args.remote.publication(&reader)) {
+        let (mut reader, runtime) = (args.remote.connection.reader()?, tokio::runtime::Runtime::new()?);
+        match runtime.block_on(args.remote.publication(&mut reader)) {
             Ok(publication) => online::audit(runtime.handle(), &reader, &publication, None)?,
             Err(error) => return remote::no_totals(error),
         }

@@ -20,14 +20,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (reader, runtime) = (args.remote.reader()?, tokio::runtime::Runtime::new()?);
+    let (mut reader, runtime) = (args.remote.connection.reader()?, tokio::runtime::Runtime::new()?);
     let cannot_write = || format!("cannot write {}", args.out.display());
     // The bundle takes its name only when it is whole, so an archive never holds half of one.
     let folder = args.out.parent().unwrap_or(Path::new(""));
     let create = |path: &Path| std::fs::File::create_new(path);
     let mut file = tempfile::Builder::new().make_in(folder, create).with_context(cannot_write)?;
 
-    let publication = match runtime.block_on(args.remote.publication(&reader)) {
+    let publication = match runtime.block_on(args.remote.publication(&mut reader)) {
         Ok(publication) => publication,
         Err(error) => return remote::no_totals(error),
     };

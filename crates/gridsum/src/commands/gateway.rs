@@ -5,8 +5,9 @@ use crate::service::{self, Log};
 use anyhow::Context;
 use clap::value_parser;
 use gridsum_client::courier::Batching;
-use gridsum_client::{Courier, CourierConfig};
-use gridsum_gateway::Limits;
+use gridsum_client::{Courier, CourierConfig, Follower};
+use gridsum_gateway::{Couriers, Limits};
+use gridsum_protocol::charter::Charter;
 use gridsum_server::{Server, Settings};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -48,10 +49,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let server = Server::bind(args.listen, settings, Duration::from_millis(committee.schedule().interval_ms))
         .context("cannot serve meters; check --listen and --config")?;
     tokio::runtime::Runtime::new()?.block_on(async {
-        let courier = Courier::new(committee, CourierConfig { batching: Some(batching), ..config })?;
+        let follower = Follower::new(Charter::new(committee), &config.access, Vec::new(), true)?;
+        let make = move |committee| {
+            let (_, config) = args.sending.load().map_err(|error| format!("{error:#}"))?;
+            Courier::new(committee, CourierConfig { batching: Some(batching), ..config })
+                .map_err(|e| e.to_string())
+        };
+        let couriers = Couriers::new(follower, Box::new(make));
+        couriers.to(0).map_err(anyhow::Error::msg)?;
         let stop = service::stop_signal()?;
         println!("listening on {}", server.url()?);
-        gridsum_gateway::serve(server, courier, limits, stop).await?;
+        gridsum_gateway::serve(server, couriers, limits, stop).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

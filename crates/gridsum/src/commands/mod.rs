@@ -5,13 +5,16 @@ mod ceremony;
 mod certificate;
 mod check;
 mod demo;
+mod epoch;
 mod export;
 mod fleet;
 mod gateway;
+mod history;
 mod lab;
 mod lab_node;
 mod meter;
 mod node;
+mod roster;
 mod run;
 mod scenario;
 mod simulate;
@@ -29,6 +32,12 @@ pub enum Command {
     Gateway(gateway::Args),
     /// Make a committee's keys, among operators who share no secret.
     Ceremony(ceremony::Args),
+    /// Change the roster of a running committee, or print it.
+    Roster(roster::Args),
+    /// Hand over to the next committee: new keys, other operators, or more workers.
+    Epoch(epoch::Args),
+    /// Verify and print every change to the roster and the committee.
+    History(history::Args),
     /// Run one aggregator, or one worker of one.
     Node(node::Args),
     /// Ask every node where it stands, and say who a late total is waiting for.
@@ -68,6 +77,9 @@ impl Command {
             Self::Meter(args) => meter::run(args),
             Self::Gateway(args) => gateway::run(args),
             Self::Ceremony(args) => ceremony::run(args),
+            Self::Roster(args) => roster::run(args),
+            Self::Epoch(args) => epoch::run(args),
+            Self::History(args) => history::run(args),
             Self::Node(args) => node::run(args),
             Self::Status(args) => status::run(args),
             Self::Certificate(args) => certificate::run(args),

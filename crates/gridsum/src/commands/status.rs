@@ -32,7 +32,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let access = Access { ca_pem: args.ca.as_deref().map(remote::read_ca).transpose()?, token: args.token };
     let reader = Reader::new(Arc::new(remote::read_committee(&args.committee)?), &access)?;
     let late_after_ms = u64::from(args.late_after) * 1000;
-    let survey = tokio::runtime::Runtime::new()?.block_on(Survey::take(&reader, late_after_ms));
+    let survey = tokio::runtime::Runtime::new()?
+        .block_on(async { Survey::take(&reader.follow().await, late_after_ms).await });
     if args.json {
         println!("{}", serde_json::to_string(&survey)?);
     } else {

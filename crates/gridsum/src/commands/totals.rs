@@ -29,15 +29,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (reader, runtime) = (args.remote.reader()?, tokio::runtime::Runtime::new()?);
-    let mut fetched = runtime.block_on(args.remote.publication(&reader));
+    let (mut reader, runtime) = (args.remote.connection.reader()?, tokio::runtime::Runtime::new()?);
+    let mut fetched = runtime.block_on(args.remote.publication(&mut reader));
     let mut first = true;
     loop {
         let publication = match fetched {
             Ok(publication) => publication,
             Err(error) => return remote::no_totals(error),
         };
-        let text = args.render(reader.committee(), &publication, std::mem::take(&mut first))?;
+        let text = args.render(
+            reader.charter().committee_at(publication.interval()),
+            &publication,
+            std::mem::take(&mut first),
+        )?;
         match io::stdout().write_all(&text) {
             // Whoever reads the output, such as `head`, has had enough.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(ExitCode::SUCCESS),
@@ -47,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             return Ok(ExitCode::SUCCESS);
         }
         let next = Which::Interval(publication.interval() + 1);
-        fetched = runtime.block_on(remote::wait_for(&reader, next, Duration::MAX));
+        fetched = runtime.block_on(remote::wait_for(&mut reader, next, Duration::MAX));
     }
 }
 

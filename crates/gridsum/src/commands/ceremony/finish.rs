@@ -26,6 +26,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let configs = configs.unwrap_or_default();
     let mut text = format!("The committee file is {}, with fingerprint {fingerprint}.", path.display());
     text.extend(configs.iter().map(|config| format!("\nRun: gridsum node --config {}", config.display())));
+    if !configs.is_empty() && committee.terms().members.iter().any(|m| m.workers[0].url.starts_with("https"))
+    {
+        text += "\nFor an https URL, first add a [tls] table to it; `gridsum certificate` prints one.";
+    }
     if plan.epoch > 0 {
         text += "\nNodes that are running need no restart. The utility now runs `gridsum epoch propose`.";
     }

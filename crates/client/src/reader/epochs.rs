@@ -1,0 +1,108 @@
+//! Reading across epochs, and the history of amendments.
+
+use super::body::Body;
+use super::{Failure, HEAD_START_BULK, ReadError, Reader, Source, Unanswered, shuffled};
+use crate::courier::now_ms;
+use crate::follower;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use gridsum_protocol::amendment::{AMENDMENT_BYTES_MAX, Amendment, RUN_AMENDMENTS_MAX};
+use gridsum_protocol::charter::Charter;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::history::History;
+use gridsum_protocol::roster::{METERS_MAX, Roster};
+use gridsum_protocol::{Interval, wire};
+use std::sync::Arc;
+use std::time::Duration;
+
+impl Reader {
+    /// The committees that totals are verified against.
+    pub fn charter(&self) -> &Arc<Charter> {
+        &self.charter
+    }
+
+    /// A reader that knows every epoch that the operators can prove, and asks the committee that is in charge
+    /// now. Its members have the totals of all earlier epochs too.
+    pub async fn follow(&self) -> Self {
+        let urls = |committee: &Committee| match self.only {
+            Some(operator) => {
+                committee.worker(operator, 0).map(|worker| worker.url.clone()).into_iter().collect()
+            }
+            None => follower::operator_urls(committee),
+        };
+        let charter = follower::follow(&self.http, self.charter.clone(), urls).await;
+        Self { charter, ..self.clone() }.at(self.committee.schedule().last_closed(now_ms()).unwrap_or(0))
+    }
+
+    /// A reader that asks the committee of one interval, which alone has its lists and reports.
+    pub fn at(&self, interval: Interval) -> Self {
+        let committee = self.charter.committee_at(interval).clone();
+        let operators = self.only.map_or_else(|| shuffled(&committee), |operator| vec![operator]);
+        Self { committee, operators, ..self.clone() }
+    }
+
+    /// Extends a history until a quorum of the operators, or all that answer, have no later adoption.
+    pub async fn complete(&self, mut history: History) -> Result<History, Unanswered> {
+        loop {
+            let read = |source: Source| {
+                let history = history.clone();
+                async move { source.extend(history).await }
+            };
+            match self
+                .first_unless_denied(0, HEAD_START_BULK, self.committee.threshold().quorum(), read)
+                .await
+            {
+                Ok(longer) => history = longer,
+                Err(errors) if errors.is_absent() => return Ok(history),
+                Err(errors) => return Err(errors),
+            }
+        }
+    }
+
+    /// The roster that the history starts from.
+    pub async fn first_roster(&self) -> Result<Roster, Unanswered> {
+        let digest = self.committee.terms().first_roster;
+        self.first(0, HEAD_START_BULK, |source| async move { source.roster(digest, METERS_MAX).await }).await
+    }
+
+    /// Hands an amendment to the operators, until so many have it that one of them is honest and spreads it.
+    pub async fn submit(&self, amendment: &Amendment) -> Result<(), Unanswered> {
+        let bytes = bytes::Bytes::from(wire::encode_versioned(amendment));
+        let post = |source: Source| {
+            let bytes = bytes.clone();
+            async move { source.submit(bytes).await }
+        };
+        let mut running: FuturesUnordered<_> = self.sources(0).map(post).collect();
+        let (mut needed, mut errors) =
+            (self.committee.threshold().witnesses().min(running.len()), Vec::new());
+        while needed > 0 {
+            match running.next().await {
+                Some(Ok(())) => needed -= 1,
+                Some(Err(error)) => errors.push(error),
+                None => return Err(Unanswered::sorted(errors)),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Source {
+    async fn extend(&self, mut history: History) -> Result<History, ReadError> {
+        self.blame(async {
+            let request = self.get(&format!("adoptions/{}", history.adoptions().len()))?;
+            let body =
+                Body::open(request, Duration::ZERO, (RUN_AMENDMENTS_MAX + 1) * AMENDMENT_BYTES_MAX).await?;
+            let adoption = wire::decode_versioned(&body.all().await?).map_err(Failure::wrong)?;
+            history.extend(adoption).map(|()| history).map_err(Failure::wrong)
+        })
+        .await
+    }
+
+    async fn submit(&self, amendment: bytes::Bytes) -> Result<(), ReadError> {
+        self.blame(async {
+            let request = self.request(reqwest::Method::POST, "amendments")?.body(amendment);
+            Body::open(request, Duration::from_secs(45), 0).await.map(drop)
+        })
+        .await
+    }
+}

@@ -1,0 +1,95 @@
+//! What the utility's commands have in common: signing changes, handing them in, and seeing them adopted.
+
+use crate::remote::Connection;
+use anyhow::{Context, bail, ensure};
+use gridsum_ceremony::files;
+use gridsum_client::reader::{Failure, Reader, Unanswered};
+use gridsum_protocol::amendment::{Amendment, Change, RUN_AMENDMENTS_MAX};
+use gridsum_protocol::history::History;
+use gridsum_protocol::row::utc;
+use serde_json::json;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const POLL_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Amending {
+    #[command(flatten)]
+    pub connection: Connection,
+    /// The utility's key, from `gridsum ceremony plan`
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_UTILITY_KEY")]
+    utility_key: PathBuf,
+    /// How long to wait for the committee to adopt it [default: three intervals and a minute]
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u32>,
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Amending {
+    /// Signs the changes to follow `history`, hands them in, and waits.
+    pub async fn amend(
+        &self,
+        reader: &Reader,
+        history: History,
+        changes: Vec<Change>,
+    ) -> anyhow::Result<ExitCode> {
+        ensure!(changes.len() <= RUN_AMENDMENTS_MAX, "that is too much at once; split it at 2 million rows");
+        let (key, mut place) = (files::read_secrets(&self.utility_key)?.signing, history.next_place());
+        for change in changes {
+            let amendment = Amendment::sign(place, change, &key);
+            if let Err(refusal) = amendment.check(history.charter().newest()) {
+                return refused(&refusal);
+            }
+            match reader.submit(&amendment).await {
+                Err(errors) if is_refusal(&errors) => return refused(&errors),
+                submitted => submitted.context("cannot hand in the amendment")?,
+            }
+            place = amendment.next_place();
+        }
+        eprintln!("Handed in. Waiting for the committee to adopt it with an interval's totals.");
+
+        let schedule = *reader.committee().schedule();
+        let wait_ms =
+            self.wait.map_or(schedule.interval_ms.saturating_mul(3) + 60_000, |s| u64::from(s) * 1000);
+        let (start, mut history) = (Instant::now(), history);
+        while history.next_place().sequence < place.sequence {
+            if start.elapsed() >= Duration::from_millis(wait_ms) {
+                bail!(
+                    "it is not adopted yet, and still may be; see `gridsum history`, and the operators' logs"
+                );
+            }
+            tokio::time::sleep(POLL_PAUSE).await;
+            history = reader.follow().await.complete(history.clone()).await.unwrap_or(history);
+        }
+        let has_ours = |amendments: &[_]| {
+            amendments.iter().any(|a: &std::sync::Arc<Amendment>| a.digest() == place.previous)
+        };
+        let Some(adoption) = history.adoptions().iter().rfind(|adoption| has_ours(&adoption.amendments))
+        else {
+            return refused(&"another amendment was adopted in its place; run this again");
+        };
+        let (interval, from) = (adoption.interval(), history.holds_from(adoption));
+        if self.json {
+            println!("{}", json!({ "digest": place.previous, "adopted_in": interval, "holds_from": from }));
+        } else {
+            println!(
+                "Adopted in interval {interval}. It holds from interval {from}, which starts at {}.",
+                utc(schedule.start(from))
+            );
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn is_refusal(errors: &Unanswered) -> bool {
+    errors.0.iter().any(|error| matches!(error.failure, Failure::Refused(422, _)))
+}
+
+fn refused(why: &dyn std::fmt::Display) -> anyhow::Result<ExitCode> {
+    eprintln!("refused: {why}");
+    Ok(ExitCode::FAILURE)
+}

@@ -1,0 +1,89 @@
+//! `gridsum history`.
+
+use crate::remote::Connection;
+use gridsum_protocol::amendment::Change;
+use gridsum_protocol::committee::Terms;
+use gridsum_protocol::row::utc;
+use serde_json::json;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    connection: Connection,
+    /// Print one line of JSON for each amendment, with every meter that it names
+    #[arg(long)]
+    json: bool,
+    /// Print only the newest committee file, for meters and readers that are set up from now on
+    #[arg(long, conflicts_with = "json")]
+    newest_committee: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (_, history) = tokio::runtime::Runtime::new()?.block_on(args.connection.history())?;
+    let first = history.charter().trusted();
+    if args.newest_committee {
+        print!("{}", history.charter().newest().to_toml());
+        return Ok(ExitCode::SUCCESS);
+    }
+    if !args.json {
+        println!("From interval 0: {}", describe(first.terms()));
+    }
+    for adoption in history.adoptions() {
+        let (interval, from) = (adoption.interval(), history.holds_from(adoption));
+        for amendment in &adoption.amendments {
+            let (sequence, change) = (amendment.place().sequence, amendment.change());
+            if args.json {
+                let (digest, change) = (amendment.digest(), to_json(change));
+                let line = json!({
+                    "sequence": sequence, "digest": digest, "adopted_in": interval, "holds_from": from, "change": change,
+                });
+                println!("{line}");
+                continue;
+            }
+            let what = match change {
+                Change::Committee(file) => describe(&file.terms),
+                Change::Roster(rows) => {
+                    format!(
+                        "{} meters enrolled or changed, {} removed",
+                        rows.enrolments().count(),
+                        rows.remove.len()
+                    )
+                }
+            };
+            let start = utc(first.schedule().start(from));
+            println!(
+                "From interval {from} ({start}; amendment {sequence}, adopted in interval {interval}): {what}"
+            );
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn describe(terms: &Terms) -> String {
+    let members = (1..).zip(&terms.members).map(|(number, member)| {
+        format!(
+            "\n  {number:>2} {} {:?}, {} worker(s)",
+            hex::encode(member.key.0),
+            member.name,
+            member.workers.len()
+        )
+    });
+    format!("epoch {}, fingerprint {}{}", terms.epoch, terms.fingerprint(), members.collect::<String>())
+}
+
+fn to_json(change: &Change) -> serde_json::Value {
+    match change {
+        Change::Committee(file) => json!({ "committee": file }),
+        Change::Roster(rows) => {
+            let enrol = rows.enrolments().map(|(district, e)| {
+                json!({
+                    "meter": e.meter.to_string(), "district": district, "class": e.class,
+                    "signing_key": e.signing_key, "exchange_key": e.exchange_key,
+                })
+            });
+            let remove: Vec<_> = rows.remove.iter().map(ToString::to_string).collect();
+            json!({ "remove": remove, "enrol": enrol.collect::<Vec<_>>() })
+        }
+    }
+}

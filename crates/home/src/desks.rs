@@ -1,0 +1,100 @@
+//! What a meter needs for each epoch, and how it learns of the next.
+
+use crate::StationError;
+use gridsum_client::Follower;
+use gridsum_client::courier::now_ms;
+use gridsum_client::uplink::Uplink;
+use gridsum_meter::store::{self, StoreError};
+use gridsum_meter::{Identity, Outbox};
+use gridsum_protocol::Interval;
+use gridsum_protocol::charter::{Charter, Handover};
+use gridsum_protocol::committee::Committee;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+/// A meter's outbox and uplink under one committee.
+pub(crate) struct Desk {
+    pub committee: Arc<Committee>,
+    pub outbox: Outbox,
+    pub uplink: Uplink,
+}
+
+pub(crate) struct Desks {
+    folder: PathBuf,
+    identity: Identity,
+    uplink: Uplink,
+    follower: Follower,
+    /// By epoch.
+    open: Mutex<BTreeMap<u32, Arc<Desk>>>,
+}
+
+/// The handovers that the meter has seen. They are verified again each time that they are read.
+#[derive(Default, Serialize, Deserialize)]
+struct Remembered {
+    handovers: Vec<Handover>,
+}
+
+impl Desks {
+    pub fn open(folder: &Path, trusted: Arc<Committee>, uplink: Uplink) -> Result<Self, StationError> {
+        let (identity, mut charter) = (Identity::load(folder)?, Charter::new(trusted));
+        let remembered: Remembered = store::read(&file(folder)).ok().flatten().unwrap_or_default();
+        for handover in remembered.handovers {
+            // One that does not follow is from before the trusted committee, or from another deployment.
+            let _ = charter.extend(handover);
+        }
+        let follower = uplink.follower(charter)?;
+        Ok(Self { folder: folder.into(), identity, uplink, follower, open: Mutex::default() })
+    }
+
+    /// The desk for an interval, as far as the meter knows.
+    pub fn at(&self, interval: Interval) -> Result<Arc<Desk>, StationError> {
+        let committee = self.follower.charter().committee_at(interval).clone();
+        let (mut open, epoch) =
+            (self.open.lock().unwrap_or_else(PoisonError::into_inner), committee.terms().epoch);
+        if let Some(desk) = open.get(&epoch) {
+            return Ok(desk.clone());
+        }
+        let outbox = Outbox::open(&self.folder, &self.identity, &committee)?;
+        open.retain(|other, _| other.abs_diff(epoch) <= 1);
+        let desk = Desk { uplink: self.uplink.to(committee.clone()), committee, outbox };
+        Ok(open.entry(epoch).or_insert(Arc::new(desk)).clone())
+    }
+
+    /// Asks everyone whether there is a new epoch.
+    pub async fn refresh(&self) -> Result<(), StoreError> {
+        if self.follower.refresh().await { self.remember() } else { Ok(()) }
+    }
+
+    /// Asks one source a few times in each period of notice, so that the meter is seldom taken by surprise.
+    pub async fn watch(&self) -> StoreError {
+        let terms = self.follower.charter().trusted().terms().clone();
+        let period_ms = (terms.schedule.interval_ms.saturating_mul(terms.notice_intervals) / 3).max(1000);
+        // Each meter has its own moment, or they would all ask at once.
+        let phase_ms =
+            u64::from_le_bytes(*self.identity.enrolment().signing_key.0.first_chunk().unwrap_or(&[0; 8]));
+        loop {
+            tokio::time::sleep(Duration::from_millis(
+                period_ms - now_ms().wrapping_add(phase_ms) % period_ms,
+            ))
+            .await;
+            if self.follower.poll().await
+                && let Err(error) = self.remember()
+            {
+                return error;
+            }
+        }
+    }
+
+    fn remember(&self) -> Result<(), StoreError> {
+        let charter = self.follower.charter();
+        tracing::info!(epoch = charter.newest().terms().epoch, "learned of a new committee");
+        store::replace(&file(&self.folder), &Remembered { handovers: charter.handovers().cloned().collect() })
+    }
+}
+
+fn file(folder: &Path) -> PathBuf {
+    folder.join("epochs.json")
+}
