@@ -9,7 +9,7 @@ use gridsum_client::access::Access;
 use gridsum_client::courier::Batching;
 use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
 use gridsum_protocol::answer::{Notice, Verdict};
-use gridsum_protocol::{MeterId, Operator, OperatorSet, wire};
+use gridsum_protocol::{MeterId, OperatorSet, wire};
 use stage::{ACKS, Role, Stage, report};
 use std::ops::Range;
 use std::sync::Arc;

@@ -13,6 +13,10 @@ impl Docket {
         self.0.get(digest)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Amendment>> {
+        self.0.values()
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

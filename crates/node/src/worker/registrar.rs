@@ -82,7 +82,7 @@ impl<E: Runtime> Registrar<E> {
                     self.worker.relink();
                     self.canvass();
                 }
-                Ok(()) = held.changed() => {}
+                Ok(()) = held.changed() => self.warn_of_unapproved(),
                 Some(errand) = errands.recv() => match errand {
                     Errand::Message(from, message) => self.receive(from, message).await,
                     Errand::Submit(amendment, reply) => drop(reply.send(self.admit(amendment).await)),
@@ -154,11 +154,6 @@ impl<E: Runtime> Registrar<E> {
         }
         self.register.add(&amendment).await?;
         tracing::info!(sequence = amendment.place().sequence, %digest, "took an amendment");
-        if !self.approves(&amendment) {
-            tracing::warn!(
-                "the utility has named a committee that this operator has not approved; not voting for it"
-            );
-        }
         self.docket.insert(amendment);
         Ok(())
     }
@@ -248,6 +243,12 @@ impl<E: Runtime> Registrar<E> {
             }
         }
         self.asked = asked;
+    }
+
+    fn warn_of_unapproved(&self) {
+        if self.docket.iter().any(|amendment| !self.approves(amendment)) {
+            tracing::warn!("the utility has named a committee that this operator has not approved");
+        }
     }
 
     fn approves(&self, amendment: &Amendment) -> bool {
