@@ -71,7 +71,7 @@ impl Cache {
     }
 
     /// Fills a seat's keyring from the cache, as far as it is sound. Returns whether that was all of it.
-    pub(crate) fn load(&self, data_dir: &Path, seat: &Seat) -> bool {
+    pub fn load(&self, data_dir: &Path, seat: &Seat) -> bool {
         let Ok(mut file) = File::open(self.path(data_dir)).map(BufReader::new) else { return false };
         let mut slots = 0..seat.roll.meters().len() as Slot;
         for index in 0.. {

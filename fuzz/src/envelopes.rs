@@ -1,0 +1,53 @@
+//! Between operators: every envelope, and the engine's votes and certificates inside.
+
+use crate::stage::Stage;
+use crate::world::FOUR;
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::{Certificate, Finalization, Nullify, Vote};
+use commonware_consensus::types::Round;
+use commonware_cryptography::sha256::Digest;
+use gridsum_aggregator::message::Message;
+use gridsum_node::net::{ArchiveMessage, EngineChannel, Envelope};
+use gridsum_protocol::Operator;
+
+pub fn run(input: &[u8]) {
+    let Ok(envelope) = Envelope::decode(input) else { return };
+    assert_eq!(envelope.encode(), input, "each value has one encoding");
+    let operators = FOUR.seats.len();
+    match envelope {
+        Envelope::Round(_, Message::Certificate(bytes)) => {
+            drop(Finalization::<Scheme, Digest>::decode_cfg(bytes, &operators));
+        }
+        // The interval's number picks the sender, so that messages come from the right one and the wrong ones.
+        Envelope::Round(sender, message) => {
+            let _ = message.cost_us();
+            let mut stage = Stage::new(&FOUR);
+            stage.deliver(Operator(sender as u8), Operator(2), message);
+            stage.step();
+            stage.check_evidence();
+        }
+        Envelope::Engine(_, EngineChannel::Votes, bytes) => drop(Vote::<Scheme, Digest>::decode(bytes)),
+        Envelope::Engine(.., bytes) => drop(Certificate::<Scheme, Digest>::decode_cfg(bytes, &operators)),
+        Envelope::Archive(ArchiveMessage::Totals(totals)) => drop(totals.verify(&FOUR.committee)),
+        _ => {}
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let stage = FOUR.played();
+    let (seat, node) = (&FOUR.seats[0], &stage.nodes[0]);
+    let scheme = gridsum_node::voting_scheme(&FOUR.committee, &seat.scope(0), &seat.secrets.signing).unwrap();
+    let vote = Vote::<_, Digest>::Nullify(Nullify::sign::<Digest>(&scheme, Round::zero()).unwrap());
+    let entries = node.list.as_ref().unwrap().districts()[1].1.clone();
+    let others = [
+        Envelope::Engine(0, EngineChannel::Votes, vote.encode()),
+        Envelope::Engine(0, EngineChannel::Certificates, Bytes::from(vec![1; 300])),
+        Envelope::Archive(ArchiveMessage::Totals(node.totals.clone().unwrap())),
+        Envelope::Archive(ArchiveMessage::ListPiece { interval: 0, after: 0, entries }),
+        Envelope::Archive(ArchiveMessage::Holdings { below: 1, others: vec![3], now_ms: 5 }),
+    ];
+    let messages = stage.overheard.iter().map(|message| Envelope::Round(1, message.clone()));
+    messages.chain(others).map(|envelope| envelope.encode().to_vec()).collect()
+}
