@@ -11,6 +11,7 @@ pub mod cache;
 pub mod clock;
 pub mod demo;
 pub mod fleet;
+pub mod flood;
 pub mod folder;
 pub mod gather;
 pub mod generate;

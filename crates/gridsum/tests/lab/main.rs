@@ -7,6 +7,8 @@ mod support;
 
 mod errors;
 mod faults;
+mod floods;
+mod liars;
 mod machines;
 mod played;
 mod totals;
