@@ -67,7 +67,7 @@ impl Stage {
         let ticket = Ticket(self.uploads.len() as u64);
         let id = |report: &Option<Report>| report.as_ref().map(Report::id).unwrap_or_default();
         self.uploads.push(upload.reports.iter().map(id).collect());
-        self.tell(to, Event::Upload(ticket, Source(0), upload));
+        self.tell(to, Event::Upload(ticket, Source::default(), upload));
     }
 
     pub fn deliver(&mut self, from: Operator, to: Operator, message: Message) {

@@ -1,7 +1,7 @@
 //! The door: reports waiting to have their signatures checked, and the rule for when no more may join them.
 //!
 //! Nothing is known about a report until its signature is checked, so this is where floods land. Arrivals
-//! queue in flows that take turns, and a flow that is mostly forgeries is slowed to a trickle.
+//! queue in flows that take turns, and a party that sends mostly forgeries is slowed to a trickle.
 
 use crate::{Source, Ticket, Tuning};
 use gridsum_protocol::UnixMs;
@@ -19,7 +19,7 @@ const FLOW_REPORTS_MAX: usize = DOOR_REPORTS_MAX / 4;
 /// Finding forgeries costs several times as much as checking good reports, so suspects get small jobs.
 const SUSPECT_JOB_REPORTS: usize = 128;
 const SUSPECT_REPORTS_MAX: usize = 8 * SUSPECT_JOB_REPORTS;
-/// How many flows' forgeries are remembered.
+/// How many parties' forgeries are remembered.
 const RECORDS_MAX: usize = 16_384;
 
 /// A report at the door.
@@ -41,7 +41,14 @@ impl Arrival {
 /// A source has two flows, so that forgeries in a few meters' names do not slow the rest of a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Flow {
-    source: Source,
+    account: Account,
+    queue: u64,
+}
+
+/// The flows that answer for each other's forgeries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Account {
+    party: u64,
     impersonated: bool,
 }
 
@@ -49,7 +56,7 @@ pub(crate) struct Flow {
 pub(crate) struct Door {
     trusted: Line,
     suspect: Line,
-    records: BTreeMap<Flow, Record>,
+    records: BTreeMap<Account, Record>,
     /// By slot: whether someone has forged a report in this meter's name.
     impersonated: Vec<bool>,
     /// Arrivals in jobs.
@@ -62,13 +69,15 @@ pub(crate) struct Door {
 
 impl Door {
     pub fn flow(&self, source: Source, slot: Slot) -> Flow {
-        Flow { source, impersonated: self.impersonated.get(slot as usize) == Some(&true) }
+        let impersonated = self.impersonated.get(slot as usize) == Some(&true);
+        Flow { account: Account { party: source.party, impersonated }, queue: source.queue }
     }
 
     /// Queues an arrival. Returns false if there is no room.
     pub fn push(&mut self, now: UnixMs, arrival: Arrival) -> bool {
         if self.is_suspect(arrival.flow) {
-            self.suspect.push(now, arrival, SUSPECT_REPORTS_MAX, 8 * SUSPECT_REPORTS_MAX)
+            let flow = Flow { queue: 0, ..arrival.flow };
+            self.suspect.push(now, Arrival { flow, ..arrival }, SUSPECT_REPORTS_MAX, 8 * SUSPECT_REPORTS_MAX)
         } else {
             self.trusted.push(now, arrival, FLOW_REPORTS_MAX, DOOR_REPORTS_MAX)
         }
@@ -97,13 +106,13 @@ impl Door {
 
     /// Notes a good signature.
     pub fn credit(&mut self, flow: Flow) {
-        if let Some(record) = self.records.get_mut(&flow) {
+        if let Some(record) = self.records.get_mut(&flow.account) {
             record.signed += 1;
         }
     }
 
-    /// Notes a forgery. If that makes its flow a suspect, returns what the flow had queued, to be turned away.
-    pub fn blame(&mut self, flow: Flow, slot: Slot) -> VecDeque<Arrival> {
+    /// Notes a forgery. If that makes a suspect, returns all that the suspect had queued, to be turned away.
+    pub fn blame(&mut self, flow: Flow, slot: Slot) -> Vec<Arrival> {
         if self.impersonated.len() <= slot as usize {
             self.impersonated.resize(slot as usize + 1, false);
         }
@@ -111,8 +120,8 @@ impl Door {
         if self.records.len() >= RECORDS_MAX {
             self.records.pop_first();
         }
-        self.records.entry(flow).or_default().forged += 1;
-        if self.is_suspect(flow) { self.trusted.remove(flow) } else { VecDeque::new() }
+        self.records.entry(flow.account).or_default().forged += 1;
+        if self.is_suspect(flow) { self.trusted.remove(flow.account) } else { Vec::new() }
     }
 
     /// Notes a signed report that this worker had not seen.
@@ -150,11 +159,13 @@ impl Door {
     }
 
     fn is_suspect(&self, flow: Flow) -> bool {
-        self.records.get(&flow).is_some_and(|record| record.forged >= 64 && record.forged > record.signed)
+        self.records
+            .get(&flow.account)
+            .is_some_and(|record| record.forged >= 64 && record.forged > record.signed)
     }
 }
 
-/// A flow's signatures since its first forgery.
+/// An account's signatures since its first forgery.
 #[derive(Default)]
 struct Record {
     signed: u64,
@@ -208,10 +219,30 @@ impl Line {
         arrivals
     }
 
-    fn remove(&mut self, flow: Flow) -> VecDeque<Arrival> {
-        let Some(queue) = self.queues.remove(&flow) else { return VecDeque::new() };
-        self.turns.retain(|other| *other != flow);
-        self.len -= queue.len();
-        queue
+    fn remove(&mut self, account: Account) -> Vec<Arrival> {
+        let flows = Flow { account, queue: 0 }..=Flow { account, queue: u64::MAX };
+        let arrivals: Vec<_> =
+            self.queues.extract_if(flows, |_, _| true).flat_map(|(_, queue)| queue).collect();
+        if !arrivals.is_empty() {
+            self.turns.retain(|flow| flow.account != account);
+            self.len -= arrivals.len();
+        }
+        arrivals
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_forger_gains_nothing_from_new_connections_and_costs_others_nothing() {
+        let mut door = Door::default();
+        let flow = |door: &Door, party, queue| door.flow(Source { party, queue }, 1000);
+        for queue in 0..64 {
+            door.blame(flow(&door, 1, queue), queue as Slot);
+        }
+        assert!(door.is_suspect(flow(&door, 1, 64)));
+        assert!(!door.is_suspect(flow(&door, 2, 0)));
     }
 }

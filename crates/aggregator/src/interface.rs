@@ -123,6 +123,11 @@ pub struct Peer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
-/// Whoever pays for the junk in an upload: a gateway, or a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Source(pub u64);
+/// Where an upload came from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Source {
+    /// Whoever pays for forgeries: the holder of a token, or an address. A new connection costs nothing.
+    pub party: u64,
+    /// Which of the party's queues it joins. Queues take turns.
+    pub queue: u64,
+}

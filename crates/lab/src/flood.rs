@@ -26,7 +26,7 @@ const SOURCE: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 /// What is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Junk {
-    /// Ever new reports, all signed by the first meter and none valid.
+    /// Ever new reports, all signed by one meter and none valid.
     Signed,
     /// Reports in every meter's name, with signatures that only a full check refuses.
     Forged,
@@ -55,7 +55,7 @@ pub struct Volume {
 }
 
 impl Flood {
-    /// Prepares to misuse these meters' names.
+    /// Prepares to misuse these meters' names, and the first one's key.
     pub fn new(
         committee: Arc<Committee>,
         keys: Keys,

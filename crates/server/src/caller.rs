@@ -19,6 +19,7 @@ const POOL_SHARES: usize = 4;
 #[derive(Clone)]
 pub struct Caller {
     pub(crate) id: u64,
+    pub(crate) party: u64,
     pub(crate) account: Arc<Account>,
 }
 
@@ -33,6 +34,11 @@ impl Caller {
     /// The same for all requests with one token, or else for all requests on one connection.
     pub fn id(&self) -> u64 {
         self.id
+    }
+
+    /// The same for all requests with one token, or else for all requests from one address.
+    pub fn party(&self) -> u64 {
+        self.party
     }
 
     /// Reads a body of at most `bytes_max`.

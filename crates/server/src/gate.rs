@@ -32,7 +32,7 @@ impl Gate {
         // Connections are numbered from the other end.
         for ((name, client), id) in access.clients.iter().zip((0..=u64::MAX).rev()) {
             let account = Account::new(pool.clone(), client.reports_per_interval, interval);
-            let entry = (Caller { id, account }, client.reports_per_interval.is_some());
+            let entry = (Caller { id, party: id, account }, client.reports_per_interval.is_some());
             let fresh = clients.insert(client.token_sha256, entry).is_none();
             ensure!(fresh, "access.clients.{name} has the same token as another client");
         }
@@ -84,6 +84,8 @@ pub(crate) struct Addresses {
 }
 
 struct Visitor {
+    /// How many connections came before its first.
+    party: u64,
     account: Arc<Account>,
     /// Each of its connections holds a clone.
     presence: Arc<()>,
@@ -105,6 +107,7 @@ impl Addresses {
     /// The caller for a new connection, and what the connection must hold while it is open.
     pub fn enter(&mut self, address: IpAddr) -> Result<(Caller, Arc<()>), Refusal> {
         let visitor = self.visitors.entry(subscriber(address)).or_insert_with(|| Visitor {
+            party: self.connections_made,
             account: Account::new(self.pool.clone(), self.quota, self.interval),
             presence: Arc::default(),
             seen: Instant::now(),
@@ -114,7 +117,9 @@ impl Addresses {
         }
         visitor.seen = Instant::now();
         self.connections_made += 1;
-        Ok((Caller { id: self.connections_made, account: visitor.account.clone() }, visitor.presence.clone()))
+        let caller =
+            Caller { id: self.connections_made, party: visitor.party, account: visitor.account.clone() };
+        Ok((caller, visitor.presence.clone()))
     }
 
     /// Forgets the addresses that have been away for long enough to have their whole quota back.

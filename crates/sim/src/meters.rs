@@ -55,7 +55,7 @@ pub(crate) fn start(
         let names: Vec<_> =
             reports.iter().map(|pick| (pick.meter, stock.report(*pick).report.id())).collect();
         let shipment = Arc::new(Shipment {
-            source: Source(shipments.len() as u64),
+            source: Source { party: shipments.len() as u64, queue: 0 },
             interval,
             sent_ms: at_ms,
             persistent,

@@ -79,7 +79,7 @@ impl Round {
         if entries.len() <= FETCH_REPORTS_MAX && self.peers[to.index()].serving < REQUESTS_MAX {
             self.peers[to.index()].serving += 1;
             let reports = self.locate(entries.iter().filter_map(|entry| self.table.find(entry)));
-            self.errands.push_back(Task::Serve { to, request, reports });
+            self.services.push_back(Task::Serve { to, request, reports });
         }
     }
 

@@ -47,8 +47,8 @@ pub struct Round {
     agenda: Agenda,
     /// How many candidates are `due`.
     due: usize,
-    /// Whether the door has the next free core, if it and the agenda both have work.
-    door_is_next: bool,
+    /// Counts jobs, so that the door, the agenda and peers' requests can take turns.
+    turn: u8,
     /// Judgements for the next batch of this operator's lane.
     passes: Vec<Entry>,
     fails: Vec<Entry>,
@@ -58,8 +58,10 @@ pub struct Round {
     lanes: Lanes,
     /// By operator. This operator's own is unused.
     peers: Vec<syncing::Counterpart>,
-    /// Jobs for peers, and for what they sent.
+    /// Short jobs that go before all others.
     errands: VecDeque<Task>,
+    /// Peers' requests for reports, which liars can make without end.
+    services: VecDeque<Task>,
     /// False from a restart until enough peers have confirmed that the disk has forgotten nothing.
     recovered: bool,
     next_status: UnixMs,
@@ -101,13 +103,14 @@ impl Round {
             next_chunk: 0,
             agenda: Agenda::new(threshold, me, interval),
             due: 0,
-            door_is_next: true,
+            turn: 0,
             passes: Vec::new(),
             fails: Vec::new(),
             sums: vec![Sum::default(); seat.roll.districts().len()],
             lanes: Lanes::new(threshold, meters),
             peers: threshold.operators().map(|_| syncing::Counterpart::default()).collect(),
             errands: VecDeque::new(),
+            services: VecDeque::new(),
             recovered: !restarted,
             next_status: 0,
             settled_at: None,
@@ -169,14 +172,15 @@ impl Round {
     /// The most useful work for a free core. Ask only when one is free: reports wait here, in the right order.
     pub fn poll_job(&mut self, now: UnixMs) -> Option<Job> {
         self.set_clock(now);
-        self.door_is_next = !self.door_is_next;
+        self.turn = (self.turn + 1) % 5;
+        let task = self.errands.pop_front().or_else(|| self.next_weighing());
         // Taking turns keeps a flood from starving the judging, and a backlog from overflowing the door.
-        let task = self.errands.pop_front().or_else(|| self.next_weighing()).or_else(|| {
-            match self.door_is_next {
-                true => self.next_admission().or_else(|| self.next_judging()),
-                false => self.next_judging().or_else(|| self.next_admission()),
-            }
-        })?;
+        let task =
+            task.or_else(|| self.services.pop_front_if(|_| self.turn == 0)).or_else(|| match self.turn % 2 {
+                0 => self.next_admission().or_else(|| self.next_judging()),
+                _ => self.next_judging().or_else(|| self.next_admission()),
+            });
+        let task = task.or_else(|| self.services.pop_front())?;
         let rng = ChaCha20Rng::from_rng(&mut self.rng);
         Some(Job { seat: self.seat.clone(), interval: self.scope.interval, task, rng })
     }

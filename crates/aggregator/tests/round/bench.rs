@@ -127,7 +127,9 @@ impl Bench {
             sent_ms: CLOSE_MS + self.now,
             reports: reports.iter().cloned().map(Some).collect(),
         };
-        to.iter().for_each(|&operator| self.tell(operator, Event::Upload(ticket, Source(0), upload.clone())));
+        to.iter().for_each(|&operator| {
+            self.tell(operator, Event::Upload(ticket, Source::default(), upload.clone()))
+        });
     }
 
     /// How many operators gave this verdict on a report.

@@ -2,9 +2,10 @@
 
 use crate::bench::{Bench, CUTOFF_MS};
 use gridsum_aggregator::message::Message;
-use gridsum_aggregator::{Event, Record};
+use gridsum_aggregator::{Event, Record, Source, Ticket};
 use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
+use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Hash, Operator};
 
 const LIAR: u8 = 7;
@@ -34,6 +35,20 @@ fn hand(bench: &mut Bench, to: u8, bodies: impl IntoIterator<Item = Body>) {
 fn followed(bench: &mut Bench, by: u8) -> usize {
     let is_liars = |record: &&Record| matches!(record, Record::Followed(batch) if batch.author.0 == LIAR);
     bench.node(by).ledger.iter().filter(is_liars).count()
+}
+
+#[test]
+fn requests_for_reports_cannot_take_every_core() {
+    let mut bench = bench(50);
+    let reports: Vec<_> = (0..50).map(|meter| Some(bench.report(meter, 1))).collect();
+    let (liar, round) = (bench.node(LIAR).seat.me, bench.nodes[0].round.as_mut().expect("it is up"));
+    round.handle(0, Event::Upload(Ticket(0), Source::default(), Upload { interval: 0, sent_ms: 0, reports }));
+    for now in 100..110 {
+        round.handle(now, Event::Message(liar, Message::Fetch { request: 0, entries: Vec::new() }));
+        let job = round.poll_job(now).expect("there is always a request to serve");
+        round.handle(now, Event::Done(job.run(&Default::default())));
+    }
+    assert_eq!(bench.counters(1).admitted, 50);
 }
 
 #[test]

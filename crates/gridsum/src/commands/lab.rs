@@ -1,6 +1,7 @@
 //! `gridsum lab`: the steps of a run on many machines, besides `node` and `fleet`.
 
 use crate::lab::{self, KeyArgs};
+use anyhow::Context;
 use gridsum_lab::cache::Cache;
 use gridsum_lab::flood::{Flood, Junk};
 use gridsum_lab::folder::NodeFolder;
@@ -8,6 +9,7 @@ use gridsum_lab::keys::Keys;
 use gridsum_lab::remote::{self, Host, Placement};
 use gridsum_lab::scenario::Scenario;
 use gridsum_protocol::Operator;
+use std::collections::HashSet;
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -140,7 +142,13 @@ fn flood(args: &Flooding) -> anyhow::Result<ExitCode> {
         let committee = remote::committee(&args.committee).await?;
         let threshold = committee.threshold();
         let scenario = Scenario::load(&args.scenario_dir, threshold)?;
-        let meters = scenario.meters.iter().map(|meter| (meter.id, meter.class)).collect();
+        let mut meters: Vec<_> = scenario.meters.iter().map(|meter| (meter.id, meter.class)).collect();
+        if args.junk == Junk::Signed {
+            // A meter with rows is owed its readings, as far as the checker knows.
+            let busy: HashSet<_> = scenario.rows.iter().map(|row| row.meter).collect();
+            let idle = (0..meters.len()).find(|meter| !busy.contains(meter));
+            meters.swap(0, idle.context("signed junk needs a meter with no row in readings.csv; add one")?);
+        }
         let victims = match &args.nodes[..] {
             [] => threshold.operators().collect(),
             nodes => nodes.iter().copied().map(Operator).collect(),

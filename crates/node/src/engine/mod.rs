@@ -37,7 +37,8 @@ use std::mem::discriminant;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
-/// A dead leader costs this long, and a stalling one twice as long. It allows for two syncs and a round trip.
+/// A dead leader costs this long, and a stalling one half as long again. It allows for two syncs and a round
+/// trip.
 pub const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Simplex never lengthens its timeouts. Once every leader has had a view, links are slower than they allow, so
 /// the instance is restarted with twice as long, up to this many times. The view's number says how often, so all
@@ -214,7 +215,7 @@ impl<E: Runtime> Engine<E> {
             relay: application.clone(),
             reporter: application,
             leader_timeout: timeout,
-            certification_timeout: 2 * timeout,
+            certification_timeout: timeout * 3 / 2,
             timeout_retry: LEADER_TIMEOUT,
             skip: SkipPolicy::Enabled { timeout: 3 * timeout, budget: SkipBudget::Participants },
             fetch_timeout: NZDuration!(2 * timeout),
