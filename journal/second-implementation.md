@@ -18,6 +18,7 @@ All of these are in them now.
 | That a verifier must compare the interval and district with its question | reasoning; tests replay true answers to other questions |
 | How to verify a `Handover`. The rules were written for an `Adoption`, whose chain a reader does not have | `amendments.json` |
 | That "the committee file that you trust" changes with the interval, and that one must look for a handover before believing a total | reasoning: else a retired committee's leaked keys sign today's totals |
+| Which epoch's file `/v1/committee` gives | a live handover: the current one. A pinned fingerprint then stops matching, and no request gives epoch 0's file |
 | That `/v1/epochs/{e}` exists, in the API's table | the wire format had it |
 | That a district has exactly `K` parts, and a listed report `f + 1` commitments, as steps of the audit | implied elsewhere; both are checked |
 | Whether a worker serves all totals or only its slice's | a live committee with two workers: all |
@@ -53,6 +54,9 @@ interval missing looks like any other.
 **A wrong guess in a test.** It had all seven operators damage "the first report", and expected the audit to fail. It
 passed. Operators serve reports in different orders, so each damaged another one, and the client rightly took the good
 copies from the rest. The test now sorts them first.
+
+**Tried by hand, once:** four real nodes behind TLS, a second ceremony, and an amendment that Python encoded and signed.
+A client that held only the first file read 12 intervals across the handover. The tests' handovers are in memory.
 
 **Measured** (CPU time, one run, busy machine) on a live committee with 10,000 meters, 400 districts and two workers:
 the latest 401 totals in 46 ms, and the audit of 9,976 reports in 1.5 s. At that rate two million would take five

@@ -60,7 +60,10 @@ class Client:
 
     @classmethod
     def from_url(cls, url: str, *, fingerprint: str, ca: File | None = None, timeout_s: float = 30) -> Self:
-        """Takes the committee file from any node. Get the fingerprint by another channel: all trust rests on it."""
+        """Takes the committee file from any node. Get the fingerprint by another channel: all trust rests on it.
+
+        Nodes serve only the current epoch's file, so this must be its fingerprint. A saved file outlasts epochs.
+        """
         transport = Transport(_trusting(ca, None), {}, timeout_s)
         request = Request("/v1/committee", COMMITTEE_BYTES_MAX)
         committee = transport.first([url], request, lambda body: _pinned(Committee.parse(body), fingerprint))
@@ -163,8 +166,10 @@ class Client:
 
 
 def _pinned(committee: Committee, fingerprint: str) -> Committee:
-    actual = committee.fingerprint.hex()
-    require(actual == fingerprint.lower(), f"the committee's fingerprint is {actual}, not {fingerprint}")
+    actual, epoch = committee.fingerprint.hex(), committee.terms.epoch
+    require(
+        actual == fingerprint.lower(), f"this committee of epoch {epoch} has fingerprint {actual}, not {fingerprint}"
+    )
     return committee
 
 
