@@ -14,9 +14,9 @@ use std::collections::VecDeque;
 /// Large enough that batch checks have paid off, small enough to share out between cores.
 const JOB_REPORTS: usize = 512;
 /// In a backlog, peers may take one part in this many longer than this operator before it steps in.
-const SLACK: u64 = 4;
+const SLACK: u64 = 8;
 /// A long wait says more about a pause or a partition than about anyone's pace.
-const SLACK_MS_MAX: u64 = 2_000;
+const SLACK_MS_MAX: u64 = 1_000;
 
 /// Reports, each with when it joined.
 type Queue = VecDeque<(Key, UnixMs)>;
@@ -82,6 +82,7 @@ impl Agenda {
             if !has_waited(0, tuning.linger_ms) && !has_waited(JOB_REPORTS - 1, 0) {
                 continue;
             }
+            table.prefetch(queue.iter().take(JOB_REPORTS).map(|(key, _)| key.0));
             let (first, mut keys) = (queue.front().copied(), Vec::new());
             while keys.len() < JOB_REPORTS
                 && let Some((key, _)) = queue.pop_front_if(|(_, since)| is_due(*since, 0))
@@ -128,6 +129,6 @@ impl Pace {
             return Some(since);
         }
         let &(_, done) = self.marks.get(self.marks.partition_point(|&(before, _)| before <= since))?;
-        Some(done + turn * (tuning.patience_ms + ((done - since) / SLACK).min(SLACK_MS_MAX)))
+        Some(done + ((done - since) / SLACK).min(SLACK_MS_MAX) + turn * tuning.patience_ms)
     }
 }

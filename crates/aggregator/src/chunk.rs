@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use gridsum_protocol::report::Report;
+use std::num::NonZeroU32;
 
 /// The most reports in a chunk: few enough that reading a chunk for one report is cheap.
 pub(crate) const CHUNK_REPORTS: usize = u32::BITS as usize;
@@ -35,9 +36,22 @@ impl Chunk {
     }
 }
 
-/// Where one report is.
+/// Where one report is, in four bytes that are never all zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Place {
-    pub chunk: ChunkId,
-    pub position: u8,
+pub(crate) struct Place(NonZeroU32);
+
+impl Place {
+    /// Past 2^27 chunks, which no interval has, places name the wrong reports and are found to be unreadable.
+    pub fn new(chunk: ChunkId, position: usize) -> Self {
+        let index = chunk.wrapping_mul(CHUNK_REPORTS as u32) | position as u32;
+        Self(NonZeroU32::MIN.saturating_add(index))
+    }
+
+    pub fn chunk(self) -> ChunkId {
+        (self.0.get() - 1) / CHUNK_REPORTS as u32
+    }
+
+    pub fn position(self) -> usize {
+        (self.0.get() - 1) as usize % CHUNK_REPORTS
+    }
 }

@@ -3,7 +3,8 @@
 //! Nothing is known about a report until its signature is checked, so this is where floods land. Arrivals
 //! queue in flows that take turns, and a party that sends mostly forgeries is slowed to a trickle.
 
-use crate::{Source, Ticket, Tuning};
+use crate::waiters::Sender;
+use crate::{Source, Tuning};
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
@@ -25,8 +26,7 @@ const RECORDS_MAX: usize = 16_384;
 /// A report at the door.
 #[derive(Debug)]
 pub(crate) struct Arrival {
-    pub ticket: Ticket,
-    pub position: u16,
+    pub sender: Sender,
     pub flow: Flow,
     pub slot: Slot,
     pub report: Report,

@@ -3,7 +3,7 @@
 use crate::chunk::Place;
 use crate::door::Arrival;
 use crate::table::Key;
-use crate::tally::Sum;
+use crate::tally::{Sheet, Sum};
 use crate::{Chunk, ChunkId, Seat};
 use bytes::Bytes;
 use gridsum_crypto::{Commitments, check, schnorr};
@@ -29,8 +29,8 @@ pub(crate) enum Task {
     Admit { arrivals: Vec<Arrival>, suspects: bool },
     /// Check the signatures of reports from a peer.
     Receive { from: Operator, request: u32, reports: Vec<Bytes> },
-    /// Check shares, and perhaps proofs.
-    Judge { reports: Vec<Located>, proofs: bool },
+    /// Check shares, and perhaps proofs, and add the good reports to the sheet.
+    Judge { reports: Vec<Located>, proofs: bool, sheet: Sheet },
     /// Extract shares and commitments from reports that the sums should, or should not, have.
     Weigh(Vec<Located>),
     /// Turn one meter's reports into evidence.
@@ -68,8 +68,11 @@ pub(crate) enum Outcome {
         reports: Vec<(Slot, Report)>,
         signed: Vec<bool>,
     },
-    /// A bad report has no sum.
-    Judged(Vec<(Key, Option<Sum>)>),
+    /// Whether each report is good, if it could be read.
+    Judged {
+        opinions: Vec<(Key, Option<bool>)>,
+        sheet: Sheet,
+    },
     Weighed(Vec<(Key, Option<Sum>)>),
     Exposed(Option<Evidence>),
     Served {
@@ -82,7 +85,7 @@ pub(crate) enum Outcome {
 impl Job {
     /// The chunks to read for [`Self::run`].
     pub fn chunks(&self) -> BTreeSet<ChunkId> {
-        self.task.located().iter().map(|located| located.place.chunk).collect()
+        self.task.located().iter().map(|located| located.place.chunk()).collect()
     }
 
     /// Does the work. A chunk that could not be read is simply left out: its reports will be fetched again.
@@ -106,7 +109,15 @@ impl Job {
                     authenticate(&seat, reports.iter().map(|(slot, report)| (*slot, report)), &mut rng);
                 Outcome::Received { from, request, reports, signed }
             }
-            Task::Judge { proofs, .. } => Outcome::Judged(judge(&seat, &loaded, proofs, &mut rng)),
+            Task::Judge { proofs, mut sheet, .. } => {
+                let mut opinions: Vec<_> = unreadable.iter().map(|located| (located.key, None)).collect();
+                for ((key, sum), (located, _)) in judge(&seat, &loaded, proofs, &mut rng).iter().zip(&loaded)
+                {
+                    opinions.push((*key, Some(sum.is_some())));
+                    sum.iter().for_each(|sum| sheet[seat.roll.district_of(located.entry.slot)] += sum);
+                }
+                Outcome::Judged { opinions, sheet }
+            }
             Task::Weigh(_) => Outcome::Weighed(weigh(&seat, &loaded)),
             Task::Expose(_) => {
                 let stubs =
@@ -139,7 +150,7 @@ fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<(Located,
     let (mut loaded, mut unreadable) = (Vec::with_capacity(wanted.len()), Vec::new());
     for located in wanted {
         let report =
-            chunks.get(&located.place.chunk).and_then(|chunk| chunk.report(located.place.position.into()));
+            chunks.get(&located.place.chunk()).and_then(|chunk| chunk.report(located.place.position()));
         match report.filter(|report| report.id() == located.entry.id) {
             Some(report) => loaded.push((*located, report)),
             None => unreadable.push(*located),

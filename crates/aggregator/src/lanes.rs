@@ -140,6 +140,7 @@ impl Lanes {
         if let Some(Body::Judged { passes, fails }) =
             kept.body.take_if(|body| matches!(body, Body::Judged { .. }))
         {
+            table.prefetch(passes.iter().map(|entry| entry.slot));
             let mut keys = |entries: &[_]| entries.iter().map(|entry| table.intern(entry)).collect();
             (kept.passes, kept.fails) = (keys(&passes), keys(&fails));
         }

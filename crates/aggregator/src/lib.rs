@@ -42,6 +42,7 @@ mod seat;
 mod table;
 mod tally;
 mod tuning;
+mod verdict;
 mod waiters;
 
 pub use chunk::{Chunk, ChunkId};

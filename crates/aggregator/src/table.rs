@@ -1,6 +1,7 @@
 //! All that a round knows about each report that it has heard of.
 
 use crate::chunk::Place;
+use crate::waiters::Sender;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::{Hash, OperatorSet, Threshold};
 use std::num::NonZeroU32;
@@ -11,7 +12,10 @@ use std::ops::{Index, IndexMut};
 pub(crate) struct Key(pub u32);
 
 /// A report that may come to be counted.
+///
+/// It fills one cache line. Nearly all of a round's own time goes in waiting for these to come from memory.
 #[derive(Clone, Debug, Default)]
+#[repr(align(64))]
 pub(crate) struct Candidate {
     pub id: Hash,
     pub slot: Slot,
@@ -30,10 +34,14 @@ pub(crate) struct Candidate {
     pub summed: bool,
     /// It is on the inclusion list.
     pub listed: bool,
+    /// The first sender to wait for its verdict. Any others are with the [`crate::waiters::Waiters`].
+    pub waiter: Option<Sender>,
     known: bool,
     /// The same meter's next candidate.
     next: Option<NonZeroU32>,
 }
+
+const _: () = assert!(size_of::<Candidate>() == 64);
 
 impl Candidate {
     pub fn entry(&self) -> Entry {
@@ -91,6 +99,19 @@ impl Table {
     /// One more than the highest key.
     pub fn len(&self) -> usize {
         self.firsts.len() + self.others.len()
+    }
+
+    /// Brings these meters' first candidates into the cache. In a loop this tight the misses overlap, where
+    /// the real work would take them one at a time.
+    pub fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
+        std::hint::black_box(
+            slots.filter_map(|slot| self.firsts.get(slot as usize)).filter(|first| first.known).count(),
+        );
+    }
+
+    /// Every key, some of them of no candidate yet.
+    pub fn keys(&self) -> impl Iterator<Item = Key> + use<> {
+        (0..self.len() as u32).map(Key)
     }
 
     pub fn find(&self, entry: &Entry) -> Option<Key> {

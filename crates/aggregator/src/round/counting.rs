@@ -4,7 +4,7 @@ use super::Round;
 use crate::job::Task;
 use crate::message::{DistrictTally, Message, Tally};
 use crate::table::{Candidate, Key};
-use crate::tally::Sum;
+use crate::tally::{Sheet, Sum};
 use crate::{Action, Counted, List, Peer, reach};
 use gridsum_protocol::lane::{Proposal, Slot};
 use gridsum_protocol::list::Listed;
@@ -17,6 +17,7 @@ const JOB_REPORTS: usize = 512;
 pub(super) struct Count {
     list: Arc<List>,
     amendment: Option<Hash>,
+    sums: Sheet,
     /// By district, the sum of the listed meters' class shifts.
     shifts: Vec<i64>,
     /// How many candidates are listed but not summed, or summed but not listed.
@@ -45,8 +46,8 @@ impl Round {
             let decided =
                 self.vote.decision.as_ref().and_then(|decision| self.vote.resolved(&decision.proposal));
             let Some(proposal) = decided.cloned() else { return };
-            self.draw_up_list(&proposal);
-            self.review_all();
+            let Some(sums) = self.sheets.gather() else { return };
+            self.draw_up_list(&proposal, sums);
             self.request_reports();
         }
         if self.count.as_ref().is_some_and(|count| count.mismatched == 0 && count.tally.is_none()) {
@@ -66,7 +67,7 @@ impl Round {
     }
 
     /// Lists every report with a quorum of passers in the batches that the decided seals reach.
-    fn draw_up_list(&mut self, proposal: &Proposal) {
+    fn draw_up_list(&mut self, proposal: &Proposal, sums: Sheet) {
         let passers =
             self.lanes.passers(proposal.seals.iter().flat_map(reach::heads).copied(), &mut self.table);
         let seat = self.seat.clone();
@@ -85,8 +86,10 @@ impl Round {
             shifts.push(shift);
         }
         let (list, amendment) = (Arc::new(list), proposal.amendment);
-        self.count = Some(Count { list, amendment, shifts, mismatched: 0, queue: Vec::new(), tally: None });
+        self.count =
+            Some(Count { list, amendment, sums, shifts, mismatched: 0, queue: Vec::new(), tally: None });
         self.find_mismatches();
+        self.review_due = true;
     }
 
     /// Only more than `f` faults can give a meter two such reports. Even then, everyone picks the same.
@@ -97,7 +100,7 @@ impl Round {
     }
 
     fn find_mismatches(&mut self) {
-        let keys = (0..self.table.len() as u32).map(Key);
+        let keys = self.table.keys();
         let mismatched: Vec<_> =
             keys.filter(|&key| self.table[key].listed != self.table[key].summed).collect();
         if let Some(&stuck) = mismatched.iter().find(|&&key| self.is_stuck(key)) {
@@ -118,8 +121,8 @@ impl Round {
     /// Starts the sums afresh if they cannot be corrected.
     pub(super) fn recount_if_stuck(&mut self, key: Key) {
         if self.is_stuck(key) {
-            self.sums.fill(Sum::default());
-            (0..self.table.len() as u32).for_each(|key| self.table[Key(key)].summed = false);
+            self.count.iter_mut().for_each(|count| count.sums.fill(Sum::default()));
+            self.table.keys().for_each(|key| self.table[key].summed = false);
             self.find_mismatches();
         }
     }
@@ -136,7 +139,7 @@ impl Round {
         for (key, weight) in weights {
             let candidate = &mut self.table[key];
             let Some(weight) = weight.filter(|_| candidate.listed != candidate.summed) else { continue };
-            let sum = &mut self.sums[self.seat.roll.district_of(candidate.slot)];
+            let sum = &mut count.sums[self.seat.roll.district_of(candidate.slot)];
             if candidate.listed {
                 *sum += &weight;
             } else {
@@ -150,7 +153,7 @@ impl Round {
 
     fn complete_tally(&mut self) {
         let Some(count) = &mut self.count else { return };
-        let districts = count.list.districts().iter().zip(&count.shifts).zip(&self.sums);
+        let districts = count.list.districts().iter().zip(&count.shifts).zip(&count.sums);
         let district = |(((part, _), shift), sum): ((&(_, _), &i64), &Sum)| DistrictTally {
             part: *part,
             shift: *shift,
@@ -164,9 +167,9 @@ impl Round {
         count.tally = Some((tally, 0));
 
         let mut listed = vec![0; self.next_chunk as usize];
-        let candidates = (0..self.table.len() as u32).map(|key| &self.table[Key(key)]);
+        let candidates = self.table.keys().map(|key| &self.table[key]);
         for place in candidates.filter(|candidate| candidate.listed).filter_map(|candidate| candidate.place) {
-            listed[place.chunk as usize] |= 1 << place.position;
+            listed[place.chunk() as usize] |= 1 << place.position();
         }
         self.actions.push_back(Action::Counted(Counted { list: count.list.clone(), listed }));
     }

@@ -94,9 +94,6 @@ impl Round {
         // It may have been fetched anew since the job was made; then only the job needs doing again.
         let current = candidate.place.filter(|current| *current != place);
         candidate.place = current;
-        if candidate.judgement == Judgement::Pending {
-            candidate.judgement = Judgement::None;
-        }
         if let Some(current) = current {
             return self.hold(key, current, false);
         }

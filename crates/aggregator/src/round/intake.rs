@@ -5,8 +5,10 @@ use crate::chunk::{CHUNK_REPORTS, Place};
 use crate::door::Arrival;
 use crate::job::Task;
 use crate::table::Key;
+use crate::verdict::Stage;
+use crate::waiters::Sender;
 use crate::{Action, Chunk, ChunkId, Record, Source, Ticket};
-use gridsum_protocol::answer::{Answer, Notice, Verdict};
+use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::upload::Upload;
@@ -17,22 +19,22 @@ impl Round {
         let interval = self.scope.interval;
         let on_time =
             !self.door.is_shut() && upload.sent_ms <= self.seat.committee.schedule().cutoff(interval);
-        for (report, position) in upload.reports.into_iter().zip(0..=u16::MAX) {
-            let screened = report
-                .ok_or(Notice::Malformed)
-                .and_then(|report| Ok((self.seat.screen(interval, report.header())?, report)));
-            let (slot, report) = match screened {
-                Ok(screened) => screened,
-                Err(notice) => {
-                    self.waiters.answer(ticket, position, Answer::Notice(notice));
-                    continue;
-                }
+        let screen = |report: &Option<Report>| {
+            self.seat.screen(interval, report.as_ref().ok_or(Notice::Malformed)?.header())
+        };
+        let slots: Vec<_> = upload.reports.iter().map(screen).collect();
+        self.table.prefetch(slots.iter().flatten().copied());
+        for ((report, slot), position) in upload.reports.into_iter().zip(slots).zip(0..=u16::MAX) {
+            let sender = Sender::new(ticket, position);
+            let (Some(report), Ok(slot)) = (report, slot) else {
+                self.waiters.answer(sender, Answer::Notice(slot.err().unwrap_or(Notice::Malformed)));
+                continue;
             };
-            let arrival = Arrival { ticket, position, flow: self.door.flow(source, slot), slot, report };
+            let arrival = Arrival { sender, flow: self.door.flow(source, slot), slot, report };
             if !on_time || !self.has_use_for(&arrival.entry()) {
                 self.answer_or_wait(&arrival);
             } else if !self.door.push(self.now, arrival) {
-                self.waiters.answer(ticket, position, Answer::Notice(Notice::Busy));
+                self.waiters.answer(sender, Answer::Notice(Notice::Busy));
             }
         }
     }
@@ -44,6 +46,7 @@ impl Round {
 
     pub(super) fn admit(&mut self, arrivals: Vec<Arrival>, signed: &[bool], suspects: bool) {
         self.door.release(arrivals.len(), suspects);
+        self.table.prefetch(arrivals.iter().map(|arrival| arrival.slot));
         let mut fresh = Vec::with_capacity(arrivals.len());
         let mut meters = BTreeSet::new();
         for (arrival, &signed) in arrivals.into_iter().zip(signed) {
@@ -56,11 +59,12 @@ impl Round {
             if !meters.insert(arrival.slot) && self.has_use_for(&arrival.entry()) {
                 self.spool(std::mem::take(&mut fresh), true);
             }
+            let key = self.has_use_for(&arrival.entry()).then(|| self.table.intern(&arrival.entry()));
             self.answer_or_wait(&arrival);
-            if self.has_use_for(&arrival.entry()) {
+            if let Some(key) = key {
                 self.counters.admitted += 1;
                 self.door.note_fresh();
-                fresh.push((self.table.intern(&arrival.entry()), arrival.report));
+                fresh.push((key, arrival.report));
             }
         }
         self.spool(fresh, true);
@@ -78,7 +82,7 @@ impl Round {
             let entries = reports.iter().map(|(key, _)| self.table[*key].entry()).collect();
             self.record(Record::Spooled { chunk, on_time, reports: entries });
             for ((key, _), position) in reports.iter().zip(0..) {
-                self.hold(*key, Place { chunk, position }, on_time);
+                self.hold(*key, Place::new(chunk, position), on_time);
                 self.expose_conflict(*key);
             }
         }
@@ -86,45 +90,34 @@ impl Round {
 
     pub(super) fn replay_chunk(&mut self, chunk: ChunkId, on_time: bool, reports: &[Entry]) {
         self.next_chunk = self.next_chunk.max(chunk.saturating_add(1));
-        for (entry, position) in reports.iter().zip(0..CHUNK_REPORTS as u8) {
+        for (entry, position) in reports.iter().zip(0..CHUNK_REPORTS) {
             if (entry.slot as usize) < self.seat.roll.len() {
                 let key = self.table.intern(entry);
-                self.hold(key, Place { chunk, position }, on_time);
+                self.hold(key, Place::new(chunk, position), on_time);
             }
         }
     }
 
     /// Answers whoever waits on this meter, if they now can be.
     pub(super) fn review(&mut self, slot: Slot) {
-        let mut waiters = std::mem::take(&mut self.waiters);
-        waiters.review(slot, |entry| self.verdict(entry));
-        self.waiters = waiters;
+        let stage = self.stage();
+        self.waiters
+            .review(slot, &mut self.table, |table, entry| stage.verdict(table, entry, self.threshold));
     }
 
     pub(super) fn review_all(&mut self) {
-        self.waiters.slots().into_iter().for_each(|slot| self.review(slot));
+        self.waiters.slots(&self.table).into_iter().for_each(|slot| self.review(slot));
     }
 
-    /// The final answer on a report, if one can be given yet. A rejection is only for what can never count.
-    fn verdict(&self, entry: &Entry) -> Option<Verdict> {
-        let candidate = self.table.find(entry).map(|key| &self.table[key]);
-        let invalid = candidate.is_some_and(|candidate| candidate.is_invalid(self.threshold));
-        let mut rivals = self.table.of(entry.slot).filter(|rival| rival.id != entry.id);
+    fn stage(&self) -> Stage {
         if self.count.is_some() {
-            return Some(match candidate {
-                Some(candidate) if candidate.listed => Verdict::Saved,
-                _ if invalid => Verdict::Invalid,
-                _ if rivals.any(|rival| rival.listed || rival.is_held()) => Verdict::Conflict,
-                _ => Verdict::Late,
-            });
-        }
-        // An ack promises that this operator's seal will reach the certificate, so none follows the seal.
-        let may_ack = !self.lanes.lane(self.me).sealed && self.vote.decision.is_none();
-        match candidate {
-            _ if !self.recovered => None,
-            Some(candidate) if candidate.is_certified(self.threshold) => may_ack.then_some(Verdict::Saved),
-            _ if invalid => Some(Verdict::Invalid),
-            _ => rivals.any(|rival| rival.is_certified(self.threshold)).then_some(Verdict::Conflict),
+            Stage::Listed
+        } else if !self.recovered {
+            Stage::Recovering
+        } else if self.lanes.lane(self.me).sealed || self.vote.decision.is_some() {
+            Stage::Sealed
+        } else {
+            Stage::Saving
         }
     }
 
@@ -138,17 +131,17 @@ impl Round {
     }
 
     fn answer_or_wait(&mut self, arrival: &Arrival) {
-        match self.verdict(&arrival.entry()) {
-            Some(verdict) => self.waiters.answer(arrival.ticket, arrival.position, Answer::Verdict(verdict)),
-            None => self.waiters.wait(arrival.ticket, arrival.position, arrival.entry()),
+        match self.stage().verdict(&self.table, &arrival.entry(), self.threshold) {
+            Some(verdict) => self.waiters.answer(arrival.sender, Answer::Verdict(verdict)),
+            None => self.waiters.wait(arrival.sender, arrival.entry(), &mut self.table),
         }
     }
 
     fn turn_away(&mut self, forgery: &Arrival) {
         self.counters.forged += 1;
-        self.waiters.answer(forgery.ticket, forgery.position, Answer::Notice(Notice::BadSignature));
+        self.waiters.answer(forgery.sender, Answer::Notice(Notice::BadSignature));
         for arrival in self.door.blame(forgery.flow, forgery.slot) {
-            self.waiters.answer(arrival.ticket, arrival.position, Answer::Notice(Notice::Busy));
+            self.waiters.answer(arrival.sender, Answer::Notice(Notice::Busy));
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::lanes::{Lane, Lanes};
 use crate::message::Message;
 use crate::opening::Opening;
 use crate::table::Table;
-use crate::tally::Sum;
+use crate::tally::Sheets;
 use crate::waiters::Waiters;
 use crate::{Action, ChunkId, Counters, Done, Event, Job, Peer, Phase, Progress, Record, Seat, Tuning};
 use gridsum_protocol::lane::{Entry, Scope};
@@ -42,6 +42,8 @@ pub struct Round {
 
     door: Door,
     waiters: Waiters,
+    /// Every waiter is to be looked at again. That is left to the next tick, as the totals come first.
+    review_due: bool,
     table: Table,
     next_chunk: ChunkId,
     agenda: Agenda,
@@ -53,7 +55,7 @@ pub struct Round {
     passes: Vec<Entry>,
     fails: Vec<Entry>,
     /// Running sums by district, so that the work after the decision follows the stragglers.
-    sums: Vec<Sum>,
+    sheets: Sheets,
 
     lanes: Lanes,
     /// By operator. This operator's own is unused.
@@ -99,6 +101,7 @@ impl Round {
             counters: Counters::default(),
             door: Door::default(),
             waiters: Waiters::default(),
+            review_due: false,
             table: Table::new(meters),
             next_chunk: 0,
             agenda: Agenda::new(threshold, me, interval),
@@ -106,7 +109,7 @@ impl Round {
             turn: 0,
             passes: Vec::new(),
             fails: Vec::new(),
-            sums: vec![Sum::default(); seat.roll.districts().len()],
+            sheets: Sheets::new(seat.roll.districts().len()),
             lanes: Lanes::new(threshold, meters),
             peers: threshold.operators().map(|_| syncing::Counterpart::default()).collect(),
             errands: VecDeque::new(),
@@ -227,6 +230,9 @@ impl Round {
         self.watch_door();
         self.request_reports();
         self.send_status();
+        if std::mem::take(&mut self.review_due) {
+            self.review_all();
+        }
         for (ticket, answers) in self.waiters.take_answers() {
             self.actions.push_back(Action::Answer(ticket, answers));
         }
@@ -265,17 +271,20 @@ impl Round {
     }
 
     fn finish(&mut self, Done { outcome, unreadable }: Done) {
-        unreadable.iter().for_each(|located| self.lose(located));
         match outcome {
             Outcome::Admitted { arrivals, signed, suspects } => self.admit(arrivals, &signed, suspects),
             Outcome::Received { from, request, reports, signed } => {
                 self.take_fetched(from, request, reports, &signed)
             }
-            Outcome::Judged(judgements) => self.take_judgements(judgements),
+            Outcome::Judged { opinions, sheet } => {
+                self.sheets.take_back(sheet);
+                self.take_judgements(opinions);
+            }
             Outcome::Weighed(weights) => self.correct_sums(weights),
             Outcome::Exposed(evidence) => self.actions.extend(evidence.map(Action::Accuse)),
             Outcome::Served { to, request, reports } => self.send_reports(to, request, reports),
         }
+        unreadable.iter().for_each(|located| self.lose(located));
     }
 
     fn record(&mut self, record: Record) {

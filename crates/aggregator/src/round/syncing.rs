@@ -57,7 +57,7 @@ impl Round {
         self.pull(from);
         if !self.recovered && self.confirmers().len() >= self.threshold.quorum() {
             self.recovered = true;
-            self.review_all();
+            self.review_due = true;
         }
     }
 

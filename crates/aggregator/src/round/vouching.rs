@@ -6,7 +6,6 @@ use crate::chunk::Place;
 use crate::job::{Located, Task};
 use crate::message::Message;
 use crate::table::{Judgement, Key};
-use crate::tally::Sum;
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head, Slot};
 
@@ -42,12 +41,12 @@ impl Round {
     }
 
     pub(super) fn next_judging(&mut self) -> Option<Task> {
-        if !self.recovered || self.count.is_some() {
+        if !self.recovered || self.vote.decision.is_some() {
             return None;
         }
         let (keys, proofs) = self.agenda.take(self.now, &mut self.table, &self.tuning)?;
         self.counters.proofs_checked += if proofs { keys.len() as u64 } else { 0 };
-        Some(Task::Judge { reports: self.locate(keys), proofs })
+        Some(Task::Judge { reports: self.locate(keys), proofs, sheet: self.sheets.lend() })
     }
 
     /// Where those of these candidates are that are held.
@@ -57,24 +56,20 @@ impl Round {
         keys.into_iter().filter_map(located).collect()
     }
 
-    pub(super) fn take_judgements(&mut self, judgements: Vec<(Key, Option<Sum>)>) {
-        if self.count.is_some() {
-            return;
-        }
-        for (key, sum) in judgements {
-            if self.table[key].judgement != Judgement::Pending {
-                continue;
-            }
+    pub(super) fn take_judgements(&mut self, opinions: Vec<(Key, Option<bool>)>) {
+        self.table.prefetch(opinions.iter().map(|(key, _)| key.0));
+        for (key, good) in opinions {
             let slot = self.table[key].slot;
-            match sum {
-                Some(_) if self.table.has_passed(slot) => self.table[key].judgement = Judgement::None,
-                Some(sum) => {
+            self.table[key].judgement = Judgement::None;
+            self.table[key].summed = good == Some(true);
+            match good {
+                None => {}
+                Some(true) if self.table.has_passed(slot) => {}
+                Some(true) => {
                     self.choose(key);
                     self.passes.push(self.table[key].entry());
-                    self.sums[self.seat.roll.district_of(slot)] += &sum;
-                    self.table[key].summed = true;
                 }
-                None => {
+                Some(false) => {
                     self.counters.invalid += 1;
                     self.table[key].judgement = Judgement::Bad;
                     self.excuse(key);

@@ -130,8 +130,8 @@ impl<E: Runtime> Reply<E> {
                 frames.push(Frame { group, members, body });
             }
         }
-        // In a backlog a group's answers come far apart, and a tenth more waiting saves most signatures.
-        let linger = LINGER.max(now.duration_since(self.began).unwrap_or_default() / 10);
+        // In a backlog a group's answers come far apart, and a fifth more waiting saves most signatures.
+        let linger = LINGER.max(now.duration_since(self.began).unwrap_or_default() / 5);
         let waiting = self.groups.iter().any(|group| !group.unsent.is_empty());
         self.flush_at = waiting.then(|| self.flush_at.unwrap_or(now + linger));
         frames
