@@ -1,7 +1,7 @@
 //! The door: reports waiting to have their signatures checked, and the rule for when no more may join them.
 //!
 //! Nothing is known about a report until its signature is checked, so this is where floods land. Arrivals
-//! queue in flows that take turns, and a party that sends mostly forgeries is slowed to a trickle.
+//! queue in flows that take turns, and a party that pours in forgeries is slowed to a trickle.
 
 use crate::waiters::Sender;
 use crate::{Source, Tuning};
@@ -14,14 +14,21 @@ use std::collections::{BTreeMap, VecDeque};
 const JOB_REPORTS: usize = 2048;
 /// How many one flow gives to a job before the next has its turn.
 const TURN_REPORTS: usize = 256;
-/// Some 400 MB. Past this, senders are told to try again.
-const DOOR_REPORTS_MAX: usize = 400_000;
-const FLOW_REPORTS_MAX: usize = DOOR_REPORTS_MAX / 4;
+/// With this many waiting, the node stops reading uploads. Senders are slowed and not refused, since a meter
+/// that dies after sending cannot try again.
+const CROWD_REPORTS: usize = 32_768;
+/// Only a caller that ignores the crowd gets this far, and is told to try again.
+const DOOR_REPORTS_MAX: usize = 4 * CROWD_REPORTS;
 /// Finding forgeries costs several times as much as checking good reports, so suspects get small jobs.
 const SUSPECT_JOB_REPORTS: usize = 128;
-const SUSPECT_REPORTS_MAX: usize = 8 * SUSPECT_JOB_REPORTS;
+const SUSPECT_REPORTS_MAX: usize = 32 * SUSPECT_JOB_REPORTS;
+/// A forgery puts its party this far in debt. Time pays it off, so 10,000 a second are simply put up with:
+/// a gateway cannot tell forgeries from readings, and must not be held to account for a few.
+const FORGERY_US: u64 = 100;
+/// A party is a suspect while it owes more than this.
+const DEBT_US_MAX: u64 = 500_000;
 /// How many parties' forgeries are remembered.
-const RECORDS_MAX: usize = 16_384;
+const DEBTS_MAX: usize = 16_384;
 
 /// A report at the door.
 #[derive(Debug)]
@@ -56,14 +63,14 @@ struct Account {
 pub(crate) struct Door {
     trusted: Line,
     suspect: Line,
-    records: BTreeMap<Account, Record>,
+    /// When each account will have paid for its forgeries, in microseconds.
+    debts: BTreeMap<Account, u64>,
     /// By slot: whether someone has forged a report in this meter's name.
     impersonated: Vec<bool>,
     /// Arrivals in jobs.
     checking: usize,
     checking_suspects: bool,
-    /// How long after the cutoff the current stretch ends, and how many new reports it has brought.
-    stretch: Option<(u64, usize)>,
+    stretch: Option<Stretch>,
     shut: bool,
 }
 
@@ -75,11 +82,11 @@ impl Door {
 
     /// Queues an arrival. Returns false if there is no room.
     pub fn push(&mut self, now: UnixMs, arrival: Arrival) -> bool {
-        if self.is_suspect(arrival.flow) {
+        if self.is_suspect(now, arrival.flow) {
             let flow = Flow { queue: 0, ..arrival.flow };
-            self.suspect.push(now, Arrival { flow, ..arrival }, SUSPECT_REPORTS_MAX, 8 * SUSPECT_REPORTS_MAX)
+            self.suspect.push(now, Arrival { flow, ..arrival }, SUSPECT_REPORTS_MAX, 4 * SUSPECT_REPORTS_MAX)
         } else {
-            self.trusted.push(now, arrival, FLOW_REPORTS_MAX, DOOR_REPORTS_MAX)
+            self.trusted.push(now, arrival, DOOR_REPORTS_MAX, DOOR_REPORTS_MAX)
         }
     }
 
@@ -104,45 +111,55 @@ impl Door {
         self.checking_suspects &= !suspects;
     }
 
-    /// Notes a good signature.
-    pub fn credit(&mut self, flow: Flow) {
-        if let Some(record) = self.records.get_mut(&flow.account) {
-            record.signed += 1;
-        }
-    }
-
-    /// Notes a forgery. If that makes a suspect, returns all that the suspect had queued, to be turned away.
-    pub fn blame(&mut self, flow: Flow, slot: Slot) -> Vec<Arrival> {
+    /// Notes a forgery. If that makes a suspect, returns all that the suspect had queued, to queue again as one.
+    pub fn blame(&mut self, now: UnixMs, flow: Flow, slot: Slot) -> Vec<Arrival> {
         if self.impersonated.len() <= slot as usize {
             self.impersonated.resize(slot as usize + 1, false);
         }
         self.impersonated[slot as usize] = true;
-        if self.records.len() >= RECORDS_MAX {
-            self.records.pop_first();
+        if self.debts.len() >= DEBTS_MAX {
+            self.debts.pop_first();
         }
-        self.records.entry(flow.account).or_default().forged += 1;
-        if self.is_suspect(flow) { self.trusted.remove(flow.account) } else { Vec::new() }
+        let paid_us = self.debts.entry(flow.account).or_default();
+        *paid_us = (*paid_us).max(now * 1000) + FORGERY_US;
+        if self.is_suspect(now, flow) { self.trusted.remove(flow.account) } else { Vec::new() }
     }
 
-    /// Notes a signed report that this worker had not seen.
-    pub fn note_fresh(&mut self) {
-        if let Some((_, fresh)) = &mut self.stretch {
-            *fresh += 1;
+    /// Notes a signed report that this worker had not seen. It pays for several forgeries.
+    pub fn note_fresh(&mut self, flow: Flow) {
+        if let Some(paid_us) = self.debts.get_mut(&flow.account) {
+            *paid_us = paid_us.saturating_sub(8 * FORGERY_US);
+        }
+        if let Some(stretch) = &mut self.stretch {
+            stretch.fresh += 1;
+        }
+    }
+
+    /// Notes that uploads are being kept waiting, so that their absence is no lull.
+    pub fn note_queue(&mut self) {
+        if let Some(stretch) = &mut self.stretch {
+            stretch.queued = true;
         }
     }
 
     /// Shuts the door at the first lull after the cutoff.
     ///
     /// Reports sent just before the cutoff are still on their way at it, and for seconds if links are full.
-    /// Only new, signed reports hold the door, and it takes many, so neither junk nor a few meters can.
-    /// A large backlog holds it too, at no cost: the lane could not end yet anyway.
-    pub fn watch(&mut self, overtime_ms: u64, meters: usize, backlog: usize, tuning: &Tuning) {
-        let (ends, fresh) = *self.stretch.get_or_insert((overtime_ms + tuning.lull_ms, 0));
-        if overtime_ms >= ends {
-            self.shut |= fresh < (meters / 2000).max(16) && backlog < 4 * JOB_REPORTS;
-            self.stretch = Some((overtime_ms + tuning.lull_ms, 0));
+    /// Only new, signed reports hold the door, and it takes many, so neither a trickle of junk nor a few meters
+    /// can. A large backlog holds it too, at no cost: the lane could not end yet anyway.
+    pub fn watch(&mut self, overtime_ms: u64, meters: usize, due: usize, tuning: &Tuning) {
+        let next = Stretch { ends_ms: overtime_ms + tuning.lull_ms, fresh: 0, queued: false };
+        let Stretch { ends_ms, fresh, queued } = *self.stretch.get_or_insert(next);
+        if overtime_ms >= ends_ms {
+            let idle = !queued && self.trusted.len + self.checking + due < JOB_REPORTS;
+            self.shut |= idle && fresh < (meters / 2000).max(16);
+            self.stretch = Some(next);
         }
         self.shut |= overtime_ms >= tuning.overtime_ms;
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.trusted.len >= CROWD_REPORTS
     }
 
     pub fn shut(&mut self) {
@@ -158,18 +175,18 @@ impl Door {
         self.trusted.len + self.suspect.len + self.checking
     }
 
-    fn is_suspect(&self, flow: Flow) -> bool {
-        self.records
-            .get(&flow.account)
-            .is_some_and(|record| record.forged >= 64 && record.forged > record.signed)
+    fn is_suspect(&self, now: UnixMs, flow: Flow) -> bool {
+        self.debts.get(&flow.account).is_some_and(|&paid_us| paid_us > now * 1000 + DEBT_US_MAX)
     }
 }
 
-/// An account's signatures since its first forgery.
-#[derive(Default)]
-struct Record {
-    signed: u64,
-    forged: u64,
+/// A short time after the cutoff, in which the door looks for a lull.
+#[derive(Clone, Copy)]
+struct Stretch {
+    /// Counted from the cutoff.
+    ends_ms: u64,
+    fresh: usize,
+    queued: bool,
 }
 
 /// Flows that take turns.

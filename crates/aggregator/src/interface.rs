@@ -19,6 +19,8 @@ pub enum Event {
     Tick,
     /// Reports have arrived. Each is answered at most once, under the ticket.
     Upload(Ticket, Source, Upload),
+    /// Uploads have arrived that are being kept waiting, and may be on time.
+    Queue,
     /// A peer has sent a message over an authenticated link.
     Message(Peer, Message),
     /// A job has finished.

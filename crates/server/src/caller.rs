@@ -9,11 +9,14 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// About what an open request costs before it has any body.
 const REQUEST_BYTES: usize = 2048;
 /// One caller's unfinished uploads may fill one part in this many of a pool.
 const POOL_SHARES: usize = 4;
+/// Uploads that have arrived may fill one part in this many, before reading pauses.
+const QUEUE_SHARES: usize = 12;
 
 /// Whoever sent a request. The server adds it to the request's extensions.
 #[derive(Clone)]
@@ -28,6 +31,7 @@ pub struct Received<'a> {
     /// The body, in a buffer of its own size.
     pub bytes: Bytes,
     _claim: Claim<'a>,
+    _place: Option<SemaphorePermit<'a>>,
 }
 
 impl Caller {
@@ -88,6 +92,7 @@ impl Account {
         let mut bytes = Vec::new();
         let mut body = body.into_data_stream();
         while let Some(piece) = body.next().await {
+            self.pool.wait_for_queue().await;
             let piece = piece.map_err(|_| Refusal::CutOff)?;
             if bytes.len() + piece.len() > bytes_max {
                 return Err(Refusal::TooLong);
@@ -96,13 +101,18 @@ impl Account {
             shared.grow(piece.len())?;
             bytes.extend_from_slice(&piece);
         }
-        Ok(Received { bytes: bytes.into_boxed_slice().into(), _claim: shared })
+        drop(own);
+        let place = self.pool.queue.acquire_many(bytes.len().min(self.pool.queue_bytes) as u32).await.ok();
+        Ok(Received { bytes: bytes.into_boxed_slice().into(), _claim: shared, _place: place })
     }
 }
 
 /// The memory that a class of callers shares.
 pub(crate) struct Pool {
     room: Room,
+    /// Places for uploads that have arrived and wait to be taken, by the byte.
+    queue: Semaphore,
+    queue_bytes: usize,
     patience: Duration,
     counts: Arc<Counts>,
 }
@@ -110,7 +120,17 @@ pub(crate) struct Pool {
 impl Pool {
     pub fn new(limits: &Limits, counts: Arc<Counts>) -> Arc<Self> {
         let room = Room::new((limits.upload_memory_mib.get() as usize).saturating_mul(1 << 20));
-        Arc::new(Self { room, patience: Duration::from_secs(limits.upload_s.get().into()), counts })
+        let (queue_bytes, patience) =
+            (room.size / QUEUE_SHARES, Duration::from_secs(limits.upload_s.get().into()));
+        Arc::new(Self { room, queue: Semaphore::new(queue_bytes), queue_bytes, patience, counts })
+    }
+
+    /// While the queue is full nothing more is read, so senders slow down and none has to be refused.
+    /// Only whole uploads are in it, and they leave by themselves, so nobody can keep it full by stalling.
+    async fn wait_for_queue(&self) {
+        if self.queue.available_permits() == 0 {
+            drop(self.queue.acquire().await);
+        }
     }
 }
 

@@ -7,18 +7,19 @@ use gridsum_protocol::lane::Body;
 impl Round {
     pub(super) fn watch_door(&mut self) {
         let cutoff = self.seat.committee.schedule().cutoff(self.scope.interval);
-        if let Some(overtime_ms) = self.wall.and_then(|wall| wall.checked_sub(cutoff)) {
+        // Among `2f` ended lanes some are honest, so the cutoff has passed whatever this clock says.
+        if self.lanes.those(Lane::has_ended).len() >= 2 * self.threshold.faults() {
+            self.others_ended_at.get_or_insert(self.now);
+        }
+        let by_clock = self.wall.and_then(|wall| wall.checked_sub(cutoff));
+        if let Some(overtime_ms) = by_clock.max(self.others_ended_at.map(|since| self.now - since)) {
             self.door.watch(overtime_ms, self.seat.roll.len(), self.due, &self.tuning);
         }
     }
 
     pub(super) fn advance_close(&mut self) {
         let ended = self.lanes.those(Lane::has_ended);
-        // Among `2f` ended lanes some are honest, so the cutoff has passed whatever this clock says.
-        if ended.contains(self.me)
-            || ended.len() >= 2 * self.threshold.faults()
-            || self.vote.decision.is_some()
-        {
+        if ended.contains(self.me) || self.vote.decision.is_some() {
             self.door.shut();
         }
         if !self.door.is_shut() || !self.recovered || self.vote.decision.is_some() {

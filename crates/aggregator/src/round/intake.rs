@@ -33,9 +33,16 @@ impl Round {
             let arrival = Arrival { sender, flow: self.door.flow(source, slot), slot, report };
             if !on_time || !self.has_use_for(&arrival.entry()) {
                 self.answer_or_wait(&arrival);
-            } else if !self.door.push(self.now, arrival) {
-                self.waiters.answer(sender, Answer::Notice(Notice::Busy));
+            } else {
+                self.queue(arrival);
             }
+        }
+    }
+
+    fn queue(&mut self, arrival: Arrival) {
+        let sender = arrival.sender;
+        if !self.door.push(self.now, arrival) {
+            self.waiters.answer(sender, Answer::Notice(Notice::Busy));
         }
     }
 
@@ -48,13 +55,12 @@ impl Round {
         self.door.release(arrivals.len(), suspects);
         self.table.prefetch(arrivals.iter().map(|arrival| arrival.slot));
         let mut fresh = Vec::with_capacity(arrivals.len());
-        let mut meters = BTreeSet::new();
+        let (mut meters, taken, admitted) = (BTreeSet::new(), arrivals.len() as u64, self.counters.admitted);
         for (arrival, &signed) in arrivals.into_iter().zip(signed) {
             if !signed {
                 self.turn_away(&arrival);
                 continue;
             }
-            self.door.credit(arrival.flow);
             // A meter's second report in one job must see that its first is held.
             if !meters.insert(arrival.slot) && self.has_use_for(&arrival.entry()) {
                 self.spool(std::mem::take(&mut fresh), true);
@@ -63,11 +69,12 @@ impl Round {
             self.answer_or_wait(&arrival);
             if let Some(key) = key {
                 self.counters.admitted += 1;
-                self.door.note_fresh();
+                self.door.note_fresh(arrival.flow);
                 fresh.push((key, arrival.report));
             }
         }
         self.spool(fresh, true);
+        self.door_yields = 2 * (self.counters.admitted - admitted) < taken;
     }
 
     /// Writes signed reports to disk, and puts them on the agenda.
@@ -140,8 +147,8 @@ impl Round {
     fn turn_away(&mut self, forgery: &Arrival) {
         self.counters.forged += 1;
         self.waiters.answer(forgery.sender, Answer::Notice(Notice::BadSignature));
-        for arrival in self.door.blame(forgery.flow, forgery.slot) {
-            self.waiters.answer(arrival.sender, Answer::Notice(Notice::Busy));
+        for arrival in self.door.blame(self.now, forgery.flow, forgery.slot) {
+            self.queue(arrival);
         }
     }
 }

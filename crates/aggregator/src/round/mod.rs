@@ -49,8 +49,10 @@ pub struct Round {
     agenda: Agenda,
     /// How many candidates are `due`.
     due: usize,
-    /// Counts jobs, so that the door, the agenda and peers' requests can take turns.
+    /// Counts jobs, so that peers' requests get one in five.
     turn: u8,
+    /// Whether the door has had its turn with a core, and wasted it on reports that were no use.
+    door_yields: bool,
     /// Judgements for the next batch of this operator's lane.
     passes: Vec<Entry>,
     fails: Vec<Entry>,
@@ -68,6 +70,8 @@ pub struct Round {
     recovered: bool,
     next_status: UnixMs,
 
+    /// When enough other lanes had ended to show that the cutoff has passed.
+    others_ended_at: Option<UnixMs>,
     /// When a quorum of lanes was first found settled.
     settled_at: Option<UnixMs>,
     vote: deciding::Vote,
@@ -107,6 +111,7 @@ impl Round {
             agenda: Agenda::new(threshold, me, interval),
             due: 0,
             turn: 0,
+            door_yields: false,
             passes: Vec::new(),
             fails: Vec::new(),
             sheets: Sheets::new(seat.roll.districts().len()),
@@ -116,6 +121,7 @@ impl Round {
             services: VecDeque::new(),
             recovered: !restarted,
             next_status: 0,
+            others_ended_at: None,
             settled_at: None,
             vote: deciding::Vote::default(),
             count: None,
@@ -149,6 +155,7 @@ impl Round {
         match event {
             // An upload changes nothing until its signatures are checked, and there may be millions.
             Event::Upload(ticket, source, upload) => return self.receive_upload(ticket, source, upload),
+            Event::Queue => return self.door.note_queue(),
             Event::Tick => self.tick(),
             Event::Message(from, message) => self.receive(from, message),
             Event::Done(done) => self.finish(done),
@@ -167,6 +174,11 @@ impl Round {
         }
     }
 
+    /// Whether uploads should be left unread for now.
+    pub fn is_crowded(&self) -> bool {
+        self.door.is_crowded()
+    }
+
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
@@ -176,14 +188,14 @@ impl Round {
     pub fn poll_job(&mut self, now: UnixMs) -> Option<Job> {
         self.set_clock(now);
         self.turn = (self.turn + 1) % 5;
-        let task = self.errands.pop_front().or_else(|| self.next_weighing());
-        // Taking turns keeps a flood from starving the judging, and a backlog from overflowing the door.
-        let task =
-            task.or_else(|| self.services.pop_front_if(|_| self.turn == 0)).or_else(|| match self.turn % 2 {
-                0 => self.next_admission().or_else(|| self.next_judging()),
-                _ => self.next_judging().or_else(|| self.next_admission()),
-            });
-        let task = task.or_else(|| self.services.pop_front())?;
+        let task = (self.errands.pop_front())
+            .or_else(|| self.next_weighing())
+            .or_else(|| self.services.pop_front_if(|_| self.turn == 0))
+            // The door comes before judging, since what is on disk can wait. A flood gets every other job.
+            .or_else(|| std::mem::take(&mut self.door_yields).then(|| self.next_judging())?)
+            .or_else(|| self.next_admission())
+            .or_else(|| self.next_judging())
+            .or_else(|| self.services.pop_front())?;
         let rng = ChaCha20Rng::from_rng(&mut self.rng);
         Some(Job { seat: self.seat.clone(), interval: self.scope.interval, task, rng })
     }

@@ -11,7 +11,7 @@ use gridsum_protocol::{Operator, OperatorSet, UnixMs};
 
 /// How far a lane is followed beyond what peers have reported: each is seconds of an honest lane's growth.
 const LEAD_BATCHES_MAX: u32 = 128;
-const LEAD_ENTRIES_MAX: u32 = 1 << 17;
+const LEAD_ENTRIES_MAX: u32 = 1 << 18;
 
 /// What is known of the same slice's worker at another operator.
 #[derive(Default)]

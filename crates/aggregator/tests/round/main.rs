@@ -179,3 +179,18 @@ fn five_that_restart_take_over_the_proofs_of_two_that_do_not() {
     ALL[2..].iter().for_each(|&operator| bench.restart(operator));
     assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
 }
+
+#[test]
+fn a_gateway_that_relayed_forgeries_earlier_loses_no_reading_in_the_burst() {
+    let mut bench = Bench::new(&[51]);
+    let victim = bench.report(50, 0);
+    let forged = bench.meters[1].sign(victim.header().clone(), victim.proof()).unwrap();
+    bench.send(&vec![forged; 200], ALL);
+    bench.run_until(500);
+    // Far more than a suspect may queue, with the readings that count at the back.
+    let mut burst = vec![bench.report(0, 0); 4000];
+    bench.send(&burst, &[1]);
+    burst.extend((1..50).map(|meter| bench.report(meter, meter as i64)));
+    bench.send(&burst, &[1]);
+    assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
+}

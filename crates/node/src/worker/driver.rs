@@ -20,7 +20,9 @@ use tokio::sync::mpsc;
 const TURN_EVENTS: usize = 32;
 const TURN_REPORTS: usize = 4096;
 /// Turns that may wait for the disk. When they are used up the round waits too, and so does the door.
-const TURNS_UNWRITTEN_MAX: usize = 256;
+const TURNS_UNWRITTEN_MAX: usize = 4096;
+/// About 90 MB of reports.
+const CHUNKS_UNWRITTEN_MAX: usize = 4096;
 
 /// The ways in to an open round.
 #[derive(Clone)]
@@ -48,7 +50,7 @@ pub(super) fn spawn<E: Runtime>(
     restarted: bool,
 ) -> (RoundHandle, Handle<anyhow::Result<()>>) {
     let (events, incoming) = mpsc::channel(256);
-    let (uploads, submissions) = mpsc::channel(1024);
+    let (uploads, submissions) = mpsc::channel(64);
     let (engine, commands) = mpsc::channel(256);
     let handle = RoundHandle { seat: seat.clone(), events, uploads, engine, progress: Arc::default() };
     let own = handle.clone();
@@ -123,13 +125,14 @@ impl<E: Runtime> Driver<E> {
                 biased;
                 () = &mut tick => true,
                 Some(event) = events.recv() => { self.handle(event); false }
-                Some(submission) = submissions.recv() => { self.submit(submission); false }
+                Some(submission) = submissions.recv(), if !self.is_crowded() => { self.submit(submission); false }
             };
             std::iter::from_fn(|| events.try_recv().ok())
                 .take(TURN_EVENTS)
                 .for_each(|event| self.handle(event));
             let mut reports = 0;
             while reports < TURN_REPORTS
+                && !self.is_crowded()
                 && let Ok(submission) = submissions.try_recv()
             {
                 reports += submission.upload.reports.len();
@@ -137,6 +140,9 @@ impl<E: Runtime> Driver<E> {
             }
             if ticked {
                 tick.set(self.context.sleep(period));
+                if self.is_crowded() && !submissions.is_empty() {
+                    self.handle(Event::Queue);
+                }
                 self.handle(Event::Tick);
             }
             self.collect_actions();
@@ -147,6 +153,11 @@ impl<E: Runtime> Driver<E> {
                 let _ = turns.send(std::mem::take(&mut self.steps)).await;
             }
         }
+    }
+
+    /// When signatures or the disk fall behind, uploads are left in the network, which slows their senders.
+    fn is_crowded(&self) -> bool {
+        self.round.is_crowded() || self.spool.staged() >= CHUNKS_UNWRITTEN_MAX
     }
 
     fn handle(&mut self, event: Event) {
