@@ -256,10 +256,10 @@ mod tests {
     fn a_forger_gains_nothing_from_new_connections_and_costs_others_nothing() {
         let mut door = Door::default();
         let flow = |door: &Door, party, queue| door.flow(Source { party, queue }, 1000);
-        for queue in 0..64 {
-            door.blame(flow(&door, 1, queue), queue as Slot);
+        for queue in 0..=DEBT_US_MAX / FORGERY_US {
+            door.blame(0, flow(&door, 1, queue), queue as Slot);
         }
-        assert!(door.is_suspect(flow(&door, 1, 64)));
-        assert!(!door.is_suspect(flow(&door, 2, 0)));
+        assert!(door.is_suspect(0, flow(&door, 1, u64::MAX)));
+        assert!(!door.is_suspect(0, flow(&door, 2, 0)));
     }
 }
