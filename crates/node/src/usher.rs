@@ -131,7 +131,7 @@ impl Usher {
 
     fn seat(&mut self, worker: &Worker<Context>, history: &History, term: Interval) -> anyhow::Result<()> {
         let committee = Committee::clone(history.charter().committee_at(term));
-        let epoch = committee.terms().epoch;
+        let (epoch, began) = (committee.terms().epoch, Instant::now());
         let secrets = self.keys.secrets(&committee).with_context(|| format!("cannot serve epoch {epoch}"))?;
         let roster = history.roster_at(self.rosters.first()?, term);
         let seat = Arc::new(Seat::new(committee, &roster, secrets, worker.slice())?);
@@ -152,7 +152,8 @@ impl Usher {
                 done.store(true, Ordering::Relaxed);
             });
         }
-        tracing::info!(from = term, epoch, operator = %seat.me.operator, meters, "seated");
+        let took_ms = began.elapsed().as_millis();
+        tracing::info!(from = term, epoch, operator = %seat.me.operator, meters, took_ms, "seated");
         worker.take_seat(term, seat.clone());
         self.seats.insert(term, Prepared { seat, done });
         self.rosters.keep(term, &roster)

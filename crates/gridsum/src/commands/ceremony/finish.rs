@@ -57,7 +57,10 @@ fn install(
     for committee in earlier.last().into_iter().chain([committee]) {
         keys.approve(committee)?;
     }
-    keys.end_ceremony()?;
+    // A later ceremony may be under way already.
+    if keys.participant().is_ok_and(|participant| participant.place(plan).is_ok()) {
+        keys.end_ceremony()?;
+    }
 
     let mut configs = Vec::new();
     for (slice, worker) in committee.member(me).context("not a member")?.workers.iter().enumerate() {

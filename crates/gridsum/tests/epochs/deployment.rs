@@ -1,0 +1,240 @@
+//! Four operators, set up with the public commands, and meters that the test plays.
+
+use crate::support::{self, Turn, expect};
+use gridsum_client::access::Access;
+use gridsum_client::courier::now_ms;
+use gridsum_client::reader::{Reader, WAIT_MAX, Which};
+use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
+use gridsum_lab::testbed::Port;
+use gridsum_meter::{Dealer, MeterSecret, Recipient};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::row::utc;
+use gridsum_protocol::totals::Publication;
+use gridsum_protocol::{Interval, MeterId};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+
+/// The first roster has meters 1 to this.
+pub const METERS: MeterId = 55;
+const PATIENCE: Duration = Duration::from_secs(180);
+
+/// An operator's folder, by number, and one of its workers.
+pub type Place = (usize, usize);
+
+pub struct Deployment {
+    pub runtime: Runtime,
+    nodes: BTreeMap<Place, Child>,
+    /// For readers, and for peers.
+    ports: BTreeMap<Place, [Port; 2]>,
+    folder: tempfile::TempDir,
+    _turn: Turn,
+}
+
+impl Deployment {
+    /// Operators 1 to 4, with one worker each. The ceremony's folder is `epoch0`.
+    pub fn start() -> Self {
+        let (_turn, folder, runtime) = (Turn::wait(), tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+        let mut it = Self { runtime, nodes: BTreeMap::new(), ports: BTreeMap::new(), folder, _turn };
+        std::fs::create_dir(it.path("logs")).unwrap();
+        it.write("meters.csv", (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect());
+        let first_close = utc(now_ms() / 1000 * 1000 + 7000);
+        let terms =
+            format!("--meters meters.csv --first-close {first_close} --interval 2s --cutoff 2s --notice 6");
+        it.ceremony("epoch0", &[1, 2, 3, 4], 1, &terms);
+        (1..=4).for_each(|operator| it.start_node((operator, 0)));
+        it
+    }
+
+    /// Returns the committee, whose file is `committee.toml` in the folder `exchange`.
+    pub fn ceremony(
+        &mut self,
+        exchange: &str,
+        operators: &[usize],
+        workers: usize,
+        terms: &str,
+    ) -> Arc<Committee> {
+        for &operator in operators {
+            let mut card =
+                format!("ceremony card --exchange {exchange} --dir op{operator} --name Op{operator}");
+            for worker in 0..workers {
+                let ports = self.ports.entry((operator, worker));
+                let [url, peer] = ports.or_insert_with(|| [(); 2].map(|()| Port::reserve().unwrap()));
+                card += &format!(" --url http://{} --peer-address {}", url.address(), peer.address());
+            }
+            self.run(0, &card);
+        }
+        let plan =
+            self.json(&format!("ceremony plan --exchange {exchange} --utility-key utility.key {terms}"));
+        let contribute = format!("contribute --fingerprint {}", plan["fingerprint"].as_str().unwrap());
+        for step in [&contribute, "sign", "finish"] {
+            for operator in operators {
+                self.run(0, &format!("ceremony {step} --exchange {exchange} --dir op{operator}"));
+            }
+        }
+        self.committee(exchange)
+    }
+
+    pub fn committee(&self, exchange: &str) -> Arc<Committee> {
+        let text = std::fs::read_to_string(self.path(exchange).join("committee.toml")).unwrap();
+        Arc::new(Committee::from_toml(&text).unwrap())
+    }
+
+    pub fn start_node(&mut self, place @ (operator, worker): Place) {
+        let suffix = if worker == 0 { String::new() } else { format!("-{worker}") };
+        let log =
+            File::options().create(true).append(true).open(self.path(&format!("logs/{operator}{suffix}")));
+        let mut node = self.command(&format!("node --config op{operator}/node{suffix}.toml"));
+        self.nodes.insert(place, node.env("GRIDSUM_NODE_THREADS", "2").stderr(log.unwrap()).spawn().unwrap());
+    }
+
+    pub fn kill_node(&mut self, place: Place) {
+        let mut node = self.nodes.remove(&place).unwrap();
+        assert_eq!(node.try_wait().unwrap(), None, "{place:?} had stopped by itself");
+        node.kill().and_then(|()| node.wait()).unwrap();
+    }
+
+    /// The status and body of a node's answer, if it answers.
+    pub fn ask(&self, place: Place, path: &str, post: Option<Vec<u8>>) -> Option<(u16, String)> {
+        let client = Access::default().client().unwrap().build().unwrap();
+        let url = format!("http://{}{path}", self.ports[&place][0].address());
+        let request = post.map_or(client.get(&url), |body| client.post(&url).body(body));
+        self.runtime.block_on(async {
+            let response = request.send().await.ok()?;
+            Some((response.status().as_u16(), response.text().await.ok()?))
+        })
+    }
+
+    pub fn is_ready(&self, place: Place) -> bool {
+        self.ask(place, "/readyz", None).is_some_and(|(status, _)| status == 200)
+    }
+
+    /// Runs one of the utility's commands, and returns the interval from which its change holds.
+    pub fn amend(&self, arguments: &str) -> Interval {
+        self.json(&format!("{arguments} --utility-key utility.key --wait 180"))["holds_from"]
+            .as_u64()
+            .unwrap()
+    }
+
+    /// Sends reports once their interval is open.
+    pub fn deliver(&self, committee: &Arc<Committee>, reports: Vec<Report>) -> Vec<Delivery> {
+        let opening = committee.schedule().opening(reports[0].header().interval);
+        std::thread::sleep(Duration::from_millis((opening + 300).saturating_sub(now_ms())));
+        self.runtime.block_on(async {
+            let courier = Courier::new(committee.clone(), CourierConfig::default()).unwrap();
+            let pending: Vec<_> =
+                reports.into_iter().map(|r| courier.deliver(r, SendOptions::default())).collect();
+            let mut deliveries = Vec::new();
+            for delivery in pending {
+                deliveries.push(tokio::time::timeout(PATIENCE, delivery).await.unwrap());
+            }
+            deliveries
+        })
+    }
+
+    /// The first interval that has not opened yet.
+    pub fn next_interval(&self) -> Interval {
+        self.committee("epoch0").schedule().last_opened(now_ms()).map_or(0, |last| last + 1)
+    }
+
+    /// Waits for an interval's totals, and verifies them from the first committee file.
+    pub fn publication(&self, interval: Interval) -> Publication {
+        let (reader, mut found) = (Reader::new(self.committee("epoch0"), &Access::default()).unwrap(), None);
+        let fetch = async || reader.follow().await.publication(Which::Interval(interval), WAIT_MAX).await;
+        eventually("the totals", || {
+            found = self.runtime.block_on(fetch()).ok();
+            found.is_some()
+        });
+        found.unwrap()
+    }
+
+    #[track_caller]
+    pub fn run(&self, code: i32, arguments: &str) -> String {
+        expect(code, &mut self.command(arguments))
+    }
+
+    #[track_caller]
+    pub fn json(&self, arguments: &str) -> serde_json::Value {
+        let text = self.run(0, &format!("{arguments} --json"));
+        serde_json::Deserializer::from_str(&text).into_iter().next().unwrap().unwrap()
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, text: String) {
+        std::fs::write(self.path(name), text).unwrap();
+    }
+
+    /// The names in a folder that start so.
+    pub fn files(&self, folder: &str, start: &str) -> Vec<String> {
+        let names =
+            self.path(folder).read_dir().unwrap().map(|e| e.unwrap().file_name().into_string().unwrap());
+        names.filter(|name| name.starts_with(start)).collect()
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = support::gridsum(arguments);
+        command.current_dir(self.folder.path()).env("GRIDSUM_COMMITTEE", "epoch0/committee.toml");
+        command
+    }
+}
+
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        for node in self.nodes.values_mut() {
+            let _ = node.kill().and_then(|()| node.wait());
+        }
+        if std::thread::panicking() {
+            support::print_logs(&self.path("logs"));
+        }
+    }
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// A meter's row for the roster. Its first key has its own number.
+pub fn row(meter: MeterId, district: &str, key: MeterId) -> String {
+    let keys = secret(key).enrolment(meter, Class::Household);
+    format!(
+        "{meter},{district},household,{},{}\n",
+        hex::encode(keys.signing_key.0),
+        hex::encode(keys.exchange_key.0)
+    )
+}
+
+/// Each meter, given with its key, reports its number in Wh.
+pub fn reports(
+    committee: &Committee,
+    interval: Interval,
+    meters: impl IntoIterator<Item = (MeterId, MeterId)>,
+) -> Vec<Report> {
+    let recipient = Recipient::new(committee.terms()).unwrap();
+    let dealer = |meter, key| Dealer::new(meter, Class::Household, secret(key), &recipient);
+    meters
+        .into_iter()
+        .map(|(meter, key)| dealer(meter, key).report(interval, meter as i64).unwrap())
+        .collect()
+}
+
+pub fn own_keys(meters: impl IntoIterator<Item = MeterId>) -> impl Iterator<Item = (MeterId, MeterId)> {
+    meters.into_iter().map(|meter| (meter, meter))
+}
+
+fn secret(key: MeterId) -> MeterSecret {
+    MeterSecret::from_bytes([key as u8; 32])
+}

@@ -1,0 +1,145 @@
+//! Who and what a running committee turns away.
+
+use crate::deployment::{Deployment, METERS, eventually, own_keys, reports, row};
+use gridsum_ceremony::files::read_secrets;
+use gridsum_client::Delivery;
+use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
+use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::keys::{Signature, SigningKey};
+use gridsum_protocol::report::Report;
+use gridsum_protocol::upload::Upload;
+use gridsum_protocol::{Hash, wire};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+fn refusal(delivery: &Delivery) -> Option<Notice> {
+    delivery.notices.main_refusal().filter(|_| delivery.outcome.is_none())
+}
+
+#[test]
+fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
+    let mut it = Deployment::start();
+    let committee = it.committee("epoch0");
+    eventually("the nodes", || (1..=4).all(|operator| it.is_ready((operator, 0))));
+
+    // A change that is unsigned, signed by another, or signed for another deployment.
+    let utility = read_secrets(&it.path("utility.key")).unwrap().signing;
+    let place = Place { sequence: 0, previous: committee.fingerprint() };
+    let removal = || Change::Roster(RosterChange { remove: vec![10], enrol: Vec::new() });
+    for (amendment, why) in [
+        (Amendment::new(place, removal(), Signature([0; 64])), "not signed"),
+        (Amendment::sign(place, removal(), &SigningKey::from_seed(&[7; 32])), "not signed"),
+        (Amendment::sign(Place { previous: Hash([1; 32]), ..place }, removal(), &utility), "does not follow"),
+    ] {
+        let (status, text) =
+            it.ask((1, 0), "/v1/amendments", Some(wire::encode_versioned(&amendment))).unwrap();
+        assert!(status == 422 && text.contains(why), "{status} {text}");
+    }
+    it.write("bad.csv", format!("9,,,{0},{0}\n", "00".repeat(32)));
+    assert!(
+        it.run(3, "roster change --utility-key utility.key --enrol bad.csv").contains("meter 9 is unusable")
+    );
+
+    // Whoever steals the utility's key can hold a ceremony of its own, but no operator votes for the result.
+    it.ceremony("thief", &[11, 12, 13, 14], 1, "--after epoch0");
+    it.run(3, "epoch propose thief/committee.toml --utility-key utility.key --wait 0");
+    let stolen_since = it.next_interval();
+    it.start_node((11, 0));
+    assert_eq!(it.publication(stolen_since).signed.summary.amendment, None);
+
+    // Meter 1 is removed, 2 gets a new key, 3 moves, 4 changes class and 100 joins.
+    it.write("remove.csv", "meter\n1\n".into());
+    it.write(
+        "enrol.csv",
+        [row(2, "", 202), "3,Hill\n4,,industrial\n".into(), row(100, "Harbour", 100)].concat(),
+    );
+    let from = it.amend("roster change --remove remove.csv --enrol enrol.csv");
+    assert_eq!(it.run(0, "history --json").lines().count(), 1);
+    assert!(it.run(0, "roster show").contains("\n3,Hill,household,"));
+    let before = it.deliver(&committee, reports(&committee, from - 1, own_keys([1, 100])));
+    assert_eq!((before[0].outcome, refusal(&before[1])), (Some(Verdict::Saved), Some(Notice::UnknownMeter)));
+
+    let meters = own_keys([1, 2, 4, 200, 3, 100]).chain([(2, 202)]).chain(own_keys(6..=METERS));
+    let mut sent = reports(&committee, from, meters);
+    // Meter 5's report from another committee's epoch 0, and from another interval with only the number changed.
+    let elsewhere = it.ceremony(
+        "elsewhere",
+        &[21, 22, 23, 24],
+        1,
+        "--meters meters.csv --first-close 2027-01-01T00:00:00Z",
+    );
+    let old = reports(&committee, from - 1, own_keys([5])).remove(0);
+    let mut relabelled = old.bytes().to_vec();
+    relabelled[13..21].copy_from_slice(&from.to_le_bytes());
+    sent.extend([
+        reports(&elsewhere, from, own_keys([5])).remove(0),
+        Report::decode(relabelled.into()).unwrap(),
+    ]);
+    let deliveries = it.deliver(&committee, sent);
+    let refusals: Vec<_> = deliveries.iter().filter_map(refusal).collect();
+    let (unknown, forged) = (Notice::UnknownMeter, Notice::BadSignature);
+    assert_eq!(refusals, [unknown, forged, Notice::WrongClass, unknown, forged, forged]);
+
+    // The same report, untouched, in an upload for this interval.
+    let replay = Upload::encode(from, 0, [&old.bytes()[..]].into_iter());
+    let (_, frames) = it.ask((1, 0), "/v1/reports", Some(replay.into())).unwrap();
+    assert!(frames.as_bytes().ends_with(&wire::encode(&(1u8, Notice::WrongInterval))));
+
+    let totals = it.publication(from);
+    let counts: Vec<_> = totals.districts().iter().map(|d| (d.counted, d.enrolled, d.wh())).collect();
+    assert_eq!(counts, [(52, 54, Some((6..=METERS as i64).sum::<i64>() + 2 + 100)), (1, 1, None)]);
+    it.run(0, &format!("audit --interval {from}"));
+    assert!(is_shut_out(&it, 11), "a stranger's node was let in");
+}
+
+#[test]
+fn a_removed_operator_and_its_epochs_reports_are_refused() {
+    let mut it = Deployment::start();
+    let old = it.committee("epoch0");
+    let copy = Command::new("cp").arg("-a").args([it.path("op4/keys"), it.path("kept-keys")]).status();
+    assert!(copy.unwrap().success());
+    it.write("home.csv", it.run(0, "meter init --dir home --meter 100 --district Harbour"));
+    it.amend("roster change --enrol home.csv");
+
+    // With operator 3 down, the handover needs the vote of operator 4, which is leaving.
+    let new = it.ceremony("epoch1", &[1, 2, 3, 5], 1, "--after epoch0");
+    it.kill_node((3, 0));
+    it.start_node((5, 0));
+    it.run(0, &format!("epoch approve epoch1/committee.toml --dir op4 --fingerprint {}", new.fingerprint()));
+    let from = it.amend("epoch propose epoch1/committee.toml");
+    let stale = it.deliver(&old, reports(&old, from, own_keys([1])));
+    assert_eq!(refusal(&stale[0]), Some(Notice::WrongEpoch));
+    // A meter that hears so finds the new committee by itself.
+    it.run(0, &format!("meter submit --dir home --wh 5 --interval {}", it.next_interval()));
+    let totals = it.publication(from);
+    assert!(totals.verify(&new).is_ok() && totals.verify(&old).is_err());
+
+    // Operator 3 comes back with an empty disk, and learns of both amendments from its peers.
+    std::fs::remove_dir_all(it.path("op3/data")).unwrap();
+    it.start_node((3, 0));
+    let has_old_key =
+        |operator| it.files(&format!("op{operator}/keys"), "epoch-0").iter().any(|n| n.ends_with(".key"));
+    eventually("the old keys to be erased", || !(1..=4).any(has_old_key) && it.is_ready((3, 0)));
+    eventually("the old pads to be erased", || it.files("op1/data/pads", "").len() == 1);
+
+    // Operator 4 kept a copy of its keys, and acts as if nothing had changed.
+    it.kill_node((4, 0));
+    ["op4/data", "op4/keys"].into_iter().for_each(|folder| std::fs::remove_dir_all(it.path(folder)).unwrap());
+    std::fs::rename(it.path("kept-keys"), it.path("op4/keys")).unwrap();
+    it.start_node((4, 0));
+    it.kill_node((1, 0));
+    let signers = it.publication(it.next_interval()).verify(&new).unwrap();
+    assert_eq!(signers.iter().map(|operator| operator.0).collect::<Vec<_>>(), [2, 3, 4]);
+    assert!(is_shut_out(&it, 4), "a removed operator was let in");
+
+    let key_file = it.path("op1/keys").join(it.files("op1/keys", "epoch-1").iter().min().unwrap());
+    std::fs::set_permissions(key_file, std::fs::Permissions::from_mode(0o644)).unwrap();
+    assert!(it.run(3, "node --config op1/node.toml").contains("chmod 600"));
+}
+
+/// Whether a node that is running has never had a word from the committee.
+fn is_shut_out(it: &Deployment, operator: usize) -> bool {
+    let status: serde_json::Value =
+        serde_json::from_str(&it.ask((operator, 0), "/v1/status", None).unwrap().1).unwrap();
+    status["next"] == 0 && status["peers"].as_array().unwrap().iter().all(|peer| peer["silent_ms"].is_null())
+}

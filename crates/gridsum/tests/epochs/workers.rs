@@ -1,0 +1,57 @@
+//! The number of workers changes at a boundary.
+
+use crate::deployment::{Deployment, METERS, eventually, own_keys, reports};
+use gridsum_protocol::Interval;
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::receipt::Receipt;
+use std::sync::Arc;
+
+#[test]
+fn workers_are_added_and_dropped_with_no_reading_lost_or_counted_twice() {
+    let mut it = Deployment::start();
+    let (one, operators) = (it.committee("epoch0"), [1, 2, 3, 4]);
+    let two = it.ceremony("epoch1", &operators, 2, "--after epoch0");
+    operators.into_iter().for_each(|operator| it.start_node((operator, 1)));
+    let grown = it.amend("epoch propose epoch1/committee.toml");
+    let receipt = cross(&it, grown, [&one, &two]);
+
+    let one_again = it.ceremony("epoch2", &operators, 1, "--after epoch1");
+    let shrunk = it.amend("epoch propose epoch2/committee.toml");
+    cross(&it, shrunk, [&two, &one_again]);
+
+    // A meter that asks late, about an epoch whose keys are gone, still gets the same answer.
+    eventually("epoch 0 to be erased", || {
+        it.files("op1/keys", "epoch-0").iter().all(|n| n.ends_with(".toml"))
+    });
+    let again = it.deliver(&one, reports(&one, grown - 1, own_keys([receipt.meter, 200])));
+    assert_eq!([again[0].outcome, again[1].outcome], [Some(Verdict::Saved), Some(Verdict::Late)]);
+    assert_eq!(receipt.verify(&one), Ok(Verdict::Saved));
+
+    eventually("the dropped workers to retire", || {
+        let says_so = |(_, why): (_, String)| why.contains("retired");
+        operators.into_iter().all(|operator| it.ask((operator, 1), "/readyz", None).is_some_and(says_so))
+    });
+    eventually("their pads to be erased", || it.files("op1/data-1/pads", "").is_empty());
+    it.run(0, &format!("audit --interval {}", shrunk - 1));
+    operators.into_iter().for_each(|operator| it.kill_node((operator, 1)));
+    it.publication(it.next_interval());
+}
+
+/// Every meter reports in the last interval of one committee and in the first of the next. Returns an old receipt.
+fn cross(it: &Deployment, boundary: Interval, committees: [&Arc<Committee>; 2]) -> Receipt {
+    let side = |interval, committee: &Arc<Committee>| {
+        let deliveries = it.deliver(committee, reports(committee, interval, own_keys(1..=METERS)));
+        assert!(deliveries.iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));
+        let totals = it.publication(interval);
+        totals.verify(committee).unwrap();
+        let district = &totals.districts()[0];
+        assert_eq!((district.counted, district.wh()), (METERS, Some((1..=METERS as i64).sum())));
+        assert_eq!(district.list.len(), usize::from(committee.slices()));
+        deliveries[0].receipt().unwrap()
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| side(boundary, committees[1]));
+        side(boundary - 1, committees[0])
+    })
+}
