@@ -255,7 +255,7 @@ mod tests {
     #[test]
     fn a_forger_gains_nothing_from_new_connections_and_costs_others_nothing() {
         let mut door = Door::default();
-        let flow = |door: &Door, party, queue| door.flow(Source { party, queue }, 1000);
+        let flow = |door: &Door, party, queue| door.flow(Source { party, queue }, Slot::MAX);
         for queue in 0..=DEBT_US_MAX / FORGERY_US {
             door.blame(0, flow(&door, 1, queue), queue as Slot);
         }
