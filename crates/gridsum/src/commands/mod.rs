@@ -14,6 +14,7 @@ mod lab;
 mod lab_node;
 mod meter;
 mod node;
+mod page;
 mod roster;
 mod run;
 mod scenario;
@@ -52,6 +53,8 @@ pub enum Command {
     Audit(audit::Args),
     /// Audit one interval, and save its public data to be audited again at any later time.
     Export(export::Args),
+    /// Write the control-room page, pinned to a committee, for a web server that you trust.
+    Page(page::Args),
     /// Watch seven aggregators total a small town, on this machine and with no set-up.
     Demo(demo::Args),
     /// Generate a scenario: meters, their readings and behaviour, and faults.
@@ -87,6 +90,7 @@ impl Command {
             Self::Totals(args) => totals::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Export(args) => export::run(args),
+            Self::Page(args) => page::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Scenario(args) => scenario::run(args),
             Self::Run(args) => run::run(args),

@@ -1,4 +1,4 @@
-//! The HTTP API: the door for reports and the probes. What anyone may read is served by `gridsum_api`.
+//! The HTTP API: the door for reports, the probes and the page. What anyone may read is served by `gridsum_api`.
 
 mod admin;
 mod amendments;
@@ -58,7 +58,8 @@ fn router(node: Arc<Node>) -> Router {
         .layer(gridsum_api::any_origin())
         .routes(routes!(door::upload))
         .routes(routes!(amendments::submit));
-    gridsum_api::router(node.clone(), own.with_state(node))
+    let page = gridsum_page::router(&gridsum_page::Config::default());
+    gridsum_api::router(node.clone(), own.with_state(node).merge(page.into()))
 }
 
 fn probes() -> OpenApiRouter<Arc<Node>> {

@@ -1,13 +1,17 @@
 //! A small town on short intervals, for as long as anyone cares to watch.
 
+mod stage;
+mod town;
+
+pub use stage::{Stage, Wishes};
+pub use town::{Prepared, Town};
+
 use crate::cache::Cache;
 use crate::clock::Ms;
-use crate::fleet::{Fleet, Part, Sortie};
-use crate::generate::Recipe;
-use crate::keys::Keys;
+use crate::fleet::Sortie;
 use crate::provisions::Provisions;
 use crate::record::FleetFigures;
-use crate::scenario::{Fault, FaultKind, Scenario, Script};
+use crate::scenario::{Fault, FaultKind, Script};
 use crate::testbed::{Setting, Testbed};
 use anyhow::{Context, Result, bail};
 use gridsum_audit::Conclusion;
@@ -16,7 +20,7 @@ use gridsum_client::reader::{Reader, WAIT_MAX, Which};
 use gridsum_protocol::committee::METERS_MIN;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Interval, OperatorSet, Threshold};
+use gridsum_protocol::{Interval, OperatorSet};
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -36,20 +40,6 @@ pub struct Demo {
     folder: TempDir,
 }
 
-/// The meters, which can make their reports for any interval.
-#[derive(Clone)]
-pub struct Town {
-    recipe: Recipe,
-    keys: Keys,
-}
-
-/// One interval's readings and reports, ready to be sent.
-pub struct Prepared {
-    interval: Interval,
-    scenario: Scenario,
-    fleet: Fleet,
-}
-
 /// How one interval went.
 #[derive(Debug)]
 pub struct Round {
@@ -63,32 +53,6 @@ pub struct Round {
     pub audit: Conclusion,
 }
 
-impl Town {
-    /// A town in which a few meters die mid-send, and a few cheat.
-    pub fn new(meters: usize) -> Result<Self> {
-        let recipe = Recipe {
-            meters: Some(meters),
-            districts: Some(8),
-            interval_s: 12.0,
-            cutoff_s: 5.0,
-            hostile: 0.006,
-            ..Recipe::default()
-        };
-        Ok(Self { recipe, keys: Keys { seed: rand::random(), threshold: Threshold::new(7)? } })
-    }
-
-    /// Makes an interval's reports, on all cores.
-    pub async fn prepare(&self, interval: Interval) -> Result<Prepared> {
-        let Self { recipe, keys } = self.clone();
-        let prepare = move || {
-            let scenario = recipe.generate_for(interval..interval + 1)?;
-            let fleet = Fleet::prepare(&scenario, Part::WHOLE, keys, None)?;
-            Ok(Prepared { interval, scenario, fleet })
-        };
-        spawn_blocking(prepare).await?
-    }
-}
-
 impl Demo {
     /// The two aggregators that [`Self::disrupt`] strikes: 6 and 7.
     pub const VICTIMS: OperatorSet = OperatorSet(0b110_0000);
@@ -96,7 +60,7 @@ impl Demo {
     /// Starts the aggregators. Interval 0 closes a moment later, so have it prepared.
     pub async fn start(program: PathBuf, town: Town) -> Result<Self> {
         let folder = tempfile::Builder::new().prefix("gridsum-demo-").tempdir()?;
-        let (scenario, cache) = (town.recipe.generate()?, Cache::open(&folder.path().join("cache"))?);
+        let (scenario, cache) = (town.scenario(0..1)?, Cache::open(&folder.path().join("cache"))?);
         let (script, keys): (Script, _) = (scenario.script.clone(), town.keys);
         let provisions =
             spawn_blocking(move || Provisions::prepare(&scenario, keys, 1, None, &cache)).await??;

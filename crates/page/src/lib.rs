@@ -1,0 +1,74 @@
+//! The control-room page. It is the folder `static/`, as it is: any web server can serve that too.
+//!
+//! Nothing here is trusted by the page beyond its own code. It reads the public API, and verifies what it reads.
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::routing::{MethodRouter, get};
+use gridsum_protocol::committee::{Committee, CommitteeFile};
+use include_dir::{Dir, File, include_dir};
+use serde::Serialize;
+use std::io;
+use std::path::Path;
+
+static FOLDER: Dir = include_dir!("$CARGO_MANIFEST_DIR/static");
+const CONFIG_FILE: &str = "config.json";
+
+/// What the page is told by whoever serves it. The default makes it ask its own host, which must be a node.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Config {
+    /// The only committee to believe, besides those that it hands over to.
+    pub committee: Option<CommitteeFile>,
+    /// Whether the host is the demo, which has controls and knows the true sums.
+    pub demo: bool,
+}
+
+/// Serves the page at `/`.
+pub fn router(config: &Config) -> Router {
+    let mut router =
+        Router::new().route(&format!("/{CONFIG_FILE}"), serve(CONFIG_FILE.as_ref(), config.json()));
+    for file in files(&FOLDER) {
+        let path = format!("/{}", file.path().display());
+        router = router.route(path.trim_end_matches("index.html"), serve(file.path(), file.contents()));
+    }
+    router
+}
+
+/// Writes the page into a folder, for another web server.
+pub fn write(config: &Config, folder: &Path) -> io::Result<()> {
+    std::fs::create_dir_all(folder)?;
+    FOLDER.extract(folder)?;
+    std::fs::write(folder.join(CONFIG_FILE), config.json())
+}
+
+impl Config {
+    /// Believes this committee, and asks its operators.
+    pub fn pinned(committee: &Committee) -> Self {
+        Self { committee: Some(committee.file().clone()), demo: false }
+    }
+
+    fn json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("a committee file is served as JSON too") + "\n"
+    }
+}
+
+fn files(folder: &'static Dir) -> Vec<&'static File<'static>> {
+    folder.files().chain(folder.dirs().flat_map(files)).collect()
+}
+
+fn serve(path: &Path, contents: impl Into<Bytes>) -> MethodRouter {
+    let media_type = match path.extension().and_then(|extension| extension.to_str()) {
+        Some("html") => "text/html; charset=utf-8",
+        Some("js") => "text/javascript; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("json") => "application/json",
+        Some("svg") => "image/svg+xml",
+        Some("woff2") => "font/woff2",
+        _ => "text/plain; charset=utf-8",
+    };
+    // A page stays open for days and loads once, so caching would save little, and could mix two versions.
+    let headers =
+        [(CONTENT_TYPE, media_type), (CACHE_CONTROL, "no-cache"), (X_CONTENT_TYPE_OPTIONS, "nosniff")];
+    get((headers, contents.into()))
+}

@@ -1,0 +1,217 @@
+// Everything the page knows, kept up to date from all the nodes.
+//
+// Every node is asked for its status, and whichever has a newer interval is asked for that. One node's event
+// stream would be cheaper, but that node could hold totals back and nothing would show it.
+
+import { demand } from "../proof/borsh.js";
+import { Charter } from "../proof/committee.js";
+import { verifyEvidence } from "../proof/evidence.js";
+import { verifyPublication, verifyTotal } from "../proof/totals.js";
+import { median, progress, readStatus } from "./health.js";
+import { Source, sleep } from "./source.js";
+
+const POLL_BUSY_MS = 700;
+const POLL_IDLE_MS = 5000;
+const HEDGE_MS = 1500;
+/** The longest history, in intervals: a week of quarter hours. */
+export const HISTORY_MAX = 672;
+/** Whole publications, other districts' histories and proven offences that are kept. */
+const [PUBLICATIONS_MAX, HISTORIES_MAX, OFFENCES_MAX] = [48, 50, 500];
+
+export class Feed {
+  /** The newest verified publication. */
+  latest = null;
+  /** Verified publications, by interval. */
+  publications = new Map();
+  /** Verified totals, by district (null for the system) and then by interval. */
+  histories = new Map([[null, new Map()]]);
+  /** Proven offences, oldest first. */
+  offences = new Map();
+  /** The operators in charge, and all the nodes to ask. */
+  members = [];
+  sources = [];
+  #committee = null;
+  #entry;
+  #fetching = 0;
+
+  constructor({ committee, entry }, changed) {
+    this.charter = new Charter(committee);
+    this.schedule = committee.terms.schedule;
+    this.changed = changed;
+    this.#entry = entry;
+    this.#seat(committee);
+  }
+
+  get statuses() {
+    // An extra address is some member's too, who must not be counted twice.
+    const statuses = (sources) => sources.flatMap((source) => source.status ?? []);
+    return statuses(this.members).length ? statuses(this.members) : statuses(this.sources);
+  }
+
+  /** The committee's time, which a control room's own clock may be far from. */
+  now() {
+    return Date.now() + (median(this.statuses.map((status) => status.clockAheadMs)) ?? 0);
+  }
+
+  /** Fetches an earlier interval's totals. */
+  async load(interval) {
+    for (const source of this.#ranked()) {
+      if (!this.publications.has(interval)) await this.#fetchPublication(source, interval);
+    }
+  }
+
+  /** Fills in a history's last intervals. A gap may be a node's doing, so enough are asked to reach an honest one. */
+  async recall(district, span) {
+    const history = this.histories.get(district) ?? new Map();
+    this.histories.set(district, history);
+    if (this.histories.size > HISTORIES_MAX) this.histories.delete([...this.histories.keys()][1]);
+    for (const publication of this.publications.values()) this.#record(publication);
+    let answers = 0;
+    for (const source of this.#ranked()) {
+      const end = this.latest.interval + 1;
+      let first = Math.max(0, end - span);
+      while (history.has(first)) first++;
+      if (first >= end || answers > this.charter.newest.faults) break;
+      const query = new URLSearchParams({ last: end - first + 1, ...(district !== null && { district }) });
+      await this.#ask(source, "history", async () => {
+        const rows = (await source.get(`/v1/signed-totals?${query}`))?.totals ?? [];
+        for (const { proof } of rows.slice(-HISTORY_MAX - 1).reverse()) {
+          if (!(await this.#canJudge(source, proof.signed.summary))) continue;
+          const total = verifyTotal(this.charter, district, proof);
+          history.set(total.interval, total);
+          this.changed();
+          // A week's signatures take seconds, in which the page must not freeze.
+          await sleep(0);
+        }
+        answers++;
+      });
+    }
+    this.changed();
+  }
+
+  /** Talks to this committee's operators from now on. */
+  #seat(committee) {
+    this.#committee = committee;
+    const members = committee.terms.members.map(({ name, workers }, index) => new Source(workers[0].url, name, index + 1));
+    // The committee file's addresses may be out of this browser's reach, so the node it came from is kept too.
+    const isExtra = this.#entry && members.every((member) => member.url !== this.#entry.url);
+    this.members = members;
+    this.sources = isExtra ? [...members, new Source(this.#entry.url, this.#entry.name)] : members;
+    for (const source of this.sources) this.#watch(source);
+  }
+
+  #ranked() {
+    return this.sources.toSorted((a, b) => a.rank - b.rank);
+  }
+
+  async #watch(source) {
+    while (this.sources.includes(source)) {
+      try {
+        source.status = readStatus(await source.get("/v1/status", 4000));
+      } catch (error) {
+        [source.status, source.silence] = [null, error.message];
+      }
+      this.changed();
+      await this.#catchUp(source);
+      const { closesInMs } = progress(this, (this.latest?.interval ?? -1) + 1);
+      const isIdle = closesInMs > 3 * POLL_IDLE_MS;
+      await sleep(isIdle ? POLL_IDLE_MS : POLL_BUSY_MS);
+    }
+  }
+
+  /**
+   * Fetches what a node says is new, unless another is at it already. Each node is asked from its own loop,
+   * so one that stalls or bluffs delays the totals by no more than `HEDGE_MS`.
+   */
+  async #catchUp(source) {
+    const isAhead = () => source.status?.latest > (this.latest?.interval ?? -1);
+    if (!isAhead()) return;
+    if (source.rank > this.#ranked()[0].rank) await sleep(HEDGE_MS);
+    const deadline = performance.now() + HEDGE_MS;
+    while (this.#fetching && performance.now() < deadline) await sleep(50);
+    if (!isAhead()) return;
+    this.#fetching++;
+    await this.#fetchPublication(source, source.status.latest);
+    this.#fetching--;
+  }
+
+  async #fetchPublication(source, interval) {
+    await this.#ask(source, `totals for interval ${interval}`, async () => {
+      const answer = await source.get(`/v1/intervals/${interval}`);
+      if (!answer || !(await this.#canJudge(source, answer.signed?.summary))) throw new Error("it has none");
+      const publication = verifyPublication(this.charter, answer);
+      demand(publication.interval === interval, "they are another interval's");
+      this.#accept(publication);
+    });
+  }
+
+  #accept(publication) {
+    const { interval } = publication;
+    this.publications.set(interval, publication);
+    if (this.publications.size > PUBLICATIONS_MAX) this.publications.delete(this.publications.keys().next().value);
+    this.#record(publication);
+    if (this.latest && interval <= this.latest.interval) return;
+    const isFirst = !this.latest;
+    this.latest = publication;
+    if (this.charter.at(interval) !== this.#committee) this.#seat(this.charter.at(interval));
+    for (const source of this.sources) {
+      if (publication.amends) this.#ask(source, "handover", () => this.#followHandovers(source));
+      // Proof of an offence may turn up only after the interval's totals.
+      const queries = isFirst ? [""] : [interval - 1, interval].map((about) => `?interval=${about}`);
+      if (isFirst || source.status) for (const query of queries) this.#fetchEvidence(source, query);
+    }
+  }
+
+  #record({ interval, districts, system }) {
+    for (const total of [system, ...districts]) this.histories.get(total.district)?.set(interval, total);
+    for (const history of this.histories.values()) {
+      for (const old of history.keys()) if (old <= interval - HISTORY_MAX) history.delete(old);
+    }
+  }
+
+  /** What was signed before the trusted committee's time can be neither believed nor called false. */
+  async #canJudge(source, summary) {
+    if (summary?.epoch > this.charter.newest.terms.epoch) await this.#followHandovers(source);
+    return !(summary?.epoch < this.charter.trusted.terms.epoch);
+  }
+
+  async #followHandovers(source) {
+    for (;;) {
+      const { newest } = this.charter;
+      const handover = await source.get(`/v1/epochs/${newest.terms.epoch + 1}`);
+      if (!handover) return;
+      if (newest === this.charter.newest) this.charter.extend(handover);
+    }
+  }
+
+  async #fetchEvidence(source, query) {
+    if (source.forgery) return;
+    await this.#ask(source, "evidence", async () => {
+      const accusations = (await source.get(`/v1/evidence${query}`)) ?? [];
+      // Only the trusted committee's first interval, which is not known, would tell older evidence from false.
+      const mayBeOlder = this.charter.trusted.terms.epoch > 0;
+      for (const { kind, interval, accused, proof } of accusations.slice(-OFFENCES_MAX)) {
+        if (kind === "two_readings" || this.offences.has(`${interval} ${kind} ${accused}`)) continue;
+        try {
+          const offence = verifyEvidence(this.charter, proof);
+          const key = `${offence.interval} ${offence.kind} operator ${offence.operator}`;
+          this.offences.set(key, { ...offence, source, committee: this.charter.at(offence.interval) });
+        } catch (error) {
+          if (!mayBeOlder) throw error;
+        }
+        if (this.offences.size > OFFENCES_MAX) this.offences.delete(this.offences.keys().next().value);
+        await sleep(0);
+      }
+    });
+  }
+
+  /** A failure moves the node down the order, and a lie is put on show. */
+  async #ask(source, subject, work) {
+    try {
+      await work();
+    } catch (error) {
+      if (source.blame(error)) source.forgery = { subject, reason: error.message, dismissed: source.forgery?.dismissed };
+    }
+    this.changed();
+  }
+}

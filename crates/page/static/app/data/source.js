@@ -1,0 +1,63 @@
+// One node, as something to ask. It may be down, slow, or lying.
+
+import { Forgery, demand } from "../proof/borsh.js";
+
+const PATIENCE_MS = 10_000;
+/** A node that has let us down is asked last for this long. */
+const DISFAVOUR_MS = 60_000;
+/** The largest honest answer is a day of evidence. */
+const ANSWER_CHARACTERS_MAX = 32 << 20;
+
+export class Source {
+  /** Its last word on itself, or null while it does not answer. */
+  status = null;
+  /** Why it does not; null before it has been tried. */
+  silence = null;
+  /** The last false answer that it gave this browser. */
+  forgery = null;
+  #failedAt = -Infinity;
+
+  /** `operator` is null for an address that the committee file does not name. */
+  constructor(url, name, operator = null) {
+    Object.assign(this, { url: url.replace(/\/+$/, ""), name, operator });
+  }
+
+  /** Returns null if the node says that it has no such thing. */
+  async get(path, patienceMs = PATIENCE_MS) {
+    const response = await fetch(this.url + path, { signal: AbortSignal.timeout(patienceMs), cache: "no-store" });
+    if (response.status === 404 || response.status === 410) return null;
+    if (!response.ok) throw new Error(response.status === 401 ? "it wants a token" : `it answers ${response.status}`);
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    let text = "";
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      text += chunk.value;
+      if (text.length > ANSWER_CHARACTERS_MAX) await reader.cancel();
+    }
+    demand(text.length <= ANSWER_CHARACTERS_MAX, "it is endless");
+    return parse(text);
+  }
+
+  /** Remembers what went wrong, and returns whether it was a lie. */
+  blame(error) {
+    this.#failedAt = performance.now();
+    return error instanceof Forgery;
+  }
+
+  /** Lower is better. */
+  get rank() {
+    return 4 * Boolean(this.forgery) + 2 * !this.status + this.isResting;
+  }
+
+  get isResting() {
+    return performance.now() - this.#failedAt < DISFAVOUR_MS;
+  }
+}
+
+/** Numbers may exceed 2^53. A browser that cannot give their digits rounds them, and they then fail to verify. */
+export function parse(text) {
+  const exact = (_, value, context) =>
+    Math.abs(value) > Number.MAX_SAFE_INTEGER && /^-?\d+$/.test(context?.source) ? BigInt(context.source) : value;
+  return JSON.parse(text, /:\s*-?\d{16}/.test(text) ? exact : undefined);
+}
+
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));

@@ -1,0 +1,36 @@
+// Which committee the page believes, and on whose word.
+
+import { Committee } from "../proof/committee.js";
+import { Source } from "./source.js";
+
+/**
+ * A committee file in config.json settles it, and no link can override that. Otherwise the file comes from a
+ * node (`?node=`, or the page's own host), and must have the fingerprint that `?fingerprint=` gives, if any.
+ */
+export async function establishTrust() {
+  const host = new Source(new URL(".", location).href, location.host);
+  const config = (await host.get("/config.json")) ?? {};
+  const query = new URLSearchParams(location.search);
+  const pin = query.get("fingerprint")?.replace(/\s/g, "").toLowerCase() || null;
+  const checked = (file) => {
+    const committee = new Committee(file);
+    if (pin && committee.fingerprint !== pin) {
+      throw new Error(`its committee is ${committee.fingerprint}, but this link is pinned to ${pin}`);
+    }
+    return committee;
+  };
+  if (config.committee) return { committee: checked(config.committee), pin: "host", host, isDemo: config.demo };
+
+  const named = query.getAll("node").map((url) => new Source(url, url));
+  const reasons = [];
+  for (const source of named.length ? named : [host]) {
+    try {
+      const file = await source.get("/v1/committee");
+      if (!file) throw new Error("it is not a node; add ?node= and a node's address to this page's");
+      return { committee: checked(file), pin: pin && "link", host, entry: source };
+    } catch (error) {
+      reasons.push(`${source.name}: ${error.message}`);
+    }
+  }
+  throw new Error(reasons.join("; "));
+}

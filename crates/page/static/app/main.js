@@ -1,0 +1,36 @@
+// The control room. `proof/` verifies, `data/` asks the nodes, and `view/` draws what has been verified.
+
+import { html, render } from "../vendor/preact.js";
+import { Demo } from "./data/demo.js";
+import { Feed } from "./data/feed.js";
+import { establishTrust } from "./data/trust.js";
+import { App, Failure } from "./view/app.js";
+import { Timeline } from "./view/format.js";
+
+const REDRAW_MS = 60;
+
+let room = null;
+let isScheduled = false;
+
+function changed() {
+  if (isScheduled) return;
+  isScheduled = true;
+  setTimeout(() => {
+    isScheduled = false;
+    if (room) render(html`<${App} ...${room} />`, document.body);
+  }, REDRAW_MS);
+}
+
+try {
+  const trust = await establishTrust();
+  const feed = new Feed(trust, changed);
+  const demo = trust.isDemo ? await Demo.join(trust.host, feed) : null;
+  const { first_close_ms, interval_ms } = feed.schedule;
+  const timeline = new Timeline(demo?.timeline ?? { firstStartMs: first_close_ms - interval_ms, intervalMs: interval_ms });
+  room = { feed, demo, timeline, pin: trust.pin };
+  changed();
+  // Countdowns move even when no node has news.
+  setInterval(changed, 500);
+} catch (error) {
+  render(html`<${Failure} reason=${error.message} />`, document.body);
+}

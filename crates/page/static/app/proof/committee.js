@@ -1,0 +1,109 @@
+// Who may sign totals: a committee file, and the chain of committees that it has handed over to.
+
+import { demand, encode, list, option, record, string, u32, u64, u8, word } from "./borsh.js";
+import { Hash, Signature, hash, isSigned } from "./crypto.js";
+
+const Worker = record({ link_key: Hash, peer_address: string, url: string });
+const Terms = record({
+  version: u8,
+  epoch: u32,
+  previous: Hash,
+  utility: Hash,
+  first_roster: Hash,
+  notice_intervals: u64,
+  meters_min: u32,
+  coverage_min_percent: u8,
+  coalition_keys: list(Hash),
+  schedule: record({ first_close_ms: u64, interval_ms: u64, cutoff_ms: u64 }),
+  members: list(record({ name: string, key: Hash, workers: list(Worker) })),
+});
+const CommitteeFile = record({ signatures: list(Signature), terms: Terms });
+const Succession = record({
+  place: record({ sequence: u64, previous: Hash }),
+  kind: word("roster", "committee"),
+  committee: CommitteeFile,
+});
+
+export const Summary = record({
+  committee: Hash,
+  epoch: u32,
+  interval: u64,
+  roster: Hash,
+  amendment: option(Hash),
+  statements: u32,
+  root: Hash,
+});
+export const Endorsement = record({ operator: u8, signature: Signature });
+export const SignedSummary = record({ summary: Summary, signatures: list(Endorsement) });
+
+/** So many verified summaries are remembered, since every district's history repeats the same ones. */
+const REMEMBERED_MAX = 2000;
+
+export class Committee {
+  #verified = new Set();
+
+  constructor(file) {
+    encode(CommitteeFile, file);
+    this.terms = file.terms;
+    this.fingerprint = hash("committee", Terms, file.terms);
+    const { version, members, schedule } = file.terms;
+    this.faults = (members.length - 1) / 3;
+    this.quorum = 2 * this.faults + 1;
+    demand(version === 1 && [4, 7, 10].includes(members.length) && schedule.interval_ms > 0);
+    demand(new Set(members.map((member) => member.key)).size === members.length, "two operators share a key");
+    demand(members.every((member) => member.workers.length > 0) && file.signatures.length === members.length);
+    const allSigned = file.signatures.every((signature, index) => this.signed(index + 1, this.fingerprint, signature));
+    demand(allSigned, "an operator has not signed the committee file");
+  }
+
+  signed(operator, digest, signature) {
+    const member = this.terms.members[operator - 1];
+    return member !== undefined && isSigned(member.key, digest, signature);
+  }
+
+  endorsed(summary, { operator, signature }) {
+    return summary.committee === this.fingerprint && this.signed(operator, hash("summary", Summary, summary), signature);
+  }
+
+  /** Returns the operators who signed, if they are a quorum and every signature holds. */
+  signers(signed) {
+    const { summary, signatures } = signed ?? {};
+    const digest = hash("signed summary", SignedSummary, signed);
+    const operators = signatures.map((endorsement) => endorsement.operator);
+    if (this.#verified.has(digest)) return operators;
+    demand(summary.committee === this.fingerprint, "it is signed under another committee");
+    demand(new Set(operators).size === operators.length, "an operator's signature is repeated");
+    demand(operators.length >= this.quorum, `it has ${operators.length} signatures, not ${this.quorum}`);
+    for (const endorsement of signatures) {
+      demand(this.endorsed(summary, endorsement), `operator ${endorsement.operator}'s signature does not hold`);
+    }
+    if (this.#verified.size >= REMEMBERED_MAX) this.#verified.clear();
+    this.#verified.add(digest);
+    return operators;
+  }
+}
+
+/** The trusted committee, and those after it. */
+export class Charter {
+  constructor(trusted) {
+    this.trusted = this.newest = trusted;
+    this.epochs = [{ from: 0, committee: trusted }];
+  }
+
+  /** The committee in charge of an interval. */
+  at(interval) {
+    return this.epochs.findLast((epoch) => epoch.from <= interval)?.committee ?? this.trusted;
+  }
+
+  extend({ place, committee: file, signature, adoption }) {
+    const old = this.newest;
+    old.signers(adoption);
+    const digest = hash("amendment", Succession, { place, kind: "committee", committee: file });
+    const { amendment, interval } = adoption.summary;
+    demand(amendment === digest && this.at(interval) === old, "the committee before did not adopt this one");
+    demand(isSigned(old.terms.utility, digest, signature), "the utility did not sign the handover");
+    demand(file.terms.previous === old.fingerprint && file.terms.epoch === old.terms.epoch + 1);
+    this.newest = new Committee(file);
+    this.epochs.push({ from: interval + Number(old.terms.notice_intervals), committee: this.newest });
+  }
+}

@@ -1,0 +1,57 @@
+// Hashes, Merkle trees and operators' signatures. Browsers' own cryptography is withheld on plain http.
+
+import { blake3, bytesToHex, bytesToNumberLE, ed25519, hexToBytes, sha512 } from "../../vendor/crypto.js";
+import { demand, encode, fixed, record } from "./borsh.js";
+
+export const Hash = fixed(32);
+export const Signature = fixed(64);
+const Pair = record({ left: Hash, right: Hash });
+
+/** The digest of a value's encoding, in hex. */
+export function hash(tag, codec, value) {
+  return bytesToHex(tagged(tag, 32).update(encode(codec, value)).digest());
+}
+
+export function tagged(tag, length) {
+  return blake3.create({ dkLen: length }).update(new TextEncoder().encode(`gridsum/1 ${tag}\0`));
+}
+
+const parent = (left, right) => hash("node", Pair, { left, right });
+
+export function merkleRoot(leaves) {
+  let level = leaves;
+  while (level.length > 1) {
+    const above = [];
+    for (let index = 0; index < level.length; index += 2) {
+      above.push(index + 1 < level.length ? parent(level[index], level[index + 1]) : level[index]);
+    }
+    level = above;
+  }
+  return level[0] ?? "00".repeat(32);
+}
+
+export function climb(node, index, count, path) {
+  demand(Number.isInteger(index) && index >= 0 && index < count && Array.isArray(path));
+  let used = 0;
+  for (; count > 1; index = Math.floor(index / 2), count = Math.ceil(count / 2)) {
+    if (index % 2) node = parent(path[used++], node);
+    else if (index + 1 < count) node = parent(node, path[used++]);
+  }
+  demand(used === path.length);
+  return node;
+}
+
+/** Ed25519 with no cofactor, as the nodes verify it. The library's own check accepts more than they do. */
+export function isSigned(key, digest, signature) {
+  const { Point } = ed25519;
+  try {
+    const bytes = encode(Signature, signature);
+    const [A, R] = [hexToBytes(key), bytes.slice(0, 32)].map((point) => Point.fromBytes(point));
+    const s = bytesToNumberLE(bytes.slice(32));
+    const k = bytesToNumberLE(sha512(hexToBytes(signature.slice(0, 64) + key + digest))) % Point.Fn.ORDER;
+    if (s >= Point.Fn.ORDER || A.isSmallOrder() || R.isSmallOrder()) return false;
+    return Point.BASE.multiplyUnsafe(s).subtract(A.multiplyUnsafe(k)).equals(R);
+  } catch {
+    return false;
+  }
+}

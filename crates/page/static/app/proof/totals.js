@@ -1,0 +1,42 @@
+// Turns what a node says into totals. Nothing else makes one, so whatever the page shows has passed here.
+
+import { demand, i64, list, option, record, string, u32, u64, word } from "./borsh.js";
+import { Hash, climb, hash, merkleRoot } from "./crypto.js";
+
+const status = word("published", "refused");
+const Published = record({ status, wh: i64, blinding: Hash });
+const Refused = record({ status, reason: word("too_few_meters", "low_coverage") });
+const Statement = record({
+  district: option(string),
+  outcome: { write: (out, outcome) => (outcome?.status === "refused" ? Refused : Published).write(out, outcome) },
+  counted: u64,
+  enrolled: u64,
+  list: list(record({ count: u32, root: Hash })),
+});
+
+const NOT_SIGNED = "its figures are not the ones that were signed";
+
+/** All of one interval's totals. */
+export function verifyPublication(charter, { signed, statements }) {
+  const signers = charter.at(signed?.summary?.interval).signers(signed);
+  const { interval, root, statements: count, amendment } = signed.summary;
+  demand(Array.isArray(statements) && statements.length === count && count > 0, NOT_SIGNED);
+  demand(merkleRoot(statements.map(leaf)) === root, NOT_SIGNED);
+  const totals = statements.map((statement) => flatten(interval, statement));
+  return { interval, signers, amends: amendment !== null, districts: totals.slice(0, -1), system: totals.at(-1) };
+}
+
+/** One district's total, or with `null` the system's. */
+export function verifyTotal(charter, district, { statement, position, path, signed }) {
+  charter.at(signed?.summary?.interval).signers(signed);
+  const { interval, root, statements: count } = signed.summary;
+  demand(climb(leaf(statement), position, count, path) === root, NOT_SIGNED);
+  demand(statement.district === district, "it is another district's total");
+  return flatten(interval, statement);
+}
+
+const leaf = (statement) => hash("statement", Statement, statement);
+
+function flatten(interval, { district, outcome, counted, enrolled }) {
+  return { interval, district, wh: outcome.wh ?? null, refusal: outcome.reason ?? null, counted, enrolled };
+}

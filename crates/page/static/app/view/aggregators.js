@@ -1,0 +1,54 @@
+// Each aggregator's health, and what has been proven against it.
+
+import { html } from "../../vendor/preact.js";
+import { condition } from "../data/health.js";
+import { OFFENCES, plural } from "./format.js";
+import { Icon } from "./icon.js";
+
+export function Aggregators({ feed, publication }) {
+  const committee = feed.charter.at(feed.latest?.interval ?? 0);
+  const conditions = feed.members.map((member) => condition(feed, member));
+  const up = feed.members.filter((member) => member.status && !member.status.trouble).length;
+  const offences = [...feed.offences.values()].filter((offence) => offence.committee === committee);
+  const row = (member, index) => html`
+    <${Aggregator} key=${member.url} member=${member} condition=${conditions[index]}
+      hasSigned=${publication?.signers.includes(member.operator)}
+      offences=${offences.filter((offence) => offence.operator === member.operator)} />
+  `;
+  return html`
+    <section class="card aggregators" aria-labelledby="aggregators-title">
+      <h2 id="aggregators-title">
+        Aggregators <span>${up} of ${feed.members.length} up · totals need ${committee.quorum}</span>
+      </h2>
+      <ul>${feed.members.map(row)}</ul>
+    </section>
+  `;
+}
+
+function Aggregator({ member, condition: { tone, label, detail }, hasSigned, offences }) {
+  return html`
+    <li data-operator=${member.operator}>
+      <div class="row">
+        <span class=${hasSigned ? "seat signed" : "seat"} aria-hidden="true">${member.operator}</span>
+        <span class="name" title=${member.url}>${member.name}</span>
+        ${hasSigned && html`<span class="muted" title="Its signature is among those that this browser checked">signed</span>`}
+        <span class=${`state ${tone}`} title=${detail ?? (member.status ? "" : member.silence)}>${label}</span>
+      </div>
+      ${detail && html`<p class="muted">${detail}</p>`}
+      ${member.forgery && html`<p class="bad"><${Icon} name="warning" /> Served this browser false ${member.forgery.subject}</p>`}
+      ${offences.length > 0 && html`<${Evidence} offences=${offences} />`}
+    </li>
+  `;
+}
+
+function Evidence({ offences }) {
+  const item = ({ kind, interval, source }) => html`
+    <li>${OFFENCES[kind]} in <a href=${`${source.url}/v1/evidence?interval=${interval}`}>interval ${interval}</a></li>
+  `;
+  return html`
+    <details>
+      <summary class="bad">Caught lying: ${plural(offences.length, "proof")}, verified here</summary>
+      <ul>${offences.toSorted((a, b) => b.interval - a.interval).slice(0, 6).map(item)}</ul>
+    </details>
+  `;
+}

@@ -1,0 +1,87 @@
+// The page's layout, and what the viewer has chosen to look at.
+
+import { html, useEffect, useState } from "../../vendor/preact.js";
+import { Aggregators } from "./aggregators.js";
+import { DemoBar } from "./demo.js";
+import { District, Refusals } from "./district.js";
+import { Districts } from "./districts.js";
+import { Header, useTheme } from "./header.js";
+import { Icon } from "./icon.js";
+import { OpenInterval } from "./open-interval.js";
+import { System, spans } from "./system.js";
+
+export function App({ feed, demo, timeline, pin }) {
+  const [theme, toggleTheme] = useTheme();
+  const [span, setSpan] = useState(spans(timeline)[0]);
+  const [past, setPast] = useState(null);
+  const [name, select] = useSelection();
+
+  const { latest } = feed;
+  const publication = feed.publications.get(past) ?? latest;
+  const largest = publication?.districts.reduce((a, b) => (b.enrolled > a.enrolled ? b : a), publication.districts[0]);
+  const district = publication?.districts.find((total) => total.district === name) ?? largest;
+  // Both return at once unless there is a gap to fill.
+  useEffect(() => void (latest && feed.recall(null, span)), [latest, span]);
+  useEffect(() => void (district && feed.recall(district.district, span)), [latest, span, district?.district]);
+  useEffect(() => void (past !== null && feed.load(past)), [past]);
+
+  const visit = (interval) => setPast(interval === null || interval >= latest.interval ? null : interval);
+  const view = { feed, demo, timeline, theme, span, publication, district, select, visit };
+  return html`
+    <${Header} feed=${feed} pin=${pin} theme=${theme} toggleTheme=${toggleTheme} />
+    <main>
+      <${Forgeries} feed=${feed} />
+      ${demo && html`<${DemoBar} feed=${feed} demo=${demo} />`}
+      <div class="panels">
+        <${System} ...${view} pin=${pin} past=${past} setSpan=${setSpan} />
+        <div class="side">
+          <${OpenInterval} ...${view} />
+          <${Aggregators} ...${view} />
+        </div>
+        ${district &&
+        html`
+          <${Districts} ...${view} />
+          <div class="side">
+            <${District} ...${view} />
+            <${Refusals} ...${view} />
+          </div>
+        `}
+      </div>
+    </main>
+  `;
+}
+
+export const Failure = ({ reason }) => html`
+  <main>
+    <div class="alarm" role="alert">
+      <${Icon} name="warning" />
+      <div><h1>No committee to trust, so no totals are shown</h1><p>${reason}</p></div>
+      <button onClick=${() => location.reload()}>Try again</button>
+    </div>
+  </main>
+`;
+
+function Forgeries({ feed }) {
+  const alarm = ({ name, url, forgery }) => html`
+    <div class="alarm" role="alert" key=${url}>
+      <${Icon} name="warning" />
+      <div>
+        <h2>Tampering caught: ${name} served false ${forgery.subject}</h2>
+        <p>The answer from ${url} was thrown away, because ${forgery.reason}. Other nodes are asked in its place, and
+          every figure below is verified.</p>
+      </div>
+      <button onClick=${() => ((forgery.dismissed = true), feed.changed())}>Dismiss</button>
+    </div>
+  `;
+  return feed.sources.filter(({ forgery }) => forgery && !forgery.dismissed).map(alarm);
+}
+
+/** The chosen district is kept in the address, so that it can be bookmarked. */
+function useSelection() {
+  const [name, setName] = useState(() => new URLSearchParams(location.hash.slice(1)).get("district"));
+  const select = (district) => {
+    setName(district);
+    history.replaceState(null, "", `#${new URLSearchParams({ district })}`);
+  };
+  return [name, select];
+}

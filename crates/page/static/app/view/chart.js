@@ -1,0 +1,101 @@
+// One history as a line of mean power. Refused and missing intervals are gaps, never zeros.
+
+import { uPlot } from "../../vendor/charts.js";
+import { html, useLayoutEffect, useRef, useState } from "../../vendor/preact.js";
+import { REFUSALS, coverage, power } from "./format.js";
+
+/** A history that has only begun is drawn with room to grow. */
+const WIDTH_MIN_INTERVALS = 12;
+
+/** The totals of the last `span` intervals, oldest first; one that is missing is undefined. */
+export function recent(feed, district, span) {
+  const end = feed.latest.interval + 1;
+  const first = Math.max(0, end - span);
+  const history = feed.histories.get(district);
+  return { first, totals: Array.from({ length: end - first }, (_, index) => history?.get(first + index)) };
+}
+
+export function Chart({ feed, timeline, theme, span, publication, visit, name = null }) {
+  const [frame, plot, shown] = [useRef(), useRef(), useRef()];
+  const [cursor, setCursor] = useState(null);
+  const { first, totals } = recent(feed, name, span);
+  const times = totals.map((_, index) => timeline.startMs(first + index + 0.5) / 1000);
+  const watts = totals.map((total) => (total ? timeline.watts(total) : null));
+  const range = [first, first + Math.max(totals.length, WIDTH_MIN_INTERVALS)].map((at) => timeline.startMs(at) / 1000);
+  shown.current = { first, range, visit, marked: publication.interval - first };
+
+  useLayoutEffect(() => {
+    const chart = new uPlot(options(frame.current, timeline, shown, setCursor), [times, watts], frame.current);
+    chart.over.onclick = () => chart.cursor.idx !== null && shown.current.visit(shown.current.first + chart.cursor.idx);
+    const observer = new ResizeObserver(() => chart.setSize(size(frame.current)));
+    observer.observe(frame.current);
+    plot.current = chart;
+    return () => (observer.disconnect(), chart.destroy());
+  }, [theme]);
+  useLayoutEffect(() => plot.current.setData([times, watts]), [`${first} ${publication.interval} ${watts}`]);
+
+  const known = watts.filter((value) => value !== null);
+  const extent = known.length ? `from ${power(Math.min(...known))} to ${power(Math.max(...known))}` : "no totals";
+  const hovered = totals[cursor?.index];
+  return html`
+    <div class="chart" role="img" aria-label=${`Load of ${name ?? "the system"} over ${totals.length} intervals: ${extent}`}>
+      <div ref=${frame}></div>
+      ${hovered &&
+      html`<div class=${cursor.isLeft ? "tip" : "tip flipped"} style=${{ left: `${cursor.left}px`, top: "8px" }}>
+        <span>${timeline.label(hovered.interval)}</span>
+        <b>${REFUSALS[hovered.refusal] ?? power(timeline.watts(hovered))}</b>
+        <span>${coverage(hovered)} of meters counted</span>
+      </div>`}
+    </div>
+  `;
+}
+
+const size = (element) => ({ width: element.clientWidth, height: element.clientHeight });
+
+function options(element, timeline, shown, setCursor) {
+  const colour = (name) => getComputedStyle(element).getPropertyValue(`--${name}`).trim();
+  const [line, card] = [colour("line"), colour("card")];
+  const axis = { stroke: colour("muted"), font: "12px Inter, sans-serif", ticks: { show: false } };
+  const fill = ({ ctx, bbox }) => {
+    const gradient = ctx.createLinearGradient(0, bbox.top, 0, bbox.top + bbox.height);
+    gradient.addColorStop(0, `${line}55`);
+    gradient.addColorStop(1, `${line}0a`);
+    return gradient;
+  };
+  const timeLabel = (seconds) => {
+    const time = timeline.clock.format(seconds * 1000);
+    return /^00:00(:00)?$/.test(time) ? timeline.weekday.format(seconds * 1000) : time;
+  };
+  const powerLabel = (watts) => (watts ? power(watts).replace(/\.0+ |(\.\d)0 /, "$1 ") : "0");
+  // A dot for the interval on show, and for any that has no neighbour to draw a line to.
+  const dots = ({ data: [, watts] }) =>
+    [...watts.keys()].filter((at) => at === shown.current.marked || (watts[at - 1] ?? watts[at + 1] ?? null) === null);
+  const track = ({ cursor: { idx, left }, over }) =>
+    setCursor(idx === null ? null : { index: idx, left: over.offsetLeft + left, isLeft: left < over.clientWidth / 2 });
+  return {
+    ...size(element),
+    padding: [10, 14, 0, 0],
+    legend: { show: false },
+    cursor: { y: false, drag: { x: false, y: false }, points: { size: 9, fill: line } },
+    scales: {
+      x: { range: () => shown.current.range },
+      y: { range: (_, min, max) => [1.1 * Math.min(0, min ?? 0), 1.08 * Math.max(max ?? 1000, 0) || 1] },
+    },
+    axes: [
+      { ...axis, size: 28, space: 76, grid: { show: false }, values: (_, splits) => splits.map(timeLabel) },
+      { ...axis, size: 64, space: 42, grid: { stroke: colour("rule"), width: 1 }, values: (_, splits) => splits.map(powerLabel) },
+    ],
+    series: [
+      {},
+      {
+        stroke: line,
+        width: 2.25,
+        fill,
+        fillTo: 0,
+        paths: uPlot.paths.spline(),
+        points: { show: true, size: 10, width: 2.25, fill: card, filter: dots },
+      },
+    ],
+    hooks: { setCursor: [track] },
+  };
+}

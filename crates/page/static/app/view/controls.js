@@ -1,0 +1,33 @@
+// Small parts that several panels use.
+
+import { html } from "../../vendor/preact.js";
+import { Icon } from "./icon.js";
+import { count, scaled } from "./format.js";
+
+/** `options` is a list of `[value, label]`. */
+export const Choice = ({ label, options, value, onChange }) => html`
+  <div class="choice" role="group" aria-label=${label}>
+    ${options.map(
+      ([option, text]) => html`<button aria-pressed=${option === value} onClick=${() => onChange(option)}>${text}</button>`,
+    )}
+  </div>
+`;
+
+export const Fact = ({ name, children }) => html`<div><dt>${name}</dt><dd>${children}</dd></div>`;
+
+/** A total's power in large figures. */
+export function Figure({ watts }) {
+  const [number, unit] = watts === null ? ["Refused", ""] : scaled(watts, "W");
+  return html`<p class=${watts === null ? "figure muted" : "figure"}>${number} <span>${unit}</span></p>`;
+}
+
+/** The signed energy to the last digit, and in the demo the true sum beside it. */
+export function Energy({ total, demo }) {
+  if (total.wh === null) return null;
+  const truth = demo?.checks.get(total.interval)?.sums.get(total.district);
+  const mark = truth === total.wh ? html`<span class="good"><${Icon} name="check" />exact</span>` : html`<b class="bad">WRONG</b>`;
+  return html`
+    <${Fact} name="Signed total"><data value=${String(total.wh)}>${count(total.wh)} Wh</data><//>
+    ${demo && html`<${Fact} name="True sum">${truth === undefined ? "…" : html`${count(truth)} Wh ${mark}`}<//>`}
+  `;
+}

@@ -1,0 +1,44 @@
+// The chosen district, and those whose totals were refused.
+
+import { html } from "../../vendor/preact.js";
+import { Chart } from "./chart.js";
+import { Energy, Fact, Figure } from "./controls.js";
+import { REFUSALS, count, coverage, explainRefusal, plural, power } from "./format.js";
+
+export function District(view) {
+  const { feed, demo, timeline, district: total } = view;
+  const { terms } = feed.charter.at(total.interval);
+  const each = timeline.wattsPerMeter(total);
+  return html`
+    <section class="card district" aria-labelledby="district-title">
+      <h2 id="district-title">${total.district} <span>${timeline.label(total.interval)}</span></h2>
+      <div class="heading">
+        <${Figure} watts=${timeline.watts(total)} />
+        ${each !== null && html`<span class="muted">${each < 0 && "exporting "}${power(Math.abs(each))} a meter</span>`}
+      </div>
+      ${total.refusal && html`<p>${explainRefusal(total, terms)}</p>`}
+      <${Chart} ...${view} name=${total.district} />
+      <dl class="facts">
+        <${Energy} total=${total} demo=${demo} />
+        <${Fact} name="Coverage">${coverage(total)} <small>${count(total.counted)} of ${count(total.enrolled)}</small><//>
+      </dl>
+    </section>
+  `;
+}
+
+export function Refusals({ publication, select }) {
+  const refused = publication.districts.filter((total) => total.refusal);
+  const row = (total) => html`
+    <li key=${total.district}>
+      <button class="link" onClick=${() => select(total.district)}>${total.district}</button>
+      <span>${REFUSALS[total.refusal]}</span>
+      <span class="muted">${count(total.counted)} of ${count(total.enrolled)}</span>
+    </li>
+  `;
+  return html`
+    <section class="card refusals" aria-labelledby="refusals-title">
+      <h2 id="refusals-title">Refused <span>${plural(refused.length, "district")}, to keep homes private</span></h2>
+      ${refused.length ? html`<ul>${refused.map(row)}</ul>` : html`<p class="muted">Every district has a total.</p>`}
+    </section>
+  `;
+}

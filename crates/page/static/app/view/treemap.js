@@ -1,0 +1,105 @@
+// A tile for each district. Its area follows the meters enrolled, which seldom change, so tiles keep their places.
+
+import { hierarchy, treemap, treemapSquarify } from "../../vendor/charts.js";
+import { html, useLayoutEffect, useMemo, useRef, useState } from "../../vendor/preact.js";
+import { REFUSALS, count, coverage, plural, power } from "./format.js";
+
+/** The largest district may have thousands of times the meters of the smallest, which must still be seen. */
+const AREA_EXPONENT = 0.7;
+const DIRECTIONS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
+
+export function Treemap({ timeline, districts, matches, chosen, select, measure }) {
+  const frame = useRef();
+  const [[width, height], setSize] = useState([0, 0]);
+  const [hovered, setHovered] = useState(null);
+  useLayoutEffect(() => {
+    const observer = new ResizeObserver(([{ contentRect }]) => setSize([contentRect.width, contentRect.height]));
+    observer.observe(frame.current);
+    return () => observer.disconnect();
+  }, []);
+  const tiles = useMemo(() => layOut(districts, width, height), [districts, width, height]);
+  const scale = useMemo(() => (measure === "load" ? loadScale(timeline, districts) : COVERAGE_SCALE), [districts, measure]);
+  const current = tiles.findIndex((tile) => tile.data.district === chosen);
+
+  const move = (event) => {
+    const direction = DIRECTIONS[event.key];
+    const next = direction && neighbour(tiles[current], tiles.filter((tile) => matches.has(tile.data)), direction);
+    if (direction) event.preventDefault();
+    if (next) select(next.data.district);
+  };
+  const load = (total) => REFUSALS[total.refusal] ?? power(timeline.watts(total));
+  const draw = ({ data: total, x0, y0, x1, y1 }, index) => {
+    const shade = scale.shade(total);
+    const style = { left: `${x0}px`, top: `${y0}px`, width: `${x1 - x0}px`, height: `${y1 - y0}px` };
+    const hasRoom = x1 - x0 > 14 + 6.4 * total.district.length && y1 - y0 > 24;
+    return html`
+      <div id=${`tile-${index}`} key=${total.district} role="option" aria-selected=${index === current} style=${style}
+        class=${`tile ${shade}${matches.has(total) ? "" : " dimmed"}`}
+        aria-label=${`${total.district}: ${load(total)}, ${coverage(total)} counted`}
+        onClick=${() => select(total.district)} onMouseEnter=${() => setHovered(index)}>
+        ${hasRoom && html`<b>${total.district}</b>`}
+        ${hasRoom && y1 - y0 > 42 && (measure === "load" ? (total.refusal ? "Refused" : load(total)) : coverage(total))}
+      </div>
+    `;
+  };
+  const drawn = useMemo(() => tiles.map(draw), [tiles, scale, matches, current]);
+  const tip = ({ data: total, x0, x1, y0 }) => html`
+    <div class=${x0 < width / 2 ? "tip" : "tip flipped"}
+      style=${{ left: `${x0 < width / 2 ? x1 : x0}px`, top: `${Math.min(y0, height - 76)}px` }}>
+      <span>${total.district}</span><b>${load(total)}</b>
+      <span>${count(total.counted)} of ${plural(total.enrolled, "meter")} counted</span>
+    </div>
+  `;
+  return html`
+    <div class="treemap" onMouseLeave=${() => setHovered(null)}>
+      <div ref=${frame} role="listbox" tabindex="0" aria-label="Districts; the arrow keys move between them"
+        aria-activedescendant=${`tile-${current}`} onKeyDown=${move}>${drawn}</div>
+      ${tiles[hovered] && tip(tiles[hovered])}
+    </div>
+    <div class="legend">
+      <span>Larger tiles have more meters</span>
+      ${measure === "load" && html`<span><i class="refused"></i>Refused</span>`}
+      <span>${scale.low}<span class="ramp">${scale.shades.map((shade) => html`<i class=${shade}></i>`)}</span>${scale.high}</span>
+    </div>
+  `;
+}
+
+function layOut(districts, width, height) {
+  const root = hierarchy({ children: districts })
+    .sum((total) => (total.children ? 0 : total.enrolled ** AREA_EXPONENT))
+    .sort((a, b) => b.value - a.value);
+  return treemap().tile(treemapSquarify.ratio(1.2)).size([width, height]).paddingInner(2).round(true)(root).leaves();
+}
+
+/** The nearest tile in a direction, preferring those that lie straight ahead. */
+function neighbour(from, tiles, [dx, dy]) {
+  const [along, across] = dx ? ["x", "y"] : ["y", "x"];
+  const middle = (tile) => (tile[across + 0] + tile[across + 1]) / 2;
+  const ahead = (tile) => (dx + dy > 0 ? tile[along + 0] - from[along + 1] : from[along + 0] - tile[along + 1]);
+  const aside = (tile) => Math.max(0, tile[across + 0] - middle(from), middle(from) - tile[across + 1]);
+  const distance = (tile) => ahead(tile) + 2 * aside(tile);
+  return tiles.filter((tile) => ahead(tile) >= 0).sort((a, b) => distance(a) - distance(b))[0];
+}
+
+/** Shades by power a meter. The top of the scale is a round number, so it stays put for hours. */
+function loadScale(timeline, districts) {
+  const sizes = districts.flatMap((total) => (total.refusal ? [] : Math.abs(timeline.wattsPerMeter(total))));
+  const usual = sizes.sort((a, b) => a - b)[Math.floor(0.95 * sizes.length)] ?? 0;
+  const top = 1500 * 2 ** Math.max(0, Math.ceil(Math.log2(usual / 1500)));
+  const shade = (total) => {
+    if (total.refusal) return "refused";
+    const share = timeline.wattsPerMeter(total) / top;
+    const step = Math.ceil(8 * Math.abs(share)) || 1;
+    return share < 0 ? `out-${Math.min(step, 3)}` : `in-${Math.min(step, 8)}`;
+  };
+  const shades = ["out-3", "out-2", "out-1", ...[1, 2, 3, 4, 5, 6, 7, 8].map((step) => `in-${step}`)];
+  return { shade, shades, low: "Exports", high: `${power(top).replace("0 k", " k")} a meter` };
+}
+
+const COVERAGE_STEPS = [[0.5, "in-8"], [0.8, "in-6"], [0.95, "in-4"], [0.99, "in-2"], [1, "out-1"], [Infinity, "out-2"]];
+const COVERAGE_SCALE = {
+  shade: (total) => COVERAGE_STEPS.find(([limit]) => total.counted / Math.max(1, total.enrolled) < limit)[1],
+  shades: COVERAGE_STEPS.map(([, shade]) => shade),
+  low: "Under half counted",
+  high: "All",
+};
