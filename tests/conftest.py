@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 import tomllib
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -23,6 +24,7 @@ class Committee:
 
     file: Path
     urls: list[str]
+    page: str
 
     def publication(self, interval):
         """Waits until the first operator serves an interval's totals."""
@@ -36,8 +38,15 @@ class Committee:
 
 @pytest.fixture(scope="session")
 def committee(tmp_path_factory):
+    """A demo that tests share, and so must not disrupt."""
+    with run_demo(tmp_path_factory.mktemp("demo")) as live:
+        yield live
+
+
+@contextmanager
+def run_demo(folder):
     """The demo, once it has published interval 0."""
-    log = tmp_path_factory.mktemp("demo") / "demo.log"
+    log = folder / "demo.log"
     with log.open("w") as output:
         command = [GRIDSUM, "demo", "--keep-running", "--meters", "600"]
         demo = subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
@@ -48,7 +57,8 @@ def committee(tmp_path_factory):
             time.sleep(0.1)
         file = Path(announced[1])
         members = tomllib.loads(file.read_text())["terms"]["members"]
-        live = Committee(file, [member["workers"][0]["url"] for member in members])
+        page = re.search(r"Control room: (\S+)", log.read_text())[1]
+        live = Committee(file, [member["workers"][0]["url"] for member in members], page)
         live.publication(0)
         yield live
     finally:

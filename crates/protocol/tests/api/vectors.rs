@@ -7,9 +7,12 @@ use crate::world::{FACTORY, INTERVAL, World, class, secret, some_hash};
 use gridsum_crypto::pad::ExchangeSecret;
 use gridsum_crypto::{Commitments, Point, Scalar, Share, commit, open, scalar_to_i64};
 use gridsum_protocol::answer::{Frame, FrameBody, Group, Notice, Verdict};
+use gridsum_protocol::evidence::{Accusation, Evidence};
+use gridsum_protocol::lane::{Batch, Body, Head, Scope};
 use gridsum_protocol::list::{Listed, Page, Part};
 use gridsum_protocol::report::Report;
-use gridsum_protocol::totals::{Outcome, Refusal, Statement};
+use gridsum_protocol::sums::{Basis, PartialSums};
+use gridsum_protocol::totals::{Outcome, Refusal, Statement, Summary};
 use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Hash, MeterId, Operator, wire};
 use hex::encode as hex;
@@ -211,6 +214,40 @@ fn amendments() {
             "roster": history.roster_at(world.roster, holds_from).digest(),
         }),
     );
+}
+
+/// Each offence of an operator, and the nearest thing to it that an honest one signs.
+#[test]
+fn evidence() {
+    let (world, accused) = (World::new(7), Operator(4));
+    let (committee, key) = (world.committee.fingerprint(), world.key(accused));
+    let scope = Scope { committee, roster: world.roster.digest(), interval: INTERVAL, slice: 0 };
+    let (end, head) = Batch::sign(&scope, accused, Head::default(), Body::End, key);
+    let fork = |previous| {
+        let (seal, _) = Batch::sign(&scope, accused, previous, Body::Seal(Vec::new()), key);
+        Evidence::Fork(Box::new([end.link(&scope), seal.link(&scope)]))
+    };
+
+    let report = world.report(1, reading(1));
+    let basis =
+        Basis { committee, interval: INTERVAL, commitments: vec![report.header().commitments.clone()] };
+    let sums = |owner| {
+        let shares = vec![world.share(owner, &report).to_bytes()];
+        Evidence::BadSums(Box::new((basis.clone(), PartialSums::sign(accused, basis.digest(), shares, key))))
+    };
+
+    let published = world.publish(crate::totals::statements(1)).signed;
+    let vote = |summary| (summary, world.endorse(accused, &summary));
+    let two_roots = |other| Evidence::TwoRoots(Box::new([vote(published.summary), vote(other)]));
+    let false_root = |other| Evidence::FalseRoot(Box::new((other, vote(other).1, published.clone())));
+    let rival = Summary { root: some_hash(1), ..published.summary };
+    let next = Summary { interval: INTERVAL + 1, ..rival };
+
+    let proven = [fork(Head::default()), sums(Operator(5)), two_roots(rival), false_root(rival)];
+    let unproven = [fork(head), sums(accused), two_roots(next), false_root(published.summary)];
+    assert!(proven.iter().all(|evidence| evidence.verify(&world.committee, None).is_some()));
+    assert!(unproven.iter().all(|evidence| evidence.verify(&world.committee, None).is_none()));
+    pin("evidence", json!({ "proven": proven.map(Accusation), "unproven": unproven.map(Accusation) }));
 }
 
 /// Opens the sum of the reports from three operators' summed shares.

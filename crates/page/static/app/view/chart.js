@@ -74,7 +74,7 @@ function options(element, timeline, shown, setCursor) {
     setCursor(idx === null ? null : { index: idx, left: over.offsetLeft + left, isLeft: left < over.clientWidth / 2 });
   return {
     ...size(element),
-    padding: [10, 14, 0, 0],
+    padding: [10, 18, 0, 0],
     legend: { show: false },
     cursor: { y: false, drag: { x: false, y: false }, points: { size: 9, fill: line } },
     scales: {
@@ -83,7 +83,7 @@ function options(element, timeline, shown, setCursor) {
     },
     axes: [
       { ...axis, size: 28, space: 76, grid: { show: false }, values: (_, splits) => splits.map(timeLabel) },
-      { ...axis, size: 64, space: 42, grid: { stroke: colour("rule"), width: 1 }, values: (_, splits) => splits.map(powerLabel) },
+      { ...axis, size: 64, space: 36, grid: { stroke: colour("rule"), width: 1 }, values: (_, splits) => splits.map(powerLabel) },
     ],
     series: [
       {},

@@ -7,6 +7,9 @@ import { duration } from "./format.js";
 const STAGES = ["Measure", "Report", "Agree", "Sign"];
 
 export function OpenInterval({ feed, timeline }) {
+  if (!feed.statuses.length) {
+    return html`<section class="card open"><h2>Open interval</h2><p class="muted">Unknown while no node answers.</p></section>`;
+  }
   const interval = (feed.latest?.interval ?? -1) + 1;
   const { stage, savedPercent, closesInMs, cutoffInMs } = progress(feed, interval);
   const { interval_ms, cutoff_ms } = feed.schedule;

@@ -4,8 +4,8 @@ import { hierarchy, treemap, treemapSquarify } from "../../vendor/charts.js";
 import { html, useLayoutEffect, useMemo, useRef, useState } from "../../vendor/preact.js";
 import { REFUSALS, count, coverage, plural, power } from "./format.js";
 
-/** The largest district may have thousands of times the meters of the smallest, which must still be seen. */
-const AREA_EXPONENT = 0.7;
+/** A hamlet must be seen beside a city, so no tile is smaller than this share of the mean. */
+const AREA_MIN_SHARE = 0.15;
 const DIRECTIONS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 
 export function Treemap({ timeline, districts, matches, chosen, select, measure }) {
@@ -28,17 +28,18 @@ export function Treemap({ timeline, districts, matches, chosen, select, measure 
     if (next) select(next.data.district);
   };
   const load = (total) => REFUSALS[total.refusal] ?? power(timeline.watts(total));
+  const caption = (total) => (measure !== "load" ? coverage(total) : total.refusal ? "Refused" : load(total));
   const draw = ({ data: total, x0, y0, x1, y1 }, index) => {
     const shade = scale.shade(total);
     const style = { left: `${x0}px`, top: `${y0}px`, width: `${x1 - x0}px`, height: `${y1 - y0}px` };
-    const hasRoom = x1 - x0 > 14 + 6.4 * total.district.length && y1 - y0 > 24;
+    const hasRoom = x1 - x0 > 10 + 6.3 * total.district.length && y1 - y0 > 24;
     return html`
       <div id=${`tile-${index}`} key=${total.district} role="option" aria-selected=${index === current} style=${style}
         class=${`tile ${shade}${matches.has(total) ? "" : " dimmed"}`}
         aria-label=${`${total.district}: ${load(total)}, ${coverage(total)} counted`}
         onClick=${() => select(total.district)} onMouseEnter=${() => setHovered(index)}>
         ${hasRoom && html`<b>${total.district}</b>`}
-        ${hasRoom && y1 - y0 > 42 && (measure === "load" ? (total.refusal ? "Refused" : load(total)) : coverage(total))}
+        ${hasRoom && y1 - y0 > 38 && html`<span>${caption(total)}</span>`}
       </div>
     `;
   };
@@ -57,7 +58,7 @@ export function Treemap({ timeline, districts, matches, chosen, select, measure 
       ${tiles[hovered] && tip(tiles[hovered])}
     </div>
     <div class="legend">
-      <span>Larger tiles have more meters</span>
+      <span>Area shows meters enrolled</span>
       ${measure === "load" && html`<span><i class="refused"></i>Refused</span>`}
       <span>${scale.low}<span class="ramp">${scale.shades.map((shade) => html`<i class=${shade}></i>`)}</span>${scale.high}</span>
     </div>
@@ -65,8 +66,9 @@ export function Treemap({ timeline, districts, matches, chosen, select, measure 
 }
 
 function layOut(districts, width, height) {
+  const least = (AREA_MIN_SHARE * districts.reduce((sum, total) => sum + total.enrolled, 0)) / districts.length;
   const root = hierarchy({ children: districts })
-    .sum((total) => (total.children ? 0 : total.enrolled ** AREA_EXPONENT))
+    .sum((total) => (total.children ? 0 : Math.max(total.enrolled, least)))
     .sort((a, b) => b.value - a.value);
   return treemap().tile(treemapSquarify.ratio(1.2)).size([width, height]).paddingInner(2).round(true)(root).leaves();
 }
@@ -84,7 +86,7 @@ function neighbour(from, tiles, [dx, dy]) {
 /** Shades by power a meter. The top of the scale is a round number, so it stays put for hours. */
 function loadScale(timeline, districts) {
   const sizes = districts.flatMap((total) => (total.refusal ? [] : Math.abs(timeline.wattsPerMeter(total))));
-  const usual = sizes.sort((a, b) => a - b)[Math.floor(0.95 * sizes.length)] ?? 0;
+  const usual = sizes.sort((a, b) => a - b)[Math.floor(0.8 * sizes.length)] ?? 0;
   const top = 1500 * 2 ** Math.max(0, Math.ceil(Math.log2(usual / 1500)));
   const shade = (total) => {
     if (total.refusal) return "refused";
@@ -93,7 +95,7 @@ function loadScale(timeline, districts) {
     return share < 0 ? `out-${Math.min(step, 3)}` : `in-${Math.min(step, 8)}`;
   };
   const shades = ["out-3", "out-2", "out-1", ...[1, 2, 3, 4, 5, 6, 7, 8].map((step) => `in-${step}`)];
-  return { shade, shades, low: "Exports", high: `${power(top).replace("0 k", " k")} a meter` };
+  return { shade, shades, low: "Exports", high: `${top / 1000} kW a meter` };
 }
 
 const COVERAGE_STEPS = [[0.5, "in-8"], [0.8, "in-6"], [0.95, "in-4"], [0.99, "in-2"], [1, "out-1"], [Infinity, "out-2"]];

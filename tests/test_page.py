@@ -1,0 +1,190 @@
+"""The control-room page, in a headless browser, against running nodes."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import threading
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+import requests
+from conftest import GRIDSUM, PATIENCE_S, ROOT, run_demo
+from playwright.sync_api import expect, sync_playwright
+
+# Browsers trust 127.0.0.1 as they do https. Under another name it is plain http, as on a control room's network.
+LAN_HOST = "control-room.test"
+PUBLICATIONS = re.compile(r"/v1/intervals/\d+$")
+HISTORIES = re.compile(r"/v1/signed-totals")
+
+expect.set_options(timeout=PATIENCE_S * 1000)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    installed = filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"]))
+    program = os.environ.get("CHROMIUM") or next(installed, None)
+    assert program, "install Chromium, as scripts/test does, or name it in $CHROMIUM"
+    with sync_playwright() as playwright:
+        # Chromium's sandbox cannot run as root.
+        arguments = [f"--host-resolver-rules=MAP {LAN_HOST} 127.0.0.1"]
+        yield playwright.chromium.launch(executable_path=program, chromium_sandbox=os.geteuid() != 0, args=arguments)
+
+
+@pytest.fixture
+def page(browser):
+    page, errors = browser.new_page(viewport={"width": 1440, "height": 900}), []
+    page.set_default_timeout(PATIENCE_S * 1000)
+    page.on("pageerror", lambda error: errors.append(error))
+    yield page
+    page.unroute_all(behavior="ignoreErrors")
+    page.close()
+    assert not errors
+
+
+def shown(page):
+    """The interval on show, and its system total, once there is one."""
+    page.locator(".system data").wait_for()
+    read = "card => [Number(card.dataset.interval), Number(card.querySelector('data').value)]"
+    return page.locator(".system").evaluate(read)
+
+
+def await_next_interval(page):
+    expect(page.locator(".system")).not_to_have_attribute("data-interval", str(shown(page)[0]))
+
+
+def assert_shows_what_was_signed(page, committee):
+    interval, wh = shown(page)
+    assert wh == committee.publication(interval)["statements"][-1]["outcome"]["wh"]
+    expect(page.locator(".badge")).to_contain_text(re.compile(r"Verified here: [567] signatures"))
+
+
+def tamper(page, urls, change, liars):
+    """The first `liars` nodes that are asked for `urls` change their answers. Returns who they are."""
+    lying = []
+
+    def answer(route):
+        node = route.request.url.split("/v1/")[0]
+        if node not in lying and len(lying) < liars:
+            lying.append(node)
+        response = route.fetch()
+        body = response.json()
+        if node in lying and response.ok:
+            change(body)
+        route.fulfill(response=response, json=body)
+
+    page.route(urls, answer)
+    return lying
+
+
+def inflate(publication):
+    publication["statements"][-1]["outcome"]["wh"] += 1
+
+
+def test_a_node_serves_the_page_over_plain_http_and_a_new_interval_arrives(page, committee):
+    page.goto(committee.urls[0].replace("127.0.0.1", LAN_HOST))
+    assert not page.evaluate("isSecureContext")
+    await_next_interval(page)
+    assert_shows_what_was_signed(page, committee)
+    expect(page.locator(".aggregators")).to_contain_text("7 of 7 up")
+    expect(page.locator(".refusals")).to_contain_text("Too few meters")
+    expect(page.locator(".fingerprint")).to_contain_text("not pinned")
+    expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_a_tampered_total_is_flagged_and_another_node_is_asked(page, committee):
+    lying = tamper(page, PUBLICATIONS, inflate, liars=1)
+    page.goto(committee.page)
+    expect(page.get_by_role("alert")).to_contain_text("its figures are not the ones that were signed")
+    expect(page.get_by_role("alert")).to_contain_text(lying[0])
+    operator = committee.urls.index(lying[0]) + 1
+    expect(page.locator(f"[data-operator='{operator}']")).to_contain_text("Served this browser false totals")
+    assert_shows_what_was_signed(page, committee)
+
+
+def test_no_total_is_shown_while_every_node_tampers(page, committee):
+    tamper(page, PUBLICATIONS, inflate, liars=7)
+    page.goto(committee.page)
+    expect(page.get_by_role("alert")).to_have_count(7)
+    expect(page.locator(".figure, .badge, .tile")).to_have_count(0)
+
+
+def test_a_tampered_history_is_flagged(page, committee):
+    def inflate_oldest(history):
+        history["totals"][0]["proof"]["statement"]["outcome"]["wh"] += 1
+
+    committee.publication(1)
+    tamper(page, HISTORIES, inflate_oldest, liars=1)
+    page.goto(committee.page)
+    expect(page.get_by_role("alert")).to_contain_text("served false history")
+
+
+def test_a_link_pins_the_committee(page, committee):
+    fingerprint = committee.publication(0)["signed"]["summary"]["committee"]
+    page.goto(f"{committee.urls[1]}/?fingerprint={'0' * 64}")
+    expect(page.get_by_role("alert")).to_contain_text(f"its committee is {fingerprint}")
+    page.goto(f"{committee.urls[1]}/?fingerprint={fingerprint}")
+    assert_shows_what_was_signed(page, committee)
+    page.locator(".fingerprint").click()
+    expect(page.get_by_role("dialog")).to_contain_text(fingerprint)
+    expect(page.get_by_role("dialog")).to_contain_text("has pinned it")
+
+
+def test_any_web_server_can_host_the_page_and_no_link_unpins_it(page, committee, tmp_path):
+    subprocess.run([GRIDSUM, "page", "--committee", committee.file, "--out", tmp_path / "grid"], check=True)
+    server = ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path))
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    url = f"http://{LAN_HOST}:{server.server_port}/grid/"
+    page.goto(url)
+    assert_shows_what_was_signed(page, committee)
+    page.goto(f"{url}?fingerprint={'0' * 64}&node={committee.urls[0]}")
+    expect(page.get_by_role("alert")).to_contain_text("No committee to trust")
+    server.shutdown()
+
+
+def test_districts_and_the_past_are_reached_by_keyboard_on_a_narrow_screen(page, committee):
+    committee.publication(1)
+    page.set_viewport_size({"width": 360, "height": 740})
+    page.goto(committee.page)
+    title = page.locator("#district-title")
+    expect(title).to_contain_text("Ashford")
+    page.get_by_role("listbox").press("ArrowDown")
+    expect(title).not_to_contain_text("Ashford")
+
+    page.get_by_role("searchbox").press_sequentially("redd")
+    expect(title).to_contain_text("Reddale")
+    page.get_by_role("slider").press("Home")
+    expect(page.locator(".system button:enabled", has_text="Latest")).to_be_visible()
+    first = int(page.get_by_role("slider").input_value())
+    expect(page.locator(".system")).to_have_attribute("data-interval", str(first))
+    signed = requests.get(f"{committee.urls[0]}/v1/intervals/{first}/total?district=Reddale", timeout=60).json()
+    expect(page.locator(".district data")).to_have_attribute("value", str(signed["statement"]["outcome"]["wh"]))
+
+    page.get_by_role("button", name="Table").press("Enter")
+    expect(page.locator("tbody tr")).to_have_count(1)
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+
+
+def test_the_verifier_agrees_with_the_vectors_and_refuses_each_forgery(page, committee):
+    names = ["committee", "publication", "amendments", "evidence"]
+    vectors = {name: json.loads((ROOT / f"docs/vectors/{name}.json").read_text()) for name in names}
+    page.goto(f"{committee.urls[0]}/healthz")
+    assert page.evaluate((ROOT / "tests/page_proofs.js").read_text(), vectors) == []
+
+
+def test_totals_stay_exact_while_a_visitor_crashes_two_aggregators_and_makes_them_lie(page, tmp_path):
+    with run_demo(tmp_path) as demo:
+        page.goto(demo.page)
+        page.get_by_role("button", name="Crash 6 and 7").click()
+        expect(page.locator(".aggregators")).to_contain_text("5 of 7 up")
+        await_next_interval(page)
+        expect(page.locator(".system .facts")).to_contain_text("exact")
+
+        page.get_by_role("button", name="Make them lie").click()
+        expect(page.locator("[data-operator='6'], [data-operator='7']").get_by_text("Caught lying")).not_to_have_count(0)
+        await_next_interval(page)
+        expect(page.locator(".system .facts")).to_contain_text("exact")
+        expect(page.locator(".score")).to_have_text(re.compile(r"^(\d+) of \1 totals exact$"))
+        expect(page.locator("[data-operator]:nth-child(-n+5) :is(details, .bad)")).to_have_count(0)
