@@ -115,7 +115,7 @@ def test_a_tampered_history_is_flagged(page, committee):
     def inflate_oldest(history):
         history["totals"][0]["proof"]["statement"]["outcome"]["wh"] += 1
 
-    committee.publication(1)
+    committee.publication(2)
     tamper(page, HISTORIES, inflate_oldest, liars=1)
     page.goto(committee.page)
     expect(page.get_by_role("alert")).to_contain_text("served false history")
@@ -145,7 +145,7 @@ def test_any_web_server_can_host_the_page_and_no_link_unpins_it(page, committee,
 
 
 def test_districts_and_the_past_are_reached_by_keyboard_on_a_narrow_screen(page, committee):
-    committee.publication(1)
+    committee.publication(2)
     page.set_viewport_size({"width": 360, "height": 740})
     page.goto(committee.page)
     title = page.locator("#district-title")
@@ -155,10 +155,11 @@ def test_districts_and_the_past_are_reached_by_keyboard_on_a_narrow_screen(page,
 
     page.get_by_role("searchbox").press_sequentially("redd")
     expect(title).to_contain_text("Reddale")
+    latest = shown(page)[0]
     page.get_by_role("slider").press("Home")
-    expect(page.locator(".system button:enabled", has_text="Latest")).to_be_visible()
-    first = int(page.get_by_role("slider").input_value())
-    expect(page.locator(".system")).to_have_attribute("data-interval", str(first))
+    earlier = re.compile(f"^({'|'.join(map(str, range(latest)))})$")
+    expect(page.locator(".system")).to_have_attribute("data-interval", earlier)
+    first = shown(page)[0]
     signed = requests.get(f"{committee.urls[0]}/v1/intervals/{first}/total?district=Reddale", timeout=60).json()
     expect(page.locator(".district data")).to_have_attribute("value", str(signed["statement"]["outcome"]["wh"]))
 

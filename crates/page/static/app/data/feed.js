@@ -154,12 +154,15 @@ export class Feed {
     const isFirst = !this.latest;
     this.latest = publication;
     if (this.charter.at(interval) !== this.#committee) this.#seat(this.charter.at(interval));
-    for (const source of this.sources) {
-      if (publication.amends) this.#ask(source, "handover", () => this.#followHandovers(source));
-      // Proof of an offence may turn up only after the interval's totals.
-      const queries = isFirst ? [""] : [interval - 1, interval].map((about) => `?interval=${about}`);
-      if (isFirst || source.status) for (const query of queries) this.#fetchEvidence(source, query);
-    }
+    for (const source of this.sources) if (isFirst || source.status) this.#inquire(source, publication, isFirst);
+  }
+
+  /** Asks for what may have come with an interval: a new committee, and evidence. */
+  async #inquire(source, { interval, amends }, isFirst) {
+    if (isFirst || amends) await this.#ask(source, "news of a committee", () => this.#followHandovers(source));
+    // Proof of an offence may turn up only after the interval's totals.
+    const queries = isFirst ? [""] : [interval - 1, interval].map((about) => `?interval=${about}`);
+    for (const query of queries) await this.#fetchEvidence(source, query);
   }
 
   #record({ interval, districts, system }) {

@@ -37,7 +37,7 @@ export const Endorsement = record({ operator: u8, signature: Signature });
 export const SignedSummary = record({ summary: Summary, signatures: list(Endorsement) });
 
 /** So many verified summaries are remembered, since every district's history repeats the same ones. */
-const REMEMBERED_MAX = 2000;
+const REMEMBERED_MAX = 5000;
 
 export class Committee {
   #verified = new Set();

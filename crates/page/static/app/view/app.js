@@ -1,6 +1,6 @@
 // The page's layout, and what the viewer has chosen to look at.
 
-import { html, useEffect, useState } from "../../vendor/preact.js";
+import { html, useEffect, useRef, useState } from "../../vendor/preact.js";
 import { Aggregators } from "./aggregators.js";
 import { DemoBar } from "./demo.js";
 import { District, Refusals } from "./district.js";
@@ -10,6 +10,9 @@ import { Icon } from "./icon.js";
 import { OpenInterval } from "./open-interval.js";
 import { System, spans } from "./system.js";
 
+/** An interval that the slider only passes over is not fetched. */
+const SCRUB_PAUSE_MS = 80;
+
 export function App({ feed, demo, timeline, pin }) {
   const [theme, toggleTheme] = useTheme();
   const [span, setSpan] = useState(spans(timeline)[0]);
@@ -17,13 +20,12 @@ export function App({ feed, demo, timeline, pin }) {
   const [name, select] = useSelection();
 
   const { latest } = feed;
-  const publication = feed.publications.get(past) ?? latest;
+  const publication = usePublication(feed, past);
   const largest = publication?.districts.reduce((a, b) => (b.enrolled > a.enrolled ? b : a), publication.districts[0]);
   const district = publication?.districts.find((total) => total.district === name) ?? largest;
   // Both return at once unless there is a gap to fill.
   useEffect(() => void (latest && feed.recall(null, span)), [latest, span]);
   useEffect(() => void (district && feed.recall(district.district, span)), [latest, span, district?.district]);
-  useEffect(() => void (past !== null && feed.load(past)), [past]);
 
   const visit = (interval) => setPast(interval === null || interval >= latest.interval ? null : interval);
   const view = { feed, demo, timeline, theme, span, publication, district, select, visit };
@@ -68,12 +70,23 @@ function Forgeries({ feed }) {
       <div>
         <h2>Tampering caught: ${name} served false ${forgery.subject}</h2>
         <p>The answer from ${url} was thrown away, because ${forgery.reason}. Other nodes are asked in its place, and
-          every figure below is verified.</p>
+          every total below is verified.</p>
       </div>
       <button onClick=${() => ((forgery.dismissed = true), feed.changed())}>Dismiss</button>
     </div>
   `;
   return feed.sources.filter(({ forgery }) => forgery && !forgery.dismissed).map(alarm);
+}
+
+/** The latest totals, or a past interval's. Until those have come, the ones on show stay. */
+function usePublication(feed, past) {
+  const shown = useRef(null);
+  shown.current = past === null ? feed.latest : (feed.publications.get(past) ?? shown.current);
+  useEffect(() => {
+    const timer = past !== null && setTimeout(() => feed.load(past), SCRUB_PAUSE_MS);
+    return () => clearTimeout(timer);
+  }, [past]);
+  return shown.current;
 }
 
 /** The chosen district is kept in the address, so that it can be bookmarked. */

@@ -50,7 +50,7 @@ function Table({ timeline, matches, chosen, select }) {
   const columns = [
     { name: "District", key: (total) => total.district },
     { name: "Load", key: (total) => timeline.watts(total), text: (value, total) => REFUSALS[total.refusal] ?? power(value) },
-    { name: "A meter", key: (total) => timeline.wattsPerMeter(total), text: watts },
+    { name: "Per meter", key: (total) => timeline.wattsPerMeter(total), text: watts },
     { name: "Meters", key: (total) => total.enrolled, text: count },
     { name: "Coverage", key: (total) => total.counted / total.enrolled, text: (_, total) => coverage(total) },
   ];

@@ -1,6 +1,6 @@
 // The top bar: whether the page is live, whom it believes, and light or dark.
 
-import { html, useEffect, useRef, useState } from "../../vendor/preact.js";
+import { html, useRef, useState } from "../../vendor/preact.js";
 import { Icon } from "./icon.js";
 
 const PINS = {
@@ -46,15 +46,23 @@ export function Header({ feed, pin, theme, toggleTheme }) {
 
 /** Follows the system until the viewer chooses. */
 export function useTheme() {
-  const system = matchMedia("(prefers-color-scheme: dark)");
-  const current = () => localStorage.getItem("theme") ?? (system.matches ? "dark" : "light");
-  const [theme, setTheme] = useState(current);
-  useEffect(() => system.addEventListener("change", () => setTheme(current())), []);
+  const [choice, choose] = useState(() => storage()?.getItem("theme"));
+  const theme = choice ?? (matchMedia("(prefers-color-scheme: dark)").matches ? "dark" : "light");
   // Set before any chart is drawn, since a canvas reads its colours once.
   document.documentElement.dataset.theme = theme;
   const toggle = () => {
-    localStorage.setItem("theme", theme === "dark" ? "light" : "dark");
-    setTheme(current());
+    const other = theme === "dark" ? "light" : "dark";
+    choose(other);
+    storage()?.setItem("theme", other);
   };
   return [theme, toggle];
+}
+
+/** A locked-down browser refuses even to be asked for it. */
+function storage() {
+  try {
+    return localStorage;
+  } catch {
+    return null;
+  }
 }

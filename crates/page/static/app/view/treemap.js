@@ -32,13 +32,13 @@ export function Treemap({ timeline, districts, matches, chosen, select, measure 
   const draw = ({ data: total, x0, y0, x1, y1 }, index) => {
     const shade = scale.shade(total);
     const style = { left: `${x0}px`, top: `${y0}px`, width: `${x1 - x0}px`, height: `${y1 - y0}px` };
-    const hasRoom = x1 - x0 > 10 + 6.3 * total.district.length && y1 - y0 > 24;
+    const hasRoom = x1 - x0 > 10 + 6.3 * Math.max(7, total.district.length) && y1 - y0 > 24;
     return html`
       <div id=${`tile-${index}`} key=${total.district} role="option" aria-selected=${index === current} style=${style}
         class=${`tile ${shade}${matches.has(total) ? "" : " dimmed"}`}
-        aria-label=${`${total.district}: ${load(total)}, ${coverage(total)} counted`}
+        aria-label=${`${total.district} ${load(total)}, ${coverage(total)} counted`}
         onClick=${() => select(total.district)} onMouseEnter=${() => setHovered(index)}>
-        ${hasRoom && html`<b>${total.district}</b>`}
+        ${hasRoom && html`<b>${total.district} </b>`}
         ${hasRoom && y1 - y0 > 38 && html`<span>${caption(total)}</span>`}
       </div>
     `;

@@ -1,0 +1,61 @@
+# A page that believes no node
+
+A dashboard that draws what its server says would undo the point of seven operators: one of them could show a control
+room any load it liked. So the browser verifies, and most decisions here follow from that.
+
+Timings are medians of 15 in headless Chromium, on a shared machine with a load average near 80 on 32 cores.
+
+## Verifying in the browser
+
+| option | verdict |
+|---|---|
+| WebCrypto | Browsers withhold it on plain http, which is how a LAN serves the page, and it has no BLAKE3. Not built. |
+| Our Rust, as WebAssembly | One implementation, but a second toolchain in the build or a binary that nobody can read in the repository. Not built. |
+| JavaScript on noble | 49 KB of library and under 400 lines of ours, held to `docs/vectors`. Chosen. |
+
+The fear was that BigInt curve arithmetic would be too slow for a history, which needs five signatures for every point.
+
+| work | bytes fetched | time |
+|---|---|---|
+| an interval of 400 districts | 108 KB | 28 ms |
+| one total with its proof | 1.5 KB | 5 ms |
+| one total whose signatures were seen before | 1.5 KB | 0.2 ms |
+
+So a day of quarter hours comes to half a second, and a week to three or four, drawn newest first. Further districts
+repeat the same signatures and cost almost nothing. That is why histories come from `/v1/signed-totals`: whole
+intervals would be 10 MB a day. There is no "unverified" style on the page, because nothing unverified is drawn.
+
+Two traps. noble's `verify` multiplies by the cofactor and so accepts signatures that nodes refuse; the page writes out the
+strict equation. And JSON can say things that the signed bytes do not: a `wh` beside a signed refusal, or a number that
+wraps at 2^64, would hash correctly under a lax encoder and still be shown. The encoder refuses both.
+
+## Polling all, not streaming from one
+
+The API has an event stream, and the page was meant to use it. But a node that stops sending looks the same as a quiet
+quarter of an hour. The health panel needs every node's status anyway (870 bytes each), and a status says which totals a node
+has. So the page polls, every 5 s between rounds and every 0.7 s during one, and fetches from whoever has news.
+
+## Evidence is checked too
+
+Anyone can accuse. Counting how many nodes repeat an accusation would have been simpler, but would hide a true proof
+that only one honest node holds. Checking `bad_sums` takes ristretto255, which is why the page carries
+`@noble/curves` and not the smaller `@noble/ed25519`. The demo's liars showed only forks while we watched, so the other
+three kinds got vectors, each beside the nearest thing that an honest operator signs.
+
+## Pinning
+
+The first plan put a fingerprint in `config.json` and fetched the matching file from a node. That breaks at the first handover:
+nodes then serve the new file, and the page needs the old one to verify it. So `config.json` holds the whole file.
+
+## 400 districts at a glance
+
+There is no geography to draw, so the districts are a treemap. Area is meters enrolled, not load: load goes negative at
+noon, and tiles that move every interval cannot be learnt. Area first followed meters to the power 0.7, to keep hamlets
+visible, and 400 districts became a wall of equal squares. It is now linear, with a floor. The colour scale first topped out above the
+95th percentile; with 20 districts one factory doubled it, and the evening peak looked paler than the morning. It uses the 80th.
+
+## The demo
+
+The lab's districts follow plain Zipf, under which most of 400 are refused unless there are about 130,000 meters. The demo
+gives each 54 first. Its rounds used to run one after another; on 8-second intervals, a round that liars have slowed
+(2.3 s past the cutoff was seen) would leave little time before the next one's meters were late, so they may now overlap.
