@@ -11,7 +11,7 @@ Timings are medians of 15 in headless Chromium, on a shared machine with a load 
 |---|---|
 | WebCrypto | Browsers withhold it on plain http, which is how a LAN serves the page, and it has no BLAKE3. Not built. |
 | Our Rust, as WebAssembly | One implementation, but a second toolchain in the build or a binary that nobody can read in the repository. Not built. |
-| JavaScript on noble | 49 KB of library and under 400 lines of ours, held to `docs/vectors`. Chosen. |
+| JavaScript on noble | 49 KB of library and about 400 lines of ours, held to `docs/vectors`. Chosen. |
 
 The fear was that BigInt curve arithmetic would be too slow for a history, which needs five signatures for every point.
 
