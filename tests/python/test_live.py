@@ -10,7 +10,7 @@ import requests
 from gridsum import Client, Committee, Invalid, Unavailable
 from support import Cabal, Network, flip
 
-DISTRICT = "D001"
+DISTRICT = "Ashford"
 
 
 @pytest.fixture
@@ -135,7 +135,7 @@ TAMPERINGS = {
     "proven total": (*ROWS, in_proof(lambda it: it["statement"]["outcome"].update(wh=0)), UNSIGNED),
     "path": (*ROWS, in_proof(lambda it: it["path"].pop()), "too short"),
     "position": (*ROWS, in_proof(lambda it: it.update(position=1)), UNSIGNED),
-    "other district": (*ROWS, answer_to(DISTRICT, "D002"), "another district's"),
+    "other district": (*ROWS, answer_to(DISTRICT, "Hawbury"), "another district's"),
     "row dropped": (*ROWS, in_json(lambda it: it["totals"].pop(0)), "none has the total of interval 0"),
     "roster": (audit, "/v1/rosters/", at_byte(40), UNSIGNED),
     "list entry": (audit, "/entries", at_byte(8), UNSIGNED),
