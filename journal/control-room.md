@@ -46,6 +46,8 @@ three kinds got vectors, each beside the nearest thing that an honest operator s
 
 The first plan put a fingerprint in `config.json` and fetched the matching file from a node. That breaks at the first handover:
 nodes then serve the new file, and the page needs the old one to verify it. So `config.json` holds the whole file.
+A page pinned to epoch 0 then followed `examples/seven-operators.sh` through its roster change, rolling restart and handover,
+showing every interval and raising no alarm.
 
 ## 400 districts at a glance
 
