@@ -2,6 +2,7 @@
 
 use anyhow::{Context, ensure};
 use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
+use rustix::process::{Resource, Rlimit, setrlimit};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
@@ -20,8 +21,11 @@ pub fn write_secrets(path: &Path, secrets: &OperatorSecrets) -> anyhow::Result<(
 }
 
 /// Reads a key file, unless others can open it too. Errors never quote it.
+///
+/// From then on the process dumps no core, which would be a copy of its secrets that nothing erases.
 pub fn read_secrets(path: &Path) -> anyhow::Result<OperatorSecrets> {
     let read = || {
+        setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
         let mut file = File::open(path)?;
         let (mode, length) = file.metadata().map(|about| (about.permissions().mode(), about.len()))?;
         ensure!(
@@ -48,17 +52,26 @@ pub fn establish_key(path: &Path, rng: &mut impl rand_core::CryptoRng) -> anyhow
 /// Overwrites a file and removes it. That is all that a program can do: snapshots, backups and a flash disk's
 /// spare blocks are out of its reach.
 pub fn erase(path: &Path) -> anyhow::Result<()> {
-    let erase = || {
-        let mut file = File::options().write(true).open(path)?;
-        // The name goes first, so that a crash cannot leave a key file full of zeros.
-        fs::remove_file(path)?;
-        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
-        file.sync_all()
-    };
-    match erase() {
+    match overwrite_after(path, || fs::remove_file(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         erased => erased.with_context(|| format!("cannot erase {}", path.display())),
     }
+}
+
+/// As [`erase`], but leaves a key file with these secrets in its place.
+pub(crate) fn erase_all_but(path: &Path, kept: &OperatorSecrets) -> anyhow::Result<()> {
+    overwrite_after(path, || write(path, kept.to_toml().as_bytes(), 0o600, 0o700))
+        .with_context(|| format!("cannot erase the old secrets in {}", path.display()))
+}
+
+/// The name goes first, so that a crash cannot leave a key file full of zeros.
+fn overwrite_after(path: &Path, take_name: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    // A careful operator may have made it read-only. If this fails and matters, so does the next step.
+    let _ = fs::set_permissions(path, Permissions::from_mode(0o600));
+    let mut file = File::options().write(true).open(path)?;
+    take_name()?;
+    io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+    file.sync_all()
 }
 
 fn write(path: &Path, bytes: &[u8], mode: u32, folder_mode: u32) -> io::Result<()> {

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 ///
 /// - `ceremony.key`, while a ceremony lasts;
 /// - `epoch-N-FINGERPRINT.key`, the secrets for one committee;
+/// - `epoch-N-KEY.opener`, empty, while the ceremony key that it names can open those secrets again;
 /// - `epoch-N-FINGERPRINT.toml`, a committee file that this operator has approved.
 #[derive(Clone, Debug)]
 pub struct KeyFolder {
@@ -62,11 +63,13 @@ impl KeyFolder {
 
     /// Erases the key that opens the ceremony's sealed files.
     pub fn end_ceremony(&self) -> anyhow::Result<()> {
-        files::erase(&self.ceremony_file())
+        files::erase(&self.ceremony_file())?;
+        self.list("opener").try_for_each(|(_, mark)| files::erase(&mark))
     }
 
     /// Keeps the secrets for a committee, and returns where.
     pub fn keep_secrets(&self, terms: &Terms, secrets: &OperatorSecrets) -> anyhow::Result<PathBuf> {
+        self.opener_mark(terms.epoch)?.map(|mark| files::write_public(&mark, &[])).transpose()?;
         let path = self.path(terms, "key");
         files::write_secrets(&path, secrets).map(|()| path)
     }
@@ -107,7 +110,13 @@ impl KeyFolder {
         let own = files::read_secrets(&self.key_file)?;
         let in_key_file = committee.identify(&own).is_ok();
         if in_key_file {
-            files::write_secrets(&self.key_file, &OperatorSecrets { coalitions: Vec::new(), ..own })?;
+            files::erase_all_but(&self.key_file, &OperatorSecrets { coalitions: Vec::new(), ..own })?;
+        }
+        // `finish` erases the ceremony key, but a node serves its epoch even if that step was skipped.
+        for (epoch, mark) in self.list("opener").filter(|(epoch, _)| *epoch <= committee.terms().epoch) {
+            if self.opener_mark(epoch)?.is_some_and(|current| current == mark) {
+                self.end_ceremony()?;
+            }
         }
         Ok(in_key_file || !over.is_empty())
     }
@@ -123,6 +132,14 @@ impl KeyFolder {
     fn path(&self, terms: &Terms, extension: &str) -> PathBuf {
         let fingerprint = hex::encode(&terms.fingerprint().0[..8]);
         self.folder().join(format!("epoch-{}-{fingerprint}.{extension}", terms.epoch))
+    }
+
+    /// Where to note that the present ceremony key, if there is one, opens an epoch's secrets.
+    fn opener_mark(&self, epoch: u32) -> anyhow::Result<Option<PathBuf>> {
+        let path = self.ceremony_file();
+        let key = path.exists().then(|| files::read_secrets(&path)).transpose()?;
+        let name = key.map(|key| hex::encode(&crate::sealing::public_key(&key.signing.seed())[..8]));
+        Ok(name.map(|name| self.folder().join(format!("epoch-{epoch}-{name}.opener"))))
     }
 
     fn ceremony_file(&self) -> PathBuf {

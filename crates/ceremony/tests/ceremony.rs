@@ -147,3 +147,64 @@ fn key_files_are_private_and_can_be_erased() {
     assert!(keys.erase_through(&committee).unwrap());
     assert!(!path.exists() && keys.secrets(&committee).is_err() && keys.identity().is_ok());
 }
+
+/// Operator 1 of a new ceremony, with its own folder, as it stands after signing.
+fn signed_in(keys: &KeyFolder) -> Committee {
+    let mut table = Table::new(4);
+    table.operators[0] = keys.begin_ceremony(&mut rand::rng()).unwrap();
+    table.plan.cards[0] = table.operators[0].card("Op 1".into(), [Default::default()]);
+    table.contributions = table.operators.iter().map(|o| o.contribute(&table.plan).unwrap()).collect();
+    let (committee, secrets) = table.finish().unwrap();
+    keys.keep_secrets(committee.terms(), &secrets[0]).unwrap();
+    committee
+}
+
+/// The ceremony's files are public, so with that key the erased secrets could simply be opened again.
+#[test]
+fn a_ceremony_key_that_was_left_behind_goes_with_its_epoch() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = KeyFolder::around(folder.path().join("operator.key"));
+    keys.erase_through(&signed_in(&keys)).unwrap();
+    assert!(keys.participant().is_err());
+    assert_eq!(folder.path().read_dir().unwrap().count(), 1, "only the identity is left");
+}
+
+#[test]
+fn the_key_of_a_later_ceremony_stays() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = KeyFolder::around(folder.path().join("operator.key"));
+    let committee = signed_in(&keys);
+    keys.end_ceremony().unwrap();
+    let later = keys.begin_ceremony(&mut rand::rng()).unwrap();
+    keys.erase_through(&committee).unwrap();
+    assert_eq!(keys.participant().unwrap().seed, later.seed);
+}
+
+#[test]
+fn secrets_in_the_key_file_itself_are_overwritten() {
+    let (committee, secrets) = Table::new(4).finish().unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let key_file = folder.path().join("operator.key");
+    gridsum_ceremony::files::write_secrets(&key_file, &secrets[0]).unwrap();
+    let blocks = std::fs::File::open(&key_file).unwrap();
+    let keys = KeyFolder::around(&key_file);
+    assert!(keys.erase_through(&committee).unwrap());
+    assert!(std::io::read_to_string(blocks).unwrap().bytes().all(|byte| byte == 0));
+    assert_eq!(keys.identity().unwrap().public(), secrets[0].signing.public());
+}
+
+#[test]
+fn a_process_that_has_read_a_key_file_leaves_no_core_dump() {
+    let folder = tempfile::tempdir().unwrap();
+    gridsum_ceremony::files::establish_key(&folder.path().join("key"), &mut rand::rng()).unwrap();
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Core);
+    assert_eq!((limit.current, limit.maximum), (Some(0), Some(0)));
+}
+
+#[test]
+fn a_read_only_key_file_is_erased_too() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().set_permissions(std::fs::Permissions::from_mode(0o400)).unwrap();
+    gridsum_ceremony::files::erase(file.path()).unwrap();
+    assert!(!file.path().exists());
+}
