@@ -94,7 +94,8 @@ pub struct SignedSummary {
 impl SignedSummary {
     /// Checks that a quorum of this committee signed. Returns the signers.
     pub fn verify(&self, committee: &Committee) -> Result<OperatorSet, TotalsError> {
-        if self.summary.committee != committee.fingerprint() {
+        if (self.summary.committee, self.summary.epoch) != (committee.fingerprint(), committee.terms().epoch)
+        {
             return Err(TotalsError::OtherCommittee { epoch: self.summary.epoch });
         }
         let signers = committee.signers(&self.summary.digest(), &self.signatures);

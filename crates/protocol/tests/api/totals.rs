@@ -65,6 +65,15 @@ fn changed_statements_and_other_committees_are_refused() {
 }
 
 #[test]
+fn a_summary_that_names_another_epoch_is_refused_even_if_signed() {
+    let world = World::new(4);
+    let mut signed = world.publish(statements(1)).signed;
+    signed.summary.epoch = 1;
+    signed.signatures.iter_mut().for_each(|by| *by = world.endorse(by.operator, &signed.summary));
+    assert_eq!(signed.verify(&world.committee), Err(TotalsError::OtherCommittee { epoch: 1 }));
+}
+
+#[test]
 fn a_page_proves_exactly_its_entries() {
     for count in [0, 1, PAGE_ENTRIES, PAGE_ENTRIES + 1, 5 * PAGE_ENTRIES - 1] {
         let entries: Vec<_> =
