@@ -100,3 +100,48 @@ fn squared<F: Field>(mut value: F, times: usize) -> F {
 fn absolute<L: Lanes>(lanes: L, value: L::Field) -> L::Field {
     value.select(lanes.splat(&ZERO) - value, value.is_negative())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Engine, Factor};
+
+    fn elements() -> Vec<Element> {
+        let small: Vec<_> = (0..=u8::MAX).map(|s| core::array::from_fn(|i| [s, 0][i.min(1)])).collect();
+        Engine::PORTABLE.decode(&small).into_iter().flatten().collect()
+    }
+
+    /// Each element is four points of the curve, at any scale, and a sum may arrive at any of them.
+    #[test]
+    fn every_form_of_an_element_is_the_same_element() {
+        let quarter = Element(Point { x: SQRT_M1, y: ZERO, z: ONE, t: ZERO });
+        let scales = [ONE, ZERO - ONE, SQRT_M1, Serial([(1 << 51) + (1 << 15) - 1; 5])];
+        for (element, engine) in elements().into_iter().flat_map(|e| Engine::available().map(move |n| (e, n)))
+        {
+            let coset = core::iter::successors(Some(element), |&form| Some(form + quarter)).take(4);
+            let scaled = |Element(Point { x, y, z, t })| {
+                scales.map(|by| Element(Point { x: x * by, y: y * by, z: z * by, t: t * by }))
+            };
+            let forms: Vec<_> = coset.flat_map(scaled).collect();
+            let encoding = Engine::PORTABLE.encode(&[element])[0];
+            assert!(engine.encode(&forms).iter().all(|bytes| *bytes == encoding));
+            assert!(forms.iter().all(|&form| form == element && form.is_identity() == (encoding == [0; 32])));
+            let in_turn = [Factor::ONE, -Factor::ONE].into_iter().cycle();
+            assert!(engine.public_sum(in_turn.zip(&forms)).is_identity());
+        }
+    }
+
+    /// `s^2 = 1` makes `y` zero, and `s^2 = -1` leaves nothing to take the root of.
+    #[test]
+    fn exceptional_encodings_are_refused_in_any_lane_and_spoil_no_other() {
+        let good = Engine::PORTABLE.encode(&elements()[1..=LANES_MAX]);
+        for bad in [ONE, ZERO - ONE, SQRT_M1, ZERO - SQRT_M1].map(Serial::to_bytes) {
+            for (lane, engine) in (0..LANES_MAX).flat_map(|lane| Engine::available().map(move |n| (lane, n)))
+            {
+                let (mut encodings, mut expected) = (good.clone(), Engine::PORTABLE.decode(&good));
+                (encodings[lane], expected[lane]) = (bad, None);
+                assert_eq!(engine.decode(&encodings), expected);
+            }
+        }
+    }
+}

@@ -217,3 +217,6 @@ impl Mul for Quad {
         self.cpu.product::<false>(self.limbs, other.limbs)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -55,3 +55,21 @@ fn extreme_limbs_give_right_answers_within_bounds() {
         agrees(lanes);
     }
 }
+
+/// Follows the largest that each number of an IFMA product can be, which covers every input.
+#[test]
+fn the_bounds_of_long_limbs_hold_by_calculation() {
+    let largest = u128::from(LIMB_LIMIT - 1);
+    assert!(largest < 1 << 52, "IFMA would drop a bit");
+    assert!(super::TWICE_P.iter().all(|&limb| largest <= limb.into()), "a subtraction would borrow");
+    let mut columns = [0u128; 10];
+    for k in (0..5).flat_map(|i| i..i + 5) {
+        columns[k] += (1 << 52) - 1;
+        columns[k + 1] += 2 * ((largest * largest) >> 52);
+    }
+    assert!(columns.iter().all(|&column| column << 4 < 1 << 64), "a rotation would differ from a shift");
+    for i in 0..5 {
+        let folded = columns[i] + 19 * columns[i + 5];
+        assert!(folded < 1 << 61 && u128::from(LIMB_MASK) + 19 * (folded >> 51) <= largest);
+    }
+}
