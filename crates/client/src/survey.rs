@@ -186,3 +186,64 @@ impl fmt::Display for Survey {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_protocol::rehearsal::Rehearsal;
+    use gridsum_protocol::{Hash, Threshold};
+
+    /// Who is named when these operators each say that they wait for operator 7, and that its clock is off.
+    /// Operators 1 and 2 also claim totals that do not exist.
+    fn named(accusers: &[u8]) -> Result<(Vec<Operator>, Vec<String>), Box<dyn std::error::Error>> {
+        let threshold = Threshold::new(7)?;
+        let nowhere = |_, _| Default::default();
+        let committee = Rehearsal::new(threshold, 1, Hash::default(), nowhere, &mut rand::rng()).sign()?;
+        let worker = |operator: Operator| {
+            let accuses = accusers.contains(&operator.0);
+            let waiting_for = if accuses { vec![Operator(7)] } else { Vec::new() };
+            let round = OpenInterval {
+                interval: 0,
+                phase: Phase::Sealed,
+                waiting_for,
+                after_cutoff_ms: 0,
+                saved_percent: 0,
+                backlog_percent: 0,
+                published: false,
+            };
+            let clock_offset_ms = Some(if accuses { 9_000 } else { 0 });
+            let peer = PeerStatus {
+                operator: Operator(7),
+                worker: 0,
+                up: true,
+                silent_ms: None,
+                clock_offset_ms,
+                next: None,
+            };
+            let status = Status {
+                operator,
+                worker: 0,
+                version: String::new(),
+                now_ms: 0,
+                trouble: None,
+                next: if operator.0 <= 2 { 99 } else { 0 },
+                intervals: vec![round],
+                peers: vec![peer],
+            };
+            Worker::new(&committee, operator, 0, Ok(status))
+        };
+        let now = committee.schedule().cutoff(0) + 60_000;
+        let mut survey = Survey::new(&committee, threshold.operators().map(worker).collect(), now, 10_000);
+        Ok((survey.late.ok_or("it is late")?.waiting_for, survey.workers.remove(6).faults))
+    }
+
+    #[test]
+    fn two_liars_can_neither_frame_an_operator_nor_hide_a_late_total()
+    -> Result<(), Box<dyn std::error::Error>> {
+        assert_eq!(named(&[1, 2])?, (vec![], vec![]));
+        let (waiting_for, faults) = named(&[1, 2, 3, 4])?;
+        assert_eq!(waiting_for, [Operator(7)]);
+        assert_eq!(faults, ["awaited by 1, 2, 3, 4", "its clock is off by +9.0 s"]);
+        Ok(())
+    }
+}

@@ -267,13 +267,6 @@ impl<E: Runtime> Archive<E> {
         self.totals.has(interval) && self.lists.has(interval)
     }
 
-    /// The same, by reading them back: after a crash, a file may be there and be torn.
-    pub(crate) async fn is_soundly_saved(&self, interval: Interval) -> bool {
-        self.is_saved(interval)
-            && self.totals(interval).await.is_some()
-            && self.lists.is_sound(interval).await
-    }
-
     /// The intervals that have a ledger.
     pub(crate) async fn unfinished(&self) -> Vec<Interval> {
         let mut unfinished = Vec::new();

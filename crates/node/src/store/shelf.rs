@@ -37,7 +37,7 @@ impl<E: Runtime> Shelf<E> {
             foreign: Default::default(),
         };
         if let Some(newest) = newest {
-            shelf.is_sound(newest).await;
+            shelf.read(newest, |_| Ok(())).await;
             shelf.refuse_foreign(newest)?;
         }
         Ok(shelf)
@@ -73,11 +73,6 @@ impl<E: Runtime> Shelf<E> {
     /// A file that turns out to be damaged leaves the index, so that it is fetched again.
     pub async fn get<T: BorshDeserialize>(&self, interval: Interval) -> Option<T> {
         self.read(interval, wire::decode).await
-    }
-
-    /// Whether [`Self::get`] would find a file whole, without the cost of decoding it.
-    pub async fn is_sound(&self, interval: Interval) -> bool {
-        self.read(interval, |_| Ok(())).await.is_some()
     }
 
     async fn read<T>(&self, interval: Interval, decode: fn(&[u8]) -> Result<T, DecodeError>) -> Option<T> {

@@ -79,7 +79,7 @@ impl<E: Runtime> Clerk<E> {
         let (worker, now) = (&self.worker, self.worker.now());
         let due = self.unfinished.iter().filter(|(_, due)| **due <= now).map(|(interval, _)| *interval);
         for interval in due.filter(|interval| worker.archive.is_published(*interval)).collect::<Vec<_>>() {
-            let needless = worker.is_pruned(interval) || worker.archive.is_soundly_saved(interval).await;
+            let needless = worker.is_pruned(interval) || worker.archive.is_saved(interval);
             if needless && worker.archive.finish(interval).await.is_ok() {
                 self.unfinished.remove(&interval);
                 worker.trouble.lock().round = None;
