@@ -83,13 +83,16 @@ impl Survey {
         let next = claims.get(witnesses - 1).or(claims.last()).copied().unwrap_or(0);
         let after_cutoff_ms = now.wrapping_sub(committee.schedule().cutoff(next)) as i64;
         let is_late = !claims.is_empty() && after_cutoff_ms > late_after_ms as i64;
-        for worker in &mut workers {
+        let peers = |worker: &Worker| -> Vec<_> {
             let (operator, slice) = (worker.operator, worker.worker);
-            let others = statuses.iter().filter(|other| other.worker == slice && other.operator != operator);
-            worker.hear_peers(others.collect(), witnesses, is_late.then_some(next));
+            statuses.iter().filter(|other| other.worker == slice && other.operator != operator).collect()
+        };
+        workers.iter_mut().for_each(|worker| worker.check_links(&peers(worker), witnesses));
+        // Without a quorum, those who are there wait for each other too, through no fault of their own.
+        if is_late && holding_up(&workers).len() < witnesses {
+            workers.iter_mut().for_each(|worker| worker.check_pace(&peers(worker), witnesses, next));
         }
-        let mut waiting_for: Vec<_> = workers.iter().filter(|w| w.awaited).map(|w| w.operator).collect();
-        waiting_for.dedup();
+        let waiting_for = holding_up(&workers);
         let (late, quorum) = (is_late.then_some(Late { waiting_for }), committee.threshold().quorum());
         Self { next, after_cutoff_ms, late, workers, quorum }
     }
@@ -109,36 +112,43 @@ impl Worker {
         }
     }
 
-    fn hear_peers(&mut self, others: Vec<&Status>, witnesses: usize, late: Option<Interval>) {
+    fn check_links(&mut self, peers: &[&Status], witnesses: usize) {
         let me = (self.operator, self.worker);
         let view =
             |other: &Status| other.peers.iter().find(|peer| (peer.operator, peer.worker) == me).cloned();
-        let those = |says: &dyn Fn(&Status) -> bool| {
-            let operators: Vec<_> =
-                others.iter().filter(|other| says(other)).map(|other| other.operator).collect();
-            (operators.len() >= witnesses).then(|| list(&operators))
-        };
-        if let Some(deaf) = those(&|other| view(other).is_some_and(|peer| !peer.up)) {
-            self.faults.push(format!("not heard by {deaf}"));
-            self.awaited = true;
-        }
-        let awaits = |other: &Status| open(other, late).is_some_and(|open| open.waiting_for.contains(&me.0));
-        if let Some(waiting) = those(&awaits) {
-            self.faults.push(format!("awaited by {waiting}"));
-            self.awaited = true;
-        }
+        self.blame("not heard by", peers, witnesses, |other| view(other).is_some_and(|peer| !peer.up));
         let offset = |peer: PeerStatus| peer.clock_offset_ms.filter(|_| peer.up);
-        let mut offsets: Vec<_> = others.iter().filter_map(|other| offset(view(other)?)).collect();
+        let mut offsets: Vec<_> = peers.iter().filter_map(|other| offset(view(other)?)).collect();
         offsets.sort_unstable();
         let median = offsets.get(offsets.len() / 2).filter(|_| offsets.len() >= witnesses);
         if let Some(ms) = median.filter(|ms| ms.unsigned_abs() > CLOCK_OFFSET_MAX_MS) {
             self.faults.push(format!("its clock is off by {:+.1} s", *ms as f64 / 1e3));
         }
     }
+
+    fn check_pace(&mut self, peers: &[&Status], witnesses: usize, late: Interval) {
+        let me = self.operator;
+        let awaits = |other: &Status| open(other, late).is_some_and(|open| open.waiting_for.contains(&me));
+        self.blame("awaited by", peers, witnesses, awaits);
+    }
+
+    fn blame(&mut self, what: &str, peers: &[&Status], witnesses: usize, says: impl Fn(&Status) -> bool) {
+        let operators: Vec<_> = peers.iter().filter(|peer| says(peer)).map(|peer| peer.operator).collect();
+        if operators.len() >= witnesses {
+            self.faults.push(format!("{what} {}", list(&operators)));
+            self.awaited = true;
+        }
+    }
 }
 
-fn open(status: &Status, interval: Option<Interval>) -> Option<&OpenInterval> {
-    status.intervals.iter().find(|open| Some(open.interval) == interval)
+fn holding_up(workers: &[Worker]) -> Vec<Operator> {
+    let mut operators: Vec<_> = workers.iter().filter(|w| w.awaited).map(|w| w.operator).collect();
+    operators.dedup();
+    operators
+}
+
+fn open(status: &Status, interval: Interval) -> Option<&OpenInterval> {
+    status.intervals.iter().find(|open| open.interval == interval)
 }
 
 fn list(operators: &[Operator]) -> String {
@@ -151,7 +161,7 @@ impl fmt::Display for Survey {
             self.workers.iter().map(|worker| worker.name.chars().count()).max().unwrap_or(0).max(4);
         writeln!(f, "operator  worker  {:name_width$}  {:10}  saved  trouble", "name", "step")?;
         for Worker { operator, name, worker, status, faults, .. } in &self.workers {
-            let round = status.as_ref().and_then(|status| open(status, Some(self.next)));
+            let round = status.as_ref().and_then(|status| open(status, self.next));
             let (step, saved) = match (status, round) {
                 (_, Some(round)) => (round.phase.to_string(), format!("{}%", round.saved_percent)),
                 (Some(status), None) if status.next > self.next => (Phase::Done.to_string(), "-".into()),
@@ -194,8 +204,11 @@ mod tests {
     use gridsum_protocol::{Hash, Threshold};
 
     /// Who is named when these operators each say that they wait for operator 7, and that its clock is off.
-    /// Operators 1 and 2 also claim totals that do not exist.
-    fn named(accusers: &[u8]) -> Result<(Vec<Operator>, Vec<String>), Box<dyn std::error::Error>> {
+    /// Operators 1 and 2 also claim totals that do not exist, and those that are `down` do not answer.
+    fn named(
+        accusers: &[u8],
+        down: &[u8],
+    ) -> Result<(Vec<Operator>, Vec<String>), Box<dyn std::error::Error>> {
         let threshold = Threshold::new(7)?;
         let nowhere = |_, _| Default::default();
         let committee = Rehearsal::new(threshold, 1, Hash::default(), nowhere, &mut rand::rng()).sign()?;
@@ -230,7 +243,12 @@ mod tests {
                 intervals: vec![round],
                 peers: vec![peer],
             };
-            Worker::new(&committee, operator, 0, Ok(status))
+            Worker::new(
+                &committee,
+                operator,
+                0,
+                if down.contains(&operator.0) { Err("down".into()) } else { Ok(status) },
+            )
         };
         let now = committee.schedule().cutoff(0) + 60_000;
         let mut survey = Survey::new(&committee, threshold.operators().map(worker).collect(), now, 10_000);
@@ -240,10 +258,16 @@ mod tests {
     #[test]
     fn two_liars_can_neither_frame_an_operator_nor_hide_a_late_total()
     -> Result<(), Box<dyn std::error::Error>> {
-        assert_eq!(named(&[1, 2])?, (vec![], vec![]));
-        let (waiting_for, faults) = named(&[1, 2, 3, 4])?;
+        assert_eq!(named(&[1, 2], &[])?, (vec![], vec![]));
+        let (waiting_for, faults) = named(&[1, 2, 3, 4], &[])?;
         assert_eq!(waiting_for, [Operator(7)]);
-        assert_eq!(faults, ["awaited by 1, 2, 3, 4", "its clock is off by +9.0 s"]);
+        assert_eq!(faults, ["its clock is off by +9.0 s", "awaited by 1, 2, 3, 4"]);
+        Ok(())
+    }
+
+    #[test]
+    fn without_a_quorum_only_the_absent_are_named() -> Result<(), Box<dyn std::error::Error>> {
+        assert_eq!(named(&[1, 2, 3], &[4, 5, 6])?.0, [4, 5, 6].map(Operator));
         Ok(())
     }
 }

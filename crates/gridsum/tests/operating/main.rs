@@ -4,6 +4,7 @@
 
 mod disk;
 mod door;
+mod retention;
 mod site;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,0 +1,32 @@
+//! What is pruned, and what outlasts it.
+
+use crate::site::{Site, until};
+use crate::support::{expect, gridsum};
+use gridsum_client::access::Access;
+
+#[test]
+fn totals_and_an_exported_bundle_outlast_the_reports_and_the_list() {
+    let mut site = Site::prepare("http");
+    site.nodes[0].configure("[retention]\nreports = 1\nlists = 2");
+    site.start_all();
+    let burst = site.burst();
+    let (k, folder) = (burst.interval, site.folder.path());
+    let run = |arguments: &str| expect(0, gridsum(arguments).current_dir(folder));
+    run(&format!("export --committee committee.toml --interval {k} --wait 90 --out bundle"));
+
+    let store = site.nodes[0].folder.data().join("store");
+    let files = ["spool", "ledger", "votes"].map(|kind| store.join(format!("{kind}-{k}")));
+    let shelved = ["lists", "listed", "rounds"].map(|kind| store.join(format!("{kind}/{k:016x}")));
+    let status = |path: &str| {
+        let url = format!("http://{}/v1/intervals/{k}{path}", site.nodes[0].public.address());
+        site.get(&Access::default(), &url).unwrap().0
+    };
+    until("readers are told that they are gone", || {
+        (["/stubs", "/entries"].map(status) == [410; 2]).then_some(())
+    });
+    until("the files are gone", || files.iter().chain(&shelved).all(|file| !file.exists()).then_some(()));
+    assert_eq!(status(""), 200);
+
+    site.nodes.iter_mut().for_each(|node| node.kill());
+    expect(0, gridsum("audit --committee committee.toml --bundle bundle").current_dir(site.folder.path()));
+}
