@@ -57,7 +57,7 @@ pub struct Worker {
 }
 
 impl Survey {
-    /// Asks all workers at once.
+    /// Asks all workers of the reader's operators at once.
     pub async fn take(reader: &Reader, late_after_ms: u64) -> Self {
         let committee = reader.committee();
         let ask = async |(operator, slice)| {
@@ -67,10 +67,11 @@ impl Survey {
             Worker::new(committee, operator, slice, answer)
         };
         let slices = |operator| (0..committee.slices()).map(move |slice| (operator, slice));
+        let mut operators: Vec<_> = reader.sources(0).map(|source| source.operator()).collect();
+        operators.sort_unstable();
         // The answers describe this moment, however long the last of them is waited for.
         let now = now_ms();
-        let workers =
-            futures::future::join_all(committee.threshold().operators().flat_map(slices).map(ask)).await;
+        let workers = futures::future::join_all(operators.into_iter().flat_map(slices).map(ask)).await;
         Self::new(committee, workers, now, late_after_ms)
     }
 

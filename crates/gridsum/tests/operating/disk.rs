@@ -1,13 +1,11 @@
 //! Files that are torn, rotten or from a newer program, and disks that fill up.
 
 use crate::site::{Burst, Site, refusal, until};
-use gridsum_client::{Courier, SendOptions};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
 
 #[test]
 fn torn_files_of_every_kind_are_repaired_or_fetched_again() {
@@ -89,58 +87,45 @@ fn a_full_disk_stops_acks_until_it_has_room() {
     command.args(plain.get_args()).envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
     site.nodes[0].start_as(command);
     site.start_all();
-    let ballast = format!("/proc/{}/root{}/ballast", site.nodes[0].pid().as_raw_nonzero(), data.display());
+    let inside =
+        PathBuf::from(format!("/proc/{}/root{}", site.nodes[0].pid().as_raw_nonzero(), data.display()));
+    let ballast = inside.join("ballast");
     let fill = || {
         let mut file = fs::File::options().create(true).append(true).open(&ballast).unwrap();
         std::io::copy(&mut std::io::repeat(0), &mut file).unwrap_err();
+        // While these are open, the node gains no room by pruning them.
+        let pinned: Vec<_> = paths(&inside).iter().filter_map(|path| fs::File::open(path).ok()).collect();
+        std::io::copy(&mut std::io::repeat(0), &mut file).unwrap_err();
+        pinned
     };
     stops_acks_and_recovers(site, fill, || fs::remove_file(&ballast).unwrap());
 }
 
-/// `fill` is called again and again, as the node frees what it can.
-fn stops_acks_and_recovers(mut site: Site, fill: impl Fn() + Sync, empty: impl Fn()) {
+/// With a second node down, no reading can be saved without the one that cannot write.
+fn stops_acks_and_recovers<T>(mut site: Site, fill: impl FnOnce() -> T, empty: impl FnOnce()) {
     let before = site.burst();
+    (0..4).for_each(|node| site.assert_served(node, &before));
     site.nodes[1].kill();
     let (interval, reports) = site.reports();
-    let full = std::sync::atomic::AtomicBool::new(true);
-    std::thread::scope(|scope| {
-        fill();
-        scope.spawn(|| {
-            let start = std::time::Instant::now();
-            while full.load(std::sync::atomic::Ordering::Relaxed) && start.elapsed().as_secs() < 120 {
-                fill();
-                std::thread::sleep(Duration::from_millis(1));
-            }
-        });
-        site.runtime.block_on(async {
-            let courier = Courier::new(site.committee.clone(), site.client.clone()).unwrap();
-            let pending = reports
-                .iter()
-                .map(|report| courier.deliver(report.clone(), SendOptions::once_to(everyone(&site))));
-            for pending in pending.collect::<Vec<_>>().into_iter().take(3) {
-                if let Ok(delivery) = tokio::time::timeout(Duration::from_secs(1), pending).await {
-                    assert!(delivery.ackers().is_empty(), "a quorum needs the node that cannot write");
-                }
-            }
-        });
-        let (_, why) =
-            until("it is not ready", || site.admin(0, "/readyz").filter(|(status, _)| *status == 503));
-        assert!(why.contains("data folder") && why.contains("room"), "{why}");
-        assert!(site.nodes[0].log().contains("nothing is acked"));
-        full.store(false, std::sync::atomic::Ordering::Relaxed);
-    });
+    let count = |node, series| site.metric(node, series).unwrap();
+    let acks = || [0, 2, 3].map(|node| count(node, r#"gridsum_answers_total{answer="saved"}"#));
+    let (acked, filling) = (acks(), fill());
 
-    empty();
-    let during = Burst::of(interval, &site.deliver(reports));
+    let pending = site.send(reports);
+    until("it has failed several times", || (count(0, "gridsum_disk_errors_total") >= 8.0).then_some(()));
+    let (_, why) = until("it is not ready", || site.admin(0, "/readyz").filter(|(status, _)| *status == 503));
+    assert!(why.contains("data folder") && why.contains("room"), "{why}");
+    assert!(site.nodes[0].log().contains("nothing is acked"));
+    assert_eq!(acks(), acked);
     site.assert_served(0, &before);
+
+    drop(filling);
+    empty();
+    let during = Burst::of(interval, &site.outcomes(pending));
     site.assert_served(0, &during);
     let after = site.burst();
     site.assert_served(0, &after);
     site.wait_ready(0);
-}
-
-fn everyone(site: &Site) -> gridsum_protocol::OperatorSet {
-    site.committee.threshold().operators().collect()
 }
 
 #[test]
@@ -183,9 +168,10 @@ fn a_second_process_on_one_data_folder_is_refused() {
 }
 
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    let read = |path: PathBuf| match path.is_dir() {
-        true => files(&path),
-        false => BTreeMap::from([(path.clone(), fs::read(path).unwrap())]),
-    };
-    fs::read_dir(folder).unwrap().flat_map(|entry| read(entry.unwrap().path())).collect()
+    paths(folder).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn paths(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    entries.flat_map(|path| if path.is_dir() { paths(&path) } else { vec![path] }).collect()
 }

@@ -3,7 +3,6 @@
 use crate::site::{METERS, Site, refusal, until};
 use crate::support::gridsum;
 use gridsum_client::access::Access;
-use gridsum_protocol::Operator;
 use gridsum_protocol::upload::Upload;
 use std::fs;
 
@@ -20,13 +19,14 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
     let shared = settings("token reader", reader.clone())
         + &settings("token small --reports-per-interval 5", small.clone());
     let token = |path| fs::read_to_string(path).unwrap().trim().to_owned();
-    for (node, operator) in site.nodes.iter().zip((1..).map(Operator)) {
+    let keys: Vec<_> = site.committee.terms().members.iter().map(|member| member.key).collect();
+    for (node, key) in site.nodes.iter().zip(&keys) {
         let (tls, gateway) = (node.folder.path().join("tls"), node.folder.path().join("gateway"));
         node.configure(&format!("[access]\nanonymous_uploads = false\nanonymous_reads = false\n{shared}"));
         node.configure(&settings("certificate --host 127.0.0.1", tls.clone()));
         node.configure(&settings("token gateway --reports-per-interval 10000", gateway.clone()));
         authorities.extend(fs::read(tls.join("ca.pem")).unwrap());
-        site.client.tokens.insert(operator, token(gateway));
+        site.client.tokens.insert(*key, token(gateway));
     }
     let with = |token: Option<String>| Access { ca_pem: Some(authorities.clone()), token };
     site.client.access = with(Some(token(reader)));
@@ -42,7 +42,7 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
         site.runtime.block_on(async { request.body(upload.clone()).send().await.unwrap().status().as_u16() })
     };
     assert_eq!(post(with(None)), 401);
-    assert_eq!(post(with(Some(site.client.tokens[&Operator(2)].clone()))), 401, "another operator's token");
+    assert_eq!(post(with(Some(site.client.tokens[&keys[1]].clone()))), 401, "another operator's token");
     assert_eq!(post(site.client.access.clone()), 403);
     assert_eq!(post(with(Some(token(small)))), 429, "{METERS} reports are over a quota of 5");
     let get = |path| site.get(&with(None), &format!("{url}{path}")).unwrap().0;

@@ -2,7 +2,7 @@
 
 use crate::support::{Turn, gridsum, town};
 use gridsum_client::access::Access;
-use gridsum_client::courier::now_ms;
+use gridsum_client::courier::{PendingDelivery, now_ms};
 use gridsum_client::reader::{Reader, Which};
 use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
 use gridsum_lab::cache::Cache;
@@ -140,24 +140,25 @@ impl Site {
         )
     }
 
-    pub fn deliver(&self, reports: Vec<Report>) -> Vec<Delivery> {
-        self.runtime.block_on(async {
-            let courier = Courier::new(self.committee.clone(), self.client.clone()).unwrap();
-            let pending: Vec<_> =
-                reports.into_iter().map(|r| courier.deliver(r, SendOptions::default())).collect();
-            let mut deliveries = Vec::new();
-            for pending in pending {
-                deliveries.push(tokio::time::timeout(PATIENCE, pending).await.expect("a final answer"));
-            }
-            deliveries
-        })
+    /// Waits for a final answer to each.
+    pub fn outcomes(&self, pending: Vec<PendingDelivery>) -> Vec<Delivery> {
+        let wait = |pending| self.runtime.block_on(async { tokio::time::timeout(PATIENCE, pending).await });
+        pending.into_iter().map(|pending| wait(pending).expect("a final answer")).collect()
+    }
+
+    /// Starts reports on their way. They are pursued for as long as the results are kept.
+    pub fn send(&self, reports: Vec<Report>) -> Vec<PendingDelivery> {
+        let _inside = self.runtime.enter();
+        let courier = Courier::new(self.committee.clone(), self.client.clone()).unwrap();
+        reports.into_iter().map(|report| courier.deliver(report, SendOptions::default())).collect()
     }
 
     /// Sends readings until an interval has saved enough for a total. On a busy machine some come too late.
     pub fn burst(&mut self) -> Burst {
         until("an interval saves enough readings", || {
             let (interval, reports) = self.reports();
-            Some(Burst::of(interval, &self.deliver(reports))).filter(|burst| burst.saved.len() >= 50)
+            Some(Burst::of(interval, &self.outcomes(self.send(reports))))
+                .filter(|burst| burst.saved.len() >= 50)
         })
     }
 

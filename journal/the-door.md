@@ -1,0 +1,52 @@
+# Keeping strangers from using up a node, at no cost to the burst
+
+A node may get 14 million single-report requests in an interval. Whatever guards the door runs for each of them, and the
+gateway needs the same guards. So there is one crate, `server`, under both, and its rule was no lock and no timer reset for
+each request.
+
+## What it costs
+
+`crates/server/tests/cost.rs` sends 100,000 requests of 701 bytes over one HTTP/2 connection to a handler that does
+nothing, and takes the CPU time of the server's one thread. Three runs, with dependencies optimised and our own code at
+level 1, while the 32-core machine's load rose to 160:
+
+| server | µs a request |
+|---|---|
+| plain axum | 7.3, 7.0, 7.4 |
+| this one, a stranger | 8.6, 8.2, 10.4 |
+| with a token and a quota | 8.7, 8.7, 11.4 |
+| and TLS | 8.8, 10.3, 14.9 |
+
+So the medians put all of it at about 3 µs a request, and a token with its quota at a few tenths. The third run is the noise
+of the machine. With 200 requests in flight, TLS records are shared; a meter that opens a connection for one report also pays
+for a handshake, which was not measured.
+
+## Choices
+
+The options below were weighed, not built.
+
+**Bearer tokens, not client certificates.** A certificate would be checked once for each connection, but it does not pass
+through a proxy, and makes each of seven operators run an authority. A token is 256 random bits, so one SHA-256 is a safe way
+to store it. I had planned to remember the last token on each connection; at the cost above that would buy nothing.
+
+**Quotas in reports for each interval, not requests a second.** All meters report within seconds, so any rate that lets an
+honest burst in lets a flood in all day. A bucket that holds one interval's worth, and fills over one interval, fits the
+traffic, and an operator can work it out from a gateway's number of meters. A malformed body is charged by its length.
+
+**Memory is claimed as bytes arrive, from two pools.** The first door had one pool of 768 MB, which 200 stalled uploads could
+hold for 30 s at a time. A minimum speed would have cut off honest gateways on a full link, just when it matters. Now one
+caller's unfinished bodies get a quarter of a pool, and strangers cannot touch the pool of those with tokens. The first door
+also kept each piece as it came, which pins the connection's read buffer without counting it; now pieces are copied.
+
+**Idle means no new request.** Tracking responses under way needs a wrapper on every body. Instead a request sets a flag,
+which the connection looks at once a period; if it is unset, the connection is shut down gracefully, and hyper lets the
+responses finish.
+
+**A private authority signs one certificate and is thrown away.** A client must trust seven operators' authorities at once,
+and any of them could then sign for another's host. Discarding the key stops only a thief, not a dishonest operator, who could
+take a gateway's token for another node if it also controls the network. Readings and receipts do not depend on TLS.
+
+## Still open
+
+A token is seen only after a connection is accepted, so thirteen addresses can take all 50,000 connections. Meters have no way
+yet to show a token to a gateway, so a stranger's forgeries come out of that gateway's quota.
