@@ -78,7 +78,9 @@ impl Opening {
     }
 
     pub fn add_sums(&mut self, from: Operator, sums: PartialSums) {
+        // Wrong sums are kept as evidence, so longer ones than there can be sets would bloat it.
         if !self.heard.contains(from)
+            && sums.shares.len() <= self.seat.roll.districts().len() + 1
             && sums.operator == from
             && self.seat.committee.signed_by(from, &sums.digest(), &sums.signature)
         {

@@ -47,7 +47,7 @@ impl Round {
 
     pub(super) fn receive_reports(&mut self, from: Operator, request: u32, reports: Vec<Bytes>) {
         if self.peers[from.index()].fetcher.accept(request, reports.len()) {
-            self.errands.push_back(Task::Receive { from, request, reports });
+            self.services.push_back(Task::Receive { from, request, reports });
         }
     }
 

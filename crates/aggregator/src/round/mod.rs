@@ -49,7 +49,7 @@ pub struct Round {
     agenda: Agenda,
     /// How many candidates are `due`.
     due: usize,
-    /// Counts jobs, so that peers' requests get one in five.
+    /// Counts jobs, so that work for peers gets one in five.
     turn: u8,
     /// Whether the door has had its turn with a core, and wasted it on reports that were no use.
     door_yields: bool,
@@ -64,7 +64,7 @@ pub struct Round {
     peers: Vec<syncing::Counterpart>,
     /// Short jobs that go before all others.
     errands: VecDeque<Task>,
-    /// Peers' requests for reports, which liars can make without end.
+    /// Reports for peers, and from them. Liars can supply this work without end.
     services: VecDeque<Task>,
     /// False from a restart until enough peers have confirmed that the disk has forgotten nothing.
     recovered: bool,

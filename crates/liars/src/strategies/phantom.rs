@@ -92,15 +92,11 @@ impl Attack for Phantom {
         match envelope {
             Envelope::Round(interval, Message::Fetch { request, entries }) => {
                 plot.score.heard += u64::from(!plot.is_liar(from));
-                let forgery =
-                    |entry: &Entry| Some(self.forgeries.get(&(*interval, entry.slot))?.bytes().clone());
-                // Silence keeps a request open, so only every other one gets its forgeries.
-                if request % 2 == 0 {
-                    let reports = entries.iter().filter_map(forgery).collect();
-                    plot.lie(
-                        from,
-                        &Envelope::Round(*interval, Message::Reports { request: *request, reports }),
-                    );
+                // Silence keeps a request open. After the cutoff, forgeries that take long to refuse hurt more.
+                if request % 2 == 0 || plot.now >= plot.seat.committee.schedule().cutoff(*interval) {
+                    let reply =
+                        Message::Reports { request: *request, reports: self.serve(*interval, entries) };
+                    plot.lie(from, &Envelope::Round(*interval, reply));
                 }
                 false
             }
@@ -112,6 +108,14 @@ impl Attack for Phantom {
 }
 
 impl Phantom {
+    /// Something for every entry. What was not asked for can be served again and again.
+    fn serve(&self, interval: Interval, entries: &[Entry]) -> Vec<Bytes> {
+        let mut spares =
+            self.forgeries.range((interval, 0)..=(interval, Slot::MAX)).map(|(_, report)| report).cycle();
+        let forgery = |entry: &Entry| self.forgeries.get(&(interval, entry.slot)).or_else(|| spares.next());
+        entries.iter().filter_map(forgery).map(|report| report.bytes().clone()).collect()
+    }
+
     /// Makes an interval's hidden branches, the first time.
     fn heads(&mut self, plot: &mut Plot, interval: Interval) -> Vec<Head> {
         let hide = || {
