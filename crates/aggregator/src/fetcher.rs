@@ -15,6 +15,7 @@ pub(crate) struct Fetcher {
     retries: VecDeque<Want>,
     requests: BTreeMap<u32, Request>,
     next_request: u32,
+    distrusted: bool,
 }
 
 struct Want {
@@ -50,7 +51,7 @@ impl Fetcher {
         while let Some((&number, _)) = self.requests.iter().find(|(_, request)| overdue(request)) {
             self.finish(now, number, table);
         }
-        if self.requests.len() >= pace.requests_max {
+        if self.distrusted || self.requests.len() >= pace.requests_max {
             return None;
         }
         let needed =
@@ -79,6 +80,11 @@ impl Fetcher {
         self.next_request = self.next_request.wrapping_add(1);
         let request = self.requests.entry(self.next_request).or_insert(Request { keys, sent: Some(now) });
         Some((self.next_request, &request.keys))
+    }
+
+    /// Stops asking a peer that served a forgery. No honest one does, and they are slow to refuse.
+    pub fn distrust(&mut self) {
+        self.distrusted = true;
     }
 
     /// Whether a reply with this number and size is expected. Only the first is.

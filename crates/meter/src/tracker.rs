@@ -98,7 +98,7 @@ impl Tracker {
         let threshold = self.committee.threshold();
         let finished = mask(positions(news).filter(|&position| {
             let Member { votes, notices, .. } = &group.members[position];
-            votes.outcome(threshold).is_some() || notices.refusals().count() >= threshold.witnesses()
+            votes.is_conclusive(threshold) || notices.refusals().count() >= threshold.witnesses()
         }));
         self.finish(index, finished, now);
         Ok(())

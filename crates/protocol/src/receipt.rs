@@ -83,6 +83,8 @@ pub struct SignedVerdict {
     pub signature: Signature,
 }
 
+const REASONS: [Verdict; 3] = [Verdict::Late, Verdict::Conflict, Verdict::Invalid];
+
 /// Who has given which verdict on one report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Votes([OperatorSet; 4]);
@@ -106,10 +108,22 @@ impl Votes {
         if self.of(Verdict::Saved).len() >= threshold.quorum() {
             return Some(Verdict::Saved);
         }
-        let reasons = [Verdict::Late, Verdict::Conflict, Verdict::Invalid];
-        let rejecters: OperatorSet = reasons.iter().flat_map(|&reason| self.of(reason).iter()).collect();
-        let reason = reasons.into_iter().max_by_key(|&reason| self.of(reason).len());
-        reason.filter(|_| rejecters.len() >= threshold.witnesses())
+        let reason = REASONS.into_iter().max_by_key(|&reason| self.of(reason).len());
+        reason.filter(|_| self.rejecters().len() >= threshold.witnesses())
+    }
+
+    /// Whether there is an outcome, and nothing to gain from waiting for more verdicts.
+    ///
+    /// Liars answer first, so the first `f + 1` rejections would let them choose the reason. A sender waits until
+    /// that many give the same one, or until it has heard from as many as it can count on.
+    pub fn is_conclusive(&self, threshold: Threshold) -> bool {
+        self.outcome(threshold).is_some_and(|outcome| {
+            self.of(outcome).len() >= threshold.witnesses() || self.rejecters().len() >= threshold.quorum()
+        })
+    }
+
+    fn rejecters(&self) -> OperatorSet {
+        REASONS.iter().flat_map(|&reason| self.of(reason).iter()).collect()
     }
 }
 

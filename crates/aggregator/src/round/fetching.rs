@@ -58,6 +58,9 @@ impl Round {
         reports: Vec<(Slot, Report)>,
         signed: &[bool],
     ) {
+        if signed.contains(&false) {
+            self.peers[from.index()].fetcher.distrust();
+        }
         let mut fresh = BTreeMap::new();
         for ((slot, report), &signed) in reports.into_iter().zip(signed) {
             let key =

@@ -52,6 +52,22 @@ fn requests_for_reports_cannot_take_every_core() {
 }
 
 #[test]
+fn a_peer_that_serves_a_forgery_is_asked_no_more() {
+    let mut bench = bench(50);
+    let mut forgery = bench.report(0, 1).bytes().to_vec();
+    *forgery.last_mut().expect("it has a proof") ^= 1;
+    hand(&mut bench, 1, [phantoms(&[0], 0)]);
+    bench.run_until(1_200);
+    let (liar, reports) = (bench.node(LIAR).seat.me, vec![forgery.into()]);
+    bench.tell(1, Event::Message(liar, Message::Reports { request: 1, reports }));
+    bench.link = |_, _, message| {
+        assert!(!matches!(message, Message::Fetch { .. }));
+        true
+    };
+    bench.finish();
+}
+
+#[test]
 fn a_batch_that_names_one_meter_twice_is_refused() {
     let mut bench = bench(50);
     hand(&mut bench, 1, [phantoms(&[3, 4, 3], 0)]);

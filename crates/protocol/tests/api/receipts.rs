@@ -1,9 +1,9 @@
 //! A receipt proves one outcome for one report.
 
 use crate::world::World;
-use gridsum_protocol::answer::Verdict::{Conflict, Invalid, Late, Saved};
-use gridsum_protocol::receipt::{Receipt, ReceiptError};
-use gridsum_protocol::{Operator, wire};
+use gridsum_protocol::answer::Verdict::{self, Conflict, Invalid, Late, Saved};
+use gridsum_protocol::receipt::{Receipt, ReceiptError, Votes};
+use gridsum_protocol::{Operator, Threshold, wire};
 
 #[test]
 fn it_takes_a_quorum_of_acks_or_f_plus_one_rejections() {
@@ -53,4 +53,17 @@ fn a_full_groups_receipt_is_small_and_no_byte_of_it_can_change() {
         let receipt = wire::decode_versioned::<Receipt>(&changed);
         assert!(!receipt.is_ok_and(|receipt| receipt.verify(&world.committee).is_ok()), "byte {position}");
     }
+}
+
+#[test]
+fn liars_who_reject_first_do_not_choose_the_reason() {
+    let threshold = Threshold::new(7).unwrap();
+    let after = |verdicts: &[Verdict]| {
+        let mut votes = Votes::default();
+        threshold.operators().zip(verdicts).for_each(|(operator, &verdict)| votes.add(operator, verdict));
+        votes.outcome(threshold).filter(|_| votes.is_conclusive(threshold))
+    };
+    assert_eq!(after(&[Invalid, Invalid, Late, Late]), None);
+    assert_eq!(after(&[Invalid, Invalid, Late, Late, Late]), Some(Late));
+    assert!(after(&[Invalid, Late, Late, Conflict, Conflict]).is_some());
 }
