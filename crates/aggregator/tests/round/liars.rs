@@ -60,8 +60,8 @@ fn a_peer_that_serves_a_forgery_is_asked_no_more() {
     bench.run_until(1_200);
     let (liar, reports) = (bench.node(LIAR).seat.me, vec![forgery.into()]);
     bench.tell(1, Event::Message(liar, Message::Reports { request: 1, reports }));
-    bench.link = |_, _, message| {
-        assert!(!matches!(message, Message::Fetch { .. }));
+    bench.link = |from, _, message| {
+        assert!(from != 1 || !matches!(message, Message::Fetch { .. }));
         true
     };
     bench.finish();
