@@ -22,11 +22,13 @@ const DOOR_REPORTS_MAX: usize = 4 * CROWD_REPORTS;
 /// Finding forgeries costs several times as much as checking good reports, so suspects get small jobs.
 const SUSPECT_JOB_REPORTS: usize = 128;
 const SUSPECT_REPORTS_MAX: usize = 32 * SUSPECT_JOB_REPORTS;
-/// A forgery puts its party this far in debt. Time pays it off, so 10,000 a second are simply put up with:
-/// a gateway cannot tell forgeries from readings, and must not be held to account for a few.
-const FORGERY_US: u64 = 100;
-/// A party is a suspect while it owes more than this.
-const DEBT_US_MAX: u64 = 500_000;
+/// A party is a suspect while it owes more than this many forgeries. Only new, signed reports pay them off. Were
+/// time to, a node that checks forgeries more slowly than it forgives them would never suspect anyone.
+const DEBT_SUSPECT: u32 = 2048;
+/// A gateway cannot tell forgeries from readings. So a few hundred readings clear any debt...
+const DEBT_MAX: u32 = 2 * DEBT_SUSPECT;
+/// ...and each pays for this many forgeries.
+const FRESH_CREDIT: u32 = 8;
 /// How many parties' forgeries are remembered.
 const DEBTS_MAX: usize = 16_384;
 
@@ -63,8 +65,7 @@ struct Account {
 pub(crate) struct Door {
     trusted: Line,
     suspect: Line,
-    /// When each account will have paid for its forgeries, in microseconds.
-    debts: BTreeMap<Account, u64>,
+    debts: BTreeMap<Account, u32>,
     /// By slot: whether someone has forged a report in this meter's name.
     impersonated: Vec<bool>,
     /// Arrivals in jobs.
@@ -82,7 +83,7 @@ impl Door {
 
     /// Queues an arrival. Returns false if there is no room.
     pub fn push(&mut self, now: UnixMs, arrival: Arrival) -> bool {
-        if self.is_suspect(now, arrival.flow) {
+        if self.is_suspect(arrival.flow) {
             let flow = Flow { queue: 0, ..arrival.flow };
             self.suspect.push(now, Arrival { flow, ..arrival }, SUSPECT_REPORTS_MAX, 4 * SUSPECT_REPORTS_MAX)
         } else {
@@ -112,7 +113,7 @@ impl Door {
     }
 
     /// Notes a forgery. If that makes a suspect, returns all that the suspect had queued, to queue again as one.
-    pub fn blame(&mut self, now: UnixMs, flow: Flow, slot: Slot) -> Vec<Arrival> {
+    pub fn blame(&mut self, flow: Flow, slot: Slot) -> Vec<Arrival> {
         if self.impersonated.len() <= slot as usize {
             self.impersonated.resize(slot as usize + 1, false);
         }
@@ -120,15 +121,15 @@ impl Door {
         if self.debts.len() >= DEBTS_MAX {
             self.debts.pop_first();
         }
-        let paid_us = self.debts.entry(flow.account).or_default();
-        *paid_us = (*paid_us).max(now * 1000) + FORGERY_US;
-        if self.is_suspect(now, flow) { self.trusted.remove(flow.account) } else { Vec::new() }
+        let debt = self.debts.entry(flow.account).or_default();
+        *debt = (*debt + 1).min(DEBT_MAX);
+        if self.is_suspect(flow) { self.trusted.remove(flow.account) } else { Vec::new() }
     }
 
     /// Notes a signed report that this worker had not seen. It pays for several forgeries.
     pub fn note_fresh(&mut self, flow: Flow) {
-        if let Some(paid_us) = self.debts.get_mut(&flow.account) {
-            *paid_us = paid_us.saturating_sub(8 * FORGERY_US);
+        if let Some(debt) = self.debts.get_mut(&flow.account) {
+            *debt = debt.saturating_sub(FRESH_CREDIT);
         }
         if let Some(stretch) = &mut self.stretch {
             stretch.fresh += 1;
@@ -175,8 +176,8 @@ impl Door {
         self.trusted.len + self.suspect.len + self.checking
     }
 
-    fn is_suspect(&self, now: UnixMs, flow: Flow) -> bool {
-        self.debts.get(&flow.account).is_some_and(|&paid_us| paid_us > now * 1000 + DEBT_US_MAX)
+    fn is_suspect(&self, flow: Flow) -> bool {
+        self.debts.get(&flow.account).is_some_and(|&debt| debt > DEBT_SUSPECT)
     }
 }
 
@@ -256,10 +257,13 @@ mod tests {
     fn a_forger_gains_nothing_from_new_connections_and_costs_others_nothing() {
         let mut door = Door::default();
         let flow = |door: &Door, party, queue| door.flow(Source { party, queue }, Slot::MAX);
-        for queue in 0..=DEBT_US_MAX / FORGERY_US {
-            door.blame(0, flow(&door, 1, queue), queue as Slot);
+        for queue in 0..100_000 {
+            door.blame(flow(&door, 1, queue), queue as Slot);
         }
-        assert!(door.is_suspect(0, flow(&door, 1, u64::MAX)));
-        assert!(!door.is_suspect(0, flow(&door, 2, 0)));
+        assert!(door.is_suspect(flow(&door, 1, u64::MAX)));
+        assert!(!door.is_suspect(flow(&door, 2, 0)));
+
+        (0..DEBT_SUSPECT / FRESH_CREDIT).for_each(|_| door.note_fresh(flow(&door, 1, 0)));
+        assert!(!door.is_suspect(flow(&door, 1, 0)), "a gateway's readings clear its name");
     }
 }

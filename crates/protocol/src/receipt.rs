@@ -103,18 +103,18 @@ impl Votes {
     /// The final outcome, if there is one yet.
     ///
     /// Rejections count together, since honest operators may know different reasons. The reason is one that
-    /// `f + 1` gave if there is such a one, and otherwise the most common.
+    /// `f + 1` gave if there is such a one, and otherwise `Late`, which says no more than that it is not counted.
     pub fn outcome(&self, threshold: Threshold) -> Option<Verdict> {
         if self.of(Verdict::Saved).len() >= threshold.quorum() {
             return Some(Verdict::Saved);
         }
-        let reason = REASONS.into_iter().max_by_key(|&reason| self.of(reason).len());
-        reason.filter(|_| self.rejecters().len() >= threshold.witnesses())
+        let reason = REASONS.into_iter().rfind(|&reason| self.of(reason).len() >= threshold.witnesses());
+        (self.rejecters().len() >= threshold.witnesses()).then_some(reason.unwrap_or(Verdict::Late))
     }
 
     /// Whether there is an outcome, and nothing to gain from waiting for more verdicts.
     ///
-    /// Liars answer first, so the first `f + 1` rejections would let them choose the reason. A sender waits until
+    /// Liars answer first, so the first `f + 1` rejections may not tell the reason. A sender waits until
     /// that many give the same one, or until it has heard from as many as it can count on.
     pub fn is_conclusive(&self, threshold: Threshold) -> bool {
         self.outcome(threshold).is_some_and(|outcome| {

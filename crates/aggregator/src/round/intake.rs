@@ -147,7 +147,7 @@ impl Round {
     fn turn_away(&mut self, forgery: &Arrival) {
         self.counters.forged += 1;
         self.waiters.answer(forgery.sender, Answer::Notice(Notice::BadSignature));
-        for arrival in self.door.blame(self.now, forgery.flow, forgery.slot) {
+        for arrival in self.door.blame(forgery.flow, forgery.slot) {
             self.queue(arrival);
         }
     }

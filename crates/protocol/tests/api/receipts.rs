@@ -65,5 +65,5 @@ fn liars_who_reject_first_do_not_choose_the_reason() {
     };
     assert_eq!(after(&[Invalid, Invalid, Late, Late]), None);
     assert_eq!(after(&[Invalid, Invalid, Late, Late, Late]), Some(Late));
-    assert!(after(&[Invalid, Late, Late, Conflict, Conflict]).is_some());
+    assert_eq!(after(&[Invalid, Invalid, Late, Conflict, Conflict]), Some(Late));
 }
