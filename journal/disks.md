@@ -40,3 +40,8 @@ are medians over the nodes, from a development build. `gridsum check` passed.
 
 What is kept for good grew by 11 kB an interval. That is two files, totals and evidence, since some meters cheat in every
 interval here; each has a 4 kB header.
+
+The 7 MB that memory gained in the second half came as the machine's load rose, and could still have been a leak. So it was run
+again for 480 intervals of 1 s, with 100 meters. Memory went 169, 172, 176, 181, 180, 179, 183, 182 MB, open files stayed at 50
+or 51, and pruned data at 2.0 MB. A leak of the first run's size, 70 kB an interval, would have added 17 MB in the second half,
+and 1 MB was seen. One of a few kilobytes an interval would not show in a run this short.
