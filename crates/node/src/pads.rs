@@ -8,6 +8,7 @@ use gridsum_crypto::pad::Pad;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::roster::Enrolment;
 use gridsum_protocol::{Hash, Operator, Slice, wire};
+use rayon::ThreadPool;
 use rayon::prelude::*;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
@@ -84,19 +85,18 @@ impl Cache {
         slots.is_empty()
     }
 
-    /// Derives every pad that the seat lacks, on the current thread pool, and writes the cache. Gives up, and
-    /// returns `false`, if the seat is left meanwhile.
-    pub(crate) fn rebuild(&self, data_dir: &Path, seat: &Weak<Seat>) -> io::Result<bool> {
+    /// Derives every pad that the seat lacks, and writes the cache. Gives up, and returns `false`, if the seat
+    /// is left meanwhile. The pool gets a block at a time, so a short job never waits behind a whole epoch's.
+    pub(crate) fn rebuild(&self, data_dir: &Path, seat: &Weak<Seat>, pool: &ThreadPool) -> io::Result<bool> {
         let meters = seat.upgrade().map_or(0, |seat| seat.roll.meters().len());
         for start in (0..meters).step_by(BLOCK_METERS) {
             let Some(seat) = seat.upgrade() else { break };
-            (start..meters.min(start + BLOCK_METERS))
-                .into_par_iter()
-                .for_each(|slot| seat.warm(slot as Slot));
+            let block = start..meters.min(start + BLOCK_METERS);
+            pool.install(|| block.into_par_iter().for_each(|slot| seat.warm(slot as Slot)));
         }
         let Some(seat) = seat.upgrade() else { return Ok(false) };
-        self.write(data_dir, (0..meters).map(|slot| seat.keyring.get(slot as Slot).unwrap_or_default()))?;
-        Ok(true)
+        let pads = (0..meters).map(|slot| seat.keyring.get(slot as Slot).unwrap_or_default());
+        pool.install(|| self.write(data_dir, pads)).map(|()| true)
     }
 
     fn read_block(&self, file: &mut impl io::Read, index: u32) -> Option<Vec<Vec<Pad>>> {

@@ -19,6 +19,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 const PERIOD: Duration = Duration::from_millis(200);
@@ -29,7 +30,7 @@ pub(crate) struct Usher {
     keys: KeyFolder,
     rosters: Rosters,
     data_dir: PathBuf,
-    derivers: rayon::ThreadPool,
+    derivers: Arc<rayon::ThreadPool>,
     /// By term.
     seats: BTreeMap<Interval, Prepared>,
     /// Whether the pads that the worker needs first are all at hand.
@@ -39,13 +40,15 @@ pub(crate) struct Usher {
     erased_below: u32,
     /// Whether the data folder may hold a pad cache that no seat uses.
     unswept: bool,
+    /// Seats that were left while their caches might still be written.
+    leaving: Vec<JoinHandle<()>>,
     complaint: Option<String>,
 }
 
 struct Prepared {
     seat: Arc<Seat>,
-    /// Set once its pads are derived and cached.
-    done: Arc<AtomicBool>,
+    /// The thread that derives and caches its pads, if the cache lacked any.
+    deriving: Option<JoinHandle<()>>,
 }
 
 impl Usher {
@@ -64,12 +67,13 @@ impl Usher {
             keys,
             rosters: Rosters::new(config, &first),
             data_dir: config.data_dir.clone(),
-            derivers: cores::pool("pads", threads, 19)?,
+            derivers: Arc::new(cores::pool("pads", threads, 19)?),
             seats: BTreeMap::new(),
             pads_ready: Arc::default(),
             next_look: Instant::now(),
             erased_below: 0,
             unswept: true,
+            leaving: Vec::new(),
             complaint: None,
         };
         usher.rosters.first()?;
@@ -105,20 +109,18 @@ impl Usher {
                 outcome = outcome.and(self.seat(worker, history, term));
             }
         }
-        let is_done = |prepared: &Prepared| prepared.done.load(Ordering::Relaxed);
-        for (term, _) in self.seats.extract_if(.., |term, _| !needed.contains(term)) {
+        for (term, prepared) in self.seats.extract_if(.., |term, _| !needed.contains(term)) {
             worker.leave_seat(term);
+            self.leaving.extend(prepared.deriving);
             self.unswept = true;
         }
-        self.pads_ready.store(self.seats.values().next().is_none_or(is_done), Ordering::Relaxed);
+        let deriving = self.seats.values().next().and_then(|prepared| prepared.deriving.as_ref());
+        self.pads_ready.store(deriving.is_none_or(JoinHandle::is_finished), Ordering::Relaxed);
 
+        let erased_before = self.erased_below;
         outcome = outcome.and(self.erase_keys(worker, history));
-        // The cache that a new seat took its pads from stays until the new one is written.
-        let settled = self.seats.len() == needed.len() && self.pads_ready.load(Ordering::Relaxed);
-        if self.unswept && settled && !history.adoptions().is_empty() {
-            let in_use: Vec<_> = self.seats.values().map(|prepared| Cache::of(&prepared.seat)).collect();
-            outcome = outcome.and(pads::erase_except(&self.data_dir, &in_use));
-            self.unswept = false;
+        if self.seats.len() == needed.len() && !history.adoptions().is_empty() {
+            outcome = outcome.and(self.sweep(self.erased_below > erased_before));
         }
         outcome = outcome.and(self.rosters.prune(history, |interval| worker.is_pruned(interval)));
 
@@ -135,28 +137,40 @@ impl Usher {
         let secrets = self.keys.secrets(&committee).with_context(|| format!("cannot serve epoch {epoch}"))?;
         let roster = history.roster_at(self.rosters.first()?, term);
         let seat = Arc::new(Seat::new(committee, &roster, secrets, worker.slice())?);
-        let cache = Cache::of(&seat);
-        let done = Arc::new(AtomicBool::new(cache.load(&self.data_dir, &seat)));
-        let meters = seat.roll.meters().len();
-        if !done.load(Ordering::Relaxed) {
-            let carried: usize =
-                self.seats.values().map(|old| pads::carry_over(&old.seat, &seat)).max().unwrap_or(0);
-            tracing::info!(meters, carried, "deriving the meters' pads");
-            let (seat, data_dir, done) = (Arc::downgrade(&seat), self.data_dir.clone(), done.clone());
-            self.derivers.spawn_fifo(move || {
-                match cache.rebuild(&data_dir, &seat) {
-                    Ok(true) => tracing::info!(from = term, "the pads are ready"),
-                    Ok(false) => {}
-                    Err(error) => tracing::warn!(%error, "cannot write the pad cache, so the next start will be slow too"),
-                }
-                done.store(true, Ordering::Relaxed);
-            });
-        }
+        let (cache, meters) = (Cache::of(&seat), seat.roll.meters().len());
+        let deriving =
+            if cache.load(&self.data_dir, &seat) { None } else { Some(self.derive(cache, &seat)?) };
         let took_ms = began.elapsed().as_millis();
         tracing::info!(from = term, epoch, operator = %seat.me.operator, meters, took_ms, "seated");
         worker.take_seat(term, seat.clone());
-        self.seats.insert(term, Prepared { seat, done });
+        self.seats.insert(term, Prepared { seat, deriving });
         self.rosters.keep(term, &roster)
+    }
+
+    /// Until that is done reports are judged all the same, only more slowly.
+    fn derive(&self, cache: Cache, seat: &Arc<Seat>) -> std::io::Result<JoinHandle<()>> {
+        let carried = self.seats.values().map(|old| pads::carry_over(&old.seat, seat)).max().unwrap_or(0);
+        tracing::info!(meters = seat.roll.meters().len(), carried, "deriving the meters' pads");
+        let (seat, data_dir, pool) = (Arc::downgrade(seat), self.data_dir.clone(), self.derivers.clone());
+        std::thread::Builder::new().spawn(move || match cache.rebuild(&data_dir, &seat, &pool) {
+            Ok(true) => tracing::info!("the pads are ready"),
+            Ok(false) => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot write the pad cache, so the next start will be slow too")
+            }
+        })
+    }
+
+    /// Erases the pad caches that no seat uses. Within an epoch, each stays until the next one is written.
+    fn sweep(&mut self, epoch_ended: bool) -> anyhow::Result<()> {
+        self.leaving.retain(|deriving| !deriving.is_finished());
+        let is_quiet = self.leaving.is_empty() && self.pads_ready.load(Ordering::Relaxed);
+        if !epoch_ended && !(self.unswept && is_quiet) {
+            return Ok(());
+        }
+        self.unswept = !is_quiet;
+        let in_use: Vec<_> = self.seats.values().map(|prepared| Cache::of(&prepared.seat)).collect();
+        pads::erase_except(&self.data_dir, &in_use)
     }
 
     fn erase_keys(&mut self, worker: &Worker<Context>, history: &History) -> anyhow::Result<()> {
