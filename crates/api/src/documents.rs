@@ -18,9 +18,27 @@ const EVIDENCE_INTERVALS: Interval = 96;
 /// The committee file
 ///
 /// Compare its fingerprint with one from a source that you trust before you verify anything against it.
-#[utoipa::path(get, path = "/v1/committee", tag = "signed", responses((status = OK, description = "The file.", body = CommitteeFile)))]
-pub async fn committee(State(service): State<Service>) -> Json<CommitteeFile> {
-    Json(service.archive.committee().file().clone())
+#[utoipa::path(
+    get, path = "/v1/committee", tag = "signed", params(Of),
+    responses((status = OK, description = "The file.", body = CommitteeFile)),
+)]
+pub async fn committee(
+    State(service): State<Service>,
+    Query(of): Query<Of>,
+) -> Result<Json<CommitteeFile>, Problem> {
+    let (history, epoch) =
+        (service.archive.history(), of.epoch.unwrap_or(service.archive.committee().terms().epoch));
+    let found = history.charter().epochs().find(|(_, committee)| committee.terms().epoch == epoch);
+    let file = found.map(|(_, committee)| Json(committee.file().clone()));
+    file.ok_or_else(|| Problem::not_found(format!("there is no epoch {epoch}")))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Of {
+    /// The epoch. The default is that of the newest totals.
+    epoch: Option<u32>,
 }
 
 /// Proof that an epoch's committee took over

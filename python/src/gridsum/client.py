@@ -59,13 +59,15 @@ class Client:
         self._source = Source(self.committee, Transport(_trusting(ca, session), tokens_by_url, timeout_s))
 
     @classmethod
-    def from_url(cls, url: str, *, fingerprint: str, ca: File | None = None, timeout_s: float = 30) -> Self:
+    def from_url(
+        cls, url: str, *, fingerprint: str, epoch: int | None = None, ca: File | None = None, timeout_s: float = 30
+    ) -> Self:
         """Takes the committee file from any node. Get the fingerprint by another channel: all trust rests on it.
 
-        Nodes serve only the current epoch's file, so this must be its fingerprint. A saved file outlasts epochs.
+        Give the `epoch` that the fingerprint is of, and this outlasts handovers. The default is the current one.
         """
         transport = Transport(_trusting(ca, None), {}, timeout_s)
-        request = Request("/v1/committee", COMMITTEE_BYTES_MAX)
+        request = Request("/v1/committee" if epoch is None else f"/v1/committee?epoch={epoch}", COMMITTEE_BYTES_MAX)
         committee = transport.first([url], request, lambda body: _pinned(Committee.parse(body), fingerprint))
         return cls(committee, ca=ca, timeout_s=timeout_s)
 

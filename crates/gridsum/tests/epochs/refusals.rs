@@ -51,7 +51,13 @@ fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
     it.write("remove.csv", "meter\n1\n".into());
     it.write(
         "enrol.csv",
-        [row(2, "", 202), "3,Hill\n4,,industrial\n".into(), row(100, "Harbour", 100)].concat(),
+        [
+            "meter,district,class,signing_key,exchange_key\n".into(),
+            row(2, "", 202),
+            "3,Hill\n4,,industrial\n".into(),
+            row(100, "Harbour", 100),
+        ]
+        .concat(),
     );
     let from = it.amend("roster change --remove remove.csv --enrol enrol.csv");
     assert_eq!(it.run(0, "history --json").lines().count(), 1);
@@ -107,7 +113,14 @@ fn a_removed_operator_and_its_epochs_reports_are_refused() {
     it.start_node((5, 0));
     it.run(0, &format!("epoch approve epoch1/committee.toml --dir op4 --fingerprint {}", new.fingerprint()));
     let from = it.amend("epoch propose epoch1/committee.toml");
-    let stale = it.deliver(&old, reports(&old, from, own_keys([1])));
+    let first_file = it.ask((1, 0), "/v1/committee?epoch=0", None).unwrap().1;
+    assert_eq!(serde_json::from_str(&first_file).ok().as_ref(), Some(old.file()));
+    let stale = reports(&old, from, own_keys([1]));
+    let mut relabelled = stale[0].bytes().to_vec();
+    relabelled[1] = 1;
+    let relabelled = it.deliver(&new, vec![Report::decode(relabelled.into()).unwrap()]);
+    assert_eq!(refusal(&relabelled[0]), Some(Notice::BadSignature));
+    let stale = it.deliver(&old, stale);
     assert_eq!(refusal(&stale[0]), Some(Notice::WrongEpoch));
     // A meter that hears so finds the new committee by itself.
     it.run(0, &format!("meter submit --dir home --wh 5 --interval {}", it.next_interval()));
