@@ -165,7 +165,8 @@ impl Usher {
     fn sweep(&mut self, epoch_ended: bool) -> anyhow::Result<()> {
         self.leaving.retain(|deriving| !deriving.is_finished());
         let is_quiet = self.leaving.is_empty() && self.pads_ready.load(Ordering::Relaxed);
-        if !epoch_ended && !(self.unswept && is_quiet) {
+        let is_due = epoch_ended || (self.unswept && is_quiet);
+        if !is_due {
             return Ok(());
         }
         self.unswept = !is_quiet;
