@@ -54,8 +54,9 @@ impl Fetcher {
         if self.distrusted || self.requests.len() >= pace.requests_max {
             return None;
         }
-        let needed =
-            |table: &Table, key: Key| table[key].is_lacking() && (table[key].listed || !pace.listed_only);
+        let needed = |table: &Table, key: Key| {
+            table[key].is_lacking() && (table.marks(key).listed || !pace.listed_only)
+        };
         let mut keys = Vec::new();
         while keys.len() < FETCH_REPORTS_MAX
             && let Some(Want { key, .. }) = self.wants.pop_front_if(|want| want.since + pace.delay_ms <= now)

@@ -27,6 +27,7 @@
 mod agenda;
 mod chunk;
 mod door;
+mod draft;
 mod fetcher;
 mod interface;
 mod job;

@@ -17,6 +17,10 @@ impl List {
         self.districts.push((Part::of(&entries), entries));
     }
 
+    pub(crate) fn from_districts(districts: Vec<(Part, Vec<Listed>)>) -> Self {
+        Self { districts }
+    }
+
     /// Each district's entries, with their summary.
     pub fn districts(&self) -> &[(Part, Vec<Listed>)] {
         &self.districts

@@ -30,10 +30,6 @@ pub(crate) struct Candidate {
     pub due: bool,
     /// Some peer has been asked for it.
     pub asked: bool,
-    /// It is in the running sums.
-    pub summed: bool,
-    /// It is on the inclusion list.
-    pub listed: bool,
     /// The first sender to wait for its verdict. Any others are with the [`crate::waiters::Waiters`].
     pub waiter: Option<Sender>,
     known: bool,
@@ -68,6 +64,21 @@ impl Candidate {
     }
 }
 
+/// Where a report is counted. These are kept apart from the candidates, so that all can be scanned in no time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Marks {
+    /// It is in the running sums.
+    pub summed: bool,
+    /// It is on the inclusion list, or before the decision on the draft of it.
+    pub listed: bool,
+}
+
+impl Marks {
+    pub fn disagree(self) -> bool {
+        self.summed != self.listed
+    }
+}
+
 /// This operator's own opinion of a report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Judgement {
@@ -89,11 +100,12 @@ pub(crate) struct Table {
     /// Empty until the first report, so that idle intervals cost nothing.
     firsts: Vec<Candidate>,
     others: Vec<Candidate>,
+    marks: Vec<Marks>,
 }
 
 impl Table {
     pub fn new(meters: usize) -> Self {
-        Self { meters, firsts: Vec::new(), others: Vec::new() }
+        Self { meters, firsts: Vec::new(), others: Vec::new(), marks: Vec::new() }
     }
 
     /// One more than the highest key.
@@ -114,6 +126,14 @@ impl Table {
         (0..self.len() as u32).map(Key)
     }
 
+    pub fn marks(&self, key: Key) -> Marks {
+        self.marks[key.0 as usize]
+    }
+
+    pub fn marks_mut(&mut self, key: Key) -> &mut Marks {
+        &mut self.marks[key.0 as usize]
+    }
+
     pub fn find(&self, entry: &Entry) -> Option<Key> {
         self.keys_of(entry.slot).find(|&key| self[key].id == entry.id)
     }
@@ -125,6 +145,7 @@ impl Table {
         }
         if self.firsts.is_empty() {
             self.firsts.resize(self.meters, Candidate::default());
+            self.marks.resize(self.meters, Marks::default());
         }
         let candidate = Candidate { id: entry.id, slot: entry.slot, known: true, ..Candidate::default() };
         let Some(last) = self.keys_of(entry.slot).last() else {
@@ -133,6 +154,7 @@ impl Table {
         };
         let key = Key(self.len() as u32);
         self.others.push(candidate);
+        self.marks.push(Marks::default());
         self[last].next = NonZeroU32::new(key.0);
         key
     }

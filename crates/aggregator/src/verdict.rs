@@ -21,19 +21,20 @@ pub(crate) enum Stage {
 impl Stage {
     /// The final answer on a report, if one can be given yet. A rejection is only for what can never count.
     pub fn verdict(self, table: &Table, entry: &Entry, threshold: Threshold) -> Option<Verdict> {
-        let candidate = table.find(entry).map(|key| &table[key]);
-        let mut rivals = table.of(entry.slot).filter(|rival| rival.id != entry.id);
+        let key = table.find(entry);
+        let candidate = key.map(|key| &table[key]);
+        let mut rivals = table.keys_of(entry.slot).filter(|rival| Some(*rival) != key);
         match (self, candidate) {
             (Self::Recovering, _) => None,
-            (Self::Listed, Some(candidate)) if candidate.listed => Some(Verdict::Saved),
+            (Self::Listed, _) if key.is_some_and(|key| table.marks(key).listed) => Some(Verdict::Saved),
             (Self::Saving, Some(candidate)) if candidate.is_certified(threshold) => Some(Verdict::Saved),
             (Self::Sealed, Some(candidate)) if candidate.is_certified(threshold) => None,
             (_, Some(candidate)) if candidate.is_invalid(threshold) => Some(Verdict::Invalid),
-            (Self::Listed, _) if rivals.any(|rival| rival.listed || rival.is_held()) => {
+            (Self::Listed, _) if rivals.any(|rival| table.marks(rival).listed || table[rival].is_held()) => {
                 Some(Verdict::Conflict)
             }
             (Self::Listed, _) => Some(Verdict::Late),
-            _ => rivals.any(|rival| rival.is_certified(threshold)).then_some(Verdict::Conflict),
+            _ => rivals.any(|rival| table[rival].is_certified(threshold)).then_some(Verdict::Conflict),
         }
     }
 }

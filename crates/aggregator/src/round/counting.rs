@@ -3,15 +3,16 @@
 use super::Round;
 use crate::job::Task;
 use crate::message::{DistrictTally, Message, Tally};
-use crate::table::{Candidate, Key};
+use crate::table::{Key, Marks, Table};
 use crate::tally::{Sheet, Sum};
 use crate::{Action, Counted, List, Peer, reach};
-use gridsum_protocol::lane::{Proposal, Slot};
-use gridsum_protocol::list::Listed;
-use gridsum_protocol::{Hash, OperatorSet, UnixMs};
+use gridsum_protocol::lane::Proposal;
+use gridsum_protocol::{Hash, UnixMs};
 use std::sync::Arc;
 
 const JOB_REPORTS: usize = 512;
+/// How long before the cutoff drafting starts. Any earlier, and most of it would be done over.
+const DRAFT_LEAD_MS: u64 = 2_000;
 
 /// The inclusion list, and how far the running sums are from covering exactly it.
 pub(super) struct Count {
@@ -26,6 +27,8 @@ pub(super) struct Count {
     queue: Vec<Key>,
     /// The tally, and when to send it to the lead worker again.
     tally: Option<(Tally, UnixMs)>,
+    /// Whether the list has been handed over for keeping.
+    filed: bool,
 }
 
 impl Count {
@@ -33,14 +36,37 @@ impl Count {
         self.tally.is_some()
     }
 
-    pub fn enqueue(&mut self, key: Key, candidate: &Candidate) {
-        if candidate.listed != candidate.summed && candidate.is_held() {
+    pub fn enqueue(&mut self, key: Key, table: &Table) {
+        if table.marks(key).disagree() {
             self.queue.push(key);
         }
     }
 }
 
 impl Round {
+    /// The work that can wait for a tick: drafting the list before the decision, and filing it afterwards.
+    pub(super) fn tend_list(&mut self) {
+        let cutoff = self.seat.committee.schedule().cutoff(self.scope.interval);
+        let near = self.wall.is_some_and(|wall| wall + DRAFT_LEAD_MS >= cutoff);
+        match &mut self.count {
+            None if near && self.door.len() + self.due == 0 && !self.vote.started => {
+                self.draft.step(&self.seat.roll, &mut self.table, |table, key| {
+                    table[key].is_certified(self.threshold)
+                });
+            }
+            Some(count) if count.is_complete() && !count.filed => {
+                count.filed = true;
+                let mut listed = vec![0; self.next_chunk as usize];
+                let keys = self.table.keys().filter(|&key| self.table.marks(key).listed);
+                for place in keys.filter_map(|key| self.table[key].place) {
+                    listed[place.chunk() as usize] |= 1 << place.position();
+                }
+                self.actions.push_back(Action::Counted(Counted { list: count.list.clone(), listed }));
+            }
+            _ => {}
+        }
+    }
+
     pub(super) fn advance_count(&mut self) {
         if self.count.is_none() {
             let decided =
@@ -70,39 +96,24 @@ impl Round {
     fn draw_up_list(&mut self, proposal: &Proposal, sums: Sheet) {
         let passers =
             self.lanes.passers(proposal.seals.iter().flat_map(reach::heads).copied(), &mut self.table);
-        let seat = self.seat.clone();
-        let (mut list, mut shifts) = (List::default(), Vec::new());
-        for district in seat.roll.districts() {
-            let (mut entries, mut shift) = (Vec::with_capacity(district.slots.len()), 0);
-            for slot in district.slots.clone() {
-                let Some(key) = self.winner(slot, &passers) else { continue };
-                self.table[key].listed = true;
-                self.want_from_all(passers[key.0 as usize], key);
-                let enrolment = seat.roll.meter(slot);
-                entries.push(Listed { meter: enrolment.meter, report: self.table[key].id });
-                shift += enrolment.class.shift();
-            }
-            list.push(entries);
-            shifts.push(shift);
-        }
-        let (list, amendment) = (Arc::new(list), proposal.amendment);
+        let certified = |key: Key| passers[key.0 as usize].len() >= self.threshold.quorum();
+        let (list, shifts) = self.draft.finish(&self.seat.roll, &mut self.table, certified);
+        let (list, amendment, queue) = (Arc::new(list), proposal.amendment, Vec::new());
         self.count =
-            Some(Count { list, amendment, sums, shifts, mismatched: 0, queue: Vec::new(), tally: None });
-        self.find_mismatches();
+            Some(Count { list, amendment, sums, shifts, mismatched: 0, queue, tally: None, filed: false });
+        for key in self.mismatches() {
+            self.want_from_all(passers[key.0 as usize], key);
+        }
+        self.plan_corrections();
         self.review_due = true;
     }
 
-    /// Only more than `f` faults can give a meter two such reports. Even then, everyone picks the same.
-    fn winner(&self, slot: Slot, passers: &[OperatorSet]) -> Option<Key> {
-        let certified =
-            self.table.keys_of(slot).filter(|key| passers[key.0 as usize].len() >= self.threshold.quorum());
-        certified.min_by_key(|&key| &self.table[key].id)
+    fn mismatches(&self) -> Vec<Key> {
+        self.table.keys().filter(|&key| self.table.marks(key).disagree()).collect()
     }
 
-    fn find_mismatches(&mut self) {
-        let keys = self.table.keys();
-        let mismatched: Vec<_> =
-            keys.filter(|&key| self.table[key].listed != self.table[key].summed).collect();
+    fn plan_corrections(&mut self) {
+        let mismatched = self.mismatches();
         if let Some(&stuck) = mismatched.iter().find(|&&key| self.is_stuck(key)) {
             return self.recount_if_stuck(stuck);
         }
@@ -114,16 +125,16 @@ impl Round {
 
     /// A report that must come out of the sums, but is unreadable and may exist nowhere else.
     fn is_stuck(&self, key: Key) -> bool {
-        let candidate = &self.table[key];
-        self.count.is_some() && candidate.summed && !candidate.listed && !candidate.is_held()
+        let Marks { summed, listed } = self.table.marks(key);
+        self.count.is_some() && summed && !listed && !self.table[key].is_held()
     }
 
     /// Starts the sums afresh if they cannot be corrected.
     pub(super) fn recount_if_stuck(&mut self, key: Key) {
         if self.is_stuck(key) {
             self.count.iter_mut().for_each(|count| count.sums.fill(Sum::default()));
-            self.table.keys().for_each(|key| self.table[key].summed = false);
-            self.find_mismatches();
+            self.table.keys().for_each(|key| self.table.marks_mut(key).summed = false);
+            self.plan_corrections();
         }
     }
 
@@ -137,15 +148,15 @@ impl Round {
     pub(super) fn correct_sums(&mut self, weights: Vec<(Key, Option<Sum>)>) {
         let Some(count) = &mut self.count else { return };
         for (key, weight) in weights {
-            let candidate = &mut self.table[key];
-            let Some(weight) = weight.filter(|_| candidate.listed != candidate.summed) else { continue };
-            let sum = &mut count.sums[self.seat.roll.district_of(candidate.slot)];
-            if candidate.listed {
+            let (slot, marks) = (self.table[key].slot, self.table.marks_mut(key));
+            let Some(weight) = weight.filter(|_| marks.disagree()) else { continue };
+            let sum = &mut count.sums[self.seat.roll.district_of(slot)];
+            if marks.listed {
                 *sum += &weight;
             } else {
                 *sum -= &weight;
             }
-            candidate.summed = candidate.listed;
+            marks.summed = marks.listed;
             count.mismatched -= 1;
             self.counters.corrections += 1;
         }
@@ -165,12 +176,5 @@ impl Round {
             opening.add_tally(0, tally.clone(), count.amendment);
         }
         count.tally = Some((tally, 0));
-
-        let mut listed = vec![0; self.next_chunk as usize];
-        let candidates = self.table.keys().map(|key| &self.table[key]);
-        for place in candidates.filter(|candidate| candidate.listed).filter_map(|candidate| candidate.place) {
-            listed[place.chunk() as usize] |= 1 << place.position();
-        }
-        self.actions.push_back(Action::Counted(Counted { list: count.list.clone(), listed }));
     }
 }

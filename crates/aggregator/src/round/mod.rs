@@ -10,6 +10,7 @@ mod vouching;
 
 use crate::agenda::Agenda;
 use crate::door::Door;
+use crate::draft::Draft;
 use crate::job::{Outcome, Task};
 use crate::lanes::{Lane, Lanes};
 use crate::message::Message;
@@ -75,6 +76,7 @@ pub struct Round {
     /// When a quorum of lanes was first found settled.
     settled_at: Option<UnixMs>,
     vote: deciding::Vote,
+    draft: Draft,
     count: Option<counting::Count>,
     /// Only the lead worker has one.
     opening: Option<Opening>,
@@ -124,6 +126,7 @@ impl Round {
             others_ended_at: None,
             settled_at: None,
             vote: deciding::Vote::default(),
+            draft: Draft::new(&seat.roll),
             count: None,
             opening: (seat.me.slice == 0).then(|| Opening::new(seat.clone(), interval)),
             seat,
@@ -242,6 +245,7 @@ impl Round {
         self.watch_door();
         self.request_reports();
         self.send_status();
+        self.tend_list();
         if std::mem::take(&mut self.review_due) {
             self.review_all();
         }

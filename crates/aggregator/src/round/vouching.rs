@@ -20,7 +20,7 @@ impl Round {
         let candidate = &mut self.table[key];
         candidate.place = Some(place);
         if let Some(count) = &mut self.count {
-            count.enqueue(key, candidate);
+            count.enqueue(key, &self.table);
         } else if open {
             if on_time && !std::mem::replace(&mut candidate.due, true) {
                 self.due += 1;
@@ -61,7 +61,7 @@ impl Round {
         for (key, good) in opinions {
             let slot = self.table[key].slot;
             self.table[key].judgement = Judgement::None;
-            self.table[key].summed = good == Some(true);
+            self.table.marks_mut(key).summed = good == Some(true);
             match good {
                 None => {}
                 Some(true) if self.table.has_passed(slot) => {}
@@ -143,6 +143,7 @@ impl Round {
         }
         if passes == self.threshold.quorum() {
             self.counters.certified += 1;
+            self.draft.touch(self.seat.roll.district_of(slot));
             self.review(slot);
         }
     }
