@@ -14,13 +14,15 @@ use gridsum_protocol::upload::Upload;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// How many events, and how many reports, are taken in before the round's actions and jobs are seen to.
 const TURN_EVENTS: usize = 32;
 const TURN_REPORTS: usize = 4096;
 /// Turns that may wait for the disk. When they are used up the round waits too, and so does the door.
 const TURNS_UNWRITTEN_MAX: usize = 4096;
+/// A tenth of a second of the fastest burst.
+const REPORTS_QUEUED_MAX: usize = 32_768;
 /// About 90 MB of reports.
 const CHUNKS_UNWRITTEN_MAX: usize = 4096;
 
@@ -30,15 +32,33 @@ pub(super) struct RoundHandle {
     pub seat: Arc<Seat>,
     pub events: mpsc::Sender<Event>,
     /// Apart from the other events, which must not queue behind a burst.
-    pub uploads: mpsc::Sender<Submission>,
+    pub uploads: Uploads,
     pub engine: mpsc::Sender<Command>,
     pub progress: Arc<Mutex<Option<Progress>>>,
 }
 
-pub(super) struct Submission {
-    pub source: Source,
-    pub upload: Upload,
-    pub answers: Answers,
+/// A queue that is bounded in reports. A bound in uploads is either gigabytes of large ones, or too few small
+/// ones to keep the round fed between the wake-ups of their senders.
+#[derive(Clone)]
+pub(super) struct Uploads {
+    queue: mpsc::UnboundedSender<Submission>,
+    room: Arc<Semaphore>,
+}
+
+impl Uploads {
+    /// Waits for room. If the round ends meanwhile, the answers simply never come.
+    pub async fn send(self, source: Source, upload: Upload, answers: Answers) {
+        if let Ok(room) = self.room.acquire_many_owned(upload.reports.len() as u32).await {
+            let _ = self.queue.send(Submission { source, upload, answers, _room: room });
+        }
+    }
+}
+
+struct Submission {
+    source: Source,
+    upload: Upload,
+    answers: Answers,
+    _room: OwnedSemaphorePermit,
 }
 
 /// Starts a round. Its task ends only if it cannot write.
@@ -50,7 +70,8 @@ pub(super) fn spawn<E: Runtime>(
     restarted: bool,
 ) -> (RoundHandle, Handle<anyhow::Result<()>>) {
     let (events, incoming) = mpsc::channel(256);
-    let (uploads, submissions) = mpsc::channel(64);
+    let (queue, submissions) = mpsc::unbounded_channel();
+    let uploads = Uploads { queue, room: Arc::new(Semaphore::new(REPORTS_QUEUED_MAX)) };
     let (engine, commands) = mpsc::channel(256);
     let handle = RoundHandle { seat: seat.clone(), events, uploads, engine, progress: Arc::default() };
     let own = handle.clone();
@@ -115,7 +136,7 @@ impl<E: Runtime> Driver<E> {
     async fn run(
         mut self,
         mut events: mpsc::Receiver<Event>,
-        mut submissions: mpsc::Receiver<Submission>,
+        mut submissions: mpsc::UnboundedReceiver<Submission>,
         turns: mpsc::Sender<Vec<Step>>,
     ) -> anyhow::Result<()> {
         let period = Duration::from_millis(self.worker.tuning.tick_ms);
@@ -165,7 +186,7 @@ impl<E: Runtime> Driver<E> {
         self.round.handle(self.worker.now(), event);
     }
 
-    fn submit(&mut self, Submission { source, upload, answers }: Submission) {
+    fn submit(&mut self, Submission { source, upload, answers, .. }: Submission) {
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
         self.steps.push(Step::Expect { ticket, answers, reports: upload.reports.len() });

@@ -25,7 +25,7 @@ use crate::net::{ArchiveMessage, Envelope, Outbox, Transport};
 use crate::store::{Archive, StoreError};
 use crate::{Cores, Retention, Runtime, Tap};
 use commonware_runtime::Handle;
-use driver::{RoundHandle, Submission};
+use driver::RoundHandle;
 use gridsum_aggregator::{Event, List, Peer, Progress, Source, Tuning};
 use gridsum_protocol::amendment::Amendment;
 use gridsum_protocol::answer::{Answer, Notice};
@@ -157,7 +157,7 @@ impl<E: Runtime> Worker<E> {
         if counted && let Some(list) = self.archive.list(interval).await {
             let _ = answers.send(self.answers_from(list, upload).await);
         } else if let Some(round) = round {
-            let _ = round.send(Submission { source, upload, answers }).await;
+            round.send(source, upload, answers).await;
         } else {
             let notice = Answer::Notice(self.excuse(interval));
             let _ =
