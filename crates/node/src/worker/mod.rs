@@ -65,7 +65,7 @@ pub struct Parts {
 
 /// A running worker, shared by its tasks and its HTTP handlers.
 pub struct Worker<E: Runtime> {
-    context: E,
+    context: Arc<E>,
     tenure: Tenure,
     outbox: Outbox,
     cores: Cores,
@@ -106,7 +106,7 @@ impl<E: Runtime> Worker<E> {
         let (catch_up, messages) = mpsc::channel(64);
         let worker = Arc::new(Self {
             archive: Archive::open(context.child("archive")).await?,
-            context: context.child("shared"),
+            context: Arc::new(context.child("shared")),
             tenure: Tenure::new(post),
             outbox: Outbox { transport, tap, metrics: Arc::new(Metrics::new()) },
             cores,
@@ -144,7 +144,7 @@ impl<E: Runtime> Worker<E> {
         let interval = upload.interval;
         let committee = self.committee_at(interval);
         let (answers, reply) = Reply::new(
-            self.context.child("reply"),
+            self.context.clone(),
             committee.fingerprint(),
             self.tenure.key.clone(),
             self.outbox.metrics.clone(),

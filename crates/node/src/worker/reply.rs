@@ -21,7 +21,8 @@ pub(super) type Answers = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
 
 /// The response to one upload.
 pub struct Reply<E> {
-    context: E,
+    /// Shared, since making a child of a context takes time in proportion to the children that it has.
+    context: Arc<E>,
     /// The fingerprint of the interval's committee.
     committee: Hash,
     key: Arc<SigningKey>,
@@ -43,7 +44,7 @@ struct Pending {
 
 impl<E: Runtime> Reply<E> {
     pub(super) fn new(
-        context: E,
+        context: Arc<E>,
         committee: Hash,
         key: Arc<SigningKey>,
         metrics: Arc<Metrics>,
