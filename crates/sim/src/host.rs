@@ -2,19 +2,18 @@
 
 use crate::disk::Disk;
 use crate::judge::Rule;
-use crate::log;
-use crate::machine::{Machine, ORIGIN_MS, Process, elapsed_ms};
+use crate::machine::{Machine, Process, elapsed_ms};
 use crate::network::{Network, Port};
-use crate::plan::{Effect, Plan, Role};
-use crate::stock::Stock;
+use crate::plan::{Effect, Plan};
+use crate::stock::{Stock, Term};
+use crate::{amending, liar, log};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use futures::StreamExt;
 use gridsum_aggregator::{Counters, Phase};
-use gridsum_liars::{Liar, Orders, Strategy};
 use gridsum_node::net::Inbox;
 use gridsum_node::worker::{Parts, Worker};
-use gridsum_node::{Cores, NoTap, Retention};
+use gridsum_node::{Cores, Retention};
 use gridsum_protocol::Interval;
 use gridsum_protocol::keys::PublicKey;
 use parking_lot::Mutex;
@@ -139,28 +138,24 @@ impl Host {
 
     fn start(self: &Arc<Self>, cold: bool) -> (Arc<Process>, Handle<()>) {
         let peer = self.plan.hosts[self.index];
-        let liar = match self.plan.role(peer.operator) {
-            Role::Liar(strategy) => Some((Arc::new(Liar::new(self.plan.seed)), self.orders(strategy))),
-            _ => None,
-        };
+        let (process, context) =
+            (Arc::new(Process::new(self.index, self.disk.clone())), &self.network.context);
+        let machine = Machine::new(context.child("host").with_attribute("host", self.index), process.clone());
         let parts = Parts {
-            post: if cold { self.stock.cold_seat(peer) } else { self.stock.seat(peer) }.into(),
+            post: if cold {
+                Arc::new(self.stock.cold_seat(peer, Term::First))
+            } else {
+                self.stock.seat(peer, Term::First)
+            }
+            .into(),
             transport: Arc::new(Port { network: self.network.clone(), host: self.index }),
             cores: Cores::inline(),
             tuning: self.plan.tuning,
             retention: Retention { reports: self.plan.reports_kept, ..Retention::default() },
-            tap: match &liar {
-                Some((liar, _)) => liar.clone(),
-                None => Arc::new(NoTap),
-            },
+            tap: liar::tap(&machine, &self.plan, &self.stock, peer.operator),
         };
-        let process = Arc::new(Process::new(self.index, self.disk.clone()));
-        let context = self.network.context.child("host").with_attribute("host", self.index);
         let host = self.clone();
-        let task = Machine::new(context, process.clone()).spawn(async move |machine| {
-            if let Some((liar, orders)) = liar {
-                machine.child("liar").spawn(|machine| lie(machine, liar, orders));
-            }
+        let task = machine.spawn(async move |machine| {
             let failure = match Worker::start(machine.child("worker"), parts).await {
                 Ok((worker, tasks)) => tokio::select! {
                     biased;
@@ -174,12 +169,6 @@ impl Host {
         (process, task)
     }
 
-    fn orders(&self, strategy: Strategy) -> Orders {
-        let liars = self.plan.operators(|role| matches!(role, Role::Liar(_)));
-        let keys = liars.iter().map(|liar| (liar, self.stock.secrets[liar.index()].signing.clone()));
-        Orders { strategy, keys: keys.collect() }
-    }
-
     /// Opens the worker to peers and meters, and shows the judge all that a reader could fetch from it.
     async fn serve(&self, machine: &Machine, worker: Arc<Worker<Machine>>) -> String {
         self.state.lock().serving = Some(Serving {
@@ -189,6 +178,9 @@ impl Host {
             served: BTreeSet::new(),
             counters: BTreeMap::new(),
         });
+        if self.plan.amendment_to.is_some() {
+            amending::start(machine, &self.plan, &self.stock, self.index, &worker);
+        }
         let (judge, archive) = (&self.network.judge, worker.archive());
         let (mut served, mut audited, mut rounds) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         if elapsed_ms(machine.world()) > 0 {
@@ -225,28 +217,6 @@ impl Host {
                     .extend(progress.iter().map(|(interval, progress)| (*interval, progress.counters)));
             }
         }
-    }
-}
-
-async fn lie(machine: Machine, liar: Arc<Liar>, orders: Orders) {
-    let name = match orders.strategy {
-        Strategy::Equivocate => "lies.equivocate",
-        Strategy::BadSums => "lies.bad_sums",
-        Strategy::AckAndDrop => "lies.ack_and_drop",
-        Strategy::Censor => "lies.censor",
-        Strategy::Phantom => "lies.phantom",
-        Strategy::Probe => "lies.probe",
-        Strategy::Stall => "lies.stall",
-        Strategy::Flood => "lies.flood",
-        Strategy::All => "lies.all",
-    };
-    // A flood at full rate would cost more than all the other seeds together.
-    let period_ms = gridsum_liars::TICK_MS * if orders.strategy == Strategy::Flood { 25 } else { 2 };
-    loop {
-        let score = liar.tick(ORIGIN_MS + elapsed_ms(machine.world()), Some(&orders));
-        log::count(name, score.sent);
-        log::count("lies.seen_to_arrive", score.heard);
-        machine.sleep(Duration::from_millis(period_ms)).await;
     }
 }
 

@@ -2,15 +2,18 @@
 //!
 //! A seed makes a [`Plan`]: the committee, what its meters do, who lies, and which faults strike. The `world`
 //! plays it. Each worker runs on a `host`, whose `machine` and `disk` can fail; a `network` joins them, and
-//! `meters` send them reports from a `stock` that all seeds share. A `judge` watches from outside and holds
-//! what it sees against the promises. The `log` counts the rare paths that were reached.
+//! `meters` send them reports from a `stock` that all seeds share. Some get a `liar` around them, and now and
+//! then the utility is `amending` the roster. A `judge` watches from outside and holds what it sees against
+//! the promises. The `log` counts the rare paths that were reached.
 //!
 //! Nothing depends on the real time, on threads or on the system's randomness, so a seed replays exactly.
 
+mod amending;
 mod campaign;
 mod disk;
 mod host;
 mod judge;
+mod liar;
 mod log;
 mod machine;
 mod meters;

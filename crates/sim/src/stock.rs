@@ -5,10 +5,11 @@ use gridsum_aggregator::{Peer, Seat};
 use gridsum_crypto::{Scalar, Share, ShareKey};
 use gridsum_lab::fleet::{Flaw, Maker, Reading};
 use gridsum_lab::keys::Keys;
+use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::report::Report;
-use gridsum_protocol::roster::{Class, Roster};
+use gridsum_protocol::roster::{Class, District, Roster};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, Slice, Threshold, wire};
 use parking_lot::Mutex;
@@ -18,9 +19,17 @@ use std::sync::{Arc, OnceLock};
 
 /// One district that can just reach the minimum of 50, two that can only as a pool, and one lone home.
 pub(crate) const DISTRICTS: [(&str, Range<MeterId>); 4] =
-    [("Abbey", 0..54), ("Brook", 54..84), ("Croft", 84..107), ("Dale", 107..108)];
+    [("Abbey", 0..54), ("Brook", 54..84), ("Croft", 84..107), ("Dale", 107..109)];
 
-pub(crate) const METERS: MeterId = DISTRICTS[3].1.end;
+/// The first roster has the meters below this number.
+pub(crate) const METERS: MeterId = NEWCOMER;
+
+/// The amendment enrols one meter and removes another, whose going moves nearly every meter's slot.
+pub(crate) const NEWCOMER: MeterId = 108;
+pub(crate) const LEAVER: MeterId = 1;
+
+/// How many intervals after its adoption the amendment holds.
+pub(crate) const NOTICE_INTERVALS: Interval = 12;
 
 /// In a run's own time.
 pub(crate) const SCHEDULE: Schedule =
@@ -29,11 +38,26 @@ pub(crate) const SCHEDULE: Schedule =
 /// A committee of one shape.
 pub(crate) struct Stock {
     pub committee: Arc<Committee>,
-    pub roster: Roster,
+    pub amendment: Amendment,
     pub secrets: Vec<OperatorSecrets>,
-    seats: BTreeMap<Peer, Arc<Seat>>,
+    /// By term.
+    rosters: [Roster; 2],
+    seats: Memo<(Peer, Term), Seat>,
     maker: Maker,
     reports: Memo<Pick, Made>,
+}
+
+/// Which roster holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Term {
+    First,
+    Amended,
+}
+
+impl Term {
+    pub fn enrols(self, meter: MeterId) -> bool {
+        meter != if self == Self::First { NEWCOMER } else { LEAVER }
+    }
 }
 
 /// Names a report of the stock.
@@ -71,41 +95,51 @@ impl Stock {
 
     fn new(threshold: Threshold, workers: Slice) -> Self {
         let keys = Keys { seed: 0, threshold };
-        let enrol = |name, meter| (name, keys.meter(meter).enrolment(meter, class(meter)));
-        let meters =
-            DISTRICTS.into_iter().flat_map(|(name, meters)| meters.map(move |meter| enrol(name, meter)));
-        let roster = Roster::new(meters).expect("the districts share no meter");
-        let mut rehearsal = keys.rehearsal(roster.digest(), workers, |_, _| Default::default());
+        let enrol = |meter| keys.meter(meter).enrolment(meter, class(meter));
+        let rosters = [Term::First, Term::Amended].map(|term| {
+            let meters =
+                DISTRICTS.into_iter().flat_map(|(name, meters)| meters.map(move |meter| (name, meter)));
+            let meters = meters.filter(|(_, meter)| term.enrols(*meter));
+            Roster::new(meters.map(|(name, meter)| (name, enrol(meter))))
+                .expect("the districts share no meter")
+        });
+        let mut rehearsal = keys.rehearsal(rosters[0].digest(), workers, |_, _| Default::default());
+        rehearsal.terms.notice_intervals = NOTICE_INTERVALS;
         rehearsal.terms.schedule =
             Schedule { first_close_ms: ORIGIN_MS + SCHEDULE.first_close_ms, ..SCHEDULE };
-        let mut stock = Self {
-            committee: Arc::new(rehearsal.sign().expect("the terms keep every rule")),
-            roster,
+        let committee = Arc::new(rehearsal.sign().expect("the terms keep every rule"));
+        let joining = District { name: DISTRICTS[3].0.into(), meters: vec![enrol(NEWCOMER)] };
+        let change = Change::Roster(RosterChange { remove: vec![LEAVER], enrol: vec![joining] });
+        let place = Place { sequence: 0, previous: committee.fingerprint() };
+        Self {
+            committee,
+            amendment: Amendment::sign(place, change, &rehearsal.utility),
             secrets: rehearsal.operators,
-            seats: BTreeMap::new(),
+            rosters,
+            seats: Memo::new(),
             maker: Maker::new(keys).expect("the terms keep every rule"),
             reports: Memo::new(),
-        };
-        for peer in
-            threshold.operators().flat_map(|operator| (0..workers).map(move |slice| Peer { operator, slice }))
-        {
-            let seat = stock.cold_seat(peer);
-            (0..seat.roll.meters().len() as u32).for_each(|slot| seat.warm(slot));
-            stock.seats.insert(peer, seat);
         }
-        stock
+    }
+
+    pub fn roster(&self, term: Term) -> &Roster {
+        &self.rosters[term as usize]
     }
 
     /// A seat with every pad derived.
-    pub fn seat(&self, peer: Peer) -> Arc<Seat> {
-        self.seats[&peer].clone()
+    pub fn seat(&self, peer: Peer, term: Term) -> Arc<Seat> {
+        self.seats.get((peer, term), || {
+            let seat = self.cold_seat(peer, term);
+            (0..seat.roll.meters().len() as u32).for_each(|slot| seat.warm(slot));
+            seat
+        })
     }
 
     /// A seat without pads, as after the loss of their cache.
-    pub fn cold_seat(&self, peer: Peer) -> Arc<Seat> {
+    pub fn cold_seat(&self, peer: Peer, term: Term) -> Seat {
         let secrets = self.secrets[peer.operator.index()].clone();
-        let seat = Seat::new(Committee::clone(&self.committee), &self.roster, secrets, peer.slice);
-        Arc::new(seat.expect("the peer is a member"))
+        Seat::new(Committee::clone(&self.committee), self.roster(term), secrets, peer.slice)
+            .expect("the peer is a member")
     }
 
     pub fn report(&self, pick: Pick) -> Arc<Made> {
@@ -133,7 +167,8 @@ impl Stock {
 
     fn share(&self, operator: Operator, report: &Report) -> Share {
         let header = report.header();
-        let seat = &self.seats[&Peer { operator, slice: self.committee.slice_of(header.meter) }];
+        let term = if header.meter == NEWCOMER { Term::Amended } else { Term::First };
+        let seat = self.seat(Peer { operator, slice: self.committee.slice_of(header.meter) }, term);
         let pads = seat.roll.slot(header.meter).and_then(|slot| seat.keyring.get(slot)).unwrap_or_default();
         let offset = Scalar::from_bytes_mod_order(header.offset);
         ShareKey::new(seat.threshold(), operator).share(pads, header.interval, &header.nonce, offset)

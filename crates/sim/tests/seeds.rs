@@ -42,6 +42,7 @@ const PATHS: &[&str] = &[
     "store.write_failures",
     "totals.districts_opened",
     "totals.pools_opened",
+    "totals.under_a_new_roster",
 ];
 
 #[test]

@@ -23,6 +23,8 @@ struct Fate {
     rejecters: OperatorSet,
     /// The final answers that its senders hold.
     outcomes: BTreeSet<Verdict>,
+    /// Whether `f + 1` operators said that it is no report of an enrolled meter.
+    refused: bool,
 }
 
 impl Readings {
@@ -69,20 +71,20 @@ impl Judge {
     /// Notes final answers that came together. They share their signatures, so one receipt stands for all.
     pub fn settle(&self, interval: Interval, deliveries: impl Iterator<Item = (Pick, Delivery)>) {
         for (position, (pick, delivery)) in deliveries.enumerate() {
-            let Some(outcome) = delivery.outcome else {
-                if pick.kind != Kind::Forged && pick.interval == interval {
-                    self.fail(Rule::Answer, format!("{pick:?} was refused: {:?}", delivery.notices));
-                }
+            let mut readings = self.readings.lock();
+            let Some(fate) = readings.0.get_mut(&pick).filter(|_| pick.interval == interval) else {
                 continue;
             };
+            let Some(outcome) = delivery.outcome else {
+                fate.refused = true;
+                continue;
+            };
+            fate.outcomes.insert(outcome);
             let proven = || delivery.receipt()?.verify(&self.stock.committee).ok();
             if position == 0 && proven() != Some(outcome) {
                 self.fail(Rule::Answer, format!("the receipt for {pick:?} does not prove {outcome:?}"));
             }
             log::count(["meter.saved", "meter.late", "meter.conflict", "meter.invalid"][outcome as usize], 1);
-            if let Some(fate) = self.readings.lock().0.get_mut(&pick).filter(|_| pick.interval == interval) {
-                fate.outcomes.insert(outcome);
-            }
         }
     }
 
@@ -102,6 +104,7 @@ impl Judge {
     /// Liars can sign any verdict at any later time. So `f + 1` honest acks bind as a receipt does, and so does
     /// one honest rejection, whether or not a meter ever saw the rest.
     pub(super) fn check_readings(&self, interval: Interval, counted: &BTreeSet<Pick>) {
+        let term = self.term(interval);
         let readings = self.readings.lock();
         let witnesses = self.plan.threshold.witnesses();
         let has_liars = self.plan.roles.iter().any(|role| !role.follows_protocol());
@@ -109,7 +112,8 @@ impl Judge {
             let saved = fate.outcomes.contains(&Verdict::Saved) || fate.ackers.len() >= witnesses;
             let rejected =
                 fate.outcomes.iter().any(|outcome| *outcome != Verdict::Saved) || !fate.rejecters.is_empty();
-            let good = matches!(pick.kind, Kind::Honest | Kind::Second);
+            let genuine = pick.kind != Kind::Forged && term.enrols(pick.meter);
+            let good = genuine && matches!(pick.kind, Kind::Honest | Kind::Second);
             let owed =
                 good && fate.reached.len() >= witnesses && !readings.signed_twice(interval, pick.meter);
             log::count("meter.owed_as_on_time", u64::from(owed));
@@ -119,6 +123,7 @@ impl Judge {
                 false if owed => {
                     (Rule::OnTime, format!("reached {:?} on time and is dropped", names(fate.reached)))
                 }
+                _ if genuine && fate.refused => (Rule::Answer, "was refused as no report".into()),
                 true if !good => (Rule::List, "is counted".into()),
                 true if rejected => {
                     (Rule::Rejected, format!("was rejected by {:?} and is counted", names(fate.rejecters)))

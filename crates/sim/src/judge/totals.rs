@@ -3,7 +3,7 @@
 use super::{Judge, Rule};
 use crate::log;
 use crate::plan::{REPORTS_KEPT_FOR_GOOD, Role};
-use crate::stock::{DISTRICTS, Pick};
+use crate::stock::{DISTRICTS, NOTICE_INTERVALS, Pick, Term};
 use gridsum_aggregator::{List, Peer};
 use gridsum_protocol::committee::METERS_MIN;
 use gridsum_protocol::evidence::{Culprit, Evidence};
@@ -23,6 +23,14 @@ pub(super) struct Totals {
     /// What has been verified already.
     signatures: Vec<SignedSummary>,
     evidence: Vec<Evidence>,
+}
+
+impl Totals {
+    /// The intervals that adopted the amendment.
+    fn adoptions(&self) -> impl Iterator<Item = Interval> {
+        let summaries = self.publications.values().map(|totals| &totals.signed.summary);
+        summaries.filter(|summary| summary.amendment.is_some()).map(|summary| summary.interval)
+    }
 }
 
 impl Judge {
@@ -66,9 +74,13 @@ impl Judge {
         }
     }
 
-    /// What auditors are still owed: `f + 1` honest operators that serve every listed report.
+    /// What is still owed: to the utility its amendment, and to auditors `f + 1` honest operators that serve
+    /// every listed report.
     pub fn debt(&self) -> Option<String> {
         let totals = self.totals.lock();
+        if self.plan.amendment_to.is_some() && totals.adoptions().next().is_none() {
+            return Some("the amendment is not adopted".into());
+        }
         let keepers = |part: &(_, _)| totals.keepers.get(part).map_or(0, |keepers| keepers.len());
         let (interval, slice) = (0..self.plan.intervals)
             .flat_map(|interval| (0..self.plan.workers).map(move |slice| (interval, slice)))
@@ -88,7 +100,7 @@ impl Judge {
             Culprit::Operator(operator) => self.plan.role(operator) != Role::Honest,
             Culprit::Meter(meter) => self.readings.lock().signed_twice(evidence.interval(), meter),
         };
-        if !guilty || evidence.verify(&self.stock.committee, Some(&self.stock.roster)).is_none() {
+        if !guilty || evidence.verify(&self.stock.committee, Some(self.stock.roster(Term::First))).is_none() {
             self.fail(Rule::Evidence, format!("host {host} wrongly accuses {accused} of {kind}"));
         }
         let name = match evidence {
@@ -98,6 +110,16 @@ impl Judge {
             Evidence::TwoReadings(_) => "evidence.two_readings",
         };
         log::count(name, 1);
+    }
+
+    /// Which roster holds in an interval, by the totals before it.
+    pub(super) fn term(&self, interval: Interval) -> Term {
+        let holds = |adopted: &Interval| adopted + NOTICE_INTERVALS <= interval;
+        if self.totals.lock().adoptions().any(|adopted| holds(&adopted)) {
+            Term::Amended
+        } else {
+            Term::First
+        }
     }
 
     pub(super) fn published(&self) -> Vec<Interval> {
@@ -137,7 +159,17 @@ impl Judge {
         let mut expected: Vec<_> =
             districts.iter().map(|set| (set.len() as u64, is_large(set).then(|| sum(set)))).collect();
         expected.push((covered.len() as u64, is_large(&covered).then(|| sum(&covered))));
-        let statements = self.totals.lock().publications[&interval].statements.clone();
+        let Publication { signed, statements } = self.totals.lock().publications[&interval].clone();
+        let term = self.term(interval);
+        if signed.summary.roster != self.stock.roster(term).digest()
+            || self.totals.lock().adoptions().count() > 1
+        {
+            self.fail(
+                Rule::Agreement,
+                format!("interval {interval}'s roster does not follow from one adoption"),
+            );
+        }
+        log::count("totals.under_a_new_roster", u64::from(term == Term::Amended));
         let published: Vec<_> =
             statements.iter().map(|statement| (statement.counted, statement.wh())).collect();
         if published != expected {

@@ -2,7 +2,7 @@
 //! which takes more coincidences than chance supplies, and draw only the cast and the timing.
 
 use super::{Cue, Draft, Effect, Hosts, Loss, Role, Start, UNREAD_MS, one_of, weighted};
-use crate::stock::{Kind, METERS, Pick, SCHEDULE};
+use crate::stock::{Kind, LEAVER, METERS, NEWCOMER, NOTICE_INTERVALS, Pick, SCHEDULE};
 use gridsum_liars::Strategy;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -11,9 +11,10 @@ type Theme = (&'static str, fn(&mut Draft));
 
 /// Each with its weight.
 pub(super) const THEMES: &[(Theme, u32)] = &[
-    (("plan.weather", Draft::weather), 72),
+    (("plan.weather", Draft::weather), 70),
     (("plan.long_partition", Draft::long_partition), 2),
     (("plan.long_absence", Draft::long_absence), 1),
+    (("plan.new_roster", Draft::new_roster), 2),
     (("plan.blackout", Draft::blackout), 2),
     (("plan.hearsay", Draft::hearsay), 3),
     (("plan.straggler", Draft::straggler), 8),
@@ -26,7 +27,7 @@ impl Draft {
     /// Any mix of meters, faulty operators and other faults.
     fn weather(&mut self) {
         self.add_faulty_operators();
-        (0..self.plan.intervals).for_each(|interval| self.add_meters(interval));
+        self.busy_intervals().into_iter().for_each(|interval| self.add_meters(interval));
         let faults = weighted(&mut self.rng, &[(0, 1), (1, 2), (2, 3), (4, 3), (8, 1)]);
         (0..faults).for_each(|_| self.add_passing_fault());
         if self.rng.random_ratio(1, 8) {
@@ -52,6 +53,23 @@ impl Draft {
         let (hosts, down_ms) = (self.some_sites(0.3), self.rng.random_range(3..16) * SCHEDULE.interval_ms);
         let start = self.some_start(hosts);
         self.strike(hosts, Effect::Kill(Loss::Unsynced), start, Some(down_ms));
+    }
+
+    /// The utility changes the roster. Faults strike while that is adopted, and when it comes to hold.
+    fn new_roster(&mut self) {
+        (self.plan.intervals, self.quiet) = (NOTICE_INTERVALS + 2, 1..NOTICE_INTERVALS);
+        (self.plan.tuning.tick_ms, self.plan.tuning.status_ms) = (100, 400);
+        self.weather();
+        let (honest, _) = self.split_honest(1);
+        self.plan.amendment_to = honest.iter().next();
+        for interval in self.busy_intervals() {
+            let reports = [LEAVER, NEWCOMER].map(|meter| Pick { interval, meter, kind: Kind::Honest });
+            self.send_to_all(SCHEDULE.close(interval), interval, reports.into());
+        }
+        // These find the new roster in force when they are back, and may not have heard of it.
+        let (hosts, back_ms) = (self.some_sites(0.3), SCHEDULE.close(NOTICE_INTERVALS) - 1_000);
+        let down_ms = one_of(&mut self.rng, &[500, 500, NOTICE_INTERVALS * SCHEDULE.interval_ms]);
+        self.strike(hosts, Effect::Kill(Loss::Unsynced), Start::At(back_ms - down_ms), Some(down_ms));
     }
 
     /// Every host loses power while it writes the totals to a slow disk.

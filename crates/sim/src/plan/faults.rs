@@ -243,7 +243,7 @@ impl Draft {
                 &mut self.rng,
                 &[Pass, End, Seal, Seal, Proposal, Vote, Certificate, Sums, Endorsement],
             ),
-            interval: self.rng.random_range(0..self.plan.intervals),
+            interval: self.some_interval(),
             by: if self.rng.random_bool(0.7) { hosts } else { self.plan.everyone() },
             after_ms: one_of(&mut self.rng, &[0, 0, 3, 20, 100]),
         }
@@ -251,7 +251,7 @@ impl Draft {
 
     /// Mostly in a burst, or soon after its cutoff.
     fn some_time_ms(&mut self) -> u64 {
-        let interval = self.rng.random_range(0..self.plan.intervals);
+        let interval = self.some_interval();
         let span_ms = SCHEDULE.cutoff_ms + weighted(&mut self.rng, &[(1_500, 9), (6_000, 1)]);
         SCHEDULE.close(interval) - 300 + self.rng.random_range(0..span_ms)
     }

@@ -15,6 +15,7 @@ use gridsum_protocol::{Interval, Operator, OperatorSet, Slice, Threshold};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use std::fmt;
+use std::ops::Range;
 
 /// No run lasts this many intervals.
 pub(crate) const REPORTS_KEPT_FOR_GOOD: u64 = 1_000;
@@ -29,7 +30,7 @@ pub struct Plan {
     pub(crate) theme: &'static str,
     pub(crate) threshold: Threshold,
     pub(crate) workers: Slice,
-    /// How many intervals have readings.
+    /// How many intervals must be published. No later one has readings.
     pub(crate) intervals: Interval,
     pub(crate) tuning: Tuning,
     /// For how many intervals nodes keep reports.
@@ -42,6 +43,8 @@ pub struct Plan {
     pub(crate) roles: Vec<Role>,
     /// The worker that each host runs. Twins' second copies come last.
     pub(crate) hosts: Vec<Peer>,
+    /// The host to which the utility hands a change of roster, if it makes one.
+    pub(crate) amendment_to: Option<usize>,
     pub(crate) faults: Vec<Fault>,
     pub(crate) sendings: Vec<Sending>,
 }
@@ -111,10 +114,11 @@ impl Plan {
             sync_ms: one_of(&mut rng, &[1, 5, 30]),
             roles: vec![Role::Honest; size],
             hosts: threshold.operators().flat_map(|operator| peers(operator, workers)).collect(),
+            amendment_to: None,
             faults: Vec::new(),
             sendings: Vec::new(),
         };
-        let mut draft = Draft { plan, rng };
+        let mut draft = Draft { plan, rng, quiet: 0..0 };
         let (theme, compose) = weighted(&mut draft.rng, attacks::THEMES);
         draft.plan.theme = theme;
         compose(&mut draft);
@@ -161,9 +165,20 @@ impl fmt::Display for Plan {
 struct Draft {
     plan: Plan,
     rng: Rng,
+    /// Intervals that only pass the time, with no meters or faults spent on them.
+    quiet: Range<Interval>,
 }
 
 impl Draft {
+    fn busy_intervals(&self) -> Vec<Interval> {
+        (0..self.plan.intervals).filter(|interval| !self.quiet.contains(interval)).collect()
+    }
+
+    fn some_interval(&mut self) -> Interval {
+        let intervals = self.busy_intervals();
+        one_of(&mut self.rng, &intervals)
+    }
+
     /// Gives a role to an operator that is honest so far.
     fn cast(&mut self, role: Role) -> Operator {
         let operator = self.shuffled(self.plan.operators(|role| role == Role::Honest))[0];

@@ -46,7 +46,7 @@ impl Draft {
             match weighted(&mut self.rng, &[(0, 30), (1, 2 * crowd_weight), (2, crowd_weight), (3, 1)]) {
                 0 => Vec::new(),
                 1 => abbey.sample(&mut self.rng, around_minimum),
-                2 => brook.chain(croft).chain(dale).sample(&mut self.rng, around_minimum),
+                2 => brook.chain(croft).chain([dale.start]).sample(&mut self.rng, around_minimum),
                 _ => (0..METERS).collect(),
             };
         let (few, hostile) = (self.rng.random_range(0..8), self.rng.random_range(0..6));
