@@ -311,9 +311,9 @@ impl<E: Runtime> Archive<E> {
         self.held.borrow().below.saturating_sub(retention.lists.max(1))
     }
 
-    /// Removes what is past its time, from before the oldest round that is open.
-    pub(crate) async fn prune(&self, retention: &Retention, oldest_open: Interval) -> Result<(), StoreError> {
-        let floor = self.held.borrow().below.saturating_sub(retention.reports).min(oldest_open);
+    /// Removes what is past its time, from before the oldest round that is open or will be.
+    pub(crate) async fn prune(&self, retention: &Retention, oldest_live: Interval) -> Result<(), StoreError> {
+        let floor = self.held.borrow().below.saturating_sub(retention.reports).min(oldest_live);
         self.listed.remove_below(floor).await?;
         for interval in self.rounds.index(|index| index.range(..floor).copied().collect::<Vec<_>>()) {
             self.finish(interval).await?;

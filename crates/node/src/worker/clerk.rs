@@ -48,9 +48,9 @@ pub(super) async fn run<E: Runtime>(context: E, worker: Arc<Worker<E>>, unfinish
 /// Writes what rounds have left to the archive, and prunes it.
 pub(super) async fn keep_archive<E: Runtime>(context: E, worker: Arc<Worker<E>>) {
     loop {
-        let oldest_open = worker.rounds.read().keys().next().copied().unwrap_or(Interval::MAX);
-        // Pruning comes first, as it may make the room that saving needs.
-        let pruned = worker.archive.prune(&worker.retention, oldest_open).await;
+        // Pruning comes first, as it may make the room that saving needs. It spares a round that waits to be
+        // opened again, which without its ledger would contradict what it has signed.
+        let pruned = worker.archive.prune(&worker.retention, worker.oldest_live()).await;
         match worker.archive.save().await.and(pruned) {
             Ok(()) => worker.trouble.lock().archive = None,
             Err(error) => worker.complain(None, &error),
