@@ -72,7 +72,7 @@ impl Host {
                 Effect::FullDisk => full = true,
                 Effect::SlowDisk { sync_ms: slow_ms } => sync_ms = sync_ms.max(slow_ms),
                 Effect::Skew { ahead_ms } => skew_ms = ahead_ms,
-                Effect::Corrupt | Effect::Lose { .. } | Effect::Delay { .. } => {}
+                Effect::Corrupt | Effect::Lose { .. } | Effect::Withhold { .. } | Effect::Delay { .. } => {}
             }
         }
         let (mut disk, mut state) = (self.disk.lock(), self.state.lock());

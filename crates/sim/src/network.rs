@@ -125,13 +125,21 @@ impl Network {
             let sibling = plan.hosts[host].operator == plan.hosts[from].operator;
             to.contains(&self.keys[host]) && (!sibling || plan.is_second(host) == plan.is_second(from))
         };
-        let hosts: Vec<_> = (0..plan.hosts.len()).filter(addressed).collect();
+        let mut hosts: Vec<_> = (0..plan.hosts.len()).filter(addressed).collect();
         let envelope = Envelope::decode(&bytes).ok();
         self.judge.overhear(&self.context, from, &hosts, &bytes, envelope.as_ref());
-        if let Some((cue, interval)) = envelope.as_ref().and_then(cue) {
+        let kind = envelope.as_ref().and_then(cue).map(|(cue, interval)| {
             self.give_cue(now_ms, from, cue, interval);
-        }
+            cue
+        });
         let effects = self.effects(from);
+        for effect in &effects {
+            if let Effect::Withhold { to, kind: withheld } = *effect
+                && kind == Some(withheld)
+            {
+                hosts.retain(|&host| !to.contains(host));
+            }
+        }
         log::count("messages", hosts.len() as u64);
         for to in hosts {
             let delay = |effect: &Effect| match effect {
@@ -178,12 +186,15 @@ fn cue(envelope: &Envelope) -> Option<(Cue, Interval)> {
                 Message::Proposal(_) => Cue::Proposal,
                 Message::Sums(_) | Message::Tally(_) => Cue::Sums,
                 Message::Endorsed(..) => Cue::Endorsement,
+                Message::Status(_) => Cue::Status,
+                Message::Reports { .. } => Cue::Reports,
                 _ => return None,
             };
             (cue, *interval)
         }
         Envelope::Engine(interval, EngineChannel::Votes, _) => (Cue::Vote, *interval),
         Envelope::Engine(interval, EngineChannel::Certificates, _) => (Cue::Certificate, *interval),
+        Envelope::Archive(_) => (Cue::Archive, 0),
         _ => return None,
     })
 }

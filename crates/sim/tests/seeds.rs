@@ -1,6 +1,7 @@
 //! Seeds that every change must pass.
 
 use gridsum_sim::{Plan, campaign, run};
+use std::path::Path;
 
 /// A run of seeds that never reaches one of these has stopped testing it.
 const PATHS: &[&str] = &[
@@ -66,4 +67,30 @@ fn a_seed_replays_exactly_on_any_thread() {
         assert_eq!(*outcome, std::thread::spawn(move || play(seed as u64)).join().unwrap(), "seed {seed}");
     }
     assert!(first.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));
+}
+
+#[test]
+fn seeds_that_catch_a_weakening_or_a_former_bug_pass_on_the_real_code() {
+    for (name, weakening) in weakenings() {
+        let seed = weakening["seed"].as_integer().unwrap() as u64;
+        assert_eq!(run(&Plan::from_seed(seed), false).violation, None, "seed {seed}, kept for {name}");
+    }
+}
+
+#[test]
+fn every_weakening_still_has_its_place_in_the_code() {
+    for (name, weakening) in weakenings() {
+        for edit in weakening["edits"].as_array().unwrap() {
+            let [file, at] = ["file", "at"].map(|key| edit[key].as_str().unwrap());
+            assert!(read(file).contains(at), "{file} has changed; update {name} in tests/weakenings.toml");
+        }
+    }
+}
+
+fn weakenings() -> toml::Table {
+    read("tests/weakenings.toml").parse().unwrap()
+}
+
+fn read(file: &str) -> String {
+    std::fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(file)).unwrap()
 }

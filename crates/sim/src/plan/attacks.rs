@@ -160,14 +160,14 @@ impl Draft {
     /// Liars see some reports seconds before anyone else, and use the time to hand out damaged copies and the
     /// same meters' older reports. The real ones reach `f + 1` honest operators at the last moment.
     fn poisoned_well(&mut self) {
-        self.plan.intervals = 2;
+        (self.plan.intervals, self.plan.tuning.fetch_delay_ms) = (2, 100);
         let liars = self.cast_all(Role::Liar(Strategy::Phantom));
         let (liars, (holders, _)) =
             (self.plan.hosts_of(liars), self.split_honest(self.plan.threshold.witnesses()));
         for meter in (0..METERS).sample(&mut self.rng, 4) {
             let [older, report] = [0, 1].map(|interval| Pick { interval, meter, kind: Kind::Honest });
             self.send_once(SCHEDULE.close(0), older, liars);
-            self.send_once(SCHEDULE.opening(1) + 1_500, report, liars);
+            self.send_once(SCHEDULE.opening(1) + 500, report, liars);
             self.send_once(SCHEDULE.cutoff(1) - 30, report, holders);
         }
         self.add_surprise();

@@ -31,7 +31,7 @@ pub(crate) enum Start {
     },
 }
 
-/// A step of the protocol, as the network sees it.
+/// A kind of message. Most mark a step of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Cue {
     Pass,
@@ -42,6 +42,22 @@ pub(crate) enum Cue {
     Certificate,
     Sums,
     Endorsement,
+    Status,
+    Reports,
+    Archive,
+}
+
+impl Cue {
+    const STEPS: [Self; 8] = [
+        Self::Pass,
+        Self::End,
+        Self::Seal,
+        Self::Proposal,
+        Self::Vote,
+        Self::Certificate,
+        Self::Sums,
+        Self::Endorsement,
+    ];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +78,11 @@ pub(crate) enum Effect {
     Lose {
         to: Hosts,
         percent: u32,
+    },
+    /// The hosts' messages of one kind to these are lost.
+    Withhold {
+        to: Hosts,
+        kind: Cue,
     },
     /// What the hosts send to these is late, by this much.
     Delay {
@@ -94,6 +115,7 @@ impl Effect {
             Self::Skew { .. } => "fault.skews",
             Self::Lose { percent: 100, .. } => "fault.cut_links",
             Self::Lose { .. } => "fault.lossy_links",
+            Self::Withhold { .. } => "fault.withheld_kinds",
             Self::Delay { .. } => "fault.slow_links",
         }
     }
@@ -130,6 +152,11 @@ impl Draft {
                 Role::Twins => self.wire_twins(operator),
                 Role::Honest | Role::Liar(_) => {}
             }
+            // One that only fails must itself end up with all the totals, which it cannot without a voice.
+            if !role.follows_protocol() {
+                let favours = weighted(&mut self.rng, &[(0, 3), (1, 1), (3, 1)]);
+                (0..favours).for_each(|_| self.play_favourites(operator));
+            }
         }
     }
 
@@ -146,7 +173,7 @@ impl Draft {
         };
         let (start, lasts_ms) = (self.some_start(hosts), Some(self.some_duration_ms()));
         let to = if self.rng.random_bool(0.5) { everyone } else { self.some_sites(0.5) };
-        let effect = match self.rng.random_range(0..16) {
+        let effect = match self.rng.random_range(0..18) {
             0 => Effect::Kill(Loss::Memory),
             1..5 => Effect::Kill(Loss::Unsynced),
             5 => Effect::Pause,
@@ -162,6 +189,7 @@ impl Draft {
                 self.strike(hosts, Effect::Lose { to, percent: 100 }, start, lasts_ms);
                 Effect::Kill(Loss::Unsynced)
             }
+            14 | 15 => Effect::Withhold { to, kind: self.some_kind() },
             _ => return self.partition(hosts, everyone.without(hosts), start, lasts_ms),
         };
         self.strike(hosts, effect, start, lasts_ms);
@@ -206,6 +234,21 @@ impl Draft {
         }
     }
 
+    /// From some moment on, a faulty operator keeps something, or everything, from some of its peers.
+    fn play_favourites(&mut self, operator: Operator) {
+        let (hosts, to) = (self.some_workers(operator), self.some_sites(0.6));
+        let effect = match self.rng.random_bool(0.7) {
+            true => Effect::Withhold { to, kind: self.some_kind() },
+            false => Effect::Lose { to, percent: 100 },
+        };
+        let start = if self.rng.random_bool(0.5) { Start::At(0) } else { self.some_start(hosts) };
+        self.strike(hosts, effect, start, None);
+    }
+
+    fn some_kind(&mut self) -> Cue {
+        one_of(&mut self.rng, &[&Cue::STEPS[..], &[Cue::Status, Cue::Reports, Cue::Archive]].concat())
+    }
+
     /// Each copy is heard by one side only, for good or for a while.
     fn wire_twins(&mut self, operator: Operator) {
         let (first, second) = self.twins([operator].into_iter().collect());
@@ -234,15 +277,11 @@ impl Draft {
     }
 
     pub(super) fn some_start(&mut self, hosts: Hosts) -> Start {
-        use Cue::{Certificate, End, Endorsement, Pass, Proposal, Seal, Sums, Vote};
         if self.rng.random_bool(0.5) {
             return Start::At(self.some_time_ms());
         }
         Start::On {
-            cue: one_of(
-                &mut self.rng,
-                &[Pass, End, Seal, Seal, Proposal, Vote, Certificate, Sums, Endorsement],
-            ),
+            cue: one_of(&mut self.rng, &Cue::STEPS),
             interval: self.some_interval(),
             by: if self.rng.random_bool(0.7) { hosts } else { self.plan.everyone() },
             after_ms: one_of(&mut self.rng, &[0, 0, 3, 20, 100]),
