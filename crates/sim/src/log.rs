@@ -14,11 +14,12 @@ use tracing::{Event, Level, Metadata, Subscriber, span};
 pub type Counts = BTreeMap<&'static str, u64>;
 
 /// The start of a node's log line, and what it counts as.
-const MARKS: [(&str, &str); 7] = [
+const MARKS: [(&str, &str); 8] = [
     ("a leader failed", "engine.leader_changes"),
     ("took the totals from a peer", "catch_up.totals"),
     ("took the list from a peer", "catch_up.lists"),
     ("the ledger is damaged", "store.ledgers_repaired"),
+    ("the record of votes is damaged", "store.votes_discarded"),
     ("a file cannot be read", "store.files_refetched"),
     ("cannot write to the data folder", "store.write_failures"),
     ("the engine stopped", "engine.failures"),
