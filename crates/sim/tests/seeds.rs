@@ -40,6 +40,7 @@ const PATHS: &[&str] = &[
     "round.recoveries",
     "round.unreadable",
     "store.files_refetched",
+    "store.ledgers_repaired",
     "store.write_failures",
     "totals.districts_opened",
     "totals.pools_opened",

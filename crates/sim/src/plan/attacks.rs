@@ -11,7 +11,8 @@ type Theme = (&'static str, fn(&mut Draft));
 
 /// Each with its weight.
 pub(super) const THEMES: &[(Theme, u32)] = &[
-    (("plan.weather", Draft::weather), 70),
+    (("plan.weather", Draft::weather), 68),
+    (("plan.rot", Draft::rot), 2),
     (("plan.long_partition", Draft::long_partition), 2),
     (("plan.long_absence", Draft::long_absence), 1),
     (("plan.new_roster", Draft::new_roster), 2),
@@ -33,6 +34,19 @@ impl Draft {
         if self.rng.random_ratio(1, 8) {
             self.add_chronic_fault();
         }
+    }
+
+    /// Files rot in a full interval. Only a ledger of several pages can be damaged elsewhere than at its end.
+    fn rot(&mut self) {
+        self.plan.intervals = 1;
+        let reports = (0..METERS).map(|meter| Pick { interval: 0, meter, kind: Kind::Honest }).collect();
+        self.send_to_all(SCHEDULE.close(0), 0, reports);
+        let rotting = self.cast_all(Role::Unreliable);
+        let hosts = self.plan.hosts_of(rotting);
+        let (start, down_ms) = (self.some_start(hosts), self.rng.random_range(1..1_000));
+        self.strike(hosts, Effect::Kill(Loss::Memory), start, Some(down_ms));
+        (0..3).for_each(|_| self.strike(hosts, Effect::Corrupt, start, Some(0)));
+        self.add_surprise();
     }
 
     /// No side has a quorum for up to nine intervals, and all must be published once that heals.
@@ -164,7 +178,9 @@ impl Draft {
         let liars = self.cast_all(Role::Liar(Strategy::Phantom));
         let (liars, (holders, _)) =
             (self.plan.hosts_of(liars), self.split_honest(self.plan.threshold.witnesses()));
-        for meter in (0..METERS).sample(&mut self.rng, 4) {
+        // Few, since a report that is waited for gives the others time to settle too.
+        let count = self.rng.random_range(1..=2);
+        for meter in (0..METERS).sample(&mut self.rng, count) {
             let [older, report] = [0, 1].map(|interval| Pick { interval, meter, kind: Kind::Honest });
             self.send_once(SCHEDULE.close(0), older, liars);
             self.send_once(SCHEDULE.opening(1) + 500, report, liars);
