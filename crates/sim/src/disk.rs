@@ -8,7 +8,7 @@ use commonware_runtime::{
 };
 use parking_lot::Mutex;
 use rand::RngExt;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
@@ -86,7 +86,9 @@ impl Disk {
     pub fn corrupt(&mut self, rng: &mut Rng) {
         let files =
             self.folders.iter().flat_map(|(folder, files)| files.values().map(move |file| (folder, file)));
-        let Some((folder, file)) = files.filter(|(_, file)| !file.lock().durable.is_empty()).choose(rng)
+        // Large files are the likelier victims, though not in proportion, or little but spools would ever rot.
+        let files: Vec<_> = files.collect();
+        let Ok((folder, file)) = files.choose_weighted(rng, |(_, file)| file.lock().durable.len().isqrt())
         else {
             return;
         };

@@ -20,6 +20,7 @@ mod meters;
 mod network;
 mod plan;
 mod stock;
+mod waking;
 mod world;
 
 pub use campaign::{Failure, Summary, campaign};

@@ -2,6 +2,7 @@
 
 use crate::disk::Disk;
 use crate::log;
+use crate::waking::Orderly;
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::telemetry::metrics::{Metric, Registered};
 use commonware_runtime::{Clock, Error, Handle, Metrics, Name, Spawner, Supervisor, signal};
@@ -118,12 +119,14 @@ impl Spawner for Machine {
         context.spawn(move |context| {
             let clock = context.child("clock");
             let mut task = Box::pin(task(Self::new(context, process.clone())));
+            let mut orderly = None;
             std::future::poll_fn(move |cx| {
                 if !process.may_run(cx.waker()) {
                     return Poll::Pending;
                 }
                 log::enter(Some(process.host), || elapsed_ms(&clock));
-                let poll = task.as_mut().poll(cx);
+                let orderly = orderly.get_or_insert_with(|| Orderly::new(cx.waker()));
+                let poll = orderly.step(|cx| task.as_mut().poll(cx));
                 log::enter(None, || elapsed_ms(&clock));
                 poll
             })

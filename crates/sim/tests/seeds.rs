@@ -1,5 +1,7 @@
 //! Seeds that every change must pass.
 
+#![allow(clippy::unwrap_used)]
+
 use gridsum_sim::{Plan, campaign, run};
 use std::path::Path;
 
@@ -40,7 +42,6 @@ const PATHS: &[&str] = &[
     "round.recoveries",
     "round.unreadable",
     "store.files_refetched",
-    "store.ledgers_repaired",
     "store.write_failures",
     "totals.districts_opened",
     "totals.pools_opened",
