@@ -84,8 +84,6 @@ pub(crate) struct Addresses {
 }
 
 struct Visitor {
-    /// How many connections came before its first.
-    party: u64,
     account: Arc<Account>,
     /// Each of its connections holds a clone.
     presence: Arc<()>,
@@ -107,7 +105,6 @@ impl Addresses {
     /// The caller for a new connection, and what the connection must hold while it is open.
     pub fn enter(&mut self, address: IpAddr) -> Result<(Caller, Arc<()>), Refusal> {
         let visitor = self.visitors.entry(subscriber(address)).or_insert_with(|| Visitor {
-            party: self.connections_made,
             account: Account::new(self.pool.clone(), self.quota, self.interval),
             presence: Arc::default(),
             seen: Instant::now(),
@@ -118,7 +115,7 @@ impl Addresses {
         visitor.seen = Instant::now();
         self.connections_made += 1;
         let caller =
-            Caller { id: self.connections_made, party: visitor.party, account: visitor.account.clone() };
+            Caller { id: self.connections_made, party: party(address), account: visitor.account.clone() };
         Ok((caller, visitor.presence.clone()))
     }
 
@@ -132,6 +129,14 @@ impl Addresses {
             }
             connected || (remember && visitor.seen.elapsed() < self.interval)
         });
+    }
+}
+
+/// It outlasts the [`Visitor`], which a forger could shed by staying away for a moment.
+fn party(address: IpAddr) -> u64 {
+    match address.to_canonical() {
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
     }
 }
 
