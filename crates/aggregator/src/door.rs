@@ -29,6 +29,8 @@ const DEBT_SUSPECT: u32 = 2048;
 const DEBT_MAX: u32 = 2 * DEBT_SUSPECT;
 /// ...and each pays for this many forgeries.
 const FRESH_CREDIT: u32 = 8;
+/// Parties with the most debt get one job in this long, and so a small part of one core.
+const HOPELESS_PAUSE_MS: u64 = 500;
 /// How many parties' forgeries are remembered.
 const DEBTS_MAX: usize = 16_384;
 
@@ -71,6 +73,8 @@ pub(crate) struct Door {
     /// Arrivals in jobs.
     checking: usize,
     checking_suspects: bool,
+    /// When the last job of suspects was made.
+    suspects_taken: UnixMs,
     stretch: Option<Stretch>,
     shut: bool,
 }
@@ -85,7 +89,14 @@ impl Door {
     pub fn push(&mut self, now: UnixMs, arrival: Arrival) -> bool {
         if self.is_suspect(arrival.flow) {
             let flow = Flow { queue: 0, ..arrival.flow };
-            self.suspect.push(now, Arrival { flow, ..arrival }, SUSPECT_REPORTS_MAX, 4 * SUSPECT_REPORTS_MAX)
+            // The lane cannot end before this queue is checked, so whoever has sent nothing but junk gets little.
+            let hopeless = self.debts.get(&flow.account) == Some(&DEBT_MAX);
+            let room = match hopeless {
+                true if now < self.suspects_taken + HOPELESS_PAUSE_MS => 0,
+                true => SUSPECT_JOB_REPORTS,
+                false => SUSPECT_REPORTS_MAX,
+            };
+            self.suspect.push(now, Arrival { flow, ..arrival }, room, 4 * SUSPECT_REPORTS_MAX)
         } else {
             self.trusted.push(now, arrival, DOOR_REPORTS_MAX, DOOR_REPORTS_MAX)
         }
@@ -102,7 +113,9 @@ impl Door {
             (false, false) => return None,
         };
         self.checking += arrivals.len();
-        self.checking_suspects |= suspects;
+        if suspects {
+            (self.checking_suspects, self.suspects_taken) = (true, now);
+        }
         Some((arrivals, suspects))
     }
 

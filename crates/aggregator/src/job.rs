@@ -12,8 +12,12 @@ use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::{Interval, Operator};
 use rand_chacha::ChaCha20Rng;
+use rand_core::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+
+/// A job this large first tries one signature alone, at random, to see whether it is mostly forgeries.
+const SAMPLED_REPORTS_MIN: usize = 128;
 
 /// Work that a round wants done. Every job must be run, and its result handed back as [`crate::Event::Done`].
 pub struct Job {
@@ -166,7 +170,13 @@ fn authenticate<'a>(
 ) -> Vec<bool> {
     let claims: Vec<_> =
         reports.map(|(slot, report)| report.claim(seat.roll.meter(slot).signing_key)).collect();
-    schnorr::verify_all(&seat.committee.keyset(), &claims, rng)
+    let keyset = seat.committee.keyset();
+    // Picking many forgeries out of a batch costs several times as much as checking each report alone.
+    let mut is_forged = || !claims[rng.next_u32() as usize % claims.len()].verify(&keyset);
+    if claims.len() >= SAMPLED_REPORTS_MIN && is_forged() && is_forged() {
+        return claims.iter().map(|claim| claim.verify(&keyset)).collect();
+    }
+    schnorr::verify_all(&keyset, &claims, rng)
 }
 
 fn weigh(seat: &Seat, reports: &[(Located, Report)]) -> Vec<(Key, Option<Sum>)> {
