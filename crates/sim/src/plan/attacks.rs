@@ -84,6 +84,13 @@ impl Draft {
         let (hosts, back_ms) = (self.some_sites(0.3), SCHEDULE.close(NOTICE_INTERVALS) - 1_000);
         let down_ms = one_of(&mut self.rng, &[500, 500, NOTICE_INTERVALS * SCHEDULE.interval_ms]);
         self.strike(hosts, Effect::Kill(Loss::Unsynced), Start::At(back_ms - down_ms), Some(down_ms));
+        // All restart with finished rounds on disk, which must wait for their roster while pruning goes on.
+        if self.rng.random_bool(0.5) {
+            let (everyone, interval) = (self.plan.everyone(), self.plan.intervals - 1);
+            let done = Start::On { cue: Cue::Endorsement, interval, by: everyone, after_ms: 700 };
+            self.plan.reports_kept = 1;
+            self.strike(everyone, Effect::Kill(Loss::Memory), done, Some(100));
+        }
     }
 
     /// Every host loses power while it writes the totals to a slow disk.

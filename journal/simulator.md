@@ -1,0 +1,60 @@
+# A simulator that runs the real node, and what it found
+
+**Problem.** Runs on real processes take many seconds each and cannot be repeated exactly, while the protocol's traps
+need several coincidences at once. We wanted 100,000 runs of the production code, each replayable from a seed.
+
+## Choices
+
+**Whole workers, not just the state machine.** Driving `Round` alone would have been simpler and faster. It was not
+built, because it leaves out the engine, the journals, catch-up and pruning. Three of the four bugs below were there.
+
+**Our own disk and network under Commonware's deterministic runtime.** That runtime has one disk for all its tasks and
+crashes them all together, and we need one node to lose power while its peers run. So each process gets a wrapper
+context with its own disk, clock offset and freeze switch.
+
+**Real cryptography, made once.** Stubs would have hidden bad shares and the privacy check. Keys, pads and reports are
+shared by all seeds instead, and most intervals have under 15 meters. 3,000 seeds took 732 CPU-seconds, or 0.24 each,
+for 51,070 simulated seconds and 28.6 million messages (dev profile, a busy machine with AVX-512). The tests, with 300
+seeds, took 35 s on two of its cores.
+
+**Judging more strictly than a meter can.** A receipt needs five acks, so waiting for one misses every case in which
+the liars merely did not bother to sign. The judge treats `f + 1` honest acks, or one honest rejection, as binding.
+
+**Staged themes beside chance.** The first version drew everything at random and passed 1,500 seeds on a node that had
+three of the bugs below. Two of them were then found by reading the code, and shown by staging them. We did not measure
+how many planted weakenings chance alone would catch.
+
+**All weakenings in one build.** Rebuilding after a change to the aggregator took about 75 s, which for 22 patches is
+half an hour. Each is instead a search and replace behind a switch, in a scratch copy. That also gives a control for
+free: the same program, with the switch off, must pass the same seed.
+
+## Bugs found
+
+Each is fixed, and is planted again in `tests/weakenings.toml` with a seed that shows it.
+
+1. **An on-time reading could be dropped (P10).** A node that had just fetched a report from a peer passed over the
+   meter's own copy, so the report was not marked as due, and the lane could end before it was judged. A liar who hears
+   a report early can arrange this. Found by reading; staged, it failed 4 of 1,500 seeds. Now whatever is spooled while
+   the door is open is due.
+2. **A blackout could lose published totals.** A totals file that a power cut had torn counted as saved. The round
+   worked the totals out again and they were ignored; then its ledger was removed. If that happened at every node, the
+   interval was run afresh and honest nodes forked their lanes. Found by reading; 4 of 1,500 seeds. The simulator had
+   hidden it, since its reader fetched every total at once and so exposed the damage in time. Now a start reads the
+   files of every unfinished interval, and some seeds leave a restarted node unread for 13 s.
+3. **The engine's timeouts leapt from 0.5 s to 32 s.** After a round of failed views the engine is restarted with
+   doubled timeouts. Its journal then replayed those failures, they were counted again, and it doubled six times in a
+   row. With 400 ms links and one stalling leader the deadline passed. Found by chance, in 1 of 3,000 seeds. Now the
+   view's number says how often to double.
+4. **Pruning could take a live ledger.** It spared open rounds, but not one that was waiting to be opened again, here
+   for its roster after a restart. That round then began with an empty ledger and forked an honest lane. Found by chance,
+   in 1 of 1,000 seeds, with reports kept for one interval. Now pruning spares every round that is or will be open.
+
+## Wrong guesses
+
+- We took the runtime's determinism for granted, and the replay test passed. It failed once two tasks waited on one
+  Tokio `watch` channel, which wakes its receivers in a random order. The simulator now sorts each step's wake-ups.
+- A planted bug was once "caught" for the wrong reason: the plant broke roster changes altogether. Each weakening lists
+  the rules that count, and that one's list was too generous.
+- Corruption first chose files evenly, and mostly hit tiny markers. It now goes by the root of their size.
+- We expected corruption to reach the ledger's own repair code. No seed has: the journal beneath it seems to cut
+  itself off at a bad page first, without an error.
