@@ -20,7 +20,7 @@ seeds, took 35 s on two of its cores.
 **Judging more strictly than a meter can.** A receipt needs five acks, so waiting for one misses every case in which
 the liars merely did not bother to sign. The judge treats `f + 1` honest acks, or one honest rejection, as binding.
 
-**Staged themes beside chance.** The first version drew everything at random and passed 1,500 seeds on a node that had
+**Staged themes beside chance.** The first version drew everything at random and passed 1,500 seeds on a node that had at least
 three of the bugs below. Two of them were then found by reading the code, and shown by staging them. We did not measure
 how many planted weakenings chance alone would catch.
 
