@@ -270,13 +270,18 @@ mod tests {
     fn a_forger_gains_nothing_from_new_connections_and_costs_others_nothing() {
         let mut door = Door::default();
         let flow = |door: &Door, party, queue| door.flow(Source { party, queue }, Slot::MAX);
+        // The numbers are written out, so that loosening a limit means changing this test.
         for queue in 0..100_000 {
+            assert_eq!(door.is_suspect(flow(&door, 1, u64::MAX)), queue > 2048, "after {queue} forgeries");
             door.blame(flow(&door, 1, queue), queue as Slot);
         }
-        assert!(door.is_suspect(flow(&door, 1, u64::MAX)));
         assert!(!door.is_suspect(flow(&door, 2, 0)));
+        assert!(!door.is_suspect(door.flow(Source { party: 2, queue: 0 }, 0)), "nor does its victim pay");
 
-        (0..DEBT_SUSPECT / FRESH_CREDIT).for_each(|_| door.note_fresh(flow(&door, 1, 0)));
+        for _ in 0..256 {
+            assert!(door.is_suspect(flow(&door, 1, 0)));
+            door.note_fresh(flow(&door, 1, 0));
+        }
         assert!(!door.is_suspect(flow(&door, 1, 0)), "a gateway's readings clear its name");
     }
 }

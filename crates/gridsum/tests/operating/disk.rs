@@ -1,6 +1,7 @@
 //! Files that are torn, rotten or from a newer program, and disks that fill up.
 
 use crate::site::{Burst, Site, refusal, until};
+use gridsum_client::courier::now_ms;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -108,15 +109,19 @@ fn stops_acks_and_recovers<T>(mut site: Site, fill: impl FnOnce() -> T, empty: i
     site.nodes[1].kill();
     let (interval, reports) = site.reports();
     let count = |node, series| site.metric(node, series).unwrap();
-    let acks = || [0, 2, 3].map(|node| count(node, r#"gridsum_answers_total{answer="saved"}"#));
-    let (acked, filling) = (acks(), fill());
+    let saved = r#"gridsum_answers_total{answer="saved"}"#;
+    let acks = |site: &Site| [0, 2, 3].map(|node| site.metric(node, saved).unwrap());
+    let (acked, filling) = (acks(&site), fill());
 
     let pending = site.send(reports);
     until("it has failed several times", || (count(0, "gridsum_disk_errors_total") >= 8.0).then_some(()));
     let (_, why) = until("it is not ready", || site.admin(0, "/readyz").filter(|(status, _)| *status == 503));
     assert!(why.contains("data folder") && why.contains("room"), "{why}");
     assert!(site.nodes[0].log().contains("nothing is acked"));
-    assert_eq!(acks(), acked);
+    // The errors alone do not show that the reports have had time to arrive.
+    let cutoff = site.committee.schedule().cutoff(interval);
+    until("the cutoff has passed", || (now_ms() > cutoff).then_some(()));
+    assert_eq!(acks(&site), acked);
     site.assert_served(0, &before);
 
     drop(filling);
@@ -126,6 +131,7 @@ fn stops_acks_and_recovers<T>(mut site: Site, fill: impl FnOnce() -> T, empty: i
     let after = site.burst();
     site.assert_served(0, &after);
     site.wait_ready(0);
+    assert!(acks(&site).iter().zip(acked).all(|(now, then)| *now > then), "the counters do count acks");
 }
 
 #[test]
