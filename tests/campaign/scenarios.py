@@ -1,0 +1,92 @@
+"""The campaign's scenarios. Times count from the close of interval 0."""
+
+from dataclasses import dataclass
+
+from workload import CUTOFF_S, INTERVAL_S, PEAK_S
+
+ALL = [1, 2, 3, 4, 5, 6, 7]
+# With the lab's default keys these lead the first two views of interval 0.
+LEADERS = [4, 6]
+STRATEGIES = ["equivocate", "bad-sums", "ack-and-drop", "censor", "phantom", "probe", "stall", "flood", "all"]
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    faults: list[dict]
+    intervals: int = 3
+
+    @property
+    def needs_workers(self):
+        return any("worker" in fault for fault in self.faults)
+
+
+def peak(interval):
+    return interval * INTERVAL_S + PEAK_S
+
+
+def cutoff(interval):
+    return interval * INTERVAL_S + CUTOFF_S
+
+
+def fault(kind, nodes, at_s, until_s=None, **rest):
+    return {"kind": kind, "nodes": nodes, "at_s": at_s} | ({} if until_s is None else {"until_s": until_s}) | rest
+
+
+def lie(strategy, nodes=LEADERS):
+    return [fault("lie", nodes, 0, strategy=strategy)]
+
+
+def thrice(kind, nodes, **rest):
+    """At the peak of interval 0, across the cutoff of interval 1, and in the middle of closing interval 2."""
+    spans = [(peak(0), peak(0) + 3), (cutoff(1) - 1, cutoff(1) + 3), (cutoff(2) + 0.4, cutoff(2) + 3)]
+    faults = [fault(kind, nodes, *span, **rest) for span in spans]
+    if kind == "rollback":
+        # Each goes back to a moment after which the node passed and acked a great deal.
+        return [each | {"snapshot_s": peak(interval) - 1} for interval, each in enumerate(faults)]
+    return faults
+
+
+def split(strategy):
+    """Three against four with a liar on each side, from the first peak until after the second cutoff."""
+    return lie(strategy) + [fault("partition", [1, 2, 4], peak(0), cutoff(1) + 2)]
+
+
+# A lane can be forked only while there are passes to put in it, so the last bout begins in the second burst.
+BOUTS = [(peak(0), peak(0) + 3), (cutoff(1) - 1, cutoff(1) + 3), (cutoff(2) - 2, cutoff(2) + 3)]
+
+SCENARIOS = [
+    # The longest comes first, so that it does not run alone at the end.
+    Scenario("eight-undecided", [fault("partition", [1, 2, 3], peak(0), cutoff(7) + 2)], intervals=8),
+    Scenario("calm", []),
+    *[Scenario(f"lie-{strategy}", lie(strategy)) for strategy in STRATEGIES],
+    *[Scenario(kind, thrice(kind, LEADERS)) for kind in ["kill", "wipe", "rollback", "pause", "partition", "isolate"]],
+    Scenario("slow", thrice("slow", LEADERS, delay_ms=800)),
+    Scenario("skew", thrice("skew", [4], offset_ms=4000) + thrice("skew", [6], offset_ms=-4000)),
+    Scenario("lie-in-bouts", [fault("lie", LEADERS, *span, strategy="equivocate") for span in BOUTS]),
+    Scenario("split-equivocate", split("equivocate")),
+    Scenario("split-all", split("all")),
+    Scenario("kill-all", thrice("kill", ALL)),
+    Scenario("pause-all", thrice("pause", ALL)),
+    # Two come back with nothing, and those whom they must ask are restarting too.
+    Scenario("kill-five-wipe-two", thrice("kill", [1, 2, 3, 5, 7]) + thrice("wipe", LEADERS)),
+    # Three honest acks are all that a saved reading may rest on. Here those nodes crash as well.
+    Scenario("ack-and-drop-kill-three", lie("ack-and-drop") + thrice("kill", [1, 2, 3])),
+    Scenario("equivocate-kill-five", lie("equivocate") + thrice("kill", [1, 2, 3, 5, 7])),
+    # A node that has forgotten asks its peers what it said, and one of them lies.
+    Scenario("rollback-beside-liar", lie("equivocate", [6]) + thrice("rollback", [4])),
+    # Nothing is saved after interval 0 unless the two wiped nodes have really recovered.
+    Scenario("wiped-then-needed", [fault("wipe", [1, 2], peak(0), peak(0) + 3), fault("kill", LEADERS, peak(1))]),
+    Scenario("censor-on-slow-links", lie("censor") + [fault("slow", [1, 2], 0, delay_ms=60)]),
+    Scenario(
+        "shifting-partitions",
+        [fault("partition", [1 + step % 7, 1 + (step + 3) % 7], 1 + 2 * step, 4 + 2 * step) for step in range(17)],
+    ),
+    # Six operators lose a worker, but no slice loses more than two.
+    Scenario(
+        "a-worker-each",
+        thrice("kill", [1, 2], worker=0) + thrice("pause", [3, 5], worker=1) + thrice("isolate", LEADERS, worker=2),
+    ),
+    Scenario("wipe-one-worker", thrice("wipe", [4], worker=0) + thrice("rollback", [6], worker=1)),
+    Scenario("kill-one-slice", thrice("kill", ALL, worker=1)),
+]

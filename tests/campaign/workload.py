@@ -1,0 +1,81 @@
+"""The town that every scenario of the campaign is played in. It shares no code with `gridsum scenario`."""
+
+import csv
+import random
+from pathlib import Path
+
+INTERVAL_S = 12
+CUTOFF_S = 8
+PEAK_S = 2
+CLASSES = {"household": 1 << 15, "industrial": 1 << 31}
+# Districts at the edge of the minimum of 50. Their meters all behave, so their lists are exactly this long.
+EDGES = {"Forty-nine": 49, "Fifty": 50, "Hamlet": 1}
+# Its meters misbehave like any others, so it is published in some intervals and refused in others.
+BORDERLINE = 51
+
+
+def write(folder: Path, meters: int, intervals: int) -> None:
+    """Writes meters.csv and readings.csv. The same arguments always give the same files."""
+    rng = random.Random(meters)
+    town = enrol(rng, meters)
+    rows = [row for interval in range(intervals) for meter in town for row in readings(rng, meter, interval)]
+    table(folder / "meters.csv", "meter,district,class", town)
+    table(folder / "readings.csv", "meter,interval,wh,send_ms,behaviour", rows)
+
+
+def enrol(rng, count):
+    districts = [name for name, size in {**EDGES, "Borderline": BORDERLINE}.items() for _ in range(size)]
+    names = [f"District {rank}" for rank in range(1, 61)]
+    districts += rng.choices(names, [rank**-1.4 for rank in range(1, 61)], k=count - len(districts))
+    numbers = [0, (1 << 64) - 1] + [rng.getrandbits(64) for _ in range(count - 2)]
+    classes = rng.choices(list(CLASSES), [99, 1], k=count)
+    return list(zip(numbers, districts, classes, strict=True))
+
+
+def readings(rng, meter, interval):
+    number, district, kind = meter
+    bound = CLASSES[kind]
+    wh = rng.choice([-bound, bound - 1]) if rng.random() < 0.01 else rng.randrange(-bound // 16, bound // 8)
+    other = wh - 1 if wh > 0 else wh + 1
+    cutoff_ms = CUTOFF_S * 1000
+    # One burst after the close, and a second that runs up to the cutoff.
+    if rng.random() < 0.75:
+        send_ms = int(rng.triangular(0, 2000 * PEAK_S))
+    else:
+        send_ms = rng.randrange(cutoff_ms - 2500, cutoff_ms - 500)
+
+    def row(behaviour, wh=wh, send_ms=send_ms):
+        return (number, interval, wh, send_ms, behaviour)
+
+    def some(most):
+        return "".join(sorted(rng.sample("1234567", rng.randint(1, most))))
+
+    if district in EDGES or rng.random() < 0.95:
+        return [row("ok")]
+    # Each of these is a quarter of a percent of the town.
+    return rng.choice(
+        [[row(f"partial:{some(7)}")] for _ in range(5)]
+        + [
+            # Exactly three nodes that never lie in this campaign, and then only the two that do.
+            [row("partial:" + "".join(sorted(rng.sample("12357", 3))))],
+            [row("partial:46")],
+            [row("ok", send_ms=cutoff_ms + rng.randrange(600))],
+            [row("ok", send_ms=cutoff_ms + rng.randrange(600, 7000))],
+            [row("repeat:3")],
+            [row(f"conflict:{some(6)}:{other}")],
+            [row(f"conflict:{some(3)}:{other}")],
+            [row(f"amend:{rng.choice([1, 30, 1000, 6000])}:{other}")],
+            [row(f"bad-share:{some(5)}")],
+            [row("out-of-range", wh=rng.choice([bound, -bound - 1, 1 << 62]))],
+            [row("forged", wh=other)],
+            [row("forged", wh=other, send_ms=max(0, send_ms - 100)), row("ok")],
+            [],
+            [],
+            [],
+        ]
+    )
+
+
+def table(path, header, rows):
+    with path.open("w", newline="") as file:
+        csv.writer(file, lineterminator="\n").writerows([header.split(","), *rows])
