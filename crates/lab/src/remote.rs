@@ -13,6 +13,7 @@ use crate::run::Ending;
 use crate::scenario::Scenario;
 use anyhow::{Context, Result, ensure};
 use gridsum_client::access::Access;
+use gridsum_client::courier::Batching;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, OperatorSet, Slice, UnixMs};
 use std::fs;
@@ -126,8 +127,8 @@ pub struct Detachment<'a> {
     pub scenario: &'a Scenario,
     /// Which part, unless it is the whole.
     pub part: Option<Part>,
-    /// Whether each report goes to each operator as a request of its own.
-    pub direct: bool,
+    /// How its gateway gathers reports into uploads, if it has one.
+    pub batching: Option<Batching>,
     /// The gatherer's URL, if there is one.
     pub upload: Option<&'a str>,
 }
@@ -140,7 +141,7 @@ impl Detachment<'_> {
             tracing::warn!("time zero was {} ms ago, so the first sends are behind their time", clock.now());
         }
         fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
-        let sortie = Sortie::launch(fleet, committee, self.direct)?;
+        let sortie = Sortie::launch(fleet, committee, self.batching)?;
         if timeout(clock.until(self.scenario.deadline_ms()), sortie.finished()).await.is_err() {
             tracing::warn!("some meters had no final answer by the deadline");
         }

@@ -79,7 +79,7 @@ impl Run {
         let (committee, clock) = (testbed.committee().clone(), testbed.clock());
         fs::write(out.join("committee.toml"), committee.to_toml())?;
         let observer = Observer::start(committee.clone(), script.intervals)?;
-        let sortie = Sortie::launch(fleet, committee, self.direct)?;
+        let sortie = Sortie::launch(fleet, committee, (!self.direct).then(Default::default))?;
 
         let mut complete = false;
         let play = async {

@@ -1,12 +1,14 @@
 //! `gridsum fleet`.
 
 use crate::lab::{self, KeyArgs};
+use gridsum_client::courier::Batching;
 use gridsum_lab::cache::Cache;
 use gridsum_lab::fleet::{Fleet, Part};
 use gridsum_lab::remote::{self, Detachment};
 use gridsum_lab::scenario::Scenario;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,6 +35,9 @@ pub struct Args {
     /// Send each report to each aggregator as a request of its own, with no gateway to batch them
     #[arg(long)]
     direct: bool,
+    /// How long the gateway gathers reports for one upload. A part with few meters needs longer to fill one
+    #[arg(long, value_name = "MS", default_value_t = 5, conflicts_with = "direct")]
+    linger_ms: u64,
     #[command(flatten)]
     keys: KeyArgs,
     /// Print the figures as JSON
@@ -51,7 +56,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     };
     let upload = args.upload.as_deref();
-    let detachment = Detachment { scenario: &scenario, part: args.part, direct: args.direct, upload };
+    let batching = Batching { linger: Duration::from_millis(args.linger_ms), ..Batching::default() };
+    let batching = (!args.direct).then_some(batching);
+    let detachment = Detachment { scenario: &scenario, part: args.part, batching, upload };
     lab::until_interrupted(async {
         let figures = detachment.play(fleet, remote::committee(committee).await?, out).await?;
         if args.json {

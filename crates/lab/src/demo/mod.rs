@@ -102,7 +102,7 @@ impl Demo {
         let (readings, clock) = (fleet.readings(), self.testbed.clock());
         let close_ms = scenario.script.close_ms(interval);
         let cutoff_ms = close_ms + scenario.script.cutoff_ms;
-        let sortie = Sortie::launch(fleet, self.testbed.committee().clone(), false)?;
+        let sortie = Sortie::launch(fleet, self.testbed.committee().clone(), Some(Default::default()))?;
         let report_progress = async {
             clock.sleep_until(close_ms).await;
             while clock.now() < cutoff_ms + PATIENCE.as_millis() as Ms {

@@ -7,6 +7,7 @@ use crate::record::{FleetFigures, Outcome, OwnFigures, Percentiles};
 use anyhow::{Result, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use gridsum_client::courier::Batching;
 use gridsum_client::courier::PendingDelivery;
 use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
 use gridsum_protocol::answer::Verdict;
@@ -53,14 +54,13 @@ struct Fate {
 }
 
 impl Sortie {
-    /// Starts the fleet's timetable. With `direct`, no gateway gathers reports into uploads.
-    pub fn launch(fleet: Fleet, committee: Arc<Committee>, direct: bool) -> Result<Self> {
+    /// Starts the fleet's timetable. Without `batching`, no gateway gathers reports into uploads.
+    pub fn launch(fleet: Fleet, committee: Arc<Committee>, batching: Option<Batching>) -> Result<Self> {
         ensure!(
             committee.keyset() == fleet.keys.keyset(),
             "the committee has other keys than this fleet; give both the same --seed and --operators"
         );
-        let mut config = CourierConfig::default();
-        config.batching = config.batching.filter(|_| !direct);
+        let config = CourierConfig { batching, ..CourierConfig::default() };
         let shared = Arc::new(Shared {
             clock: Clock { zero: committee.schedule().first_close_ms },
             courier: Courier::new(committee, config)?,

@@ -1,0 +1,35 @@
+# Agreement: one Simplex instance for each interval
+
+## The problem
+
+The engine must decide one small value every 15 minutes, as fast as possible, with two leaders dead or stalling.
+
+## Options
+
+**One long chain, with Commonware's marshal.** A trial of this, made before the project, had to propose a heartbeat
+block every 10 s, because an idle chain keeps a file open for every view and dies at about 1,000. The leader's timeout must
+then be longer than the heartbeat: 12 s. A leader killed at the wrong moment cost 12.9 s in that trial, so two would cost 25.
+Shorter heartbeats need pruning, a block store, and a header chain in every proof. We did not build it again.
+
+**An instance for each interval.** It starts when a node holds five resolved seals, and stops at the decision. It never
+idles, so timeouts can be 500 ms for a leader and 750 ms for a view. The first block names a proposal and every later block
+must repeat its parent's, so any one finalization is a proof by itself: no block store, no chain, and catching up is one message.
+
+## Result
+
+Two million meters, operators 30 to 80 ms apart, the faulty pair leading the first two views:
+
+| | cutoff to last total |
+|---|---|
+| no faults | 0.6 s |
+| both killed at the peak | 1.2 s |
+| both stalling to just short of each timeout | 2.4 s, of which 1.8 s deciding |
+
+## What it costs, and what went wrong
+
+- Nodes start the instance at slightly different moments, so early votes are kept for it: 32 from each peer.
+- Simplex never lengthens its timeouts, and 750 ms is too short for some networks. After every leader has failed once, the
+  instance is restarted with twice as long. The simulator found that a restart counted the replayed failures again, so that
+  timeouts leapt to 32 s; see [simulator](simulator.md).
+- There is no chain to carry changes of roster or committee. They ride on a decision, and hold some intervals later; see
+  [amendments](amendments.md).
