@@ -36,7 +36,8 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
         let (worker, tasks) = Worker::start(context.child("worker"), parts).await?;
         let node = http::Node::new(worker.clone(), config, usher.pads_ready.clone(), &listeners);
         usher.start(&worker)?;
-        tracing::info!(worker = config.worker, listen = %config.listen, "serving");
+        let engine = gridsum_crypto::Engine::fastest().name();
+        tracing::info!(worker = config.worker, listen = %config.listen, engine, "serving");
 
         let (mut inbox, mut peers) = (Inbox::new(context.child("inbox"), worker.clone()), worker.peers());
         peers.mark_changed();
