@@ -16,7 +16,7 @@ fn figures(totals: &Publication) -> Vec<(Option<i64>, u64)> {
 }
 
 fn system(totals: &Publication) -> (Option<i64>, u64) {
-    figures(totals).pop().unwrap()
+    figures(totals).pop().expect("there is a system total")
 }
 
 #[test]

@@ -125,7 +125,7 @@ impl Running {
         let runtime = Runtime::new().unwrap();
         let (testbed, sortie) = runtime.block_on(async {
             let testbed = Testbed::start(&setting, &provisions, &scenario.script).await.unwrap();
-            let sortie = Sortie::launch(fleet, testbed.committee().clone(), false).unwrap();
+            let sortie = Sortie::launch(fleet, testbed.committee().clone(), None).unwrap();
             (testbed, sortie)
         });
         let reader = Reader::new(testbed.committee().clone(), &Access::default()).unwrap();
