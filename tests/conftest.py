@@ -52,10 +52,10 @@ def run_demo(folder):
         demo = subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
     try:
         deadline = time.monotonic() + PATIENCE_S
-        while not (announced := re.search(r"--committee (\S+)\s", log.read_text())):
+        while not (announced := re.search(r"source (\S+)\s", log.read_text())):
             assert demo.poll() is None and time.monotonic() < deadline, log.read_text()
             time.sleep(0.1)
-        file = Path(announced[1])
+        file = Path(announced[1]).with_name("committee.toml")
         members = tomllib.loads(file.read_text())["terms"]["members"]
         page = re.search(r"Control room: (\S+)", log.read_text())[1]
         live = Committee(file, [member["workers"][0]["url"] for member in members], page)

@@ -49,6 +49,11 @@ impl Outbox {
         self.unpack(interval, self.entry(interval)?)
     }
 
+    /// The reading that was posted for an interval, in Wh.
+    pub fn reading(&self, interval: Interval) -> Result<i64, OutboxError> {
+        Ok(self.entry(interval)?.wh)
+    }
+
     /// The intervals in `range` that have a reading but no receipt, oldest first.
     pub fn waiting(&self, range: impl RangeBounds<Interval>) -> Result<Vec<Interval>, StoreError> {
         let mut waiting = Vec::new();

@@ -51,7 +51,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         let (stage, wishes) = Stage::open(&demo).await?;
         println!("\nControl room: {}", stage.url());
         println!("Open it to watch, to crash two aggregators, or to make them lie.");
-        println!("From another terminal: gridsum totals --committee {}", demo.committee_file().display());
+        show_settings(&demo);
         let all_right = tokio::select! {
             all_right = play(&args, &demo, &stage, first) => all_right,
             served = wishes.obey(&demo) => served.map(|()| false),
@@ -88,12 +88,20 @@ async fn play(args: &Args, demo: &Demo, stage: &Stage, first: Prepared) -> anyho
         stage.reveal(&round);
         show_round(&round);
         if args.intervals.is_none() {
+            show_settings(demo);
             println!("Control room: {}  (Ctrl-C ends the demo)\n", stage.url());
         }
         Ok(all_right && round.is_right())
     };
     let rounds = stream::iter([Ok(first)]).chain(later).enumerate().map(play_round);
     rounds.buffered(ROUNDS_OPEN_MAX).try_fold(true, show).await
+}
+
+fn show_settings(demo: &Demo) {
+    println!(
+        "To send a reading or check a total, in another terminal: source {}",
+        demo.settings_file().display()
+    );
 }
 
 fn show_progress(saved: usize, readings: usize) {

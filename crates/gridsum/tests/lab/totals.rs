@@ -1,7 +1,7 @@
 //! Totals are exact, whatever meters do and whatever the committee's shape.
 
 use crate::played::Played;
-use crate::support::{Running, Turn, expect, gridsum, shared_data, town};
+use crate::support::{Running, expect, gridsum, shared_data, town};
 use std::fmt::Write;
 use std::fs;
 
@@ -96,12 +96,4 @@ fn published_totals_pass_an_audit() {
     let totals: Vec<_> = running.publication(0).statements.iter().map(|statement| statement.wh()).collect();
     assert_eq!(totals, [Some(1830), None, Some(1830)]);
     expect(0, gridsum("audit --interval 0 --committee").arg(running.committee_file()));
-}
-
-#[test]
-fn the_demo_is_right_and_leaves_nothing_behind() {
-    let (_turn, temporary) = (Turn::wait(), tempfile::tempdir().unwrap());
-    let text = expect(0, gridsum("demo --meters 300 --intervals 1").env("TMPDIR", temporary.path()));
-    assert!(text.contains("exact") && text.contains("refused") && text.contains("Audit passed"), "{text}");
-    assert_eq!(fs::read_dir(temporary.path()).unwrap().count(), 0);
 }

@@ -2,6 +2,7 @@
 
 mod stage;
 mod town;
+mod visitor;
 
 pub use stage::{Stage, Wishes};
 pub use town::{Prepared, Town};
@@ -20,13 +21,14 @@ use gridsum_client::reader::{Reader, WAIT_MAX, Which};
 use gridsum_protocol::committee::METERS_MIN;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Interval, OperatorSet};
+use gridsum_protocol::{Hash, Interval, OperatorSet};
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
+use visitor::Visitor;
 
 /// How long an interval may take after its cutoff before the demo gives up.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -37,7 +39,8 @@ pub struct Demo {
     testbed: Testbed,
     town: Town,
     reader: Reader,
-    folder: TempDir,
+    visitor: Visitor,
+    _folder: TempDir,
 }
 
 /// How one interval went.
@@ -68,7 +71,8 @@ impl Demo {
         let setting = Setting { program, folder: path, logs, threads: Some(2), tapped: Self::VICTIMS };
         let testbed = Testbed::start(&setting, &provisions, &script).await?;
         let reader = Reader::new(testbed.committee().clone(), &Access::default())?;
-        Ok(Self { testbed, town, reader, folder })
+        let visitor = Visitor::welcome(folder.path(), &setting.program, &town, testbed.committee())?;
+        Ok(Self { testbed, town, reader, visitor, _folder: folder })
     }
 
     /// The nodes: their committee file, their clock, and the faults in force.
@@ -81,9 +85,9 @@ impl Demo {
         &self.town
     }
 
-    /// Where other commands can find the committee file while the demo runs.
-    pub fn committee_file(&self) -> PathBuf {
-        self.folder.path().join("committee.toml")
+    /// A file for a shell to `source`. It names the committee file, and a meter that is the visitor's to play.
+    pub fn settings_file(&self) -> &Path {
+        &self.visitor.settings
     }
 
     /// Kills two aggregators, or makes them lie, from now and for this long.
@@ -122,7 +126,9 @@ impl Demo {
             () = report_progress => bail!("interval {interval} was not finished {PATIENCE:?} after its cutoff"),
             () = self.testbed.failed() => bail!("an aggregator has stopped"),
         };
-        let true_wh = true_sums(&sortie, &list).context("a listed report is none that a meter sent")?;
+        let sent = sortie.outcomes().map(|outcome| (outcome.report, outcome.wh));
+        let sent = sent.chain(self.visitor.sent(interval)).collect();
+        let true_wh = true_sums(&sent, &list).context("a listed report is none that a meter sent")?;
         let (runtime, reader) = (Handle::current(), self.reader.clone());
         let audit = move || gridsum_audit::online::audit(&runtime, &reader, &publication, None);
         let audit = spawn_blocking(audit).await??.audit.conclude();
@@ -162,8 +168,7 @@ impl Round {
 }
 
 /// Each district's sum, and then the system's, which leaves out the small districts if they are small together.
-fn true_sums(sortie: &Sortie, list: &[Vec<Listed>]) -> Option<Vec<i64>> {
-    let sent: HashMap<_, _> = sortie.outcomes().map(|outcome| (outcome.report, outcome.wh)).collect();
+fn true_sums(sent: &HashMap<Hash, i64>, list: &[Vec<Listed>]) -> Option<Vec<i64>> {
     let sum = |entries: &Vec<Listed>| entries.iter().map(|entry| sent.get(&entry.report)).sum();
     let mut sums: Vec<i64> = list.iter().map(sum).collect::<Option<_>>()?;
     let is_small = |count: usize| count < METERS_MIN as usize;

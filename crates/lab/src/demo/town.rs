@@ -3,8 +3,9 @@
 use crate::fleet::{Fleet, Part};
 use crate::generate::Recipe;
 use crate::keys::Keys;
-use crate::scenario::{Behaviour, Scenario};
+use crate::scenario::{Behaviour, Meter, Scenario};
 use anyhow::{Result, ensure};
+use gridsum_meter::Identity;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, Threshold};
 use rand::{RngExt, SeedableRng};
@@ -35,6 +36,9 @@ const ENDINGS: [&str; 21] = [
 
 /// A district that is to be published has this many meters, so that it still has enough when a few fail.
 const DISTRICT_MIN: usize = 54;
+
+/// Which of the meters is the visitor's. The demo sends nothing for it.
+const VISITOR: usize = 0;
 
 /// The meters, which can make their reports for any interval.
 #[derive(Clone)]
@@ -80,6 +84,14 @@ impl Town {
         spawn_blocking(prepare).await?
     }
 
+    /// The visitor's meter, as the roster knows it.
+    pub(super) fn visitor(&self) -> Result<Identity> {
+        let scenario = self.scenario(0..1)?;
+        let Meter { id, district, class } = scenario.meters[VISITOR];
+        let district = scenario.districts[district].clone();
+        Ok(Identity { meter: id, district, class, secret: self.keys.meter(id) })
+    }
+
     /// The recipe says how meters behave; where they live and what they read is settled here.
     pub(super) fn scenario(&self, intervals: Range<Interval>) -> Result<Scenario> {
         let mut scenario = self.recipe.generate_for(intervals)?;
@@ -88,6 +100,7 @@ impl Town {
         scenario.districts = (0..self.sizes.len()).map(name).collect();
         let places = self.sizes.iter().enumerate().flat_map(|(rank, &size)| std::iter::repeat_n(rank, size));
         scenario.meters.iter_mut().zip(places).for_each(|(meter, district)| meter.district = district);
+        scenario.rows.retain(|row| row.meter != VISITOR);
 
         let solar_shares: Vec<_> = (0..self.sizes.len()).map(solar_share).collect();
         let is_reading = |behaviour| !matches!(behaviour, Behaviour::OutOfRange | Behaviour::Forged);
