@@ -184,7 +184,8 @@ def test_totals_stay_exact_while_a_visitor_crashes_two_aggregators_and_makes_the
         expect(page.locator(".system .facts")).to_contain_text("exact")
 
         page.get_by_role("button", name="Make them lie").click()
-        expect(page.locator("[data-operator='6'], [data-operator='7']").get_by_text("Caught lying")).not_to_have_count(0)
+        victims = page.locator("[data-operator='6'], [data-operator='7']")
+        expect(victims.get_by_text("Caught lying")).not_to_have_count(0)
         await_next_interval(page)
         expect(page.locator(".system .facts")).to_contain_text("exact")
         expect(page.locator(".score")).to_have_text(re.compile(r"^(\d+) of \1 totals exact$"))
