@@ -1,7 +1,8 @@
 //! The door: reports waiting to have their signatures checked, and the rule for when no more may join them.
 //!
 //! Nothing is known about a report until its signature is checked, so this is where floods land. Arrivals
-//! queue in flows that take turns, and a party that pours in forgeries is slowed to a trickle.
+//! queue in flows that take turns, and a party that pours in forgeries has only samples of its queue checked. That
+//! party may be an honest gateway, so it is not refused for what it sent before, only for what a sample shows.
 
 use crate::waiters::Sender;
 use crate::{Source, Tuning};
@@ -17,11 +18,12 @@ const TURN_REPORTS: usize = 256;
 /// With this many waiting, the node stops reading uploads. Senders are slowed and not refused, since a meter
 /// that dies after sending cannot try again.
 const CROWD_REPORTS: usize = 32_768;
-/// Only a caller that ignores the crowd gets this far, and is told to try again.
-const DOOR_REPORTS_MAX: usize = 4 * CROWD_REPORTS;
+/// Only a suspect, or a caller that ignores the crowd, gets this far, and is told to try again.
+const LINE_REPORTS_MAX: usize = 4 * CROWD_REPORTS;
 /// Finding forgeries costs several times as much as checking good reports, so suspects get small jobs.
 const SUSPECT_JOB_REPORTS: usize = 128;
-const SUSPECT_REPORTS_MAX: usize = 32 * SUSPECT_JOB_REPORTS;
+/// A suspect's queue that is longer than this is turned away if a sample of it has nothing new.
+const SUSPECT_REPORTS_CHECKED: usize = 32 * SUSPECT_JOB_REPORTS;
 /// A party is a suspect while it owes more than this many forgeries. Only new, signed reports pay them off. Were
 /// time to, a node that checks forgeries more slowly than it forgives them would never suspect anyone.
 const DEBT_SUSPECT: u32 = 2048;
@@ -29,8 +31,8 @@ const DEBT_SUSPECT: u32 = 2048;
 const DEBT_MAX: u32 = 2 * DEBT_SUSPECT;
 /// ...and each pays for this many forgeries.
 const FRESH_CREDIT: u32 = 8;
-/// Parties with the most debt get one job in this long, and so a small part of one core.
-const HOPELESS_PAUSE_MS: u64 = 500;
+/// The next sample waits this long after one that had nothing new, so a flood gets a small part of one core.
+const BARREN_PAUSE_MS: u64 = 100;
 /// How many parties' forgeries are remembered.
 const DEBTS_MAX: usize = 16_384;
 
@@ -72,9 +74,9 @@ pub(crate) struct Door {
     impersonated: Vec<bool>,
     /// Arrivals in jobs.
     checking: usize,
-    checking_suspects: bool,
-    /// When the last job of suspects was made.
-    suspects_taken: UnixMs,
+    /// Suspects have one job at a time.
+    sample: Option<Sample>,
+    next_sample: UnixMs,
     stretch: Option<Stretch>,
     shut: bool,
 }
@@ -88,41 +90,50 @@ impl Door {
     /// Queues an arrival. Returns false if there is no room.
     pub fn push(&mut self, now: UnixMs, arrival: Arrival) -> bool {
         if self.is_suspect(arrival.flow) {
-            let flow = Flow { queue: 0, ..arrival.flow };
-            // The lane cannot end before this queue is checked, so whoever has sent nothing but junk gets little.
-            let hopeless = self.debts.get(&flow.account) == Some(&DEBT_MAX);
-            let room = match hopeless {
-                true if now < self.suspects_taken + HOPELESS_PAUSE_MS => 0,
-                true => SUSPECT_JOB_REPORTS,
-                false => SUSPECT_REPORTS_MAX,
-            };
-            self.suspect.push(now, Arrival { flow, ..arrival }, room, 4 * SUSPECT_REPORTS_MAX)
+            self.suspect.push(now, Arrival { flow: Flow { queue: 0, ..arrival.flow }, ..arrival })
         } else {
-            self.trusted.push(now, arrival, DOOR_REPORTS_MAX, DOOR_REPORTS_MAX)
+            self.trusted.push(now, arrival)
         }
     }
 
-    /// Takes the arrivals for one job, and says whether they are suspects. Those have one job at a time.
+    /// Takes the arrivals for one job, and says whether they are a sample of a suspect's.
     pub fn take(&mut self, now: UnixMs, linger_ms: u64) -> Option<(Vec<Arrival>, bool)> {
-        let suspects = self.suspect.len > 0 && !self.checking_suspects;
+        let may_sample = self.sample.is_none() && (self.shut || now >= self.next_sample);
         let ready = self.trusted.len >= JOB_REPORTS / 2
             || (self.trusted.len > 0 && now >= self.trusted.since + linger_ms);
-        let arrivals = match (suspects, ready) {
-            (true, _) => self.suspect.take(SUSPECT_JOB_REPORTS),
-            (false, true) => self.trusted.take(JOB_REPORTS),
-            (false, false) => return None,
+        let (arrivals, suspects) = if may_sample && let Some((flow, arrivals)) = self.suspect.sample() {
+            self.sample = Some(Sample { flow, rest: self.suspect.queued(flow) });
+            (arrivals, true)
+        } else {
+            (ready.then(|| self.trusted.take(JOB_REPORTS))?, false)
         };
         self.checking += arrivals.len();
-        if suspects {
-            (self.checking_suspects, self.suspects_taken) = (true, now);
-        }
         Some((arrivals, suspects))
     }
 
     /// Notes that arrivals from [`Self::take`] have been dealt with.
-    pub fn release(&mut self, count: usize, suspects: bool) {
+    pub fn release(&mut self, count: usize) {
         self.checking -= count;
-        self.checking_suspects &= !suspects;
+    }
+
+    /// Acts on a suspect's sample, once its debt is up to date. Returns the arrivals to turn away.
+    pub fn end_sample(&mut self, now: UnixMs, barren: bool) -> Vec<Arrival> {
+        let Some(Sample { flow, rest }) = self.sample.take() else { return Vec::new() };
+        if !self.is_suspect(flow) {
+            self.suspect
+                .remove(flow.account)
+                .into_iter()
+                .for_each(|arrival| self.trusted.append(now, arrival));
+        } else if barren {
+            self.next_sample = now + BARREN_PAUSE_MS;
+            if rest > SUSPECT_REPORTS_CHECKED {
+                // The sample says nothing of what has come since.
+                let mut queue = self.suspect.remove(flow.account);
+                queue.drain(rest..).for_each(|arrival| self.suspect.append(now, arrival));
+                return queue;
+            }
+        }
+        Vec::new()
     }
 
     /// Notes a forgery. If that makes a suspect, returns all that the suspect had queued, to queue again as one.
@@ -194,6 +205,13 @@ impl Door {
     }
 }
 
+/// A suspect's job that is out.
+struct Sample {
+    flow: Flow,
+    /// How many arrivals it left in the queue.
+    rest: usize,
+}
+
 /// A short time after the cutoff, in which the door looks for a lull.
 #[derive(Clone, Copy)]
 struct Stretch {
@@ -214,22 +232,45 @@ struct Line {
 }
 
 impl Line {
-    fn push(&mut self, now: UnixMs, arrival: Arrival, flow_max: usize, line_max: usize) -> bool {
-        let queued = self.queues.get(&arrival.flow).map_or(0, VecDeque::len);
+    fn queued(&self, flow: Flow) -> usize {
+        self.queues.get(&flow).map_or(0, VecDeque::len)
+    }
+
+    fn push(&mut self, now: UnixMs, arrival: Arrival) -> bool {
         // When the line is half full, only short queues may grow, so a few senders cannot fill it.
-        let flow_max = if self.len < line_max / 2 { flow_max } else { flow_max / 8 };
-        if queued >= flow_max || self.len >= line_max {
-            return false;
+        let has_room = self.len < LINE_REPORTS_MAX / 2
+            || (self.len < LINE_REPORTS_MAX && self.queued(arrival.flow) < LINE_REPORTS_MAX / 8);
+        if has_room {
+            self.append(now, arrival);
         }
+        has_room
+    }
+
+    /// For arrivals that have had room at the door already.
+    fn append(&mut self, now: UnixMs, arrival: Arrival) {
         if self.len == 0 {
             self.since = now;
         }
-        if queued == 0 {
+        let queue = self.queues.entry(arrival.flow).or_default();
+        if queue.is_empty() {
             self.turns.push_back(arrival.flow);
         }
-        self.queues.entry(arrival.flow).or_default().push_back(arrival);
+        queue.push_back(arrival);
         self.len += 1;
-        true
+    }
+
+    /// Takes a small job from all along the next flow's queue, so that readings cannot hide behind forgeries.
+    fn sample(&mut self) -> Option<(Flow, Vec<Arrival>)> {
+        let flow = self.turns.pop_front()?;
+        let mut queue = self.queues.remove(&flow)?;
+        let (len, count) = (queue.len(), queue.len().min(SUSPECT_JOB_REPORTS));
+        let arrivals = (0..count).rev().filter_map(|n| queue.swap_remove_back(n * len / count)).collect();
+        self.len -= count;
+        if !queue.is_empty() {
+            self.queues.insert(flow, queue);
+            self.turns.push_back(flow);
+        }
+        Some((flow, arrivals))
     }
 
     fn take(&mut self, wanted: usize) -> Vec<Arrival> {

@@ -52,7 +52,7 @@ impl Round {
     }
 
     pub(super) fn admit(&mut self, arrivals: Vec<Arrival>, signed: &[bool], suspects: bool) {
-        self.door.release(arrivals.len(), suspects);
+        self.door.release(arrivals.len());
         self.table.prefetch(arrivals.iter().map(|arrival| arrival.slot));
         let mut fresh = Vec::with_capacity(arrivals.len());
         let (mut meters, taken, admitted) = (BTreeSet::new(), arrivals.len() as u64, self.counters.admitted);
@@ -75,6 +75,11 @@ impl Round {
         }
         self.spool(fresh, true);
         self.door_yields = 2 * (self.counters.admitted - admitted) < taken;
+        if suspects {
+            for arrival in self.door.end_sample(self.now, self.counters.admitted == admitted) {
+                self.waiters.answer(arrival.sender, Answer::Notice(Notice::Busy));
+            }
+        }
     }
 
     /// Writes signed reports to disk, and puts them on the agenda.

@@ -1,6 +1,7 @@
 //! One interval, step by step. Each test is a rule of the protocol; the simulator tries them in combination.
 
 mod bench;
+mod door;
 mod liars;
 
 use bench::{ALL, Bench, CUTOFF_MS};
