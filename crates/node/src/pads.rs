@@ -128,10 +128,11 @@ pub(crate) fn carry_over(old: &Seat, new: &Seat) -> usize {
     new.roll.meters().iter().zip(0..).filter_map(carry).count()
 }
 
-/// Erases every other cache in a data folder, and every other draft.
+/// Erases every other cache in a data folder, and every other draft. One that fails spares no other.
 pub(crate) fn erase_except(data_dir: &Path, in_use: &[Cache]) -> anyhow::Result<()> {
     let paths = data_dir.join("pads").read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
     paths
         .filter(|path| in_use.iter().all(|cache| cache.path(data_dir) != path.with_extension("")))
-        .try_for_each(|path| gridsum_ceremony::files::erase(&path))
+        .map(|path| gridsum_ceremony::files::erase(&path))
+        .fold(Ok(()), Result::and)
 }

@@ -40,6 +40,8 @@ pub(crate) struct Usher {
     erased_below: u32,
     /// Whether the data folder may hold a pad cache that no seat uses.
     unswept: bool,
+    /// Whether it may hold one of an epoch that is over, which cannot wait.
+    sweep_now: bool,
     /// Seats that were left while their caches might still be written.
     leaving: Vec<JoinHandle<()>>,
     complaint: Option<String>,
@@ -73,6 +75,7 @@ impl Usher {
             next_look: Instant::now(),
             erased_below: 0,
             unswept: true,
+            sweep_now: false,
             leaving: Vec::new(),
             complaint: None,
         };
@@ -95,6 +98,8 @@ impl Usher {
     }
 
     fn step(&mut self, worker: &Worker<Context>) {
+        // This is read first, so that an epoch that it shows to be over has no seat left when it is swept.
+        let oldest_live = worker.oldest_live();
         let (needed, standing) = (worker.terms_needed(), worker.standing());
         let history = &standing.history;
         if Instant::now() >= self.next_look {
@@ -118,9 +123,10 @@ impl Usher {
         self.pads_ready.store(deriving.is_none_or(JoinHandle::is_finished), Ordering::Relaxed);
 
         let erased_before = self.erased_below;
-        outcome = outcome.and(self.erase_keys(worker, history));
-        if self.seats.len() == needed.len() && !history.adoptions().is_empty() {
-            outcome = outcome.and(self.sweep(self.erased_below > erased_before));
+        outcome = outcome.and(self.erase_keys(oldest_live, history));
+        self.sweep_now |= self.erased_below > erased_before;
+        if !history.adoptions().is_empty() {
+            outcome = outcome.and(self.sweep(self.seats.len() == needed.len()));
         }
         outcome = outcome.and(self.rosters.prune(history, |interval| worker.is_pruned(interval)));
 
@@ -162,20 +168,20 @@ impl Usher {
     }
 
     /// Erases the pad caches that no seat uses. Within an epoch, each stays until the next one is written.
-    fn sweep(&mut self, epoch_ended: bool) -> anyhow::Result<()> {
+    fn sweep(&mut self, is_seated: bool) -> anyhow::Result<()> {
         self.leaving.retain(|deriving| !deriving.is_finished());
-        let is_quiet = self.leaving.is_empty() && self.pads_ready.load(Ordering::Relaxed);
-        let is_due = epoch_ended || (self.unswept && is_quiet);
-        if !is_due {
-            return Ok(());
+        let is_quiet = is_seated && self.leaving.is_empty() && self.pads_ready.load(Ordering::Relaxed);
+        if self.sweep_now || (self.unswept && is_quiet) {
+            let in_use: Vec<_> = self.seats.values().map(|prepared| Cache::of(&prepared.seat)).collect();
+            pads::erase_except(&self.data_dir, &in_use)?;
+            self.sweep_now &= !self.leaving.is_empty();
+            self.unswept = !is_quiet;
         }
-        self.unswept = !is_quiet;
-        let in_use: Vec<_> = self.seats.values().map(|prepared| Cache::of(&prepared.seat)).collect();
-        pads::erase_except(&self.data_dir, &in_use)
+        Ok(())
     }
 
-    fn erase_keys(&mut self, worker: &Worker<Context>, history: &History) -> anyhow::Result<()> {
-        let live = history.charter().committee_at(worker.oldest_live()).terms().epoch;
+    fn erase_keys(&mut self, oldest_live: Interval, history: &History) -> anyhow::Result<()> {
+        let live = history.charter().committee_at(oldest_live).terms().epoch;
         for (_, committee) in history.charter().epochs().take(live as usize).skip(self.erased_below as usize)
         {
             if self.keys.erase_through(committee)? {

@@ -1,4 +1,4 @@
-//! Four operators, set up with the public commands, and meters that the test plays.
+//! Operators, set up with the public commands, and meters that the test plays.
 
 use crate::support::{self, Turn, expect};
 use gridsum_client::access::Access;
@@ -40,6 +40,10 @@ pub struct Deployment {
 impl Deployment {
     /// Operators 1 to 4, with one worker each. The ceremony's folder is `epoch0`.
     pub fn start() -> Self {
+        Self::start_with(&[1, 2, 3, 4])
+    }
+
+    pub fn start_with(operators: &[usize]) -> Self {
         let (_turn, folder, runtime) = (Turn::wait(), tempfile::tempdir().unwrap(), Runtime::new().unwrap());
         let mut it = Self { runtime, nodes: BTreeMap::new(), ports: BTreeMap::new(), folder, _turn };
         std::fs::create_dir(it.path("logs")).unwrap();
@@ -47,8 +51,8 @@ impl Deployment {
         let first_close = utc(now_ms() / 1000 * 1000 + 7000);
         let terms =
             format!("--meters meters.csv --first-close {first_close} --interval 2s --cutoff 2s --notice 6");
-        it.ceremony("epoch0", &[1, 2, 3, 4], 1, &terms);
-        (1..=4).for_each(|operator| it.start_node((operator, 0)));
+        it.ceremony("epoch0", operators, 1, &terms);
+        operators.iter().for_each(|&operator| it.start_node((operator, 0)));
         it
     }
 

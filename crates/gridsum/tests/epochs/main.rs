@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
 mod deployment;
+mod outages;
 mod refusals;
 #[path = "../support/mod.rs"]
 mod support;

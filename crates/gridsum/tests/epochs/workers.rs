@@ -39,7 +39,7 @@ fn workers_are_added_and_dropped_with_no_reading_lost_or_counted_twice() {
 }
 
 /// Every meter reports in the last interval of one committee and in the first of the next. Returns an old receipt.
-fn cross(it: &Deployment, boundary: Interval, committees: [&Arc<Committee>; 2]) -> Receipt {
+pub fn cross(it: &Deployment, boundary: Interval, committees: [&Arc<Committee>; 2]) -> Receipt {
     let side = |interval, committee: &Arc<Committee>| {
         let deliveries = it.deliver(committee, reports(committee, interval, own_keys(1..=METERS)));
         assert!(deliveries.iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));

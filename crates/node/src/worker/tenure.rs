@@ -164,11 +164,12 @@ impl<E: Runtime> Worker<E> {
         self.committees_from(interval).into_iter().find_map(|c| self.place_in(&c).map(|me| (c, me)))
     }
 
-    /// Links span epochs, so that a newcomer can learn the history from those it is about to join.
+    /// Links span epochs, so that a newcomer can learn the history from those it is about to join. A
+    /// retired worker keeps them too, as it may be the only one with the totals that its successors start from.
     pub(super) fn relink(&self) {
         let (oldest, mut peers) = (self.oldest_live(), BTreeMap::new());
         let (key, slice) = (self.tenure.key.public(), self.slice());
-        let committees = self.engagement(oldest).map(|_| self.committees_from(oldest)).unwrap_or_default();
+        let committees = self.committees_from(oldest);
         for member in committees.iter().flat_map(|committee| &committee.terms().members) {
             for (worker, theirs) in member.workers.iter().zip(0..) {
                 if are_neighbours(member.key == key, slice, theirs) {
