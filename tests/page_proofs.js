@@ -78,6 +78,12 @@ async (vectors) => {
   extended.extend(handover);
   check("handover", extended.at(holds_from - 1).terms.epoch === 0 && extended.at(holds_from).terms.epoch === 1);
 
+  const misnumbered = charter();
+  misnumbered.trusted.terms = { ...misnumbered.trusted.terms, epoch: 1 };
+  refuses({}, ({ wrongEpoch }) => verifyPublication(wrongEpoch ? misnumbered : shared, publication), [
+    (as) => (as.wrongEpoch = true),
+  ]);
+
   for (const { kind, interval, accused, proof } of vectors.evidence.proven) {
     const offence = verifyEvidence(shared, proof);
     check(kind, offence.kind === kind && offence.interval === interval && `operator ${offence.operator}` === accused);

@@ -132,6 +132,15 @@ def test_a_link_pins_the_committee(page, committee):
     expect(page.get_by_role("dialog")).to_contain_text("has pinned it")
 
 
+def test_a_pinned_link_outlives_a_handover(page, committee):
+    first, amendments = (json.loads((ROOT / f"docs/vectors/{n}.json").read_text()) for n in ["committee", "amendments"])
+    page.route("**/v1/committee", lambda route: route.fulfill(json=amendments["handover"]["committee"]))
+    page.route("**/v1/committee?epoch=0", lambda route: route.fulfill(json=first["file"]))
+    page.goto(f"{committee.urls[0]}/healthz?fingerprint={first['fingerprint']}")
+    trust = "async () => (await (await import('/app/data/trust.js')).establishTrust()).committee.fingerprint"
+    assert page.evaluate(trust) == first["fingerprint"]
+
+
 def test_any_web_server_can_host_the_page_and_no_link_unpins_it(page, committee, tmp_path):
     subprocess.run([GRIDSUM, "page", "--committee", committee.file, "--out", tmp_path / "grid"], check=True)
     server = ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path))

@@ -3,6 +3,9 @@
 import { Committee } from "../proof/committee.js";
 import { Source } from "./source.js";
 
+/** A node that lies could otherwise lead the search for a pinned committee on for ever. */
+const EARLIER_EPOCHS_MAX = 1000;
+
 /**
  * A committee file in config.json settles it, and no link can override that. Otherwise the file comes from a
  * node (`?node=`, or the page's own host), and must have the fingerprint that `?fingerprint=` gives, if any.
@@ -25,7 +28,7 @@ export async function establishTrust() {
   const reasons = [];
   for (const source of named.length ? named : [host]) {
     try {
-      const file = await source.get("/v1/committee");
+      const file = await fetchCommittee(source, pin);
       if (!file) throw new Error("it is not a node; add ?node= and a node's address to this page's");
       return { committee: checked(file), pin: pin && "link", host, entry: source };
     } catch (error) {
@@ -33,4 +36,17 @@ export async function establishTrust() {
     }
   }
   throw new Error(reasons.join("; "));
+}
+
+/** The file in charge, unless the pin is an earlier epoch's. Each file has the fingerprint of the one before. */
+async function fetchCommittee(source, pin) {
+  const current = await source.get("/v1/committee");
+  if (!current || !pin || new Committee(current).fingerprint === pin) return current;
+  let file = current;
+  for (let steps = 0; steps < EARLIER_EPOCHS_MAX && file?.terms?.epoch > 0; steps++) {
+    const { epoch, previous } = file.terms;
+    file = await source.get(`/v1/committee?epoch=${epoch - 1}`);
+    if (previous === pin) return file ?? current;
+  }
+  return current;
 }

@@ -72,6 +72,7 @@ export class Committee {
     const operators = signatures.map((endorsement) => endorsement.operator);
     if (this.#verified.has(digest)) return operators;
     demand(summary.committee === this.fingerprint, "it is signed under another committee");
+    demand(summary.epoch === this.terms.epoch, "it names another epoch than its committee's");
     demand(new Set(operators).size === operators.length, "an operator's signature is repeated");
     demand(operators.length >= this.quorum, `it has ${operators.length} signatures, not ${this.quorum}`);
     for (const endorsement of signatures) {
