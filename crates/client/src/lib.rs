@@ -1,6 +1,7 @@
 //! Talks to a committee over HTTP: delivers reports, and reads verified totals.
 
 pub mod access;
+mod clock;
 pub mod courier;
 mod follower;
 mod link;
@@ -8,6 +9,7 @@ pub mod reader;
 pub mod survey;
 pub mod uplink;
 
+pub use clock::now_ms;
 pub use courier::{Courier, CourierConfig, Delivery, SendOptions};
 pub use follower::Follower;
 pub use link::{LinkError, Traffic};

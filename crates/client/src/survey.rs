@@ -3,7 +3,7 @@
 //! A status is one operator's unsigned word. So nothing is held against a worker unless it says so itself, does
 //! not answer, or is named by more operators than can be lying.
 
-use crate::courier::now_ms;
+use crate::now_ms;
 use crate::reader::Reader;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::status::{OpenInterval, PeerStatus, Phase, Status};

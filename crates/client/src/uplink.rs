@@ -5,8 +5,9 @@
 
 use crate::Follower;
 use crate::access::AccessError;
-use crate::courier::{Courier, CourierConfig, SendOptions, now_ms};
+use crate::courier::{Courier, CourierConfig, SendOptions};
 use crate::link::{Link, LinkError};
+use crate::now_ms;
 use futures::stream::{FuturesUnordered, StreamExt};
 use gridsum_meter::{Backoff, Posted};
 use gridsum_protocol::answer::Verdict;

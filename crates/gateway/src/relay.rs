@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Json, Response};
 use gridsum_api::Problem;
 use gridsum_client::SendOptions;
-use gridsum_client::courier::now_ms;
+use gridsum_client::now_ms;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};

@@ -3,7 +3,7 @@
 use crate::ledger::{Entry, Ledger, Loss, Mark};
 use crate::sample::{Event, Timing};
 use crate::station::{Station, StationError};
-use gridsum_client::courier::now_ms;
+use gridsum_client::now_ms;
 use gridsum_meter::OutboxError;
 use gridsum_meter::store::{self, StoreError};
 use gridsum_protocol::Interval;

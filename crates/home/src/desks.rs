@@ -2,7 +2,7 @@
 
 use crate::StationError;
 use gridsum_client::Follower;
-use gridsum_client::courier::now_ms;
+use gridsum_client::now_ms;
 use gridsum_client::uplink::Uplink;
 use gridsum_meter::store::{self, StoreError};
 use gridsum_meter::{Identity, Outbox};

@@ -4,7 +4,7 @@ use crate::p1::Framer;
 use crate::sample::{Arrival, Event, Sampler, Timing};
 use crate::station::StationError;
 use crate::table;
-use gridsum_client::courier::now_ms;
+use gridsum_client::now_ms;
 use serial2::SerialPort;
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read};

@@ -6,7 +6,7 @@ use crate::sample::Timing;
 use crate::source::Source;
 use futures::stream::{FuturesUnordered, StreamExt};
 use gridsum_client::access::AccessError;
-use gridsum_client::courier::now_ms;
+use gridsum_client::now_ms;
 use gridsum_client::uplink::{Undelivered, Uplink};
 use gridsum_meter::store::StoreError;
 use gridsum_meter::{IdentityError, OutboxError};

@@ -25,7 +25,7 @@ pub(crate) fn read(
                 return Err("it has another number of fields than the header");
             }
             Ok(Sample {
-                at_ms: unix_ms(&row[time])
+                at_ms: parse_time(&row[time])
                     .ok_or("time must be like 2027-01-31T12:15:00Z, or Unix seconds")?,
                 import_wh: row[import].parse().map_err(|_| "import_wh must be a whole number, 0 or more")?,
                 export_wh: row[export].parse().map_err(|_| "export_wh must be a whole number, 0 or more")?,
@@ -38,7 +38,7 @@ pub(crate) fn read(
     Ok(())
 }
 
-fn unix_ms(text: &str) -> Option<UnixMs> {
+fn parse_time(text: &str) -> Option<UnixMs> {
     let instant = match text.parse() {
         Ok(seconds) => jiff::Timestamp::from_second(seconds),
         Err(_) => text.parse(),

@@ -1,5 +1,6 @@
 //! Time in a run. It is the wall clock's, because that is what the committee's schedule follows.
 
+use gridsum_client::now_ms;
 use gridsum_protocol::UnixMs;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -19,7 +20,7 @@ pub struct Clock {
 impl Clock {
     /// The time now.
     pub fn now(self) -> Ms {
-        self.at(unix_ms())
+        self.at(now_ms())
     }
 
     /// Converts from the wall clock.
@@ -38,11 +39,6 @@ impl Clock {
             tokio::time::sleep(self.until(time)).await;
         }
     }
-}
-
-/// The wall clock.
-pub fn unix_ms() -> UnixMs {
-    since_epoch().as_millis() as UnixMs
 }
 
 /// Converts seconds as a scenario writes them.

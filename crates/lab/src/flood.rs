@@ -1,9 +1,9 @@
 //! Hostile clients, to see that a committee's doors hold. They refuse to send anywhere but to this machine.
 
-use crate::clock::unix_ms;
 use crate::keys::Keys;
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use gridsum_client::now_ms;
 use gridsum_crypto::schnorr::SigningKey;
 use gridsum_meter::{Dealer, Recipient};
 use gridsum_protocol::committee::Committee;
@@ -117,7 +117,7 @@ impl Flood {
     }
 
     fn compose(&self) -> Result<Vec<u8>> {
-        let now = unix_ms();
+        let now = now_ms();
         let interval = self.committee.schedule().last_opened(now).unwrap_or(0);
         let sent_ms = now.min(self.committee.schedule().cutoff(interval));
         let upload = |reports: Vec<Bytes>| Upload::encode(interval, sent_ms, reports.iter().map(|r| &r[..]));

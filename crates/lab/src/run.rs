@@ -1,7 +1,7 @@
 //! Playing a scenario on this machine, from the first key to the last line of the record.
 
 use crate::cache::Cache;
-use crate::clock::{Clock, Ms, seconds, unix_ms};
+use crate::clock::{Clock, Ms, seconds};
 use crate::fleet::{Fleet, Part, Sortie};
 use crate::keys::Keys;
 use crate::observer::{Observed, Observer};
@@ -10,6 +10,7 @@ use crate::record::{self, Summary};
 use crate::scenario::{Fault, FaultKind, Scenario};
 use crate::testbed::{Setting, Testbed};
 use anyhow::Result;
+use gridsum_client::now_ms;
 use gridsum_protocol::{OperatorSet, Slice};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -50,7 +51,7 @@ pub struct Ending {
 impl Run {
     /// Plays the scenario in `folder` and writes its record to `out`. Dropping the future stops the nodes.
     pub async fn play(&self, folder: &Path, out: &Path) -> Result<Ending> {
-        let started = unix_ms();
+        let started = now_ms();
         let scenario = Scenario::load(folder, self.keys.threshold)?;
         record::begin(out)?;
         let state = self.state.as_deref().map(Cache::open).transpose()?;

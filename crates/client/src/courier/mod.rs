@@ -12,10 +12,11 @@ pub use config::{Batching, CourierConfig, SendOptions};
 pub use gridsum_meter::{Delivery, Notices};
 
 use crate::link::{ByteCounter, Link, LinkError, Traffic};
+use crate::now_ms;
 use batch::{Batch, BatchKey};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::upload::UPLOAD_REPORTS_MAX;
-use gridsum_protocol::{Operator, Slice, UnixMs};
+use gridsum_protocol::{Operator, Slice};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -23,7 +24,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 use tokio_util::task::TaskTracker;
@@ -122,11 +123,6 @@ impl Future for PendingDelivery {
         // The sender is dropped unused only when the runtime shuts down.
         Pin::new(&mut self.0).poll(context).map(Result::unwrap_or_default)
     }
-}
-
-/// The system's clock.
-pub fn now_ms() -> UnixMs {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as UnixMs)
 }
 
 struct Depot {

@@ -1,7 +1,7 @@
 //! A committee of actors on real sockets. They sign real answers, but judge nothing.
 
 use bytes::Bytes;
-use gridsum_client::courier::now_ms;
+use gridsum_client::now_ms;
 use gridsum_client::{Courier, CourierConfig};
 use gridsum_crypto::Point;
 use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Group, Notice, Verdict};

@@ -2,7 +2,7 @@
 
 use crate::support::{self, Turn, expect};
 use gridsum_client::access::Access;
-use gridsum_client::courier::now_ms;
+use gridsum_client::now_ms;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
 use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
 use gridsum_lab::testbed::Port;

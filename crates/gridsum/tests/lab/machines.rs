@@ -2,7 +2,7 @@
 
 use crate::played::Played;
 use crate::support::{Turn, expect};
-use gridsum_lab::clock::unix_ms;
+use gridsum_client::now_ms;
 use gridsum_lab::testbed::Port;
 use std::process::{Child, Stdio};
 
@@ -36,7 +36,7 @@ fn machines_that_share_no_disk_make_one_record() {
         expect(0, played.gridsum(&fleet(part)).arg("--prepare-only"));
     }
 
-    let zero = unix_ms() + 6000;
+    let zero = now_ms() + 6000;
     let start = |index| {
         expect(
             0,

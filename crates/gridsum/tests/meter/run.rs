@@ -2,7 +2,7 @@
 
 use crate::support::{Running, expect, gridsum};
 use crate::{Daemon, Home, OTHERS_WH, committee, total};
-use gridsum_client::courier::now_ms;
+use gridsum_client::now_ms;
 use gridsum_lab::keys::Keys;
 use gridsum_lab::scenario::Script;
 use gridsum_protocol::{Hash, Threshold};

@@ -1,7 +1,7 @@
 //! Files that are torn, rotten or from a newer program, and disks that fill up.
 
 use crate::site::{Burst, Site, refusal, until};
-use gridsum_client::courier::now_ms;
+use gridsum_client::now_ms;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

@@ -2,7 +2,8 @@
 
 use crate::support::{Turn, gridsum, town};
 use gridsum_client::access::Access;
-use gridsum_client::courier::{PendingDelivery, now_ms};
+use gridsum_client::courier::PendingDelivery;
+use gridsum_client::now_ms;
 use gridsum_client::reader::{Reader, Which};
 use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
 use gridsum_lab::cache::Cache;

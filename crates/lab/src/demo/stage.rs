@@ -103,7 +103,7 @@ impl Wishes {
         let duration_ms = DISRUPTION_INTERVALS * demo.testbed().committee().schedule().interval_ms;
         let strike = async {
             while let Some(disruption) = disruptions.recv().await {
-                let (now_ms, mut scene) = (crate::clock::unix_ms(), shared.scene.lock());
+                let (now_ms, mut scene) = (gridsum_client::now_ms(), shared.scene.lock());
                 if now_ms < scene.until_ms {
                     continue;
                 }
@@ -131,7 +131,7 @@ async fn true_sums(
 
 /// The body must be labelled JSON, which a browser lets no other site's page send here.
 async fn disrupt(State(shared): State<Arc<Shared>>, Json(disruption): Json<Disruption>) -> StatusCode {
-    let is_calm = shared.scene.lock().until_ms <= crate::clock::unix_ms();
+    let is_calm = shared.scene.lock().until_ms <= gridsum_client::now_ms();
     if is_calm && shared.wishes.try_send(disruption).is_ok() {
         StatusCode::ACCEPTED
     } else {

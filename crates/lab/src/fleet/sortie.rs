@@ -2,13 +2,14 @@
 
 use super::Fleet;
 use super::plan::{Manner, Send};
-use crate::clock::{Clock, Ms, unix_ms};
+use crate::clock::{Clock, Ms};
 use crate::record::{FleetFigures, Outcome, OwnFigures, Percentiles};
 use anyhow::{Result, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use gridsum_client::courier::Batching;
 use gridsum_client::courier::PendingDelivery;
+use gridsum_client::now_ms;
 use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
@@ -147,7 +148,7 @@ impl Shared {
         let mut rest = &self.fleet.sends[..];
         while let Some(next) = rest.first().filter(|next| self.wait_until(next.at_ms)) {
             // The real time, not the planned one: a fleet that falls behind says so.
-            let now = unix_ms();
+            let now = now_ms();
             let now_ms = self.clock.at(now);
             let lag_ms = now_ms - next.at_ms;
             if self.lag_ms_max.fetch_max(lag_ms, Relaxed) <= LAG_TOLERATED_MS && lag_ms > LAG_TOLERATED_MS {

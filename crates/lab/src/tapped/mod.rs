@@ -4,11 +4,11 @@ mod cues;
 
 pub use cues::{Cues, Lie};
 
-use crate::clock::unix_ms;
 use crate::folder::NodeFolder;
 use crate::keys::Keys;
 use anyhow::{Context, Result};
 use gridsum_aggregator::Seat;
+use gridsum_client::now_ms;
 use gridsum_liars::{Liar, Orders, TICK_MS};
 use gridsum_node::net::{Envelope, Transport};
 use gridsum_node::{Config, Tap};
@@ -50,7 +50,7 @@ impl Actor {
     fn prompt(&self, operators: &[OperatorSecrets]) {
         let key = |liar: Operator| Some((liar, operators.get(liar.index())?.signing.clone()));
         loop {
-            let (now, lies) = (unix_ms(), self.cues.lies());
+            let (now, lies) = (now_ms(), self.cues.lies());
             let lie = (now as usize / 1000).checked_rem(lies.len()).map(|turn| lies[turn]);
             let orders = lie.map(|lie| Orders {
                 strategy: lie.strategy,

@@ -12,12 +12,13 @@ pub use ports::Port;
 pub use supervisor::Accounts;
 pub use tether::tether;
 
-use crate::clock::{Clock, unix_ms};
+use crate::clock::Clock;
 use crate::folder::{Addresses, NodeFolder};
 use crate::provisions::Provisions;
 use crate::scenario::{Fault, Script};
 use anyhow::{Context, Result, anyhow, bail};
 use gridsum_client::access::Access;
+use gridsum_client::now_ms;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, OperatorSet, Slice, UnixMs};
 use process::Process;
@@ -81,7 +82,7 @@ impl Testbed {
         let mut lead = Duration::from_millis(2500) + Duration::from_micros(5) * provisions.meters as u32;
         loop {
             let started = Instant::now();
-            let zero = unix_ms() + lead.as_millis() as UnixMs;
+            let zero = now_ms() + lead.as_millis() as UnixMs;
             let mut testbed = Self::spawn(setting, provisions, script, zero).await?;
             testbed.ready(setting, READY_PATIENCE + 4 * lead).await?;
             let needed = started.elapsed() + MARGIN;
