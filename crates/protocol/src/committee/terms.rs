@@ -1,12 +1,14 @@
-//! The committee file: the one thing that a meter or an auditor has to trust.
+//! What a committee's members sign, and the rules that it must follow.
 
-use crate::keys::{Endorsement, OperatorSecrets, PublicKey, Signature};
+use super::{Committee, CommitteeError};
+use crate::keys::PublicKey;
 use crate::schedule::Schedule;
+use crate::totals::Refusal;
 use crate::wire::{self, VERSION};
-use crate::{Hash, Interval, MeterId, Operator, OperatorSet, Slice, Threshold};
+use crate::{Hash, Interval, OperatorSet, Threshold};
 use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_crypto::Point;
 use gridsum_crypto::pad::CoalitionKeys;
-use gridsum_crypto::{Point, ThresholdError, hash};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -14,138 +16,6 @@ use std::collections::BTreeSet;
 pub const METERS_MIN: u32 = 50;
 /// The most workers that one operator may run.
 pub const WORKERS_MAX: usize = 64;
-
-/// A committee file whose every rule and signature has been checked.
-#[derive(Clone, Debug)]
-pub struct Committee {
-    file: CommitteeFile,
-    threshold: Threshold,
-    fingerprint: Hash,
-    keyset: Hash,
-}
-
-impl Committee {
-    /// Checks a committee file.
-    pub fn new(file: CommitteeFile) -> Result<Self, CommitteeError> {
-        let threshold = file.terms.check()?;
-        let fingerprint = file.terms.fingerprint();
-        for (operator, member) in threshold.operators().zip(&file.terms.members) {
-            let signature = file.signatures.get(operator.index());
-            if !signature.is_some_and(|signature| member.key.verify(&fingerprint, signature)) {
-                return Err(CommitteeError::Unsigned(operator));
-            }
-        }
-        if file.signatures.len() > threshold.size() {
-            return Err(CommitteeError::Rule("there are more signatures than members"));
-        }
-        Ok(Self { keyset: file.terms.keyset(), file, threshold, fingerprint })
-    }
-
-    /// Reads and checks the text of a committee file.
-    pub fn from_toml(text: &str) -> Result<Self, CommitteeError> {
-        Self::new(toml::from_str(text).map_err(|error| wire::DecodeError::Malformed(error.to_string()))?)
-    }
-
-    /// Writes the text of a committee file.
-    pub fn to_toml(&self) -> String {
-        toml::to_string_pretty(&self.file).expect("the file holds only tables, strings and whole numbers")
-    }
-
-    /// The file as it was signed.
-    pub fn file(&self) -> &CommitteeFile {
-        &self.file
-    }
-
-    /// What the members agreed to.
-    pub fn terms(&self) -> &Terms {
-        &self.file.terms
-    }
-
-    /// The timetable.
-    pub fn schedule(&self) -> &Schedule {
-        &self.file.terms.schedule
-    }
-
-    /// `n` and `f`.
-    pub fn threshold(&self) -> Threshold {
-        self.threshold
-    }
-
-    /// Names this file. Everything that an operator signs includes it.
-    pub fn fingerprint(&self) -> Hash {
-        self.fingerprint
-    }
-
-    /// Names this epoch's coalition keys. Everything that a meter derives or signs includes it.
-    pub fn keyset(&self) -> Hash {
-        self.keyset
-    }
-
-    /// One member.
-    pub fn member(&self, operator: Operator) -> Option<&Member> {
-        self.terms().members.get(operator.index())
-    }
-
-    /// One worker of one member.
-    pub fn worker(&self, operator: Operator, slice: Slice) -> Option<&Worker> {
-        self.member(operator)?.workers.get(usize::from(slice))
-    }
-
-    /// How many workers each operator runs.
-    pub fn slices(&self) -> Slice {
-        self.terms().members.first().map_or(1, |member| member.workers.len() as Slice)
-    }
-
-    /// Which worker serves a meter. A hash spreads even one huge district evenly.
-    pub fn slice_of(&self, meter: MeterId) -> Slice {
-        if self.slices() == 1 {
-            return 0;
-        }
-        let [a, b, c, d, ..] = hash("gridsum/1 slice", &[&meter.to_le_bytes()]).0;
-        (u32::from_le_bytes([a, b, c, d]) % u32::from(self.slices())) as Slice
-    }
-
-    /// Whether `operator` is a member and signed `digest`.
-    pub fn signed_by(&self, operator: Operator, digest: &Hash, signature: &Signature) -> bool {
-        self.member(operator).is_some_and(|member| member.key.verify(digest, signature))
-    }
-
-    /// The members whose endorsements of `digest` verify. A list longer than the committee is not read further.
-    pub fn signers(&self, digest: &Hash, endorsements: &[Endorsement]) -> OperatorSet {
-        let valid = |e: &&Endorsement| self.signed_by(e.operator, digest, &e.signature);
-        endorsements.iter().take(self.threshold.size()).filter(valid).map(|e| e.operator).collect()
-    }
-
-    /// Checks the committee file for the next epoch.
-    pub fn succeeded_by(&self, file: &CommitteeFile) -> Result<Self, CommitteeError> {
-        file.terms.may_follow(self)?;
-        Self::new(file.clone())
-    }
-
-    /// The member that signs with this key.
-    pub fn operator_of(&self, key: &PublicKey) -> Option<Operator> {
-        self.threshold.operators().find(|operator| self.member(*operator).is_some_and(|m| m.key == *key))
-    }
-
-    /// Finds the member whose secrets these are, and checks each against its public key.
-    pub fn identify(&self, secrets: &OperatorSecrets) -> Result<Operator, CommitteeError> {
-        let me = self.operator_of(&secrets.signing.public()).ok_or(CommitteeError::Stranger)?;
-        let expected = self.terms().keys_by_coalition(self.threshold).filter(|(set, _)| !set.contains(me));
-        let held = secrets.coalitions.iter().map(|(set, secret)| (*set, secret.public()));
-        if held.eq(expected) { Ok(me) } else { Err(CommitteeError::WrongSecrets(me)) }
-    }
-}
-
-/// A committee file as it is stored: the terms, and every member's signature on their fingerprint.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(deny_unknown_fields)]
-pub struct CommitteeFile {
-    /// One for each member, in order.
-    pub signatures: Vec<Signature>,
-    /// What they signed.
-    pub terms: Terms,
-}
 
 /// What the members of a committee agree to for one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -196,12 +66,12 @@ impl Terms {
     }
 
     /// Whether a sum over `counted` of `enrolled` meters may be opened; if not, why.
-    pub fn may_open(&self, counted: u64, enrolled: u64) -> Result<(), crate::totals::Refusal> {
+    pub fn may_open(&self, counted: u64, enrolled: u64) -> Result<(), Refusal> {
         if counted < u64::from(self.meters_min) {
-            return Err(crate::totals::Refusal::TooFewMeters);
+            return Err(Refusal::TooFewMeters);
         }
         if u128::from(counted) * 100 < u128::from(enrolled) * u128::from(self.coverage_min_percent) {
-            return Err(crate::totals::Refusal::LowCoverage);
+            return Err(Refusal::LowCoverage);
         }
         Ok(())
     }
@@ -261,7 +131,10 @@ impl Terms {
         )
     }
 
-    fn keys_by_coalition(&self, threshold: Threshold) -> impl Iterator<Item = (OperatorSet, Point)> {
+    pub(super) fn keys_by_coalition(
+        &self,
+        threshold: Threshold,
+    ) -> impl Iterator<Item = (OperatorSet, Point)> {
         threshold.coalitions().zip(self.coalition_keys.iter().copied())
     }
 }
@@ -290,29 +163,4 @@ pub struct Worker {
     pub peer_address: String,
     /// Where meters and readers reach it, as `https://host:port`.
     pub url: String,
-}
-
-/// Why a committee file, or a key file for it, cannot be used.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CommitteeError {
-    /// An unknown version.
-    #[error(transparent)]
-    Format(#[from] wire::DecodeError),
-    /// An unsupported number of members.
-    #[error(transparent)]
-    Size(#[from] ThresholdError),
-    /// The terms break a rule.
-    #[error("{0}")]
-    Rule(&'static str),
-    /// A member has not signed these terms.
-    #[error("operator {0} has not signed these terms; the file is incomplete, or was changed after signing")]
-    Unsigned(Operator),
-    /// The key file is not a member's.
-    #[error("the key file belongs to no member of this committee")]
-    Stranger,
-    /// The key file is a member's, but not from this committee's ceremony.
-    #[error(
-        "operator {0}'s coalition secrets do not match this committee; is the key file from another epoch?"
-    )]
-    WrongSecrets(Operator),
 }
