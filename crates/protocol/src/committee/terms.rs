@@ -78,7 +78,6 @@ impl Terms {
 
     /// Checks every rule but the signatures, as a member does before it signs.
     pub fn check(&self) -> Result<Threshold, CommitteeError> {
-        let require = |holds: bool, rule| if holds { Ok(()) } else { Err(CommitteeError::Rule(rule)) };
         if self.version != VERSION {
             return Err(wire::DecodeError::Version(self.version).into());
         }
@@ -114,7 +113,6 @@ impl Terms {
 
     /// Checks that these terms can be those of the epoch after `previous`.
     pub fn may_follow(&self, previous: &Committee) -> Result<(), CommitteeError> {
-        let require = |holds: bool, rule| if holds { Ok(()) } else { Err(CommitteeError::Rule(rule)) };
         let old = previous.terms();
         require(
             Some(self.epoch) == old.epoch.checked_add(1) && self.previous == previous.fingerprint(),
@@ -137,6 +135,10 @@ impl Terms {
     ) -> impl Iterator<Item = (OperatorSet, Point)> {
         threshold.coalitions().zip(self.coalition_keys.iter().copied())
     }
+}
+
+fn require(holds: bool, rule: &'static str) -> Result<(), CommitteeError> {
+    if holds { Ok(()) } else { Err(CommitteeError::Rule(rule)) }
 }
 
 /// One operator.
