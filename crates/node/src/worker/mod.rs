@@ -1,9 +1,9 @@
 //! A worker: one operator's process for one slice of the meters.
 //!
-//! The `clerk` opens a round for each interval and retires it once its totals are safe. A `driver` feeds each
-//! round its events and runs its jobs, and a `writer` carries out its actions behind the disk. `catch_up`
-//! fetches what was published while this worker was away. The `registrar` follows amendments, and `tenure` says
-//! what they make of this worker.
+//! The `clerk` opens a round for each interval and retires it once its totals are safe. `uploads` finds each
+//! upload its round, and the `reply` signs the answers. A `driver` feeds each round its events and runs its jobs,
+//! and a `writer` carries out its actions behind the disk. `catch_up` fetches what was published while this worker
+//! was away. The `registrar` follows amendments, and `tenure` says what they make of this worker.
 
 mod catch_up;
 mod clerk;
@@ -13,6 +13,7 @@ mod registrar;
 mod reply;
 mod status;
 mod tenure;
+mod uploads;
 mod writer;
 
 pub use registrar::SubmitError;
@@ -26,12 +27,9 @@ use crate::store::{Archive, StoreError};
 use crate::{Cores, Retention, Runtime, Tap};
 use commonware_runtime::Handle;
 use driver::RoundHandle;
-use gridsum_aggregator::{Event, List, Peer, Progress, Source, Tuning};
+use gridsum_aggregator::{Event, Peer, Progress, Tuning};
 use gridsum_protocol::amendment::Amendment;
-use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::keys::PublicKey;
-use gridsum_protocol::report::Report;
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, UnixMs};
 use parking_lot::{Mutex, RwLock};
 use registrar::{Errand, Registrar};
@@ -139,33 +137,6 @@ impl<E: Runtime> Worker<E> {
         Ok((worker, task))
     }
 
-    /// Takes an upload, waiting only for room in the round's queue. The answers follow through the reply.
-    pub async fn upload(&self, source: Source, mut upload: Upload) -> Reply<E> {
-        let interval = upload.interval;
-        let committee = self.committee_at(interval);
-        let (answers, reply) = Reply::new(
-            self.context.clone(),
-            committee.fingerprint(),
-            self.tenure.key.clone(),
-            self.outbox.metrics.clone(),
-            &upload,
-        );
-        let _ = answers.send(self.outbox.tap.upload(&mut upload));
-        let round = self.rounds.read().get(&interval).map(|round| round.uploads.clone());
-        let counted =
-            round.is_none() || (self.archive.is_published(interval) && self.archive.has_list(interval));
-        if counted && let Some(list) = self.archive.list(interval).await {
-            let _ = answers.send(self.answers_from(list, upload).await);
-        } else if let Some(round) = round {
-            round.send(source, upload, answers).await;
-        } else {
-            let notice = Answer::Notice(self.excuse(interval));
-            let _ =
-                answers.send((0..upload.reports.len() as u16).map(|position| (position, notice)).collect());
-        }
-        reply
-    }
-
     /// Checks an amendment and puts it on disk, to be spread and voted for.
     pub async fn submit(&self, amendment: Amendment) -> Result<(), SubmitError> {
         let (reply, outcome) = oneshot::channel();
@@ -207,39 +178,6 @@ impl<E: Runtime> Worker<E> {
             .collect()
     }
 
-    /// Whether this worker can save readings now, or as soon as its epoch begins; if not, why.
-    pub fn readiness(&self) -> Result<(), String> {
-        if let Some(trouble) = self.disk_trouble() {
-            return Err(trouble);
-        }
-        let below = self.standing().settled.min(self.archive.held().borrow().below);
-        let Some((committee, _)) = self.engagement(below) else {
-            return Err(
-                "retired: the committee no longer has this worker, which now only serves its archive".into(),
-            );
-        };
-        let threshold = committee.threshold();
-        let mut contacts = self.contacts(below);
-        contacts.retain(|(peer, ..)| peer.slice == self.slice());
-        if contacts.len() + 1 < threshold.quorum() {
-            return Err(format!(
-                "linked to {} of the {} peers that are needed",
-                contacts.len(),
-                threshold.quorum() - 1
-            ));
-        }
-        // One interval's lag is only the moment between two workers learning of the same totals.
-        if contacts.iter().filter(|(.., contact)| contact.held.below > below + 1).count()
-            >= threshold.witnesses()
-        {
-            return Err(format!("catching up from interval {below}"));
-        }
-        if self.place_in(&self.committee_at(below)).is_some() && self.seat(below).is_none() {
-            return Err(format!("it lacks its keys or its roster for interval {below}; see the log"));
-        }
-        Ok(())
-    }
-
     /// The time by this worker's clock.
     pub fn now(&self) -> UnixMs {
         let now = self.context.current().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as UnixMs;
@@ -275,46 +213,6 @@ impl<E: Runtime> Worker<E> {
             }
             Envelope::Amendment(message) => drop(self.registrar.try_send(Errand::Message(from, message))),
             Envelope::Archive(message) => drop(self.catch_up.try_send((from, message))),
-        }
-    }
-
-    /// The roster of an earlier term is no longer in memory, but the list alone can tell.
-    async fn answers_from(&self, list: Arc<List>, upload: Upload) -> Vec<(u16, Answer)> {
-        let Upload { interval, reports, .. } = upload;
-        let (seat, committee, slice) = (self.seat(interval), self.committee_at(interval), self.slice());
-        let is_quick = seat.is_some();
-        let verdict = move |report: Option<Report>| {
-            let report = report.ok_or(Notice::Malformed)?;
-            let (header, id) = (report.header(), report.id());
-            match &seat {
-                Some(seat) => {
-                    Ok(list.verdict(seat.roll.district_of(seat.screen(interval, header)?), header.meter, &id))
-                }
-                None if header.interval != interval => Err(Notice::WrongInterval),
-                None if header.epoch != committee.terms().epoch => Err(Notice::WrongEpoch),
-                None => match committee.slice_of(header.meter) {
-                    theirs if theirs == slice => Ok(list.search(header.meter, &id)),
-                    theirs => Err(Notice::WrongWorker(theirs)),
-                },
-            }
-        };
-        let answer = move |report| verdict(report).map_or_else(Answer::Notice, Answer::Verdict);
-        let answers = move || (0..=u16::MAX).zip(reports.into_iter().map(answer)).collect();
-        if is_quick { answers() } else { self.cores.run(answers).await }
-    }
-
-    /// Why there is neither a round nor a list for an interval.
-    fn excuse(&self, interval: Interval) -> Notice {
-        if self.tenure.schedule.opening(interval) > self.now() {
-            Notice::Future
-        } else if self.is_pruned(interval) {
-            Notice::Unknown
-        } else if interval < self.standing().horizon()
-            && self.place_in(&self.committee_at(interval)).is_none()
-        {
-            Notice::WrongEpoch
-        } else {
-            Notice::Busy
         }
     }
 

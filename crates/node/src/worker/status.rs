@@ -32,6 +32,39 @@ impl<E: Runtime> Worker<E> {
         }
     }
 
+    /// Whether this worker can save readings now, or as soon as its epoch begins; if not, why.
+    pub fn readiness(&self) -> Result<(), String> {
+        if let Some(trouble) = self.disk_trouble() {
+            return Err(trouble);
+        }
+        let below = self.standing().settled.min(self.archive.held().borrow().below);
+        let Some((committee, _)) = self.engagement(below) else {
+            return Err(
+                "retired: the committee no longer has this worker, which now only serves its archive".into(),
+            );
+        };
+        let threshold = committee.threshold();
+        let mut contacts = self.contacts(below);
+        contacts.retain(|(peer, ..)| peer.slice == self.slice());
+        if contacts.len() + 1 < threshold.quorum() {
+            return Err(format!(
+                "linked to {} of the {} peers that are needed",
+                contacts.len(),
+                threshold.quorum() - 1
+            ));
+        }
+        // One interval's lag is only the moment between two workers learning of the same totals.
+        if contacts.iter().filter(|(.., contact)| contact.held.below > below + 1).count()
+            >= threshold.witnesses()
+        {
+            return Err(format!("catching up from interval {below}"));
+        }
+        if self.place_in(&self.committee_at(below)).is_some() && self.seat(below).is_none() {
+            return Err(format!("it lacks its keys or its roster for interval {below}; see the log"));
+        }
+        Ok(())
+    }
+
     /// Exact counts would let anyone who polls time single reports, and so tie an address to a meter.
     fn describe(&self, interval: Interval, progress: &Progress) -> OpenInterval {
         let meters = self.seat(interval).map_or(0, |seat| seat.roll.meters().len());
