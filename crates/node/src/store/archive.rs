@@ -3,7 +3,7 @@
 //! All of it proves itself, so it is served from memory as soon as it is known and written afterwards.
 
 use super::shelf::Shelf;
-use super::{Extent, Folder, Spool, StoreError};
+use super::{Extent, Folder, Held, Spool, StoreError};
 use crate::{Retention, Runtime};
 use gridsum_aggregator::{ChunkId, Counted, List};
 use gridsum_protocol::Interval;
@@ -12,7 +12,7 @@ use gridsum_protocol::list::Listed;
 use gridsum_protocol::report::Stub;
 use gridsum_protocol::totals::Publication;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use tokio::sync::watch;
 
@@ -38,35 +38,6 @@ pub struct Archive<E: Runtime> {
     recent_lists: tokio::sync::Mutex<Vec<(Interval, Arc<List>)>>,
     spools: tokio::sync::Mutex<BTreeMap<Interval, Weak<Spool<E>>>>,
     unsaved: Mutex<Unsaved>,
-}
-
-/// The intervals whose totals are at hand.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Held {
-    /// Every interval before this one.
-    pub below: Interval,
-    /// And these.
-    pub others: BTreeSet<Interval>,
-}
-
-impl Held {
-    /// Whether an interval's totals are at hand.
-    pub fn contains(&self, interval: Interval) -> bool {
-        interval < self.below || self.others.contains(&interval)
-    }
-
-    /// The newest of them.
-    pub fn latest(&self) -> Option<Interval> {
-        self.others.last().copied().or(self.below.checked_sub(1))
-    }
-
-    fn insert(&mut self, interval: Interval) -> bool {
-        let new = !self.contains(interval) && self.others.insert(interval);
-        while self.others.remove(&self.below) {
-            self.below += 1;
-        }
-        new
-    }
 }
 
 /// What [`Archive::save`] has yet to write.
@@ -128,11 +99,8 @@ impl<E: Runtime> Archive<E> {
             && self.is_published(interval)
             && !self.unsaved.lock().totals.contains_key(&interval)
         {
-            self.held.send_modify(|held| {
-                held.others.extend(interval..held.below);
-                held.others.remove(&interval);
-                held.below = held.below.min(interval);
-            });
+            // The disk has lost them, so they are to be fetched again.
+            self.held.send_modify(|held| held.remove(interval));
         }
         totals
     }

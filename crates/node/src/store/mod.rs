@@ -8,13 +8,15 @@
 //! cost a byte of what is there.
 
 mod archive;
+mod held;
 mod ledger;
 mod register;
 mod shelf;
 mod spool;
 pub(crate) mod votes;
 
-pub use archive::{Archive, Held};
+pub use archive::Archive;
+pub use held::Held;
 pub use ledger::records;
 pub(crate) use ledger::{Ledger, Line};
 pub(crate) use register::Register;
