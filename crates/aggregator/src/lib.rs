@@ -19,7 +19,7 @@
 //!    every batch that they reach.
 //! 5. **Counting** (`round/counting.rs`). The list is every report with five passers in those batches. The
 //!    running sums are corrected to cover exactly the list.
-//! 6. **Opening** (`opening.rs`). Operators exchange their sums over sets of 50 or more, and sign the totals.
+//! 6. **Opening** (`opening/`). Operators exchange their sums over sets of 50 or more, and sign the totals.
 //!
 //! Links may lose any message. Peers tell each other where they stand, and ask again for what they lack
 //! (`round/syncing.rs`). The same exchange brings a restarted operator up to date before it acts.

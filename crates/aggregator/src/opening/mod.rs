@@ -3,16 +3,18 @@
 //! Two liars and one honest partial sum open a total. So [`Opening::begin`] is the only place from which a
 //! share ever leaves an operator, and it runs once, on decided lists, for sets that are large enough.
 
+mod sets;
+
 use crate::message::{Message, Tally};
-use crate::tally::Sum;
 use crate::{Action, Peer, Phase, Seat};
-use gridsum_crypto::{Commitments, Share, check, open, scalar_to_i64};
+use gridsum_crypto::{Share, check};
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::keys::{Endorsement, Signature};
 use gridsum_protocol::sums::{Basis, PartialSums};
-use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
+use gridsum_protocol::totals::{Publication, SignedSummary, Statement, Summary};
 use gridsum_protocol::{Hash, Interval, Operator, OperatorSet, Slice};
 use rand_chacha::ChaCha20Rng;
+use sets::Set;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -39,16 +41,6 @@ struct Sets {
     sets: Vec<Set>,
     basis: Basis,
     mine: PartialSums,
-}
-
-#[derive(Default)]
-struct Set {
-    /// `None` for the pool of refused districts.
-    district: Option<usize>,
-    sum: Sum,
-    shift: i64,
-    counted: u64,
-    enrolled: u64,
 }
 
 impl Opening {
@@ -170,45 +162,6 @@ impl Opening {
         self.sets = Some(Sets { statements, sets, basis, mine });
     }
 
-    /// Adds up the slices of each district. Those too small to open go into one pool, which is opened in
-    /// their place if it is large enough. No published total is then a small set away from any sum of others.
-    fn group(&self) -> Option<(Vec<Statement>, Vec<Set>)> {
-        let terms = self.seat.committee.terms();
-        let (mut statements, mut sets, mut pool) = (Vec::new(), Vec::new(), Set::default());
-        for (index, district) in self.seat.roll.districts().iter().enumerate() {
-            let mut set = Set { district: Some(index), enrolled: district.enrolled, ..Set::default() };
-            let slices = self.tallies.values().map(|tally| &tally.0[index]);
-            for slice in slices.clone() {
-                let sum = Sum {
-                    share: Share::from_bytes(&slice.share)?,
-                    commitments: Commitments::decode(&slice.commitments)?,
-                };
-                set.absorb(&Set {
-                    sum,
-                    shift: slice.shift,
-                    counted: slice.part.count.into(),
-                    ..Set::default()
-                });
-            }
-            let refusal = terms.may_open(set.counted, set.enrolled).err();
-            statements.push(Statement {
-                district: Some(district.name.clone()),
-                outcome: Outcome::Refused { reason: refusal.unwrap_or(Refusal::TooFewMeters) },
-                counted: set.counted,
-                enrolled: set.enrolled,
-                list: slices.map(|slice| slice.part).collect(),
-            });
-            match refusal {
-                None => sets.push(set),
-                Some(_) => pool.absorb(&set),
-            }
-        }
-        if terms.may_open(pool.counted, pool.enrolled).is_ok() {
-            sets.push(pool);
-        }
-        Some((statements, sets))
-    }
-
     fn check(&mut self, sums: PartialSums, rng: &mut ChaCha20Rng, actions: &mut VecDeque<Action>) {
         let Some(Sets { sets, basis, .. }) = self.sets.as_ref().filter(|sets| sets.mine.basis == sums.basis)
         else {
@@ -243,42 +196,6 @@ impl Opening {
         self.endorsements.insert(seat.me.operator, (summary, signature));
         self.totals = Some((summary, statements));
         actions.push_back(Action::Send(self.peers(), Message::Endorsed(summary, signature)));
-    }
-
-    /// Opens every set. An opening that does not match its commitment is never signed.
-    fn statements(&self) -> Option<Vec<Statement>> {
-        let Sets { statements, sets, .. } = self.sets.as_ref()?;
-        let mut statements = statements.clone();
-        let mut system = Set::default();
-        for (index, set) in sets.iter().enumerate() {
-            let shares = self.shares.iter().take(self.seat.threshold().witnesses());
-            let opened =
-                open(&shares.map(|(operator, shares)| (*operator, &shares[index])).collect::<Vec<_>>());
-            if opened.commitment() != set.sum.commitments.constant() {
-                return None;
-            }
-            if let Some(district) = set.district {
-                statements[district].outcome = total(&opened, set.shift)?;
-            }
-            system.absorb(&Set { sum: Sum { share: opened, ..Sum::default() }, ..*set });
-        }
-        let (counted, enrolled) = statements
-            .iter()
-            .fold((0, 0), |(c, e), statement| (c + statement.counted, e + statement.enrolled));
-        let outcome = match sets.is_empty() {
-            true => {
-                Outcome::Refused { reason: self.seat.committee.terms().may_open(counted, enrolled).err()? }
-            }
-            false => total(&system.sum.share, system.shift)?,
-        };
-        statements.push(Statement {
-            district: None,
-            outcome,
-            counted: system.counted,
-            enrolled,
-            list: Vec::new(),
-        });
-        Some(statements)
     }
 
     fn publish(&mut self, actions: &mut VecDeque<Action>) {
@@ -319,18 +236,4 @@ impl Opening {
     fn peers(&self) -> Vec<Peer> {
         self.seat.counterparts().collect()
     }
-}
-
-impl Set {
-    fn absorb(&mut self, other: &Set) {
-        self.sum += &other.sum;
-        self.shift += other.shift;
-        self.counted += other.counted;
-        self.enrolled += other.enrolled;
-    }
-}
-
-fn total(opened: &Share, shift: i64) -> Option<Outcome> {
-    let wh = scalar_to_i64(&opened.value)?.checked_sub(shift)?;
-    Some(Outcome::Published { wh, blinding: opened.blinding.to_bytes() })
 }
