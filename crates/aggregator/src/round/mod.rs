@@ -5,6 +5,7 @@ mod counting;
 mod deciding;
 mod fetching;
 mod intake;
+mod reporting;
 mod syncing;
 mod vouching;
 
@@ -12,15 +13,15 @@ use crate::agenda::Agenda;
 use crate::door::Door;
 use crate::draft::Draft;
 use crate::job::{Outcome, Task};
-use crate::lanes::{Lane, Lanes};
+use crate::lanes::Lanes;
 use crate::message::Message;
 use crate::opening::Opening;
 use crate::table::Table;
 use crate::tally::Sheets;
 use crate::waiters::Waiters;
-use crate::{Action, ChunkId, Counters, Done, Event, Job, Peer, Phase, Progress, Record, Seat, Tuning};
+use crate::{Action, ChunkId, Counters, Done, Event, Job, Peer, Record, Seat, Tuning};
 use gridsum_protocol::lane::{Entry, Scope};
-use gridsum_protocol::{Operator, OperatorSet, Threshold, UnixMs};
+use gridsum_protocol::{Operator, Threshold, UnixMs};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng};
 use std::collections::VecDeque;
@@ -201,37 +202,6 @@ impl Round {
             .or_else(|| self.services.pop_front())?;
         let rng = ChaCha20Rng::from_rng(&mut self.rng);
         Some(Job { seat: self.seat.clone(), interval: self.scope.interval, task, rng })
-    }
-
-    /// Where the round stands, and whom it waits for.
-    pub fn progress(&self) -> Progress {
-        let (phase, done) = self.phase();
-        Progress {
-            phase,
-            waiting_for: self.threshold.operators().filter(|&operator| !done.contains(operator)).collect(),
-            backlog: self.door.len() + self.due,
-            lane_entries: self.lanes.heads().iter().map(|head| head.entries).collect(),
-            counters: self.counters,
-        }
-    }
-
-    /// The current step, and the operators that have done their part in it.
-    fn phase(&self) -> (Phase, OperatorSet) {
-        let others = self.seat.counterparts().map(|peer| peer.operator).collect();
-        let everyone = self.threshold.operators().collect();
-        let mine = self.lanes.lane(self.me);
-        match &self.count {
-            Some(count) if count.is_complete() => {
-                self.opening.as_ref().map_or((Phase::Done, everyone), Opening::phase)
-            }
-            _ if self.vote.decision.is_some() => (Phase::Counting, others),
-            _ if !self.recovered => (Phase::Recovering, self.confirmers()),
-            _ if self.vote.started => (Phase::Deciding, self.alive()),
-            _ if mine.sealed => (Phase::Sealed, self.lanes.those(|lane| lane.sealed)),
-            _ if mine.has_ended() => (Phase::Settling, self.lanes.those(Lane::is_settled)),
-            _ if self.door.is_shut() => (Phase::Judging, others),
-            _ => (Phase::Collecting, everyone),
-        }
     }
 
     /// A wall clock can be set back, which would stall every timer. So timers run on a time that only rises.
