@@ -73,14 +73,12 @@ impl Opening {
             }
             system.absorb(&Set { sum: Sum { share: opened, ..Sum::default() }, ..*set });
         }
-        let (counted, enrolled) = statements
-            .iter()
-            .fold((0, 0), |(c, e), statement| (c + statement.counted, e + statement.enrolled));
-        let outcome = match sets.is_empty() {
-            true => {
-                Outcome::Refused { reason: self.seat.committee.terms().may_open(counted, enrolled).err()? }
-            }
-            false => total(&system.sum.share, system.shift)?,
+        let counted = statements.iter().map(|statement| statement.counted).sum();
+        let enrolled = statements.iter().map(|statement| statement.enrolled).sum();
+        let outcome = if sets.is_empty() {
+            Outcome::Refused { reason: self.seat.committee.terms().may_open(counted, enrolled).err()? }
+        } else {
+            total(&system.sum.share, system.shift)?
         };
         statements.push(Statement {
             district: None,

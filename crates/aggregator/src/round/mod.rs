@@ -21,7 +21,7 @@ use crate::tally::Sheets;
 use crate::waiters::Waiters;
 use crate::{Action, ChunkId, Counters, Done, Event, Job, Peer, Record, Seat, Tuning};
 use gridsum_protocol::lane::{Entry, Scope};
-use gridsum_protocol::{Operator, Threshold, UnixMs};
+use gridsum_protocol::{Interval, Operator, Threshold, UnixMs};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng};
 use std::collections::VecDeque;
@@ -90,7 +90,7 @@ impl Round {
     /// disk now says. The round then does nothing in its own name until it has heard from its peers.
     pub fn new(
         seat: Arc<Seat>,
-        interval: u64,
+        interval: Interval,
         restarted: bool,
         tuning: Tuning,
         rng: &mut impl CryptoRng,
@@ -196,7 +196,7 @@ impl Round {
             .or_else(|| self.next_weighing())
             .or_else(|| self.services.pop_front_if(|_| self.turn == 0))
             // The door comes before judging, since what is on disk can wait. A flood gets every other job.
-            .or_else(|| std::mem::take(&mut self.door_yields).then(|| self.next_judging())?)
+            .or_else(|| if std::mem::take(&mut self.door_yields) { self.next_judging() } else { None })
             .or_else(|| self.next_admission())
             .or_else(|| self.next_judging())
             .or_else(|| self.services.pop_front())?;
@@ -206,7 +206,8 @@ impl Round {
 
     /// A wall clock can be set back, which would stall every timer. So timers run on a time that only rises.
     fn set_clock(&mut self, wall: UnixMs) {
-        self.now += self.wall.replace(wall).map_or(0, |before| wall.saturating_sub(before));
+        let before = self.wall.replace(wall).unwrap_or(wall);
+        self.now += wall.saturating_sub(before);
     }
 
     fn tick(&mut self) {
@@ -226,8 +227,8 @@ impl Round {
 
     fn receive(&mut self, from: Peer, message: Message) {
         if from.operator == self.me {
-            if let (Message::Tally(tally), Some(opening), 1..) = (message, &mut self.opening, from.slice)
-                && from.slice < self.seat.committee.slices()
+            if let (Message::Tally(tally), Some(opening)) = (message, &mut self.opening)
+                && (1..self.seat.committee.slices()).contains(&from.slice)
             {
                 opening.add_tally(from.slice, tally, None);
             }

@@ -197,7 +197,8 @@ impl<E: Runtime> Worker<E> {
         let round = |interval| {
             let round = self.rounds.read().get(&interval).cloned()?;
             let sender = neighbours(&round.seat.committee, round.seat.me).find(|(_, w)| w.link_key == from);
-            sender.map(|(peer, _)| peer).map(|peer| (peer, round))
+            let (peer, _) = sender?;
+            Some((peer, round))
         };
         match envelope {
             Envelope::Round(interval, message) => {
