@@ -3,6 +3,7 @@
 mod attacks;
 mod faults;
 mod sendings;
+mod weather;
 
 pub(crate) use faults::{Cue, Effect, Fault, Loss, Start};
 pub(crate) use sendings::Sending;
