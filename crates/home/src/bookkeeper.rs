@@ -1,8 +1,9 @@
 //! Keeps the ledger on disk, and puts its readings in the outbox.
 
+use crate::error::StationError;
 use crate::ledger::{Entry, Ledger, Loss, Mark};
 use crate::sample::{Event, Timing};
-use crate::station::{Station, StationError};
+use crate::station::Station;
 use gridsum_client::now_ms;
 use gridsum_meter::OutboxError;
 use gridsum_meter::store::{self, StoreError};

@@ -6,6 +6,7 @@
 
 mod bookkeeper;
 mod desks;
+mod error;
 mod ledger;
 pub mod p1;
 mod sample;
@@ -13,6 +14,7 @@ mod source;
 mod station;
 mod table;
 
+pub use error::StationError;
 pub use sample::{Clock, Timing};
 pub use source::{Framing, Source};
-pub use station::{Outcome, Station, StationError};
+pub use station::{Outcome, Station};

@@ -1,8 +1,8 @@
 //! Where samples come from. Reading blocks, so it has a thread of its own.
 
+use crate::error::StationError;
 use crate::p1::Framer;
 use crate::sample::{Arrival, Event, Sampler, Timing};
-use crate::station::StationError;
 use crate::table;
 use gridsum_client::now_ms;
 use serial2::SerialPort;

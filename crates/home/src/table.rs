@@ -1,7 +1,7 @@
 //! Samples from CSV: `time,import_wh,export_wh`, and `serial` if meters may be swapped.
 
+use crate::error::StationError;
 use crate::sample::{Event, Sample};
-use crate::station::StationError;
 use gridsum_protocol::UnixMs;
 use std::io::Read;
 

@@ -1,0 +1,46 @@
+//! What can stop a meter.
+
+use gridsum_client::access::AccessError;
+use gridsum_meter::store::StoreError;
+use gridsum_meter::{IdentityError, OutboxError};
+use gridsum_protocol::Interval;
+use std::path::PathBuf;
+
+/// Why a meter cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum StationError {
+    /// No usable key.
+    #[error(transparent)]
+    Identity(#[from] IdentityError),
+    /// The outbox refused, or failed.
+    #[error(transparent)]
+    Outbox(#[from] OutboxError),
+    /// The certificates are unusable.
+    #[error(transparent)]
+    Access(#[from] AccessError),
+    /// The disk failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// Too early.
+    #[error(
+        "operators take no readings for interval {interval} for another {seconds} s; check the number and the clock"
+    )]
+    Future {
+        /// The interval.
+        interval: Interval,
+        /// How long until it opens.
+        seconds: u64,
+    },
+    /// Another process runs this meter.
+    #[error("another `gridsum meter run` is using {0}")]
+    InUse(PathBuf),
+    /// A recording cannot be read.
+    #[error("cannot read {0}: {1}")]
+    Input(String, std::io::Error),
+    /// The CSV lacks a column.
+    #[error("the first line of the CSV must name the columns time, import_wh and export_wh")]
+    Header,
+    /// Nobody takes readings any more.
+    #[error("the meter was stopped")]
+    Stopped,
+}
