@@ -2,6 +2,7 @@
 
 mod amending;
 mod commands;
+mod files;
 mod lab;
 mod remote;
 mod roster_csv;

@@ -1,15 +1,14 @@
 //! The options of every command that reads from a committee.
 
+use crate::files::{read_ca, read_committee, read_tokens};
 use anyhow::{Context, ensure};
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, Unanswered, WAIT_MAX, Which};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
-use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, Operator};
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -88,35 +87,6 @@ impl Remote {
     pub async fn publication(&self, reader: &mut Reader) -> Result<Publication, Unanswered> {
         wait_for(reader, self.interval.unwrap_or(Which::Latest), Duration::from_secs(self.wait.into())).await
     }
-}
-
-pub fn read_committee(path: &Path) -> anyhow::Result<Committee> {
-    let read = || anyhow::Ok(Committee::from_toml(&std::fs::read_to_string(path)?)?);
-    read().with_context(|| format!("cannot use the committee file {}", path.display()))
-}
-
-pub fn read_ca(path: &Path) -> anyhow::Result<Vec<u8>> {
-    std::fs::read(path).with_context(|| format!("cannot read the CA file {path:?}"))
-}
-
-/// Each operator's token, if there is a file of them. Errors never quote it.
-///
-/// Numbers are those of the given committee. A token goes with the key, so a successor is never shown it.
-pub fn read_tokens(
-    path: Option<&Path>,
-    committee: &Committee,
-) -> anyhow::Result<BTreeMap<PublicKey, String>> {
-    let Some(path) = path else { return Ok(BTreeMap::new()) };
-    let form = "each line must be an operator's number or key, `=`, and its token in quotes";
-    let member = |number| committee.member(Operator(number)).map(|member| member.key);
-    let operator =
-        |name: &str| name.parse().map_or_else(|_| hex::FromHex::from_hex(name).ok().map(PublicKey), member);
-    let read = || -> anyhow::Result<_> {
-        let table: BTreeMap<String, String> =
-            toml::from_str(&std::fs::read_to_string(path)?).ok().context(form)?;
-        table.into_iter().map(|(number, token)| Ok((operator(&number).context(form)?, token))).collect()
-    };
-    read().with_context(|| format!("cannot use the tokens in {path:?}"))
 }
 
 /// Asks for an interval's totals again and again until `patience` has run out. The reader follows the epochs.

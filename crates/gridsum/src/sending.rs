@@ -1,6 +1,6 @@
 //! The options of every command that sends reports to a committee.
 
-use crate::remote;
+use crate::files;
 use gridsum_client::CourierConfig;
 use gridsum_client::access::Access;
 use gridsum_protocol::committee::Committee;
@@ -22,9 +22,9 @@ pub struct Sending {
 
 impl Sending {
     pub fn load(&self) -> anyhow::Result<(Arc<Committee>, CourierConfig)> {
-        let committee = remote::read_committee(&self.committee)?;
-        let access = Access { ca_pem: self.ca.as_deref().map(remote::read_ca).transpose()?, token: None };
-        let tokens = remote::read_tokens(self.tokens.as_deref(), &committee)?;
+        let committee = files::read_committee(&self.committee)?;
+        let access = Access { ca_pem: self.ca.as_deref().map(files::read_ca).transpose()?, token: None };
+        let tokens = files::read_tokens(self.tokens.as_deref(), &committee)?;
         Ok((Arc::new(committee), CourierConfig { access, tokens, ..CourierConfig::default() }))
     }
 }

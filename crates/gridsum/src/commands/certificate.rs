@@ -1,11 +1,10 @@
 //! `gridsum certificate`.
 
+use crate::files::create;
 use anyhow::{Context, ensure};
 use gridsum_server::Issued;
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -36,11 +35,4 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let quoted = |file| std::path::absolute(file).map(|file| toml::Value::from(file.display().to_string()));
     println!("\n[tls]\ncertificate = {}\nkey = {}", quoted(certificate)?, quoted(key)?);
     Ok(ExitCode::SUCCESS)
-}
-
-/// Writes a file that must not exist yet.
-pub fn create(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
-    let file = File::options().write(true).create_new(true).mode(mode).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
-        .with_context(|| format!("cannot create {}", path.display()))
 }

@@ -2,7 +2,7 @@
 
 use super::ceremony::Folder;
 use crate::amending::Amending;
-use crate::remote::read_committee;
+use crate::files::read_committee;
 use gridsum_protocol::Hash;
 use gridsum_protocol::amendment::Change;
 use std::path::PathBuf;

@@ -1,6 +1,6 @@
 //! `gridsum page`.
 
-use crate::remote::read_committee;
+use crate::files::read_committee;
 use anyhow::Context;
 use std::path::PathBuf;
 use std::process::ExitCode;

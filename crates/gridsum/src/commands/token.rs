@@ -1,5 +1,6 @@
 //! `gridsum token`.
 
+use crate::files;
 use gridsum_server::Token;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
@@ -21,7 +22,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let token = Token::generate();
-    super::certificate::create(&args.out, &format!("{}\n", token.reveal()), 0o600)?;
+    files::create(&args.out, &format!("{}\n", token.reveal()), 0o600)?;
     eprintln!(
         "Give {} to the client, add this to the server's settings, and restart it:",
         args.out.display()
