@@ -1,19 +1,10 @@
 //! A run on many machines, played here by processes that share only the scenario.
 
 use crate::played::Played;
-use crate::support::{Turn, expect};
+use crate::support::{Guarded, Turn, expect};
 use gridsum_client::now_ms;
 use gridsum_lab::testbed::Port;
-use std::process::{Child, Stdio};
-
-struct Node(Child);
-
-impl Drop for Node {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
+use std::process::Stdio;
 
 #[test]
 fn machines_that_share_no_disk_make_one_record() {
@@ -46,7 +37,7 @@ fn machines_that_share_no_disk_make_one_record() {
         let mut node = played.gridsum(&format!("node --config node-{index}/node.toml"));
         // A node must also outlive a log that it cannot write.
         let log = std::fs::File::options().write(true).open("/dev/full").map_or(Stdio::null(), Stdio::from);
-        Node(node.stdout(Stdio::null()).stderr(log).spawn().unwrap())
+        Guarded(node.stdout(Stdio::null()).stderr(log).spawn().unwrap())
     };
     let _nodes: Vec<_> = (0..7).map(start).collect();
     std::thread::scope(|scope| {

@@ -141,7 +141,7 @@ fn data_from_a_newer_program_is_refused_and_left_alone() {
     let totals = data.join("store/totals");
     until("totals are on disk", || totals.join(format!("{:016x}", 1)).exists().then_some(()));
     kill_process(site.nodes[0].pid(), Signal::TERM).unwrap();
-    assert!(site.nodes[0].child.take().unwrap().wait().unwrap().success(), "SIGTERM is a clean stop");
+    assert!(site.nodes[0].child.take().unwrap().0.wait().unwrap().success(), "SIGTERM is a clean stop");
 
     let refused = |words: &str| {
         let before = files(&data);

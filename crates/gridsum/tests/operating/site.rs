@@ -1,6 +1,6 @@
 //! A committee of four whose processes, files and settings a test handles one by one.
 
-use crate::support::{Turn, gridsum, town};
+use crate::support::{Guarded, Turn, gridsum, town};
 use gridsum_client::access::Access;
 use gridsum_client::courier::PendingDelivery;
 use gridsum_client::now_ms;
@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rustix::process::Pid;
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
@@ -192,7 +192,7 @@ pub struct Node {
     pub public: Port,
     pub admin: Port,
     peer: Port,
-    pub child: Option<Child>,
+    pub child: Option<Guarded>,
     /// Read through a pipe, since some tests leave the node no disk to log to.
     log: Arc<Mutex<String>>,
 }
@@ -233,18 +233,15 @@ impl Node {
         std::thread::spawn(move || {
             lines.map_while(Result::ok).for_each(|line| *log.lock() += &(line + "\n"))
         });
-        self.child = Some(child);
+        self.child = Some(Guarded(child));
     }
 
     pub fn pid(&self) -> Pid {
-        Pid::from_child(self.child.as_ref().unwrap())
+        Pid::from_child(&self.child.as_ref().unwrap().0)
     }
 
     pub fn kill(&mut self) {
-        if let Some(mut child) = self.child.take() {
-            let _ = child.kill();
-            let _ = child.wait();
-        }
+        self.child = None;
     }
 
     pub fn log(&self) -> String {

@@ -1,13 +1,13 @@
 //! What an operator sees: `gridsum status`, the log, and the metrics through a real Prometheus.
 
 use crate::site::{Site, until};
-use crate::support::{expect, gridsum};
+use crate::support::{Guarded, expect, gridsum};
 use gridsum_client::access::Access;
 use gridsum_lab::testbed::Port;
 use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 #[test]
 fn status_names_the_operators_that_a_late_total_waits_for() {
@@ -63,7 +63,7 @@ fn a_real_prometheus_scrapes_a_node_and_has_data_for_every_panel_and_alert() {
     let mut command = Command::new("prometheus");
     command.current_dir(&folder).args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"]);
     command.arg(format!("--web.listen-address={}", port.address())).stderr(Stdio::null());
-    let _prometheus = Killed(command.spawn().unwrap());
+    let _prometheus = Guarded(command.spawn().unwrap());
     let burst = site.burst();
     site.assert_served(0, &burst);
 
@@ -116,13 +116,4 @@ fn has_prometheus() -> bool {
 
 fn deploy(file: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy").join(file)
-}
-
-struct Killed(Child);
-
-impl Drop for Killed {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
 }

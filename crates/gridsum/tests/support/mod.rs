@@ -16,7 +16,7 @@ use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, OperatorSet, Threshold};
 use parking_lot::{Condvar, Mutex};
 use std::path::PathBuf;
-use std::process::{Command, Output};
+use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -46,6 +46,16 @@ pub fn shared_data(name: &str) -> Option<PathBuf> {
         eprintln!("skipped: there is no {}", path.display());
     }
     path.exists().then_some(path)
+}
+
+/// A process that is killed when this is dropped.
+pub struct Guarded(pub Child);
+
+impl Drop for Guarded {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
 }
 
 /// Permission to run a committee. A small machine runs few at once, so that they do not starve each other.
