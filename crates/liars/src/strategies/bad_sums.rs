@@ -30,6 +30,12 @@ impl Attack for BadSums {
                 // Colluders agree on the false root, as if to gather a quorum for it.
                 let summary = Summary { root: plot.phantom(0, to.0.into()).id, ..*summary };
                 let endorsed = Message::Endorsed(summary, plot.key().sign(&summary.digest()));
+                if plot.rank(to) == 1 {
+                    // A peer that has published convicts on a false root at once, and never waits for a second.
+                    // So one peer hears the true root first, and sees two however late they come.
+                    plot.transmit(to, envelope);
+                    return Fate::Swap(Envelope::Round(*interval, endorsed));
+                }
                 plot.lie(to, &Envelope::Round(*interval, endorsed));
                 if audience == 1 { Fate::Pass } else { Fate::Drop }
             }
