@@ -78,17 +78,29 @@ impl Round {
         self.peers[from.index()].fetcher.finish(self.now, request, &mut self.table);
     }
 
-    pub(super) fn serve_fetch(&mut self, to: Operator, request: u32, entries: &[Entry]) {
-        if entries.len() <= FETCH_REPORTS_MAX && self.peers[to.index()].serving < REQUESTS_MAX {
-            self.peers[to.index()].serving += 1;
-            let reports = self.locate(entries.iter().filter_map(|entry| self.table.find(entry)));
-            self.services.push_back(Task::Serve { to, request, reports });
+    /// A peer gets one job at a time. Each report that it names may mean reading a whole chunk, so with more, two
+    /// liars would hold most of the node's jobs.
+    pub(super) fn serve_fetch(&mut self, to: Operator, request: u32, entries: Vec<Entry>) {
+        let requests = &mut self.peers[to.index()].requests;
+        if entries.len() <= FETCH_REPORTS_MAX && requests.len() < REQUESTS_MAX {
+            requests.push_back((request, entries));
+            if requests.len() == 1 {
+                self.serve_next(to);
+            }
         }
     }
 
     pub(super) fn send_reports(&mut self, to: Operator, request: u32, reports: Vec<Bytes>) {
-        self.peers[to.index()].serving -= 1;
         self.send(to, Message::Reports { request, reports });
+        self.peers[to.index()].requests.pop_front();
+        self.serve_next(to);
+    }
+
+    fn serve_next(&mut self, to: Operator) {
+        if let Some(&(request, ref entries)) = self.peers[to.index()].requests.front() {
+            let reports = self.locate(entries.iter().filter_map(|entry| self.table.find(entry)));
+            self.services.push_back(Task::Serve { to, request, reports });
+        }
     }
 
     /// Forgets a report that the disk did not give back, and asks for it again.

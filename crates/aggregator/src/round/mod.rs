@@ -244,7 +244,7 @@ impl Round {
             (Message::Pull { author, after }, _) => self.serve_pull(from, author, after),
             (Message::Trace { head, after }, _) => self.serve_trace(from, head, after),
             (Message::Fork(links), _) => self.receive_fork(links),
-            (Message::Fetch { request, entries }, _) => self.serve_fetch(from, request, &entries),
+            (Message::Fetch { request, entries }, _) => self.serve_fetch(from, request, entries),
             (Message::Reports { request, reports }, _) => self.receive_reports(from, request, reports),
             (Message::Proposal(proposal), _) => self.receive_proposal(from, proposal),
             (Message::WantProposal(digest), _) => self.serve_proposal(from, &digest),

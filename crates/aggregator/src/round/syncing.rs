@@ -6,8 +6,9 @@ use crate::message::{Message, RUN_BATCHES_MAX, Status};
 use crate::opening::Opening;
 use crate::{Action, Record};
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::lane::{Batch, Head, Link, Proposal};
+use gridsum_protocol::lane::{Batch, Entry, Head, Link, Proposal};
 use gridsum_protocol::{Operator, OperatorSet, UnixMs};
+use std::collections::VecDeque;
 
 /// How far a lane is followed beyond what peers have reported: each is seconds of an honest lane's growth.
 const LEAD_BATCHES_MAX: u32 = 128;
@@ -17,8 +18,8 @@ const LEAD_ENTRIES_MAX: u32 = 1 << 18;
 #[derive(Default)]
 pub(super) struct Counterpart {
     pub fetcher: Fetcher,
-    /// Its requests for reports that are being worked on.
-    pub serving: usize,
+    /// Its requests for reports. The first is being worked on.
+    pub requests: VecDeque<(u32, Vec<Entry>)>,
     /// The last proposal that it sent, in case the engine asks about it.
     pub proposal: Option<(gridsum_protocol::Hash, Proposal)>,
     /// The first status that it sent to this run: what a restarted worker has to catch up with.

@@ -52,6 +52,20 @@ fn requests_for_reports_cannot_take_every_core() {
 }
 
 #[test]
+fn a_peers_requests_for_reports_are_all_served_but_one_at_a_time() {
+    let mut bench = bench(50);
+    let (liar, round) = (bench.node(LIAR).seat.me, bench.nodes[0].round.as_mut().expect("it is up"));
+    for request in 0..4 {
+        round.handle(0, Event::Message(liar, Message::Fetch { request, entries: Vec::new() }));
+    }
+    for _ in 0..4 {
+        let job = round.poll_job(0).expect("a request is waiting");
+        assert!(round.poll_job(0).is_none());
+        round.handle(0, Event::Done(job.run(&Default::default())));
+    }
+}
+
+#[test]
 fn a_peer_that_serves_a_forgery_is_asked_no_more() {
     let mut bench = bench(50);
     let mut forgery = bench.report(0, 1).bytes().to_vec();
