@@ -1,0 +1,66 @@
+# Attacking the promises from outside
+
+**Problem.** The node, the liars and their tests were written together, and could share blind spots. So someone who had
+written none of them listed the promises from the documents, wrote new scenarios, and read the node's code only to explain a result.
+The results are in [Promises](../docs/promises.md).
+
+**Result.** No promise was broken, in 102 runs with 50,000 meters and 8 with two million. One attack slowed the large committee
+badly, one scenario was wrong, and two older tests were looser than they should be.
+
+## Choices
+
+**A town of its own,** and not that of `gridsum scenario`, whose blind spots the lab's tests already share. It adds districts of exactly 49
+and 50, readings at both ends of each class, meters 0 and 2^64 - 1, forgeries that arrive just before the real report, and
+meters that die after reaching exactly three honest nodes, or only the two liars.
+
+**One town for all scenarios, and three strikes in a run.** Proofs take milliseconds each, so they are made once. A node that is
+struck again has to recover from a recovery. The 31 runs with one worker took 8.6 minutes, three at a time on a busy machine.
+All 65, eight at a time on 32 idle cores, should take about ten with the proofs; that has not been timed.
+
+**A second judge of 70 lines,** for sums and lists only. It never disagreed with `gridsum check`. It did object to each of four
+records that were spoilt by hand: an entry dropped, an entry doubled, a total changed, and a listed reading called late.
+
+## Two liars can slow a large committee
+
+With 50,000 meters `probe` delayed totals by 2 s, like other strategies. With two million, the median wait for a fifth ack rose from
+0.3 s to 23 s, and totals came 11.0 s after the cutoff. That is well inside the deadline. But the door stays open for at most 20 s, so
+with a burst just before the cutoff a backlog like this might turn on-time readings into late ones. That was not tried.
+
+The explanation comes from the code, and not from a profile. A request names up to 512 reports. Chosen at random among two million,
+nearly each lies in a different chunk of 32, so one request reads about 11 MB. A peer could have four such jobs running, and a node
+with 8 cores has 13 in all. Two liars thus held 8 of them.
+
+Since 9303ae3 a peer's requests wait in line, and take one job at a time. Charging more for each request was the other
+option; it was not built, since it would also slow a peer that is catching up, whose reports lie together.
+**The gain has not been measured at two million.** Six scenarios that lean on fetching still pass at 50,000.
+
+## The one failure
+
+`lie-in-bouts` failed the campaign's own rule that every lie must reach an honest node. Its third bout began 0.4 s after the cutoff,
+in an interval in which `equivocate` forks only batches of passes, and by then there were none: 229 lies sent, none heard, and no fork
+seen. Every promise held, but that bout tested nothing. The rule stays. The bout now begins 2.4 s earlier and ends when it did.
+
+## A plan that slipped
+
+The run with a replaced machine was meant to cut two more nodes before the cutoff, so that no total could come without the
+newcomer. The cuts waited for the replacement and came 25 s after the total. The record was judged again with only the fault that
+really struck in time, which owes more, and passed. So a total that *depends* on an empty node has been shown only with 50,000
+meters (`wiped-then-needed`). The new machine did take a full part in the four runs that followed.
+
+## Three tests that had been changed after a first run
+
+- **A full disk** (`crates/gridsum/tests/operating/disk.rs`). The new form is stricter than the old, which looked at three reports and
+  passed if they timed out: it counts every ack of every live node. But it could compare the counts before the reports had arrived,
+  and never showed that they move. It now waits for the cutoff, and checks that they rise once there is room.
+- **The door's forger** (`crates/aggregator/src/door.rs`). The limit went from 64 forgeries to 2,048 with the design, but the test went to
+  100,000, and took its other bound from the constants under test. It now pins both ends with written numbers, and checks that a
+  gateway which carries the victim's report is no suspect.
+- **Tampered reports** (`tests/python/test_live.py`). Sorting is right, and loses nothing. It makes all seven operators damage the same
+  report, which is the case that must fail, and the test still demands exactly one finding, and a pass with only two liars.
+
+## Wrong guesses
+
+- We expected a committee that loses one worker at each of six operators to go on, since no slice had lost more than two. Readings are
+  counted, but totals wait for the workers to return (4.7 s here), because an operator signs only with all of them. The checker's rules say so.
+- We expected the power cuts to find something. With all seven cut twice under 53,000 readings a second, they only cost time: the
+  slowest ack took 18 s.
