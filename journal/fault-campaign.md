@@ -4,7 +4,7 @@
 written none of them listed the promises from the documents, wrote new scenarios, and read the node's code only to explain a result.
 The results are in [Promises](../docs/promises.md).
 
-**Result.** No promise was broken, in 102 runs with 50,000 meters and 8 with two million. One attack slowed the large committee
+**Result.** No promise was broken, in 103 runs with 50,000 meters and 8 with two million. One attack slowed the large committee
 badly, one scenario was wrong, and two older tests were looser than they should be.
 
 ## Choices
