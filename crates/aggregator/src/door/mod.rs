@@ -4,22 +4,21 @@
 //! queue in flows that take turns, and a party that pours in forgeries has only samples of its queue checked. That
 //! party may be an honest gateway, so it is not refused for what it sent before, only for what a sample shows.
 
+mod line;
+
 use crate::waiters::Sender;
 use crate::{Source, Tuning};
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
-use std::collections::{BTreeMap, VecDeque};
+use line::Line;
+use std::collections::BTreeMap;
 
 /// Enough to make a batch check cheap, and about as much work as one job of judging.
 const JOB_REPORTS: usize = 2048;
-/// How many one flow gives to a job before the next has its turn.
-const TURN_REPORTS: usize = 256;
 /// With this many waiting, the node stops reading uploads. Senders are slowed and not refused, since a meter
 /// that dies after sending cannot try again.
 const CROWD_REPORTS: usize = 32_768;
-/// Only a suspect, or a caller that ignores the crowd, gets this far, and is told to try again.
-const LINE_REPORTS_MAX: usize = 4 * CROWD_REPORTS;
 /// Finding forgeries costs several times as much as checking good reports, so suspects get small jobs.
 const SUSPECT_JOB_REPORTS: usize = 128;
 /// A suspect's queue that is longer than this is turned away if a sample of it has nothing new.
@@ -219,88 +218,6 @@ struct Stretch {
     ends_ms: u64,
     fresh: usize,
     queued: bool,
-}
-
-/// Flows that take turns.
-#[derive(Default)]
-struct Line {
-    queues: BTreeMap<Flow, VecDeque<Arrival>>,
-    turns: VecDeque<Flow>,
-    len: usize,
-    /// When it was last empty.
-    since: UnixMs,
-}
-
-impl Line {
-    fn queued(&self, flow: Flow) -> usize {
-        self.queues.get(&flow).map_or(0, VecDeque::len)
-    }
-
-    fn push(&mut self, now: UnixMs, arrival: Arrival) -> bool {
-        // When the line is half full, only short queues may grow, so a few senders cannot fill it.
-        let has_room = self.len < LINE_REPORTS_MAX / 2
-            || (self.len < LINE_REPORTS_MAX && self.queued(arrival.flow) < LINE_REPORTS_MAX / 8);
-        if has_room {
-            self.append(now, arrival);
-        }
-        has_room
-    }
-
-    /// For arrivals that have had room at the door already.
-    fn append(&mut self, now: UnixMs, arrival: Arrival) {
-        if self.len == 0 {
-            self.since = now;
-        }
-        let queue = self.queues.entry(arrival.flow).or_default();
-        if queue.is_empty() {
-            self.turns.push_back(arrival.flow);
-        }
-        queue.push_back(arrival);
-        self.len += 1;
-    }
-
-    /// Takes a small job from all along the next flow's queue, so that readings cannot hide behind forgeries.
-    fn sample(&mut self) -> Option<(Flow, Vec<Arrival>)> {
-        let flow = self.turns.pop_front()?;
-        let mut queue = self.queues.remove(&flow)?;
-        let (len, count) = (queue.len(), queue.len().min(SUSPECT_JOB_REPORTS));
-        let arrivals = (0..count).rev().filter_map(|n| queue.swap_remove_back(n * len / count)).collect();
-        self.len -= count;
-        if !queue.is_empty() {
-            self.queues.insert(flow, queue);
-            self.turns.push_back(flow);
-        }
-        Some((flow, arrivals))
-    }
-
-    fn take(&mut self, wanted: usize) -> Vec<Arrival> {
-        let mut arrivals = Vec::with_capacity(wanted.min(self.len));
-        while arrivals.len() < wanted
-            && let Some(flow) = self.turns.pop_front()
-            && let Some(queue) = self.queues.get_mut(&flow)
-        {
-            let count = queue.len().min(TURN_REPORTS).min(wanted - arrivals.len());
-            arrivals.extend(queue.drain(..count));
-            if queue.is_empty() {
-                self.queues.remove(&flow);
-            } else {
-                self.turns.push_back(flow);
-            }
-        }
-        self.len -= arrivals.len();
-        arrivals
-    }
-
-    fn remove(&mut self, account: Account) -> Vec<Arrival> {
-        let flows = Flow { account, queue: 0 }..=Flow { account, queue: u64::MAX };
-        let arrivals: Vec<_> =
-            self.queues.extract_if(flows, |_, _| true).flat_map(|(_, queue)| queue).collect();
-        if !arrivals.is_empty() {
-            self.turns.retain(|flow| flow.account != account);
-            self.len -= arrivals.len();
-        }
-        arrivals
-    }
 }
 
 #[cfg(test)]
