@@ -178,13 +178,8 @@ impl Station {
 
     fn backlog(&self) -> Result<BTreeSet<Interval>, StationError> {
         let oldest = self.schedule.last_closed(now_ms().saturating_sub(RESEND_AGE_MAX_MS));
-        Ok(self
-            .desks
-            .at(self.last_closed().unwrap_or(0))?
-            .outbox
-            .waiting(oldest.unwrap_or(0)..)?
-            .into_iter()
-            .collect())
+        let desk = self.desks.at(self.last_closed().unwrap_or(0))?;
+        Ok(desk.outbox.waiting(oldest.unwrap_or(0)..)?.into_iter().collect())
     }
 
     fn is_urgent(&self, interval: Interval) -> bool {

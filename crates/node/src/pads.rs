@@ -102,7 +102,10 @@ impl Cache {
     fn read_block(&self, file: &mut impl io::Read, index: u32) -> Option<Vec<Vec<Pad>>> {
         let (checksum, bytes): (Hash, Vec<u8>) = borsh::BorshDeserialize::deserialize_reader(file).ok()?;
         let bytes = Zeroizing::new(bytes);
-        (checksum == self.checksum(index, &bytes)).then(|| wire::decode_versioned(&bytes).ok())?
+        if checksum != self.checksum(index, &bytes) {
+            return None;
+        }
+        wire::decode_versioned(&bytes).ok()
     }
 
     fn checksum(&self, index: u32, block: &[u8]) -> Hash {

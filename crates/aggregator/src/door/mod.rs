@@ -103,8 +103,10 @@ impl Door {
         let (arrivals, suspects) = if may_sample && let Some((flow, arrivals)) = self.suspect.sample() {
             self.sample = Some(Sample { flow, rest: self.suspect.queued(flow) });
             (arrivals, true)
+        } else if ready {
+            (self.trusted.take(JOB_REPORTS), false)
         } else {
-            (ready.then(|| self.trusted.take(JOB_REPORTS))?, false)
+            return None;
         };
         self.checking += arrivals.len();
         Some((arrivals, suspects))
@@ -119,10 +121,9 @@ impl Door {
     pub fn end_sample(&mut self, now: UnixMs, barren: bool) -> Vec<Arrival> {
         let Some(Sample { flow, rest }) = self.sample.take() else { return Vec::new() };
         if !self.is_suspect(flow) {
-            self.suspect
-                .remove(flow.account)
-                .into_iter()
-                .for_each(|arrival| self.trusted.append(now, arrival));
+            for arrival in self.suspect.remove(flow.account) {
+                self.trusted.append(now, arrival);
+            }
         } else if barren {
             self.next_sample = now + BARREN_PAUSE_MS;
             if rest > SUSPECT_REPORTS_CHECKED {

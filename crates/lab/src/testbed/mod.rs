@@ -158,10 +158,8 @@ impl Testbed {
             sites.insert(worker, site);
         }
         let committee = provisions.committee(script, zero, |operator, slice| {
-            (
-                sites[&(operator, slice)].peer.address().to_string(),
-                format!("http://{}", public[&(operator, slice)]),
-            )
+            let worker = (operator, slice);
+            (sites[&worker].peer.address().to_string(), format!("http://{}", public[&worker]))
         })?;
 
         fs::create_dir_all(&setting.logs)?;

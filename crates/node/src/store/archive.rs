@@ -123,11 +123,9 @@ impl<E: Runtime> Archive<E> {
             return Some(list.clone());
         }
         let mut list = List::default();
-        self.lists
-            .get::<Vec<Vec<Listed>>>(interval)
-            .await?
-            .into_iter()
-            .for_each(|entries| list.push(entries));
+        for entries in self.lists.get::<Vec<Vec<Listed>>>(interval).await? {
+            list.push(entries);
+        }
         Some(remember(&mut recent, interval, Arc::new(list)))
     }
 

@@ -65,8 +65,8 @@ impl<E: Runtime> Clerk<E> {
         self.open.retain(|&interval, open| {
             let Some(ended) = (&mut open.task).now_or_never() else { return true };
             let error = ended.unwrap_or_else(|error| Err(error.into())).err();
-            self.worker
-                .complain(Some(interval), &error.unwrap_or_else(|| anyhow::anyhow!("the round stopped")));
+            let error = error.unwrap_or_else(|| anyhow::anyhow!("the round stopped"));
+            self.worker.complain(Some(interval), &error);
             self.worker.rounds.write().remove(&interval);
             self.unfinished.insert(interval, self.worker.now() + REOPEN_MS);
             false

@@ -60,19 +60,8 @@ impl<E: Runtime> Reply<E> {
         };
         let groups = upload.reports.chunks(GROUP_REPORTS).map(pending).collect();
         let (sender, answers) = mpsc::unbounded_channel();
-        (
-            sender,
-            Self {
-                began: context.current(),
-                context,
-                committee,
-                key,
-                metrics,
-                answers,
-                groups,
-                flush_at: None,
-            },
-        )
+        let began = context.current();
+        (sender, Self { context, committee, key, metrics, answers, groups, began, flush_at: None })
     }
 
     /// The next frames, or `None` once every report has had one.
@@ -82,16 +71,22 @@ impl<E: Runtime> Reply<E> {
             let answers = tokio::select! {
                 biased;
                 answers = self.answers.recv() => answers,
-                () = self.context.sleep_until(self.flush_at.unwrap_or(deadline)) => (self.context.current() < deadline).then(Vec::new),
+                () = self.context.sleep_until(self.flush_at.unwrap_or(deadline)) => {
+                    (self.context.current() < deadline).then(Vec::new)
+                }
             };
             match answers {
                 Some(answers) => {
-                    answers.into_iter().for_each(|(position, answer)| self.note(position, answer))
+                    for (position, answer) in answers {
+                        self.note(position, answer);
+                    }
                 }
-                None => self
-                    .groups
-                    .iter_mut()
-                    .for_each(|group| group.note(u32::MAX, Answer::Notice(Notice::Pending))),
+                // The hold is over, or no more answers can come.
+                None => {
+                    for group in &mut self.groups {
+                        group.note(u32::MAX, Answer::Notice(Notice::Pending));
+                    }
+                }
             }
             let frames = self.flush();
             if !frames.is_empty() {
