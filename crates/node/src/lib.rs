@@ -5,7 +5,7 @@
 //! - [`store`] is the disk, [`net`] the links to peers, and `engine` the BFT agreement.
 //! - `http` is the door for meters and the window for readers, and serves the `metrics`.
 //! - `usher` gives the worker its keys, roster and [`pads`] for each term, and erases them afterwards.
-//! - [`serve`] puts them together from a [`Config`].
+//! - [`serve()`] puts them together from a [`Config`].
 
 mod config;
 mod cores;
