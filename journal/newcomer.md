@@ -1,0 +1,45 @@
+# A newcomer's first hour
+
+**The question.** Can someone with a fresh clone and only the README run the demo and the tests, send a reading, and
+verify a total? Each part had been tested by its author, but nobody had run `scripts/test` or `.ci/run` whole.
+
+## What went wrong
+
+| stumble | fix |
+|---|---|
+| There was no short way to a first reading. The demo had no meter to spare, and a ceremony is some 30 commands. | The demo leaves one enrolled meter to its visitor, and adds that reading to the true sums. |
+| The demo said to run `gridsum totals`, but after `cargo run` no `gridsum` is on the path. | It writes a file to `source`, which also names the committee file and the meter's folder. |
+| The process tests did not compile after a signature changed, and clippy refused one test. | Fixed. Both were the kind that checking one's own crate misses. |
+| `scripts/test` took curl and Python's venv module for granted. | It installs them. |
+| An experiment's lock file was stale, and some Python tests were never linted. | Both are up to date. |
+| One fault test failed on two busy cores. | See below. |
+
+A visitor could instead make a key and have it enrolled, which is closer to real life. That was not built: a new roster
+takes effect only after 12 intervals' notice, and needs the utility's key.
+
+## The test that raced
+
+`each_offence_leaves_evidence_...` wants every kind of proof against both liars. It failed with "no longer keeps the
+reports of interval 0", which was only how its waiting ended. Eight more runs passed. With four copies on each pair of
+cores, 2 of 12 were stuck, and their logs showed what was missing: `two_roots`.
+
+The liar sent its false root and then the true one. A node that has already published convicts on the false root at
+once, and keeps one proof against an operator for each interval. So a *slow* liar was always caught, but under another
+name. The nodes were right and the attack depended on speed. Now one peer hears the true root first, and another still
+hears it second. The test is unchanged, and passed 36 of 36 under the same crowding.
+
+## Measured
+
+All on a shared machine with 32 cores, at a load of 30 to 130, so a quiet one should do better.
+
+| what | result |
+|---|---|
+| The first release build | 25.5 core-minutes |
+| The demo on 2 cores: from its start to the first totals | 9 s |
+| Ctrl-C | no process and no file left |
+| `scripts/test`, already built, on 2 cores, without the optional data (df80abc) | passes in 10 min 12 s |
+| `.ci/run`, with dependencies already built, on all cores (e9487b7) | passes in 6 min 19 s |
+
+The set-up was tried in an overlay of Debian 12 from which Chromium, Prometheus, curl, the venv module and apt's lists
+had been removed. It fetched them all, and the Python and browser tests passed there. That is not a minimal system, and
+it was done as root, so the path through `sudo` is untried. `.ci/run` skips `cargo deny` where that is not installed.
