@@ -108,8 +108,9 @@ pub struct Decision {
 pub struct Counted {
     /// The list.
     pub list: Arc<List>,
-    /// For each chunk in turn, a bit for each of its reports that is listed.
-    pub listed: Vec<u32>,
+    /// For each chunk in turn, a bit for each of its reports that is listed. `None` if the disk lost one of them
+    /// after it was summed: an auditor must get all or nothing.
+    pub listed: Option<Vec<u32>>,
 }
 
 /// One worker of one operator.

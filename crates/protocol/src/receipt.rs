@@ -115,10 +115,12 @@ impl Votes {
     /// Whether there is an outcome, and nothing to gain from waiting for more verdicts.
     ///
     /// Liars answer first, so the first `f + 1` rejections may not tell the reason. A sender waits until
-    /// that many give the same one, or until it has heard from as many as it can count on.
+    /// that many give the same one, or until it has heard from as many as it can count on. Those include any that
+    /// acked: an honest operator whose seal was not chosen may have, and has nothing more to say.
     pub fn is_conclusive(&self, threshold: Threshold) -> bool {
+        let heard = OperatorSet(self.rejecters().0 | self.of(Verdict::Saved).0);
         self.outcome(threshold).is_some_and(|outcome| {
-            self.of(outcome).len() >= threshold.witnesses() || self.rejecters().len() >= threshold.quorum()
+            self.of(outcome).len() >= threshold.witnesses() || heard.len() >= threshold.quorum()
         })
     }
 

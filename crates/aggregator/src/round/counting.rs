@@ -56,15 +56,20 @@ impl Round {
             }
             Some(count) if count.is_complete() && !count.filed => {
                 count.filed = true;
-                let mut listed = vec![0; self.next_chunk as usize];
-                let keys = self.table.keys().filter(|&key| self.table.marks(key).listed);
-                for place in keys.filter_map(|key| self.table[key].place) {
-                    listed[place.chunk() as usize] |= 1 << place.position();
-                }
-                self.actions.push_back(Action::Counted(Counted { list: count.list.clone(), listed }));
+                let list = count.list.clone();
+                self.actions.push_back(Action::Counted(Counted { list, listed: self.listed_places() }));
             }
             _ => {}
         }
+    }
+
+    fn listed_places(&self) -> Option<Vec<u32>> {
+        let mut listed = vec![0; self.next_chunk as usize];
+        for key in self.table.keys().filter(|&key| self.table.marks(key).listed) {
+            let place = self.table[key].place?;
+            listed[place.chunk() as usize] |= 1 << place.position();
+        }
+        Some(listed)
     }
 
     pub(super) fn advance_count(&mut self) {

@@ -183,9 +183,11 @@ impl<E: Runtime> Archive<E> {
 
     /// Takes a list that this worker counted itself, and so has the reports for.
     pub(crate) fn add_counted(&self, interval: Interval, counted: Counted, spool: &Spool<E>) {
-        let chunks =
-            counted.listed.into_iter().zip(0..).filter(|(members, _): &(u32, ChunkId)| *members != 0);
-        if let Some(listed) = chunks.map(|(members, chunk)| Some((spool.extent(chunk)?, members))).collect() {
+        let locate = |listed: Vec<u32>| {
+            let chunks = listed.into_iter().zip(0..).filter(|(members, _): &(u32, ChunkId)| *members != 0);
+            chunks.map(|(members, chunk)| Some((spool.extent(chunk)?, members))).collect()
+        };
+        if let Some(listed) = counted.listed.and_then(locate) {
             self.unsaved.lock().listed.insert(interval, Arc::new(listed));
         }
         self.add_list(interval, counted.list);
