@@ -6,7 +6,7 @@ need several coincidences at once. We wanted 100,000 runs of the production code
 ## Choices
 
 **Whole workers, not just the state machine.** Driving `Round` alone would have been simpler and faster. It was not
-built, because it leaves out the engine, the journals, catch-up and pruning. Three of the four bugs below were there.
+built, because it leaves out the engine, the journals, catch-up and pruning. Three of the first four bugs below were there.
 
 **Our own disk and network under Commonware's deterministic runtime.** That runtime has one disk for all its tasks and
 crashes them all together, and we need one node to lose power while its peers run. So each process gets a wrapper
@@ -48,6 +48,14 @@ Each is fixed, and is planted again in `tests/weakenings.toml` with a seed that 
 4. **Pruning could take a live ledger.** It spared open rounds, but not one that was waiting to be opened again, here
    for its roster after a restart. That round then began with an empty ledger and forked an honest lane. Found by chance,
    in 1 of 1,000 seeds, with reports kept for one interval. Now pruning spares every round that is or will be open.
+
+The first 65,000 seeds of the long run, at `6574ae2`, failed four times, for two more reasons. Some 20,000 seeds before it had shown neither.
+
+5. **A meter could wait for ever.** To stop liars choosing the reason for a rejection, a meter waited until enough operators gave the same
+   reason, or until a quorum had rejected. But an honest operator whose seal is not chosen may have acked, and has no more to say. With the
+   liars silent and the honest reasons mixed, neither came. 3 seeds. Now a quorum of answers of any kind is enough.
+6. **An auditor could be served too few reports.** A listed report that the disk lost after it was summed was left out, and the rest served
+   as if they were all. The audit would have noticed, but an honest node would have looked like a liar. 1 seed. Now it says that it lacks them.
 
 ## Wrong guesses
 

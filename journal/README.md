@@ -1,0 +1,40 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, the choice, and what went wrong on the way.
+[Where things stand](where-things-stand.md) is the place to start.
+
+## The protocol
+
+- [Dealing](dealing.md): one pseudorandom report, or seven encrypted shares.
+- [Lanes, ids and acks](lanes.md): four changes to the design that we started from.
+- [Agreement](agreement.md): one Simplex instance for each interval.
+- [Workers](workers.md): a committee for each slice, and one opening.
+- [The ceremony](ceremony.md): making 21 keys among seven operators who trust nobody.
+- [Amendments](amendments.md): changing the roster and the committee without stopping.
+
+## Speed
+
+- [The baseline](baseline.md), and what was gained on it.
+- [Checking reports](verifier.md): our own arithmetic and verifier.
+- [Who checks each proof](who-checks-proofs.md).
+- [Proofs on shares](proofs-on-shares.md): Prio3, tried and not taken.
+- [The round's thread](the-round-thread.md), and the work after the decision.
+- [Overload](overload.md): slow the senders, and refuse nobody.
+- [Sending](sending.md) two million reports to seven operators.
+
+## Running and using it
+
+- [The door](the-door.md): keeping strangers from using up a node.
+- [Disks](disks.md): three things look like a damaged file.
+- [Seeing it](seeing-it.md): saying why a total is late.
+- [The reading API](reading-api.md), [auditing](auditing.md) and [the control room](control-room.md).
+- [Real meters](real-meters.md): from a P1 port to readings.
+
+## Attacking it
+
+- [The lab](lab.md) and [the checker](checker.md).
+- [Liars](liars.md): six attacks that worked.
+- [The simulator](simulator.md): six bugs that it found.
+- [The fault campaign](fault-campaign.md).
+- Reviews by others than the authors: [cryptography](cryptography-review.md), [amendments and late changes](second-review.md),
+  [a second implementation](second-implementation.md), and [a newcomer](newcomer.md).
