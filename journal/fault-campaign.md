@@ -4,7 +4,7 @@
 written none of them listed the promises from the documents, wrote new scenarios, and read the node's code only to explain a result.
 The results are in [Promises](../docs/promises.md).
 
-**Result.** No promise was broken, in 103 runs with 50,000 meters and 8 with two million. One attack slowed the large committee
+**Result.** No promise was broken, in 103 runs with 50,000 meters and 8 with two million, nor in [the repeat](#the-repeat). One attack slowed the large committee
 badly, one scenario was wrong, and two older tests were looser than they should be.
 
 ## Choices
@@ -15,7 +15,7 @@ meters that die after reaching exactly three honest nodes, or only the two liars
 
 **One town for all scenarios, and three strikes in a run.** Proofs take milliseconds each, so they are made once. A node that is
 struck again has to recover from a recovery. The 31 runs with one worker took 8.6 minutes, three at a time on a busy machine.
-All 65, eight at a time on 32 idle cores, should take about ten with the proofs; that has not been timed.
+All 65, six at a time on 32 overloaded cores, took 10.4 minutes with the proofs already made.
 
 **A second judge of 70 lines,** for sums and lists only. It never disagreed with `gridsum check`. It did object to each of four
 records that were spoilt by hand: an entry dropped, an entry doubled, a total changed, and a listed reading called late.
@@ -57,6 +57,28 @@ meters (`wiped-then-needed`). The new machine did take a full part in the four r
   gateway which carries the victim's report is no suspect.
 - **Tampered reports** (`tests/python/test_live.py`). Sorting is right, and loses nothing. It makes all seven operators damage the same
   report, which is the case that must fail, and the test still demands exactly one finding, and a pass with only two liars.
+
+## The repeat
+
+After the last fixes, a second outsider listed the promises from the documents again, and ran the campaign unchanged at 93c2aa3.
+**All 65 runs passed at the first try.** A start at cadd058 was stopped when the simulator found two more bugs; its 12 finished runs had passed.
+The ten promises were all in [Promises](../docs/promises.md). Thirteen lesser ones, from the other documents, were not, and now are.
+
+The simulator was meant to yield the machine, and did not: at niceness 19 it still held 15 to 28 of the 32 cores. So this was a test of
+overload too. With no faults, totals took up to 14.3 s after the cutoff, where they had taken 0.7 s. No on-time reading was lost to it.
+
+Four changes were also checked, by someone who wrote none of them.
+
+- **The last bout of `lie-in-bouts`** is as strict. It covers all of the old one's time, under the same rules. What it gives up is a liar
+  that turns only after the cutoff. So the old timing was played once more, as an extra run beside the six. It passed, with totals after
+  36.9 s at worst, and this time the lie was heard, probably because the slow nodes still had passes to write. It did depend on luck.
+- **1b36356** is stricter in both tests: it drops no check, pins exact limits, and waits longer before comparing.
+- **`little_of_a_flood_is_checked`** went from a bound of 8,000 to 9,728, and rightly. Two flows take two jobs of 2,048 each to become
+  suspects, which is already 8,192. The test checks 9,600 of its forgeries, so the slack is one sample. With the pause between samples
+  halved it checks 10,248, and fails. It has no lower bound, so it would not notice a counter that stopped.
+- **9303ae3** is sound by reading: each finished job starts the peer's next, and the line is bounded. Its test fails if requests are
+  started at once. But it counts jobs and not replies, and does not try a fifth request or a second peer. The limit is for each open
+  interval. Under this load the campaign cannot show the gain.
 
 ## Wrong guesses
 
