@@ -30,4 +30,16 @@ Every operator must run the same number of workers, which we accept.
 
 ## Measured
 
-MEASURED
+**Not on separate machines yet.** The run that matters, 8 million meters on 4 workers for each operator, needs 39 machines, which
+could not be had. What was measured is one 32-core machine (AVX2 engine, `6574ae2`), with 75,000 meters for each worker, timed
+alternately three times on new data. Every run passed `gridsum check`.
+
+| median / worst | 1 worker, 75,000 meters | 4 workers, 300,000 meters |
+|---|--:|--:|
+| CPU for a reading, over all of an operator's workers | 193 / 196 µs | 195 / 200 µs |
+| cutoff to last total | 0.31 / 0.32 s | 0.43 / 0.52 s |
+| bytes that an operator sends, a reading | 236 | 240 |
+| memory, for each worker | 215 MB | 222 MB |
+
+So splitting costs 1.01 times the CPU at this size. Acks were slow with four workers (7 s, against 0.2), as 28 processes then
+need more than the 32 cores. The [fault campaign](../docs/promises.md#the-campaign) and the simulator both pass with 1 and with 3 workers.
