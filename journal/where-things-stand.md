@@ -1,6 +1,7 @@
 # Where things stand
 
 The code is that of `93c2aa3`. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
+On it, the 65 runs of the fault campaign and 100,000 seeds of [the simulator](../docs/simulator.md#results) pass.
 
 ## What was found and fixed
 
