@@ -40,6 +40,7 @@ mod progress;
 mod reach;
 mod round;
 mod seat;
+mod supplier;
 mod table;
 mod tally;
 mod tuning;

@@ -18,6 +18,8 @@ pub const RUN_BATCHES_MAX: usize = 128;
 pub const RUN_ENTRIES_MAX: usize = 2 * BATCH_ENTRIES_MAX;
 /// The most reports in one request.
 pub const FETCH_REPORTS_MAX: usize = 512;
+/// The most such requests that may be open between two workers, each way.
+pub const FETCH_REQUESTS_MAX: usize = 4;
 
 /// A message between workers. Only [`Message::Sums`] and [`Message::Tally`] carry anything secret.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

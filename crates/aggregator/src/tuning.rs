@@ -17,8 +17,10 @@ pub struct Tuning {
     pub fetch_delay_ms: u64,
     /// The door shuts after the first stretch this long, past the cutoff, in which few new reports came.
     pub lull_ms: u64,
-    /// The door shuts this long after the cutoff, however many reports are still coming.
+    /// Without a lull, the door shuts this long after the cutoff...
     pub overtime_ms: u64,
+    /// ...and a part of this later: the share of all meters that it has let in since the cutoff.
+    pub earned_overtime_ms: u64,
     /// How long to wait, once five lanes are settled, for the lanes of other peers that show signs of life.
     pub grace_ms: u64,
 }
@@ -34,6 +36,7 @@ impl Default for Tuning {
             fetch_delay_ms: 1_000,
             lull_ms: 200,
             overtime_ms: 20_000,
+            earned_overtime_ms: 60_000,
             grace_ms: 150,
         }
     }

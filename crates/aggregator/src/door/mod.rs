@@ -77,6 +77,8 @@ pub(crate) struct Door {
     sample: Option<Sample>,
     next_sample: UnixMs,
     stretch: Option<Stretch>,
+    /// How many meters have been heard from for the first time since the cutoff.
+    latecomers: u64,
     shut: bool,
 }
 
@@ -160,6 +162,11 @@ impl Door {
         }
     }
 
+    /// Notes a meter's first signed report.
+    pub fn note_meter(&mut self) {
+        self.latecomers += u64::from(self.stretch.is_some());
+    }
+
     /// Notes that uploads are being kept waiting, so that their absence is no lull.
     pub fn note_queue(&mut self) {
         if let Some(stretch) = &mut self.stretch {
@@ -172,6 +179,9 @@ impl Door {
     /// Reports sent just before the cutoff are still on their way at it, and for seconds if links are full.
     /// Only new, signed reports hold the door, and it takes many, so neither a trickle of junk nor a few meters
     /// can. A large backlog holds it too, at no cost: the lane could not end yet anyway.
+    ///
+    /// There is a limit, or hacked meters could hold up the totals for ever. But a fixed one would make a slow
+    /// node call on-time readings late, so each meter that comes after the cutoff adds its share of more time.
     pub fn watch(&mut self, overtime_ms: u64, meters: usize, due: usize, tuning: &Tuning) {
         let next = Stretch { ends_ms: overtime_ms + tuning.lull_ms, fresh: 0, queued: false };
         let Stretch { ends_ms, fresh, queued } = *self.stretch.get_or_insert(next);
@@ -180,7 +190,8 @@ impl Door {
             self.shut |= idle && fresh < (meters / 2000).max(16);
             self.stretch = Some(next);
         }
-        self.shut |= overtime_ms >= tuning.overtime_ms;
+        let earned_ms = tuning.earned_overtime_ms * self.latecomers / meters.max(1) as u64;
+        self.shut |= overtime_ms >= tuning.overtime_ms + earned_ms;
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -242,5 +253,21 @@ mod tests {
             door.note_fresh(flow(&door, 1, 0));
         }
         assert!(!door.is_suspect(flow(&door, 1, 0)), "a gateway's readings clear its name");
+    }
+
+    /// When the door shuts, if there is never a lull and this many of 10,000 meters come each second.
+    fn shuts_after_s(each_second: usize) -> u64 {
+        let (mut door, mut waiting) = (Door::default(), 0..10_000);
+        let shut = (0..).find(|seconds| {
+            door.watch(seconds * 1000, 10_000, JOB_REPORTS, &Tuning::default());
+            waiting.by_ref().take(each_second).for_each(|_| door.note_meter());
+            door.is_shut()
+        });
+        shut.expect("there is a limit")
+    }
+
+    #[test]
+    fn a_slow_node_gets_time_for_a_whole_burst_and_a_trickle_gets_little() {
+        assert_eq!([0, 10, 50, 170, 10_000].map(shuts_after_s), [20, 22, 29, 80, 80]);
     }
 }

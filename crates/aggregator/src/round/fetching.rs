@@ -3,16 +3,13 @@
 use super::Round;
 use crate::fetcher::Pace;
 use crate::job::{Located, Task};
-use crate::message::{FETCH_REPORTS_MAX, Message};
+use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, Message};
 use crate::table::{Judgement, Key};
 use bytes::Bytes;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::{Operator, OperatorSet};
 use std::collections::BTreeMap;
-
-/// The most requests that may be open between two workers, each way.
-const REQUESTS_MAX: usize = 4;
 
 impl Round {
     /// Notes that a peer's lane mentions a report, in case it does not come from its meter.
@@ -32,7 +29,7 @@ impl Round {
         let pace = Pace {
             delay_ms: if patient { self.tuning.fetch_delay_ms } else { 0 },
             retry_ms: self.tuning.retry_ms,
-            requests_max: if patient { 1 } else { REQUESTS_MAX },
+            requests_max: if patient { 1 } else { FETCH_REQUESTS_MAX },
             listed_only: self.count.is_some(),
         };
         for peer in self.seat.counterparts().map(|peer| peer.operator) {
@@ -78,27 +75,22 @@ impl Round {
         self.peers[from.index()].fetcher.finish(self.now, request, &mut self.table);
     }
 
-    /// A peer gets one job at a time. Each report that it names may mean reading a whole chunk, so with more, two
-    /// liars would hold most of the node's jobs.
     pub(super) fn serve_fetch(&mut self, to: Operator, request: u32, entries: Vec<Entry>) {
-        let requests = &mut self.peers[to.index()].requests;
-        if entries.len() <= FETCH_REPORTS_MAX && requests.len() < REQUESTS_MAX {
-            requests.push_back((request, entries));
-            if requests.len() == 1 {
-                self.serve_next(to);
-            }
-        }
+        self.peers[to.index()].supplier.push(request, entries);
+        self.serve_next(to);
     }
 
     pub(super) fn send_reports(&mut self, to: Operator, request: u32, reports: Vec<Bytes>) {
         self.send(to, Message::Reports { request, reports });
-        self.peers[to.index()].requests.pop_front();
+        self.peers[to.index()].supplier.finish();
         self.serve_next(to);
     }
 
-    fn serve_next(&mut self, to: Operator) {
-        if let Some(&(request, ref entries)) = self.peers[to.index()].requests.front() {
+    pub(super) fn serve_next(&mut self, to: Operator) {
+        let busy = self.door.len() + self.due > 0;
+        if let Some((request, entries)) = self.peers[to.index()].supplier.take(self.now, busy) {
             let reports = self.locate(entries.iter().filter_map(|entry| self.table.find(entry)));
+            self.peers[to.index()].supplier.charge(self.now, &reports);
             self.services.push_back(Task::Serve { to, request, reports });
         }
     }

@@ -4,7 +4,7 @@ use super::Round;
 use crate::chunk::{CHUNK_REPORTS, Place};
 use crate::door::Arrival;
 use crate::job::Task;
-use crate::table::Key;
+use crate::table::{Candidate, Key};
 use crate::verdict::Stage;
 use crate::waiters::Sender;
 use crate::{Action, Chunk, ChunkId, Record, Source, Ticket};
@@ -70,6 +70,9 @@ impl Round {
             if let Some(key) = key {
                 self.counters.admitted += 1;
                 self.door.note_fresh(arrival.flow);
+                if !self.table.of(arrival.slot).any(Candidate::is_held) {
+                    self.door.note_meter();
+                }
                 fresh.push((key, arrival.report));
             }
         }

@@ -215,6 +215,7 @@ impl Round {
         self.lanes.settle(&self.table);
         self.watch_door();
         self.request_reports();
+        self.threshold.operators().for_each(|peer| self.serve_next(peer));
         self.send_status();
         self.tend_list();
         if std::mem::take(&mut self.review_due) {

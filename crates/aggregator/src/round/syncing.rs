@@ -4,11 +4,11 @@ use super::Round;
 use crate::fetcher::Fetcher;
 use crate::message::{Message, RUN_BATCHES_MAX, Status};
 use crate::opening::Opening;
+use crate::supplier::Supplier;
 use crate::{Action, Record};
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::lane::{Batch, Entry, Head, Link, Proposal};
+use gridsum_protocol::lane::{Batch, Head, Link, Proposal};
 use gridsum_protocol::{Operator, OperatorSet, UnixMs};
-use std::collections::VecDeque;
 
 /// How far a lane is followed beyond what peers have reported: each is seconds of an honest lane's growth.
 const LEAD_BATCHES_MAX: u32 = 128;
@@ -18,8 +18,7 @@ const LEAD_ENTRIES_MAX: u32 = 1 << 18;
 #[derive(Default)]
 pub(super) struct Counterpart {
     pub fetcher: Fetcher,
-    /// Its requests for reports. The first is being worked on.
-    pub requests: VecDeque<(u32, Vec<Entry>)>,
+    pub supplier: Supplier,
     /// The last proposal that it sent, in case the engine asks about it.
     pub proposal: Option<(gridsum_protocol::Hash, Proposal)>,
     /// The first status that it sent to this run: what a restarted worker has to catch up with.

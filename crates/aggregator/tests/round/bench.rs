@@ -32,7 +32,7 @@ pub struct Bench {
     pub now: u64,
     /// Says whether a message from one operator to another arrives.
     pub link: fn(u8, u8, &Message) -> bool,
-    in_flight: VecDeque<(Peer, Peer, Message)>,
+    pub in_flight: VecDeque<(Peer, Peer, Message)>,
     uploads: Vec<Vec<Hash>>,
     proposal: Option<Hash>,
     rng: ChaCha20Rng,

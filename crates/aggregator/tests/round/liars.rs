@@ -66,6 +66,38 @@ fn a_peers_requests_for_reports_are_all_served_but_one_at_a_time() {
 }
 
 #[test]
+fn a_busy_node_makes_a_peer_wait_for_what_it_cost_and_an_idle_one_does_not() {
+    let mut bench = bench(51);
+    let reports = bench.send_own_numbers(0..50);
+    bench.run_until(2_000);
+    let entries: Vec<_> =
+        reports.iter().zip(0..).map(|(report, slot)| Entry { slot, id: report.id() }).collect();
+    let entries = entries.repeat(10);
+    let (liar, last) = (bench.node(LIAR).seat.me, bench.report(50, 1));
+    let replies = |bench: &mut Bench| {
+        let is_reply = |(_, to, message): &&_| *to == liar && matches!(message, Message::Reports { .. });
+        bench.in_flight.iter().filter(is_reply).count()
+    };
+    let ask = |bench: &mut Bench| {
+        for request in 0..2 {
+            bench.tell(1, Event::Message(liar, Message::Fetch { request, entries: entries.clone() }));
+        }
+    };
+    ask(&mut bench);
+    assert_eq!(replies(&mut bench), 2);
+
+    bench.run_until(2_100);
+    bench.send(&[last], &[1]);
+    ask(&mut bench);
+    assert_eq!(replies(&mut bench), 1);
+    let later = (0..5).map(|_| {
+        bench.run_until(bench.now + 1);
+        replies(&mut bench)
+    });
+    assert_eq!(later.sum::<usize>(), 1);
+}
+
+#[test]
 fn a_peer_that_serves_a_forgery_is_asked_no_more() {
     let mut bench = bench(50);
     let mut forgery = bench.report(0, 1).bytes().to_vec();
