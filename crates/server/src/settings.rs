@@ -84,7 +84,7 @@ pub struct Limits {
     pub streams_per_connection: NonZeroU32,
     /// A connection that brings no new request in a period this long is closed, once its responses have ended.
     pub idle_s: NonZeroU32,
-    /// How long an upload may take to arrive.
+    /// How long an upload may take to arrive. In a burst it waits behind all the others, so this must outlast the door.
     pub upload_s: NonZeroU32,
     /// Memory for uploads that are arriving or waiting to be taken. Strangers have this much between them, and
     /// the holders of tokens as much again. One caller's unfinished uploads may fill a quarter.
@@ -99,7 +99,7 @@ impl Default for Limits {
             connections_per_address: count(4096),
             streams_per_connection: count(65_536),
             idle_s: count(120),
-            upload_s: count(30),
+            upload_s: count(90),
             upload_memory_mib: count(768),
         }
     }
