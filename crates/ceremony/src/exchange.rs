@@ -50,8 +50,7 @@ impl Exchange {
     /// The first roster, which the plan names.
     pub fn roster(&self, plan: &Plan) -> anyhow::Result<Roster> {
         let path = self.0.join("roster.bin");
-        let read = || anyhow::Ok(Roster::decode(&std::fs::read(&path)?)?);
-        let roster = read().with_context(|| format!("cannot use {}", path.display()))?;
+        let roster = files::read_roster(&path)?;
         ensure!(roster.digest() == plan.first_roster, "{} is not the plan's roster", path.display());
         Ok(roster)
     }
@@ -60,8 +59,7 @@ impl Exchange {
     pub fn earlier(&self, plan: &Plan) -> anyhow::Result<Vec<Committee>> {
         let (mut earlier, mut expected) = (Vec::new(), plan.previous);
         for path in (0..plan.epoch).rev().map(|epoch| self.earlier_path(epoch)) {
-            let read = || anyhow::Ok(Committee::from_toml(&std::fs::read_to_string(&path)?)?);
-            let committee = read().with_context(|| format!("cannot use {}", path.display()))?;
+            let committee = files::read_committee(&path)?;
             ensure!(committee.fingerprint() == expected, "the plan does not follow {}", path.display());
             expected = committee.terms().previous;
             earlier.insert(0, committee);

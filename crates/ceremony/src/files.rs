@@ -1,13 +1,28 @@
-//! Files that are whole or absent, and secret ones that only their owner can open.
+//! An operator's files: public ones, and secret ones that only their owner can open.
 
 use anyhow::{Context, ensure};
+use gridsum_files::{Draft, create_folder, folder_of};
+use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
+use gridsum_protocol::roster::Roster;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use std::fs::{self, File, Permissions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use zeroize::Zeroizing;
+
+/// Reads a committee file, and verifies it.
+pub fn read_committee(path: &Path) -> anyhow::Result<Committee> {
+    let read = || anyhow::Ok(Committee::from_toml(&fs::read_to_string(path)?)?);
+    read().with_context(|| format!("cannot use the committee file {}", path.display()))
+}
+
+/// Reads a roster. Whether it is the right one is for the caller to check.
+pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
+    let read = || anyhow::Ok(Roster::decode(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot use {}", path.display()))
+}
 
 /// Writes a file that anyone may read, in place of any that exists.
 pub fn write_public(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
@@ -75,12 +90,11 @@ fn overwrite_after(path: &Path, take_name: impl FnOnce() -> io::Result<()>) -> i
 }
 
 fn write(path: &Path, bytes: &[u8], mode: u32, folder_mode: u32) -> io::Result<()> {
-    let folder = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    fs::DirBuilder::new().recursive(true).mode(folder_mode).create(folder)?;
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(bytes)?;
-    file.as_file().set_permissions(Permissions::from_mode(mode))?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(folder)?.sync_all()
+    if !folder_of(path).exists() {
+        create_folder(folder_of(path), folder_mode)?;
+    }
+    let draft = Draft::with(path, mode, bytes)?;
+    // Whatever the umask: a public file is there for others to read.
+    draft.file().set_permissions(Permissions::from_mode(mode))?;
+    draft.replace()
 }

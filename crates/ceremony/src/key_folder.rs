@@ -38,8 +38,10 @@ impl KeyFolder {
         if !own.coalitions.is_empty() {
             first.identify(&own).with_context(unusable)?;
         }
-        let committees =
-            self.list("toml").filter_map(|(_, path)| read_committee(&path)).chain([first.clone()]);
+        let committees = self
+            .list("toml")
+            .filter_map(|(_, path)| files::read_committee(&path).ok())
+            .chain([first.clone()]);
         let slices =
             committees.filter(|c| c.operator_of(&own.signing.public()).is_some()).map(|c| c.slices()).max();
         let slices = slices.ok_or(CommitteeError::Stranger).with_context(unusable)?;
@@ -99,7 +101,7 @@ impl KeyFolder {
     pub fn approved(&self, from_epoch: u32) -> Vec<Committee> {
         let last = self.list("toml").map(|(epoch, _)| epoch).max().unwrap_or(0);
         let recent = self.list("toml").filter(|(epoch, _)| *epoch >= from_epoch.max(last.saturating_sub(1)));
-        recent.filter_map(|(_, path)| read_committee(&path)).collect()
+        recent.filter_map(|(_, path)| files::read_committee(&path).ok()).collect()
     }
 
     /// Erases the secrets of a committee whose time is over, of earlier ones, and of ceremonies for those
@@ -147,10 +149,6 @@ impl KeyFolder {
     }
 
     fn folder(&self) -> &Path {
-        self.key_file.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+        gridsum_files::folder_of(&self.key_file)
     }
-}
-
-fn read_committee(path: &Path) -> Option<Committee> {
-    Committee::from_toml(&std::fs::read_to_string(path).ok()?).ok()
 }

@@ -1,19 +1,14 @@
 //! The files that several commands read or write.
 
+pub use gridsum_ceremony::files::read_committee;
+
 use anyhow::Context;
+use gridsum_files::Draft;
 use gridsum_protocol::Operator;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::PublicKey;
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-
-pub fn read_committee(path: &Path) -> anyhow::Result<Committee> {
-    let read = || anyhow::Ok(Committee::from_toml(&std::fs::read_to_string(path)?)?);
-    read().with_context(|| format!("cannot use the committee file {}", path.display()))
-}
 
 pub fn read_ca(path: &Path) -> anyhow::Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read the CA file {path:?}"))
@@ -41,7 +36,7 @@ pub fn read_tokens(
 
 /// Writes a file that must not exist yet.
 pub fn create(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
-    let file = File::options().write(true).create_new(true).mode(mode).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+    Draft::with(path, mode, text.as_bytes())
+        .and_then(Draft::create)
         .with_context(|| format!("cannot create {}", path.display()))
 }

@@ -1,13 +1,12 @@
 //! Small JSON files that are either whole or absent, whenever the power goes.
 
+use gridsum_files::Draft;
 use gridsum_protocol::wire::VERSION;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
 /// Reads a file, if it exists. Errors never quote it: it may hold a secret or a reading.
@@ -25,48 +24,26 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, StoreError> {
 
 /// Writes a file that only its owner can read, in place of any that exists.
 pub fn replace(path: &Path, content: &impl Serialize) -> Result<(), StoreError> {
-    let write = || {
-        stage(path, content)?.persist(path)?;
-        sync_folder_of(path)
-    };
-    write().map_err(StoreError::at(path))
+    draft(path, content).and_then(Draft::replace).map_err(StoreError::at(path))
 }
 
-/// As [`replace`], but returns `false` and changes nothing if the file exists. Of two processes, one wins.
-pub fn create(path: &Path, content: &impl Serialize) -> Result<bool, StoreError> {
-    let write = || {
-        let created = match stage(path, content)?.persist_noclobber(path) {
-            Ok(_) => true,
-            Err(refused) if refused.error.kind() == ErrorKind::AlreadyExists => false,
-            Err(failed) => return Err(failed.error),
-        };
-        // The loser syncs too: it is about to act on a file whose writer may have died before this step.
-        sync_folder_of(path).map(|()| created)
-    };
-    write().map_err(StoreError::at(path))
+/// As [`replace`], but changes nothing if the file exists. Of two processes, one wins.
+pub(crate) fn create(path: &Path, content: &impl Serialize) -> Result<(), StoreError> {
+    match draft(path, content).and_then(Draft::create) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        created => created.map_err(StoreError::at(path)),
+    }
 }
 
 /// Makes a folder that only its owner can enter, unless it exists.
 pub(crate) fn create_folder(path: &Path) -> Result<(), StoreError> {
-    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
-    made.and_then(|()| sync_folder_of(path)).map_err(StoreError::at(path))
+    gridsum_files::create_folder(path, 0o700).map_err(StoreError::at(path))
 }
 
-fn stage(path: &Path, content: &impl Serialize) -> io::Result<NamedTempFile> {
+fn draft(path: &Path, content: &impl Serialize) -> io::Result<Draft> {
     let mut text = Zeroizing::new(serde_json::to_vec_pretty(&Versioned { version: VERSION, content })?);
     text.push(b'\n');
-    let mut file = NamedTempFile::new_in(folder_of(path))?;
-    file.write_all(&text)?;
-    file.as_file().sync_all()?;
-    Ok(file)
-}
-
-fn sync_folder_of(path: &Path) -> io::Result<()> {
-    File::open(folder_of(path))?.sync_all()
-}
-
-fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+    Draft::with(path, 0o600, &text)
 }
 
 #[derive(Serialize, Deserialize)]

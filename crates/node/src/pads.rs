@@ -5,6 +5,7 @@
 
 use gridsum_aggregator::Seat;
 use gridsum_crypto::pad::Pad;
+use gridsum_files::Draft;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::roster::Enrolment;
 use gridsum_protocol::{Hash, Operator, Slice, wire};
@@ -12,7 +13,6 @@ use rayon::ThreadPool;
 use rayon::prelude::*;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Weak;
 use zeroize::Zeroizing;
@@ -53,10 +53,8 @@ impl Cache {
         data_dir: &Path,
         mut meters: impl Iterator<Item = P>,
     ) -> io::Result<()> {
-        let path = self.path(data_dir);
-        let draft = path.with_extension("draft");
         fs::create_dir_all(data_dir.join("pads"))?;
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        let mut file = Draft::named(&self.path(data_dir), 0o600)?;
         for index in 0u32.. {
             let block: Vec<_> = meters.by_ref().take(BLOCK_METERS).collect();
             if block.is_empty() {
@@ -67,8 +65,7 @@ impl Cache {
             file.write_all(&wire::encode(&(self.checksum(index, &bytes), bytes.len() as u32)))?;
             file.write_all(&bytes)?;
         }
-        file.sync_all()?;
-        fs::rename(draft, path)
+        file.replace()
     }
 
     /// Fills a seat's keyring from the cache, as far as it is sound. Returns whether that was all of it.

@@ -2,6 +2,7 @@
 
 use crate::Config;
 use anyhow::{Context, ensure};
+use gridsum_ceremony::files;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
 use gridsum_protocol::roster::Roster;
@@ -25,8 +26,7 @@ impl Rosters {
     /// Reads the first roster. It is needed too seldom to keep 150 MB of it in memory.
     pub fn first(&self) -> anyhow::Result<Roster> {
         let path = self.first_file.display();
-        let read = || anyhow::Ok(Roster::decode(&std::fs::read(&self.first_file)?)?);
-        let roster = read().with_context(|| format!("cannot use {path}"))?;
+        let roster = files::read_roster(&self.first_file)?;
         ensure!(
             roster.digest() == self.first_digest,
             "{path} is not the roster that the committee file names"
@@ -39,7 +39,7 @@ impl Rosters {
         if roster.digest() == self.first_digest || path.exists() {
             return Ok(());
         }
-        gridsum_ceremony::files::write_public(&path, &roster.encode())
+        files::write_public(&path, &roster.encode())
     }
 
     pub fn find(&self, digest: &Hash) -> Option<PathBuf> {

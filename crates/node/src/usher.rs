@@ -56,8 +56,7 @@ struct Prepared {
 impl Usher {
     /// Checks the operator's files as far as that can be done without the history.
     pub fn new(config: &Config, threads: NonZeroUsize) -> anyhow::Result<(Self, Post)> {
-        let read = || anyhow::Ok(Committee::from_toml(&std::fs::read_to_string(&config.committee)?)?);
-        let first = read().with_context(|| format!("cannot use {}", config.committee.display()))?;
+        let first = gridsum_ceremony::files::read_committee(&config.committee)?;
         ensure!(
             first.terms().epoch == 0,
             "{} is not the first committee file; a node starts from that one, and follows the rest",

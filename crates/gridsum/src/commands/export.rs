@@ -3,8 +3,9 @@
 use crate::remote::{self, Remote};
 use anyhow::Context;
 use gridsum_audit::online;
+use gridsum_files::Draft;
 use std::io::BufWriter;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -23,9 +24,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (mut reader, runtime) = (args.remote.connection.reader()?, tokio::runtime::Runtime::new()?);
     let cannot_write = || format!("cannot write {}", args.out.display());
     // The bundle takes its name only when it is whole, so an archive never holds half of one.
-    let folder = args.out.parent().unwrap_or(Path::new(""));
-    let create = |path: &Path| std::fs::File::create_new(path);
-    let mut file = tempfile::Builder::new().make_in(folder, create).with_context(cannot_write)?;
+    let mut file = Draft::new(&args.out, 0o666).with_context(cannot_write)?;
 
     let publication = match runtime.block_on(args.remote.publication(&mut reader)) {
         Ok(publication) => publication,
@@ -33,8 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let fetched =
         online::audit(runtime.handle(), &reader, &publication, Some(&mut BufWriter::new(&mut file)))?;
-    file.as_file().sync_all().with_context(cannot_write)?;
-    file.persist(&args.out).with_context(cannot_write)?;
+    file.replace().with_context(cannot_write)?;
     eprintln!("Wrote {}.", args.out.display());
     Ok(super::audit::print(&fetched.audit.conclude(), &fetched.complaints, args.json))
 }
