@@ -30,6 +30,11 @@ impl Access {
             .connect_timeout(CONNECT_TIMEOUT))
     }
 
+    /// The same, with no token: for a server that has no use for it, and must not learn it.
+    pub(crate) fn anonymous(&self) -> Self {
+        Self { ca_pem: self.ca_pem.clone(), token: None }
+    }
+
     /// The TLS settings, offering HTTP/2 and HTTP/1.1.
     pub fn tls(&self) -> Result<rustls::ClientConfig, AccessError> {
         let mut config = rustls::ClientConfig::builder_with_provider(Arc::new(

@@ -35,7 +35,7 @@ impl Follower {
         gateways: Vec<String>,
         direct: bool,
     ) -> Result<Self, AccessError> {
-        let client = Access { token: None, ..access.clone() }.client()?.pool_max_idle_per_host(0);
+        let client = access.anonymous().client()?.pool_max_idle_per_host(0);
         let http = client.build().map_err(|error| AccessError::Client(error.to_string()))?;
         Ok(Self { charter: Mutex::new(Arc::new(charter)), http, gateways, direct })
     }

@@ -8,6 +8,7 @@ mod link;
 pub mod reader;
 pub mod survey;
 pub mod uplink;
+mod words;
 
 pub use clock::now_ms;
 pub use courier::{Courier, CourierConfig, Delivery, SendOptions};

@@ -161,7 +161,7 @@ impl Uplink {
     }
 
     fn link(&self, url: &str) -> Result<Link, LinkError> {
-        let access = crate::access::Access { token: None, ..self.config.access.clone() };
+        let access = self.config.access.anonymous();
         Link::new(&format!("{}{RELAY_PATH}", url.trim_end_matches('/')), &access, 1, Arc::default())
     }
 }

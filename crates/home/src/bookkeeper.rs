@@ -1,9 +1,9 @@
 //! Keeps the ledger on disk, and puts its readings in the outbox.
 
+use crate::desks::Desks;
 use crate::error::StationError;
 use crate::ledger::{Entry, Ledger, Loss, Mark};
 use crate::sample::{Event, Timing};
-use crate::station::Station;
 use gridsum_client::now_ms;
 use gridsum_meter::OutboxError;
 use gridsum_meter::store::{self, StoreError};
@@ -18,7 +18,7 @@ const AHEAD_MAX: Duration = Duration::from_secs(3600);
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(60);
 
 pub(crate) struct Bookkeeper<'a> {
-    station: &'a Station,
+    desks: &'a Desks,
     ledger: Ledger,
     path: PathBuf,
     saved: Position,
@@ -31,8 +31,8 @@ struct Position {
 }
 
 impl<'a> Bookkeeper<'a> {
-    pub fn open(station: &'a Station, timing: Timing) -> Result<Self, StoreError> {
-        let path = station.folder.join("position.json");
+    pub fn open(desks: &'a Desks, timing: Timing) -> Result<Self, StoreError> {
+        let path = desks.folder.join("position.json");
         let saved: Position = match store::read(&path) {
             Err(error @ StoreError::Damaged(_)) => {
                 tracing::warn!("{error}, or do nothing: readings resume after the next boundary");
@@ -40,8 +40,8 @@ impl<'a> Bookkeeper<'a> {
             }
             position => position?.unwrap_or_default(),
         };
-        let ledger = Ledger::new(station.schedule, timing.tolerance_ms, saved.mark.clone());
-        Ok(Self { station, ledger, path, saved, complaint: None })
+        let ledger = Ledger::new(desks.schedule, timing.tolerance_ms, saved.mark.clone());
+        Ok(Self { desks, ledger, path, saved, complaint: None })
     }
 
     /// Returns the intervals whose readings this put in the outbox.
@@ -70,13 +70,13 @@ impl<'a> Bookkeeper<'a> {
     }
 
     fn post(&self, interval: Interval, wh: i64) -> Result<Option<Interval>, StationError> {
-        let early = self.station.time_to_opening(interval);
+        let early = self.desks.time_to_opening(interval);
         if early > AHEAD_MAX {
             tracing::warn!(interval, "an interval gets no reading: it is in the future; check the clocks");
             return Ok(None);
         }
         std::thread::sleep(early);
-        match self.station.desks.at(interval)?.outbox.post(interval, wh, now_ms()) {
+        match self.desks.at(interval)?.outbox.post(interval, wh, now_ms()) {
             Ok(_) => Ok(Some(interval)),
             Err(error @ OutboxError::Store(StoreError::Io(..))) => Err(error.into()),
             Err(refusal) => {

@@ -1,18 +1,19 @@
 //! What a meter needs for each epoch, and how it learns of the next.
 
 use crate::StationError;
-use gridsum_client::Follower;
-use gridsum_client::now_ms;
 use gridsum_client::uplink::Uplink;
+use gridsum_client::{Follower, now_ms};
 use gridsum_meter::store::{self, StoreError};
 use gridsum_meter::{Identity, Outbox};
 use gridsum_protocol::Interval;
 use gridsum_protocol::charter::{Charter, Handover};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::schedule::Schedule;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A meter's outbox and uplink under one committee.
@@ -23,7 +24,9 @@ pub(crate) struct Desk {
 }
 
 pub(crate) struct Desks {
-    folder: PathBuf,
+    pub folder: PathBuf,
+    /// The same in every epoch.
+    pub schedule: Schedule,
     identity: Identity,
     uplink: Uplink,
     follower: Follower,
@@ -39,6 +42,7 @@ struct Remembered {
 
 impl Desks {
     pub fn open(folder: &Path, trusted: Arc<Committee>, uplink: Uplink) -> Result<Self, StationError> {
+        let schedule = *trusted.schedule();
         let (identity, mut charter) = (Identity::load(folder)?, Charter::new(trusted));
         let remembered: Remembered = store::read(&file(folder)).ok().flatten().unwrap_or_default();
         for handover in remembered.handovers {
@@ -46,14 +50,13 @@ impl Desks {
             let _ = charter.extend(handover);
         }
         let follower = uplink.follower(charter)?;
-        Ok(Self { folder: folder.into(), identity, uplink, follower, open: Mutex::default() })
+        Ok(Self { folder: folder.into(), schedule, identity, uplink, follower, open: Mutex::default() })
     }
 
     /// The desk for an interval, as far as the meter knows.
     pub fn at(&self, interval: Interval) -> Result<Arc<Desk>, StationError> {
         let committee = self.follower.charter().committee_at(interval).clone();
-        let (mut open, epoch) =
-            (self.open.lock().unwrap_or_else(PoisonError::into_inner), committee.terms().epoch);
+        let (mut open, epoch) = (self.open.lock(), committee.terms().epoch);
         if let Some(desk) = open.get(&epoch) {
             return Ok(desk.clone());
         }
@@ -63,6 +66,11 @@ impl Desks {
         Ok(open.entry(epoch).or_insert(Arc::new(desk)).clone())
     }
 
+    /// How long it is until operators take readings for an interval.
+    pub fn time_to_opening(&self, interval: Interval) -> Duration {
+        Duration::from_millis(self.schedule.opening(interval).saturating_sub(now_ms()))
+    }
+
     /// Asks everyone whether there is a new epoch.
     pub async fn refresh(&self) -> Result<(), StoreError> {
         if self.follower.refresh().await { self.remember() } else { Ok(()) }
@@ -70,8 +78,8 @@ impl Desks {
 
     /// Asks one source a few times in each period of notice, so that the meter is seldom taken by surprise.
     pub async fn watch(&self) -> StoreError {
-        let terms = self.follower.charter().trusted().terms().clone();
-        let period_ms = (terms.schedule.interval_ms.saturating_mul(terms.notice_intervals) / 3).max(1000);
+        let notice = self.follower.charter().trusted().terms().notice_intervals;
+        let period_ms = (self.schedule.interval_ms.saturating_mul(notice) / 3).max(1000);
         // Each meter has its own moment, or they would all ask at once.
         let phase_ms =
             u64::from_le_bytes(*self.identity.enrolment().signing_key.0.first_chunk().unwrap_or(&[0; 8]));

@@ -11,10 +11,9 @@ use gridsum_client::uplink::{Undelivered, Uplink};
 use gridsum_meter::store::StoreError;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Hash, Interval, MeterId};
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,9 +28,7 @@ const RESEND_AGE_MAX_MS: u64 = 24 * 3_600_000;
 
 /// One meter, ready to report.
 pub struct Station {
-    pub(crate) folder: PathBuf,
-    pub(crate) schedule: Schedule,
-    pub(crate) desks: Desks,
+    desks: Desks,
     patience: Duration,
 }
 
@@ -56,19 +53,18 @@ impl Station {
         uplink: Uplink,
         patience: Duration,
     ) -> Result<Self, StationError> {
-        let schedule = *committee.schedule();
-        Ok(Self { folder: folder.into(), schedule, desks: Desks::open(folder, committee, uplink)?, patience })
+        Ok(Self { desks: Desks::open(folder, committee, uplink)?, patience })
     }
 
     /// The interval that closed last, if any has.
     pub fn last_closed(&self) -> Option<Interval> {
-        self.schedule.last_closed(now_ms())
+        self.desks.schedule.last_closed(now_ms())
     }
 
     /// Signs one reading and sends it. The same reading may be submitted any number of times.
     pub async fn submit(&self, interval: Interval, wh: i64) -> Result<Outcome, StationError> {
         // A mistyped interval must not be signed: the real reading would be refused when its time came.
-        let early = self.time_to_opening(interval);
+        let early = self.desks.time_to_opening(interval);
         if early >= self.patience {
             return Err(StationError::Future { interval, seconds: early.as_secs() });
         }
@@ -129,7 +125,7 @@ impl Station {
         let (sender, receiver) = mpsc::channel(16);
         std::thread::spawn(move || {
             let work = || {
-                let mut books = Bookkeeper::open(&self, timing)?;
+                let mut books = Bookkeeper::open(&self.desks, timing)?;
                 source.read(timing, |event| {
                     let mut posted = books.handle(event)?.into_iter();
                     posted
@@ -177,28 +173,24 @@ impl Station {
     }
 
     fn backlog(&self) -> Result<BTreeSet<Interval>, StationError> {
-        let oldest = self.schedule.last_closed(now_ms().saturating_sub(RESEND_AGE_MAX_MS));
+        let oldest = self.desks.schedule.last_closed(now_ms().saturating_sub(RESEND_AGE_MAX_MS));
         let desk = self.desks.at(self.last_closed().unwrap_or(0))?;
         Ok(desk.outbox.waiting(oldest.unwrap_or(0)..)?.into_iter().collect())
     }
 
     fn is_urgent(&self, interval: Interval) -> bool {
-        now_ms() <= self.schedule.cutoff(interval)
-    }
-
-    pub(crate) fn time_to_opening(&self, interval: Interval) -> Duration {
-        Duration::from_millis(self.schedule.opening(interval).saturating_sub(now_ms()))
+        now_ms() <= self.desks.schedule.cutoff(interval)
     }
 
     /// Two runs on one folder would each move the other's place in the ledger.
     fn lock(&self) -> Result<File, StationError> {
-        let folder = File::open(&self.folder).map_err(|error| StoreError::Io(self.folder.clone(), error))?;
+        let path = &self.desks.folder;
+        let failed = |error| StoreError::Io(path.clone(), error);
+        let folder = File::open(path).map_err(failed)?;
         match folder.try_lock() {
             Ok(()) => Ok(folder),
-            Err(std::fs::TryLockError::WouldBlock) => Err(StationError::InUse(self.folder.clone())),
-            Err(std::fs::TryLockError::Error(error)) => {
-                Err(StoreError::Io(self.folder.clone(), error).into())
-            }
+            Err(TryLockError::WouldBlock) => Err(StationError::InUse(path.clone())),
+            Err(TryLockError::Error(error)) => Err(failed(error).into()),
         }
     }
 }

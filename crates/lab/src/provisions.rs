@@ -97,7 +97,7 @@ impl Provisions {
     /// Derives pads from the meters' side, where one pass over fixed bases serves every operator.
     fn write_pads(&self, folder: &Path, committee: &Committee, workers: &[(Operator, Slice)]) -> Result<()> {
         tracing::info!("deriving the aggregators' pads");
-        let roster = Roster::decode(&fs::read(&self.roster)?)?;
+        let roster = gridsum_ceremony::files::read_roster(&self.roster)?;
         let (keyset, coalition_keys) = (committee.keyset(), committee.terms().prepare_coalition_keys()?);
         let derive = |meter| {
             coalition_keys.pads(&keyset, meter, &ExchangeSecret::from_seed(self.keys.meter(meter).as_bytes()))

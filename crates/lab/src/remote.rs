@@ -12,6 +12,7 @@ use crate::record::{self, FleetFigures, Summary};
 use crate::run::Ending;
 use crate::scenario::Scenario;
 use anyhow::{Context, Result, ensure};
+use gridsum_ceremony::files::read_committee;
 use gridsum_client::access::Access;
 use gridsum_client::courier::Batching;
 use gridsum_protocol::committee::Committee;
@@ -106,8 +107,7 @@ impl Placement {
 /// Reads a committee file, or fetches it if `source` is a node's URL.
 pub async fn committee(source: &str) -> Result<Arc<Committee>> {
     if !source.contains("://") {
-        let read = || anyhow::Ok(Committee::from_toml(&fs::read_to_string(source)?)?);
-        return Ok(Arc::new(read().with_context(|| source.to_owned())?));
+        return read_committee(source.as_ref()).map(Arc::new);
     }
     let http = Access::default().client()?.timeout(Duration::from_secs(10)).build()?;
     let url = format!("{}/v1/committee", source.trim_end_matches('/'));

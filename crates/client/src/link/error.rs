@@ -33,17 +33,6 @@ pub enum LinkError {
     Misconduct(#[from] gridsum_meter::Misconduct),
 }
 
-impl LinkError {
-    /// Takes the reason from a body in `application/problem+json`, less anything that could upset a terminal.
-    pub(super) fn status(status: StatusCode, body: &[u8]) -> Self {
-        let problem: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
-        Self::Status(
-            status,
-            problem["detail"].as_str().unwrap_or("no reason given").replace(char::is_control, " "),
-        )
-    }
-}
-
 impl From<std::io::Error> for LinkError {
     fn from(error: std::io::Error) -> Self {
         Self::Connect(error.into())

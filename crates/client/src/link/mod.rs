@@ -11,6 +11,7 @@ pub(crate) use traffic::ByteCounter;
 pub use traffic::Traffic;
 
 use crate::access::Access;
+use crate::words::detail;
 use bytes::Bytes;
 use connection::{Connection, Dialer};
 use futures::future::{BoxFuture, FutureExt, Shared};
@@ -68,7 +69,8 @@ impl Link {
             return Ok(response);
         }
         let problem = Box::pin(timeout(PROBLEM_TIMEOUT, response.whole(PROBLEM_BYTES_MAX))).await;
-        Err(LinkError::status(status, &problem.ok().and_then(Result::ok).unwrap_or_default()))
+        let reason = problem.ok().and_then(|body| detail(&body.ok()?));
+        Err(LinkError::Status(status, reason.unwrap_or_else(|| "no reason given".into())))
     }
 
     /// Posts `body`, and reads a response of at most `bytes_max`.

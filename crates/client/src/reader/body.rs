@@ -1,6 +1,7 @@
 //! Reading a response from a server that may send too much, or too slowly.
 
-use super::error::{Failure, printable};
+use super::Failure;
+use crate::words::detail;
 use bytes::Bytes;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
@@ -68,9 +69,4 @@ impl Body {
 
 fn too_slow() -> Failure {
     Failure::Unreachable("timed out".into())
-}
-
-fn detail(problem: &[u8]) -> Option<String> {
-    let problem: serde_json::Value = serde_json::from_slice(problem).ok()?;
-    problem.get("detail")?.as_str().map(printable)
 }

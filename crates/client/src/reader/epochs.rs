@@ -2,8 +2,7 @@
 
 use super::body::Body;
 use super::{Failure, HEAD_START_BULK, ReadError, Reader, Source, Unanswered, shuffled};
-use crate::follower;
-use crate::now_ms;
+use crate::{follower, now_ms};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use gridsum_protocol::amendment::{AMENDMENT_BYTES_MAX, Amendment, RUN_AMENDMENTS_MAX};

@@ -1,5 +1,6 @@
 //! Why a read failed.
 
+use crate::words::printable;
 use gridsum_protocol::{Operator, Slice};
 use std::fmt;
 
@@ -36,11 +37,6 @@ impl Failure {
     pub(crate) fn wrong(reason: impl fmt::Display) -> Self {
         Self::Wrong(printable(&reason.to_string()))
     }
-}
-
-/// A server's words, cut short and without anything that could steer a terminal.
-pub(super) fn printable(text: &str) -> String {
-    text.chars().filter(|c| !c.is_control()).take(300).collect()
 }
 
 impl From<reqwest::Error> for Failure {

@@ -24,7 +24,6 @@ use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
 use gridsum_protocol::{Interval, Operator, Slice};
 use reqwest::header::HeaderValue;
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -192,6 +191,6 @@ impl Reader {
 
 fn shuffled(committee: &Committee) -> Vec<Operator> {
     let mut operators: Vec<_> = committee.threshold().operators().collect();
-    operators.rotate_left(RandomState::new().hash_one(()) as usize % committee.threshold().size());
+    operators.rotate_left(rand::random_range(..committee.threshold().size()));
     operators
 }

@@ -1,8 +1,8 @@
 //! Reading from one worker.
 
 use super::body::Body;
-use super::error::printable;
 use super::{Failure, ReadError, Reader, Which};
+use crate::words::printable;
 use borsh::BorshDeserialize;
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::list::{Listed, Page, Part};

@@ -8,16 +8,15 @@ use crate::folder::NodeFolder;
 use crate::keys::Keys;
 use anyhow::{Context, Result};
 use gridsum_aggregator::Seat;
+use gridsum_ceremony::files::{read_committee, read_secrets};
 use gridsum_client::now_ms;
 use gridsum_liars::{Liar, Orders, TICK_MS};
 use gridsum_node::net::{Envelope, Transport};
 use gridsum_node::{Config, Tap};
 use gridsum_protocol::Operator;
 use gridsum_protocol::answer::Answer;
-use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{OperatorSecrets, PublicKey};
 use gridsum_protocol::upload::Upload;
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,10 +26,7 @@ pub fn serve(config_file: &Path) -> Result<()> {
     let config = Config::load(config_file)?;
     let folder =
         NodeFolder::at(std::path::absolute(config_file)?.parent().context("--config names no file")?)?;
-    let read =
-        |path: &Path| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
-    let committee = Committee::from_toml(&read(&config.committee)?)?;
-    let secrets = OperatorSecrets::from_toml(&read(&config.key_file)?)?;
+    let (committee, secrets) = (read_committee(&config.committee)?, read_secrets(&config.key_file)?);
     let keys = Keys { seed: folder.read_seed()?, threshold: committee.threshold() };
     let cues = Cues::follow(folder, &committee, committee.identify(&secrets)?, config.worker)?;
     let actor = Arc::new(Actor { cues, liar: Liar::new(keys.seed) });

@@ -1,0 +1,12 @@
+//! A server's own words, which may end up on a terminal.
+
+/// Cut short, and without anything that could steer a terminal.
+pub(crate) fn printable(text: &str) -> String {
+    text.chars().filter(|c| !c.is_control()).take(300).collect()
+}
+
+/// The reason in a body of `application/problem+json`.
+pub(crate) fn detail(problem: &[u8]) -> Option<String> {
+    let problem: serde_json::Value = serde_json::from_slice(problem).ok()?;
+    problem.get("detail")?.as_str().map(printable)
+}
