@@ -17,7 +17,7 @@ pub struct Exchange(pub PathBuf);
 impl Exchange {
     /// Adds a card, or replaces its operator's earlier one.
     pub fn put_card(&self, card: &Card) -> anyhow::Result<PathBuf> {
-        let name = card.member.name.to_lowercase().replace(|c: char| !c.is_ascii_alphanumeric(), "-");
+        let name = card.member.name.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "-");
         self.put(&format!("cards/{name}.toml"), card)
     }
 

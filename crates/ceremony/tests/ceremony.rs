@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
-use gridsum_ceremony::{CeremonyError, Contribution, Fault, KeyFolder, Offer, Participant, Plan};
+use gridsum_ceremony::{CeremonyError, Contribution, Exchange, Fault, KeyFolder, Offer, Participant, Plan};
 use gridsum_crypto::Point;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
@@ -127,6 +127,16 @@ fn an_author_who_hands_out_two_contributions_is_named() {
 #[test]
 fn a_stranger_has_no_place_in_a_plan() {
     assert_eq!(Table::new(4).operators[0].contribute(&Table::new(4).plan), Err(CeremonyError::NotInvited));
+}
+
+#[test]
+fn cards_with_names_in_another_script_do_not_replace_each_other() {
+    let (folder, table) = (tempfile::tempdir().unwrap(), Table::new(4));
+    let exchange = Exchange(folder.path().into());
+    for (operator, name) in table.operators.iter().zip(["Αθήνα", "Πάτρα"]) {
+        exchange.put_card(&operator.card(name.into(), [Default::default()])).unwrap();
+    }
+    assert_eq!(exchange.cards().unwrap().len(), 2);
 }
 
 #[test]

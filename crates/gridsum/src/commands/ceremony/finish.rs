@@ -5,7 +5,7 @@ use anyhow::Context;
 use gridsum_ceremony::{Exchange, KeyFolder, Plan, files};
 use gridsum_protocol::committee::{Committee, Worker};
 use serde_json::json;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -96,8 +96,30 @@ peer_listen = "{peer_listen}"
 
 /// Where to listen so as to be reached at a public address: on every interface, unless that is loopback.
 fn local(address: &str, default_port: u16) -> SocketAddr {
-    let address = address.replace("localhost", "127.0.0.1");
-    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok()).unwrap_or(default_port);
-    let loopback = address.parse().ok().filter(|address: &SocketAddr| address.ip().is_loopback());
-    loopback.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into())
+    let with_port = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    let (host, port) = with_port.unwrap_or((address, default_port));
+    let ip = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    SocketAddr::new(ip, port)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_node_listens_where_its_card_says_that_it_is() {
+        for (public, listen) in [
+            ("north.example:7401", "0.0.0.0:7401"),
+            ("192.0.2.1", "0.0.0.0:443"),
+            ("[2001:db8::1]:7401", "[::]:7401"),
+            ("127.0.0.2:7401", "127.0.0.2:7401"),
+            ("localhost", "127.0.0.1:443"),
+            ("[::1]", "[::1]:443"),
+        ] {
+            assert_eq!(super::local(public, 443).to_string(), listen);
+        }
+    }
 }
