@@ -63,6 +63,11 @@ class Cabal:
         keys = [group.times_base(index + 1).hex() for index in range(21)]
         return Cabal("second", **{"epoch": 1, "previous": self.fingerprint.hex(), "coalition_keys": keys} | changes)
 
+    def strangers(self):
+        """A successor of which no member is at any of this committee's addresses."""
+        members = json.loads(json.dumps(self.file["terms"]["members"]).replace(".example", ".new.example"))
+        return self.successor(members=members, schedule=self.file["terms"]["schedule"])
+
     def hand_over(self, successor, interval):
         amendment = digest("amendment", bytes(8), self.fingerprint, b"\x01", successor.committee.encode())
         return {

@@ -43,11 +43,17 @@ def test_an_interval_ends_at_its_close():
         ({"start": f"{DAY}T08:00:00.0001Z", "end": f"{DAY}T08:30:00.0001Z"}, [2, 3]),
         ({"end": f"{DAY}T08:30Z"}, [2]),
         ({"start": "2200-01-01T00:00Z"}, []),
+        ({"start": "0001-01-01T00:00Z", "end": "9999-12-31T00:00Z"}, [0, 1, 2, 3]),
     ],
 )
 def test_a_range_selects_intervals_by_their_start(query, intervals):
     table = client(history(dict.fromkeys(range(4), FIRST))).totals(**query)
     assert (list(table.interval), table.net_wh.dtype) == (intervals, "Int64")
+
+
+def test_an_interval_before_the_first_is_unavailable():
+    with pytest.raises(Unavailable):
+        client({}).audit(-1)
 
 
 def test_a_time_needs_a_zone():
@@ -102,6 +108,13 @@ def test_epochs_are_followed(scope):
 def test_only_the_committee_in_charge_is_believed(signers):
     with pytest.raises(Unavailable, match="another committee"):
         client(history(signers) | {"/v1/epochs/1": FIRST.hand_over(SECOND, 5)}).totals()
+
+
+def test_the_next_committee_need_not_be_running_before_its_time():
+    first = Cabal(schedule={"first_close_ms": 7 * 10**12, "interval_ms": 900_000, "cutoff_ms": 60_000})
+    bodies = history({5: first}) | {"/v1/epochs/1": first.hand_over(first.strangers(), 5)}
+    network = Network(lambda url, path, _: bodies.get(path) if url in first.committee.urls() else None)
+    assert list(Client(first.committee, session=network).totals().interval) == [5]
 
 
 TRUE_HANDOVER = FIRST.hand_over(SECOND, 5)

@@ -1,5 +1,7 @@
 """Which committee is in charge of which interval."""
 
+import time
+
 from .committee import Committee
 from .ed25519 import verifies
 from .encoding import U64, Bytes32, Record, Signature, u64
@@ -18,9 +20,15 @@ class Epochs:
     def newest(self) -> Committee:
         return self._reigns[-1][1]
 
+    @property
+    def current(self) -> Committee:
+        """Whom to ask: the committee of the interval that closed last. A newer one may not be running yet."""
+        next_to_start = self.newest.terms.schedule.first_from(time.time_ns() // 1_000_000)
+        return self.in_charge(next_to_start - 2)
+
     def in_charge(self, interval: int) -> Committee:
         """The only committee whose word counts for an interval. A retired one's keys may have leaked since."""
-        return next(committee for first, committee in reversed(self._reigns) if first <= interval)
+        return next(committee for first, committee in reversed(self._reigns) if first <= max(0, interval))
 
     def follow(self, handover: "Handover") -> None:
         first, committee = self._reigns[-1]

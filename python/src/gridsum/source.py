@@ -46,7 +46,7 @@ class Source:
 
     def latest(self) -> int:
         """An old total verifies as well as a new one, so this is the newest of a quorum's answers."""
-        committee, request = self.epochs.newest, Request("/v1/intervals/latest/total", _TOTAL_BYTES_MAX)
+        committee, request = self.epochs.current, Request("/v1/intervals/latest/total", _TOTAL_BYTES_MAX)
         troubles: list[str] = []
         intervals = []
 
@@ -177,7 +177,7 @@ class Source:
 
     def _urls(self, interval: int) -> list[str]:
         """Today's operators, and any who have left since that interval."""
-        return list(dict.fromkeys(self.epochs.newest.urls() + self.epochs.in_charge(interval).urls()))
+        return list(dict.fromkeys(self.epochs.current.urls() + self.epochs.in_charge(interval).urls()))
 
     def _start(self, interval: int) -> str:
         start_ms = self.epochs.newest.terms.schedule.start_ms(interval)

@@ -33,7 +33,7 @@ def to_ms(time: Time) -> int:
     timestamp = pd.Timestamp(time)
     if timestamp.tzinfo is None:
         raise ValueError(f"{time!r} has no time zone; write it like '2027-01-01T00:00Z'")
-    return -(-timestamp.value // 1_000_000)
+    return int(timestamp.tz_convert("UTC").ceil("ms").as_unit("ms").asm8.astype("int64"))
 
 
 def _row(schedule: Schedule, interval: int, statement: Statement) -> tuple[object, ...]:
