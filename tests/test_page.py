@@ -1,6 +1,5 @@
 """The control-room page, in a headless browser, against running nodes."""
 
-import json
 import os
 import re
 import shutil
@@ -13,6 +12,7 @@ import pytest
 import requests
 from conftest import GRIDSUM, PATIENCE_S, ROOT, run_demo
 from playwright.sync_api import expect, sync_playwright
+from python.support import Cabal, vector
 
 # Browsers trust 127.0.0.1 as they do https. Under another name it is plain http, as on a control room's network.
 LAN_HOST = "control-room.test"
@@ -133,12 +133,32 @@ def test_a_link_pins_the_committee(page, committee):
 
 
 def test_a_pinned_link_outlives_a_handover(page, committee):
-    first, amendments = (json.loads((ROOT / f"docs/vectors/{n}.json").read_text()) for n in ["committee", "amendments"])
+    first, amendments = vector("committee"), vector("amendments")
     page.route("**/v1/committee", lambda route: route.fulfill(json=amendments["handover"]["committee"]))
     page.route("**/v1/committee?epoch=0", lambda route: route.fulfill(json=first["file"]))
     page.goto(f"{committee.urls[0]}/healthz?fingerprint={first['fingerprint']}")
     trust = "async () => (await (await import('/app/data/trust.js')).establishTrust()).committee.fingerprint"
     assert page.evaluate(trust) == first["fingerprint"]
+
+
+def test_the_page_goes_over_to_a_committee_at_other_addresses(page, committee):
+    old = Cabal()
+    new, statements = old.strangers(), vector("publication")["publication"]["statements"]
+
+    def answer(route):
+        # The handover holds from interval 17, and those who have left get no later totals.
+        cabal, latest = (new, 17) if ".new." in route.request.url else (old, 16)
+        body = {
+            "status": {"next": latest + 1, "now_ms": 0, "intervals": [], "peers": []},
+            f"intervals/{latest}": cabal.publish(statements, interval=latest),
+            "epochs/1": old.hand_over(new, 5),
+        }.get(route.request.url.split("/v1/")[1])
+        route.fulfill(status=200 if body else 404, json=body or {}, headers={"Access-Control-Allow-Origin": "*"})
+
+    page.route("**/config.json", lambda route: route.fulfill(json={"committee": old.file}))
+    page.route("**/v1/**", answer)
+    page.goto(committee.page)
+    expect(page.locator(".system")).to_have_attribute("data-interval", "17")
 
 
 def test_any_web_server_can_host_the_page_and_no_link_unpins_it(page, committee, tmp_path):
@@ -178,8 +198,7 @@ def test_districts_and_the_past_are_reached_by_keyboard_on_a_narrow_screen(page,
 
 
 def test_the_verifier_agrees_with_the_vectors_and_refuses_each_forgery(page, committee):
-    names = ["committee", "publication", "amendments", "evidence"]
-    vectors = {name: json.loads((ROOT / f"docs/vectors/{name}.json").read_text()) for name in names}
+    vectors = {name: vector(name) for name in ["committee", "publication", "amendments", "evidence"]}
     page.goto(f"{committee.urls[0]}/healthz")
     assert page.evaluate((ROOT / "tests/page_proofs.js").read_text(), vectors) == []
 

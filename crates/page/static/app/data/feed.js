@@ -27,10 +27,10 @@ export class Feed {
   histories = new Map([[null, new Map()]]);
   /** Proven offences, oldest first. */
   offences = new Map();
-  /** The operators in charge, and all the nodes to ask. */
+  /** The committee of the interval that comes next, its operators, and all the nodes to ask. */
+  committee = null;
   members = [];
   sources = [];
-  #committee = null;
   #entry;
   #fetching = 0;
 
@@ -91,7 +91,8 @@ export class Feed {
 
   /** Talks to this committee's operators from now on. */
   #seat(committee) {
-    this.#committee = committee;
+    if (committee === this.committee) return;
+    this.committee = committee;
     const members = committee.terms.members.map(({ name, workers }, index) => new Source(workers[0].url, name, index + 1));
     // The committee file's addresses may be out of this browser's reach, so the node it came from is kept too.
     const isExtra = this.#entry && members.every((member) => member.url !== this.#entry.url);
@@ -153,13 +154,19 @@ export class Feed {
     if (this.latest && interval <= this.latest.interval) return;
     const isFirst = !this.latest;
     this.latest = publication;
-    if (this.charter.at(interval) !== this.#committee) this.#seat(this.charter.at(interval));
     for (const source of this.sources) if (isFirst || source.status) this.#inquire(source, publication, isFirst);
+    this.#seatNext();
+  }
+
+  /** Operators that leave get no later totals, so waiting for one from them would be waiting for ever. */
+  #seatNext() {
+    this.#seat(this.charter.at(this.latest.interval + 1));
   }
 
   /** Asks for what may have come with an interval: a new committee, and evidence. */
   async #inquire(source, { interval, amends }, isFirst) {
     if (isFirst || amends) await this.#ask(source, "news of a committee", () => this.#followHandovers(source));
+    this.#seatNext();
     // Proof of an offence may turn up only after the interval's totals.
     const queries = isFirst ? [""] : [interval - 1, interval].map((about) => `?interval=${about}`);
     for (const query of queries) await this.#fetchEvidence(source, query);

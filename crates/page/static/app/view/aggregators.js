@@ -6,13 +6,15 @@ import { OFFENCES, plural } from "./format.js";
 import { Icon } from "./icon.js";
 
 export function Aggregators({ feed, publication }) {
-  const committee = feed.charter.at(feed.latest?.interval ?? 0);
+  const { committee } = feed;
+  // An earlier committee's numbers may be other operators'.
+  const signers = publication && feed.charter.at(publication.interval) === committee ? publication.signers : [];
   const conditions = feed.members.map((member) => condition(feed, member));
   const up = feed.members.filter((member) => member.status && !member.status.trouble).length;
   const offences = [...feed.offences.values()].filter((offence) => offence.committee === committee);
   const row = (member, index) => html`
     <${Aggregator} key=${member.url} member=${member} condition=${conditions[index]}
-      hasSigned=${publication?.signers.includes(member.operator)}
+      hasSigned=${signers.includes(member.operator)}
       offences=${offences.filter((offence) => offence.operator === member.operator)} />
   `;
   return html`
