@@ -1,6 +1,7 @@
 //! `gridsum audit`.
 
 use crate::remote::{self, Remote};
+use anstream::println;
 use anyhow::Context;
 use gridsum_audit::online::{self, Fetched};
 use gridsum_audit::{Conclusion, bundle};

@@ -1,6 +1,7 @@
 //! `gridsum history`.
 
 use crate::remote::Connection;
+use anstream::{print, println};
 use gridsum_protocol::amendment::Change;
 use gridsum_protocol::committee::Terms;
 use gridsum_protocol::row::utc;

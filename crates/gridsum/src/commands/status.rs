@@ -1,6 +1,7 @@
 //! `gridsum status`.
 
 use crate::remote::Connection;
+use anstream::{print, println};
 use gridsum_client::survey::Survey;
 use std::process::ExitCode;
 
