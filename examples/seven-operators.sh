@@ -5,11 +5,13 @@
 # Each party has a folder of its own here, where it would have a machine. Intervals last 3 s, so this takes a minute.
 #
 #   examples/seven-operators.sh [FOLDER]    FOLDER must be new, and is kept. By default a temporary one is used.
-#   GRIDSUM   the program (default: gridsum)
+#   GRIDSUM   the program (default: gridsum on the path, or else this repository's release build)
 #   PORTS     17 free ports on 127.0.0.1 (default: 7400 to 7416)
 set -euo pipefail
 
-GRIDSUM=$(realpath "$(command -v "${GRIDSUM:-gridsum}")")
+PATH=$PATH:$(dirname "$0")/../target/release
+GRIDSUM=$(command -v "${GRIDSUM:-gridsum}") || { echo "no gridsum; run: cargo build --release" >&2 && exit 1; }
+GRIDSUM=$(realpath "$GRIDSUM")
 read -ra PORTS <<<"${PORTS:-$(seq -s ' ' 7400 7416)}"
 INTERVAL=3
 METERS=52
