@@ -17,6 +17,25 @@ verify a total? Each part had been tested by its author, but nobody had run `scr
 A visitor could instead make a key and have it enrolled, which is closer to real life. That was not built: a new roster
 takes effect only after 12 intervals' notice, and needs the utility's key.
 
+## The second time
+
+A later visit, again from a fresh clone, came with a close reading of the clients. The README's commands worked as written,
+but only in the demo's first minute: they named interval 8.
+
+| what went wrong | fix |
+|---|---|
+| After that minute the first reading was `late`. The API page's example asked the demo for a district that it lacks. The ceremony's example needed `gridsum` on the path. | All three are mended. |
+| `gridsum audit \| head` could panic, and so could `status`. | They, and `history`, use a `println!` that bears a closed pipe. |
+| **The page stayed for ever on the last total of a committee that handed over to strangers.** It changed nodes only on seeing a new epoch's total, which those who left never get. | It goes to the committee of the next interval. |
+| Python asked the newest committee from the moment of its adoption, when none of it need be running. The year 9999 overflowed. | It asks the committee in charge, as the Rust client does. |
+| Two cards whose names differed only in letters outside ASCII had one file. A node with an IPv6 address on its card listened on IPv4. | Both have a test. |
+
+These two clients' tests of a handover had kept every address, so their mistakes could not show.
+
+The meter, the ceremony, the pad cache, `export` and `token` each had their own way to write a file, and three of them did not sync the
+folder. They now share `crates/files`. It has one odd corner: the pad cache's draft has a fixed name and is never simply removed, because
+it is a secret, which the node finds by that name and overwrites.
+
 ## The test that raced
 
 `each_offence_leaves_evidence_...` wants every kind of proof against both liars. It failed with "no longer keeps the
