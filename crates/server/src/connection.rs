@@ -1,5 +1,6 @@
 //! One connection, from its handshake to its end.
 
+use crate::crowd::Guest;
 use crate::gate::Gate;
 use crate::{Caller, Counts, Limits, Refusal};
 use axum::Router;
@@ -54,22 +55,35 @@ impl Host {
         Self { stopping: CancellationToken::new(), router, gate, http, idle, counts }
     }
 
-    pub async fn welcome(&self, socket: TcpStream, tls: Option<TlsAcceptor>, stranger: Caller) {
+    pub async fn welcome(&self, socket: TcpStream, tls: Option<TlsAcceptor>, stranger: Caller, guest: Guest) {
+        tokio::select! {
+            () = self.greet(socket, tls, stranger, &guest) => {}
+            () = guest.evicted() => drop(self.counts.note(Refusal::Evicted)),
+        }
+    }
+
+    async fn greet(&self, socket: TcpStream, tls: Option<TlsAcceptor>, stranger: Caller, guest: &Guest) {
         let _ = socket.set_nodelay(true);
-        let Some(tls) = tls else { return self.converse(socket, stranger).await };
+        let Some(tls) = tls else { return self.converse(socket, stranger, guest).await };
         match timeout(HANDSHAKE.min(self.idle), tls.accept(socket)).await {
-            Ok(Ok(stream)) => self.converse(stream, stranger).await,
+            Ok(Ok(stream)) => self.converse(stream, stranger, guest).await,
             _ => drop(self.counts.note(Refusal::Handshake)),
         }
     }
 
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, stranger: Caller) {
+    async fn converse(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        stranger: Caller,
+        guest: &Guest,
+    ) {
         // A flag that is looked at now and then costs a request less than a timer that is reset.
         let active = AtomicBool::new(false);
         let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
             match self.gate.admit(&request, &stranger) {
                 Ok(caller) => {
                     active.store(true, Relaxed);
+                    guest.note_request();
                     request.extensions_mut().insert(caller);
                     Either::Left(self.router.clone().call(request))
                 }

@@ -9,6 +9,7 @@
 
 mod caller;
 mod connection;
+mod crowd;
 mod gate;
 mod refusal;
 mod server;

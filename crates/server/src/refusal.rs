@@ -26,13 +26,15 @@ pub enum Refusal {
     NoRoom,
     #[error("too many connections from this address")]
     Connections,
+    #[error("connections ran short, and this address had the most")]
+    Evicted,
     #[error("the TLS handshake failed")]
     Handshake,
 }
 
 impl Refusal {
     /// Every kind with its name in metrics, in the order of the variants.
-    pub const ALL: [(Self, &str); 10] = [
+    pub const ALL: [(Self, &str); 11] = [
         (Self::NoToken, "no_token"),
         (Self::BadToken, "bad_token"),
         (Self::ReadOnly, "read_only"),
@@ -42,6 +44,7 @@ impl Refusal {
         (Self::CutOff, "cut_off"),
         (Self::NoRoom, "no_room"),
         (Self::Connections, "connections"),
+        (Self::Evicted, "evicted"),
         (Self::Handshake, "handshake"),
     ];
 
@@ -49,7 +52,7 @@ impl Refusal {
         match self {
             Self::NoToken | Self::BadToken => StatusCode::UNAUTHORIZED,
             Self::ReadOnly => StatusCode::FORBIDDEN,
-            Self::Quota | Self::Connections => StatusCode::TOO_MANY_REQUESTS,
+            Self::Quota | Self::Connections | Self::Evicted => StatusCode::TOO_MANY_REQUESTS,
             Self::TooLong => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TooSlow => StatusCode::REQUEST_TIMEOUT,
             Self::CutOff | Self::Handshake => StatusCode::BAD_REQUEST,

@@ -1,6 +1,7 @@
 //! The listener.
 
 use crate::connection::Host;
+use crate::crowd::Crowd;
 use crate::gate::{Addresses, Gate};
 use crate::tls::Identity;
 use crate::{Refusal, Settings};
@@ -65,6 +66,7 @@ impl Server {
         let Self { listener, settings, mut identity, gate, mut addresses, counts } = self;
         let listener = TcpListener::from_std(listener)?;
         let host = Arc::new(Host::new(router, gate, &settings.limits, counts.clone()));
+        let crowd = Crowd::new(counts.places_max as usize);
         let (mut stop, mut chores) = (pin!(stop), interval(CHORES_PERIOD));
         loop {
             let accept = async { (counts.places.clone().acquire_owned().await, listener.accept().await) };
@@ -80,8 +82,9 @@ impl Server {
             match accepted.map(|(socket, from)| (socket, addresses.enter(from.ip()))) {
                 Ok((socket, Ok((stranger, presence)))) => {
                     let (host, tls) = (host.clone(), identity.as_ref().map(Identity::acceptor));
+                    let guest = crowd.join(stranger.party(), stranger.id());
                     tokio::spawn(async move {
-                        host.welcome(socket, tls, stranger).await;
+                        host.welcome(socket, tls, stranger, guest).await;
                         drop((place, presence));
                     });
                 }

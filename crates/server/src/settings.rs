@@ -76,7 +76,7 @@ pub struct Client {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Open connections. More wait in the system's queue.
+    /// Open connections. Near this many, addresses with more than eight lose their idlest. If none has, new ones wait.
     pub connections: NonZeroU32,
     /// Open connections from one IPv4 address or IPv6 /64. More are closed at once.
     pub connections_per_address: NonZeroU32,

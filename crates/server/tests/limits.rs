@@ -10,7 +10,7 @@ use gridsum_server::{Caller, Counts, Issued, Refusal, Server, Settings, Token};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -53,6 +53,13 @@ impl Stage {
         TcpStream::connect(self.url.trim_start_matches("http://")).await.unwrap()
     }
 
+    /// From another address of the loopback network.
+    async fn connect_from(&self, host: u8) -> TcpStream {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 1, host], 0).into()).unwrap();
+        socket.connect(self.url.trim_start_matches("http://").parse().unwrap()).await.unwrap()
+    }
+
     /// Sends all of a body but its last byte.
     async fn stall(&self, bytes: usize) -> TcpStream {
         let mut socket = self.connect().await;
@@ -76,6 +83,15 @@ async fn last_words(mut socket: TcpStream) -> String {
     let mut words = Vec::new();
     let _ = timeout(PATIENCE, socket.read_to_end(&mut words)).await.expect("the server hangs up");
     String::from_utf8_lossy(&words).into()
+}
+
+/// Whether an upload on this connection is answered.
+async fn is_served(socket: &mut TcpStream) -> bool {
+    let request = b"POST /v1/up HTTP/1.1\r\nhost: a\r\ncontent-length: 0\r\n\r\n";
+    let mut response = [0; 1024];
+    let exchange = async { socket.write_all(request).await.and(socket.read(&mut response).await) };
+    timeout(PATIENCE, exchange).await.expect("an answer, or a hang-up").is_ok()
+        && response.starts_with(b"HTTP/1.1 200")
 }
 
 async fn until(mut holds: impl AsyncFnMut() -> bool) {
@@ -149,6 +165,40 @@ async fn one_address_gets_only_so_many_connections() {
     assert_eq!(stage.counts.refusals(Refusal::Connections), 1);
     drop(held);
     until(async || stage.status(&Access::default(), 1).await == 200).await;
+}
+
+#[tokio::test]
+async fn a_dozen_addresses_cannot_take_all_connections() {
+    let stage = Stage::new("[limits]\nconnections = 160\nidle_s = 600");
+    let (mut gateway, mut busy) = (stage.connect_from(100).await, stage.connect_from(0).await);
+    let mut hoard = Vec::new();
+    for host in (0..12).cycle().take(300) {
+        hoard.push(stage.connect_from(host).await);
+        assert!(is_served(&mut busy).await, "a hoarder's address loses its idlest connection");
+    }
+    let mut meters = Vec::new();
+    for host in 101..121 {
+        meters.push(stage.connect_from(host).await);
+    }
+    for socket in meters.iter_mut().chain([&mut gateway]) {
+        assert!(is_served(socket).await);
+    }
+    assert!(!is_served(&mut hoard[0]).await);
+    assert!(stage.counts.refusals(Refusal::Evicted) > 0);
+}
+
+#[tokio::test]
+async fn when_nobody_hoards_a_full_server_closes_nothing_and_newcomers_wait() {
+    let stage = Stage::new("[limits]\nconnections = 16\nidle_s = 600");
+    let mut gateways = Vec::new();
+    for host in (1..=4).cycle().take(16) {
+        gateways.push(stage.connect_from(host).await);
+    }
+    let mut newcomer = stage.connect_from(5).await;
+    for mut socket in gateways {
+        assert!(is_served(&mut socket).await);
+    }
+    assert!(is_served(&mut newcomer).await);
 }
 
 #[tokio::test]

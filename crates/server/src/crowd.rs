@@ -1,0 +1,125 @@
+//! Who holds the open connections, and whose to close when they run short.
+
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+use tokio::sync::Notify;
+
+/// An address with no more connections than this never loses one. A gateway opens four.
+const FEW: usize = 8;
+/// One place in this many is kept free of hoarders, so that the listener need not wait for each to close.
+const SPARE_SHARES: usize = 16;
+
+/// When the server is nearly full, each new connection closes the idlest of the address that has the most.
+pub(crate) struct Crowd {
+    crowded_from: usize,
+    born: Instant,
+    table: Mutex<Table>,
+}
+
+/// One connection's membership of the crowd, until it is dropped.
+pub(crate) struct Guest {
+    crowd: Arc<Crowd>,
+    party: u64,
+    id: u64,
+    state: Arc<State>,
+}
+
+#[derive(Default)]
+struct Table {
+    parties: HashMap<u64, BTreeMap<u64, Arc<State>>>,
+    /// Each party's number of connections, and the party.
+    ranking: BTreeSet<(usize, u64)>,
+    connections: usize,
+}
+
+#[derive(Default)]
+struct State {
+    /// When it opened or last brought a request, in microseconds since the crowd was born.
+    active_us: AtomicU64,
+    evicted: Notify,
+}
+
+impl Crowd {
+    pub fn new(places: usize) -> Arc<Self> {
+        let crowded_from = places - places / SPARE_SHARES;
+        Arc::new(Self { crowded_from, born: Instant::now(), table: Mutex::default() })
+    }
+
+    /// Adds a connection, and makes room for the next if it has to.
+    pub fn join(self: &Arc<Self>, party: u64, id: u64) -> Guest {
+        let guest = Guest { crowd: self.clone(), party, id, state: Arc::default() };
+        guest.note_request();
+        let mut table = self.table.lock();
+        table.change(party, |held| held.insert(id, guest.state.clone()));
+        if table.connections >= self.crowded_from {
+            table.evict();
+        }
+        guest
+    }
+}
+
+impl Guest {
+    pub fn note_request(&self) {
+        self.state.active_us.store(self.crowd.born.elapsed().as_micros() as u64, Relaxed);
+    }
+
+    /// Completes when the connection must close at once.
+    pub async fn evicted(&self) {
+        self.state.evicted.notified().await;
+    }
+}
+
+impl Drop for Guest {
+    fn drop(&mut self) {
+        self.crowd.table.lock().change(self.party, |held| held.remove(&self.id));
+    }
+}
+
+impl Table {
+    fn evict(&mut self) {
+        let Some(&(_, party)) = self.ranking.last().filter(|(held, _)| *held > FEW) else { return };
+        let idlest = self.change(party, |held| {
+            let (&id, _) = held.iter().min_by_key(|(_, state)| state.active_us.load(Relaxed))?;
+            held.remove(&id)
+        });
+        idlest.inspect(|state| state.evicted.notify_one());
+    }
+
+    /// Edits one party's connections, and keeps the counts in step.
+    fn change<T>(&mut self, party: u64, edit: impl FnOnce(&mut BTreeMap<u64, Arc<State>>) -> T) -> T {
+        let mut held = self.parties.remove(&party).unwrap_or_default();
+        self.ranking.remove(&(held.len(), party));
+        self.connections -= held.len();
+        let outcome = edit(&mut held);
+        self.connections += held.len();
+        if !held.is_empty() {
+            self.ranking.insert((held.len(), party));
+            self.parties.insert(party, held);
+        }
+        outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    #[test]
+    fn a_thousand_gateways_keep_their_connections_among_a_hundred_hoarders() {
+        let (crowd, mut ids) = (Crowd::new(19_488), 0..);
+        let mut join = |party| crowd.join(party, ids.next().unwrap_or_default());
+        let mut gateways: Vec<_> = (0..4000).map(|n| join(n % 1000)).collect();
+        let hoarders: Vec<_> = (0..40_000).map(|n| join(1000 + n % 100)).collect();
+        gateways.extend((0..4000).map(|n| join(n % 1000)));
+
+        let evicted = |guests: &[Guest]| guests.iter().filter_map(|g| g.evicted().now_or_never()).count();
+        assert_eq!((evicted(&gateways), 48_000 - evicted(&hoarders)), (0, crowd.crowded_from - 1));
+        drop((gateways, hoarders));
+        let table = crowd.table.lock();
+        assert_eq!((table.connections, table.parties.len(), table.ranking.len()), (0, 0, 0));
+    }
+}
