@@ -39,16 +39,20 @@ impl Amending {
     ) -> anyhow::Result<ExitCode> {
         ensure!(changes.len() <= RUN_AMENDMENTS_MAX, "that is too much at once; split it at 2 million rows");
         let (key, mut place) = (files::read_secrets(&self.utility_key)?.signing, history.next_place());
+        let mut run = Vec::new();
         for change in changes {
             let amendment = Amendment::sign(place, change, &key);
             if let Err(refusal) = amendment.check(history.charter().newest()) {
                 return refused(&refusal);
             }
-            match reader.submit(&amendment).await {
-                Err(errors) if is_refusal(&errors) => return refused(&errors),
-                submitted => submitted.context("cannot hand in the amendment")?,
-            }
             place = amendment.next_place();
+            run.push(amendment);
+        }
+        match reader.submit(&run).await {
+            Err(errors) if refusals(&errors) >= reader.committee().threshold().witnesses() => {
+                return refused(&errors);
+            }
+            submitted => submitted.context("cannot hand in the amendment")?,
         }
         eprintln!("Handed in. Waiting for the committee to adopt it with an interval's totals.");
 
@@ -85,8 +89,9 @@ impl Amending {
     }
 }
 
-fn is_refusal(errors: &Unanswered) -> bool {
-    errors.0.iter().any(|error| matches!(error.failure, Failure::Refused(422, _)))
+/// It takes `f + 1` of them to include an honest operator's.
+fn refusals(errors: &Unanswered) -> usize {
+    errors.0.iter().filter(|error| matches!(error.failure, Failure::Refused(422, _))).count()
 }
 
 fn refused(why: &dyn std::fmt::Display) -> anyhow::Result<ExitCode> {

@@ -78,11 +78,16 @@ impl NodeFolder {
             let mut private = File::options();
             private.write(true).create(true).truncate(true).mode(0o600);
             private.open(self.0.join("operator.key"))?.write_all(secrets.as_bytes())?;
-            fs::write(self.0.join(LIES), "")?;
-            fs::write(self.0.join(SEED), provisions.keys.seed.to_string())?;
-            self.write_faults(&[])
+            self.reset_faults(provisions.keys.seed)
         };
         fill().with_context(|| format!("cannot prepare {}", self.0.display()))
+    }
+
+    /// Writes what a lab node needs beyond an ordinary one: its seed, no faults, and no score.
+    pub fn reset_faults(&self, seed: u64) -> Result<()> {
+        fs::write(self.0.join(LIES), "")?;
+        fs::write(self.0.join(SEED), seed.to_string())?;
+        self.write_faults(&[])
     }
 
     /// Replaces the faults that a lab node follows. It never sees half a file.

@@ -20,6 +20,8 @@ use std::sync::Arc;
 
 /// How often [`Liar::tick`] is due.
 pub const TICK_MS: u64 = 20;
+/// How many seats are remembered.
+const TERMS_MAX: usize = 4;
 
 /// One worker of one colluder. Without orders it changes nothing.
 pub struct Liar {
@@ -53,7 +55,15 @@ impl Sum for Score {
 
 #[derive(Default)]
 struct State {
-    links: Option<(Arc<Seat>, Arc<dyn Transport>)>,
+    /// By first interval. A lie is only believed if it is signed under the terms of its own interval.
+    terms: BTreeMap<Interval, Term>,
+    /// The newest interval that takes reports.
+    opened: Interval,
+}
+
+struct Term {
+    seat: Arc<Seat>,
+    transport: Arc<dyn Transport>,
     active: Option<Active>,
 }
 
@@ -71,45 +81,82 @@ impl Liar {
 
     /// Tells the liar the time and its orders, every [`TICK_MS`]. Returns the score since the last tick.
     pub fn tick(&self, now: UnixMs, orders: Option<&Orders>) -> Score {
-        let State { links, active } = &mut *self.state.lock();
-        let stale = |active: &mut Active| orders.is_none_or(|orders| orders.strategy != active.strategy);
-        if let Some(ended) = active.take_if(stale) {
-            return ended.plot.score;
-        }
-        let (Some(orders), Some((seat, transport))) = (orders, links) else { return Score::default() };
-        let Active { attack, plot, .. } = active.get_or_insert_with(|| Active {
-            strategy: orders.strategy,
-            attack: orders.strategy.attack(),
-            plot: Plot::new(seat.clone(), transport.clone(), orders.keys.clone(), self.seed),
-        });
-        plot.advance(now);
-        attack.tick(plot);
-        std::mem::take(&mut plot.score)
+        let State { terms, opened } = &mut *self.state.lock();
+        let schedule = terms.values().next().map(|term| term.seat.committee.schedule());
+        *opened = schedule.and_then(|schedule| schedule.last_opened(now)).unwrap_or(0);
+        // The interval before the newest may still be closing.
+        let term_of = |interval| terms.range(..=interval).next_back().map(|(from, _)| *from);
+        let live = [term_of(*opened), term_of(opened.saturating_sub(1))];
+        let tick = |(from, term): (&Interval, &mut Term)| {
+            term.tick(now, orders, self.seed, live.contains(&Some(*from)))
+        };
+        terms.iter_mut().map(tick).sum()
     }
 
     /// Runs `act` if there are orders and `peer` is another operator's.
-    fn facing(&self, peer: &PublicKey, act: impl FnOnce(&mut Active, Operator) -> bool) -> bool {
+    fn facing(
+        &self,
+        peer: &PublicKey,
+        about: &Envelope,
+        act: impl FnOnce(&mut Active, Operator) -> bool,
+    ) -> bool {
         let mut state = self.state.lock();
-        let Some(active) = &mut state.active else { return true };
+        let interval = match about {
+            Envelope::Round(interval, _) | Envelope::Engine(interval, ..) => *interval,
+            Envelope::Archive(_) | Envelope::Amendment(_) => state.opened,
+        };
+        let Some(active) = state.active(interval) else { return true };
         active.plot.operator_of(peer).is_none_or(|peer| act(active, peer))
     }
 }
 
+impl State {
+    fn active(&mut self, interval: Interval) -> Option<&mut Active> {
+        self.terms.range_mut(..=interval).next_back()?.1.active.as_mut()
+    }
+}
+
+impl Term {
+    /// A term that is not live only answers, and sends what it held back.
+    fn tick(&mut self, now: UnixMs, orders: Option<&Orders>, seed: u64, is_live: bool) -> Score {
+        let stale = |active: &mut Active| orders.is_none_or(|orders| orders.strategy != active.strategy);
+        if let Some(ended) = self.active.take_if(stale) {
+            return ended.plot.score;
+        }
+        let Some(orders) = orders else { return Score::default() };
+        let Active { attack, plot, .. } = self.active.get_or_insert_with(|| Active {
+            strategy: orders.strategy,
+            attack: orders.strategy.attack(),
+            plot: Plot::new(self.seat.clone(), self.transport.clone(), orders.keys.clone(), seed),
+        });
+        plot.advance(now);
+        if is_live {
+            attack.tick(plot);
+        }
+        std::mem::take(&mut plot.score)
+    }
+}
+
 impl Tap for Liar {
-    fn attach(&self, seat: &Arc<Seat>, transport: Arc<dyn Transport>) {
-        *self.state.lock() = State { links: Some((seat.clone(), transport)), active: None };
+    fn attach(&self, from: Interval, seat: &Arc<Seat>, transport: Arc<dyn Transport>) {
+        let terms = &mut self.state.lock().terms;
+        terms.insert(from, Term { seat: seat.clone(), transport, active: None });
+        if terms.len() > TERMS_MAX {
+            terms.pop_first();
+        }
     }
 
     fn outbound(&self, to: &PublicKey, envelope: &Envelope) -> bool {
-        self.facing(to, |active, to| active.outbound(to, envelope))
+        self.facing(to, envelope, |active, to| active.outbound(to, envelope))
     }
 
     fn inbound(&self, from: &PublicKey, envelope: &Envelope) -> bool {
-        self.facing(from, |active, from| active.inbound(from, envelope))
+        self.facing(from, envelope, |active, from| active.inbound(from, envelope))
     }
 
     fn upload(&self, upload: &mut Upload) -> Vec<(u16, Answer)> {
-        let Some(Active { attack, plot, .. }) = &mut self.state.lock().active else { return Vec::new() };
+        let mut state = self.state.lock();
+        let Some(Active { attack, plot, .. }) = state.active(upload.interval) else { return Vec::new() };
         let answers = attack.upload(plot, upload);
         plot.score.sent += u64::from(!answers.is_empty());
         answers

@@ -94,7 +94,11 @@ impl Plot {
 
     /// Proposes these seals to one peer.
     pub fn propose(&mut self, interval: Interval, view: u64, to: Operator, seals: Vec<Batch>) {
-        let proposal = Proposal { seals, amendment: None };
+        self.put_forward(interval, view, to, Proposal { seals, amendment: None });
+    }
+
+    /// Proposes anything to one peer.
+    pub fn put_forward(&mut self, interval: Interval, view: u64, to: Operator, proposal: Proposal) {
         let digest = proposal.digest(&self.seat.scope(interval));
         self.lie(to, &Envelope::Round(interval, Message::Proposal(proposal)));
         let ballots = &self.scene(interval).ballots;

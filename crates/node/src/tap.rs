@@ -2,6 +2,7 @@
 
 use crate::net::Envelope;
 use gridsum_aggregator::Seat;
+use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::upload::Upload;
@@ -9,8 +10,9 @@ use std::sync::Arc;
 
 /// Sees everything that crosses the boundary. By default it changes nothing.
 pub trait Tap: Send + Sync + 'static {
-    /// Called with each seat that the worker takes, and the means to send peers anything at any time.
-    fn attach(&self, _seat: &Arc<Seat>, _transport: Arc<dyn crate::net::Transport>) {}
+    /// Called with each seat that the worker takes, the first interval that it is for, and the means to send peers
+    /// anything at any time.
+    fn attach(&self, _from: Interval, _seat: &Arc<Seat>, _transport: Arc<dyn crate::net::Transport>) {}
 
     /// How far ahead the worker's clock is.
     fn clock_offset_ms(&self) -> i64 {

@@ -32,6 +32,7 @@ async fn lie(machine: Machine, liar: Arc<Liar>, orders: Orders) {
         Strategy::Probe => "lies.probe",
         Strategy::Stall => "lies.stall",
         Strategy::Flood => "lies.flood",
+        Strategy::Filibuster => "lies.filibuster",
         Strategy::All => "lies.all",
     };
     // A flood at full rate would cost more than all the other seeds together.

@@ -17,6 +17,8 @@ pub(super) struct Vote {
     /// The amendments to vote for, and the one to propose.
     pub amendments: Vec<Hash>,
     pub motion: Option<Hash>,
+    /// How often this worker has led.
+    leads: u64,
     /// The seals of the followed lanes and of the proposals.
     reaches: BTreeMap<Head, Reach>,
     /// Proposals on disk, each with the heads of its seals.
@@ -84,7 +86,11 @@ impl Round {
 
     pub(super) fn lead(&mut self) {
         let Some(seals) = self.choose_seals() else { return };
-        let amendment = self.vote.motion.filter(|_| self.scope.slice == 0);
+        // Liars can promise a motion their votes and withhold them, so after its first try a leader leaves it out
+        // every other time. Which times depends on the interval, or slow links could keep it out for ever.
+        let moves = self.vote.leads == 0 || (self.vote.leads + self.scope.interval % 2).is_multiple_of(2);
+        self.vote.leads += 1;
+        let amendment = self.vote.motion.filter(|_| moves && self.scope.slice == 0);
         let proposal = Proposal { seals, amendment };
         let digest = proposal.digest(&self.scope);
         self.record(Record::Proposed(proposal.clone()));

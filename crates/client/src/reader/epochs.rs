@@ -64,12 +64,16 @@ impl Reader {
         self.first(0, HEAD_START_BULK, |source| async move { source.roster(digest, METERS_MAX).await }).await
     }
 
-    /// Hands an amendment to the operators, until so many have it that one of them is honest and spreads it.
-    pub async fn submit(&self, amendment: &Amendment) -> Result<(), Unanswered> {
-        let bytes = bytes::Bytes::from(wire::encode_versioned(amendment));
-        let post = |source: Source| {
-            let bytes = bytes.clone();
-            async move { source.submit(bytes).await }
+    /// Hands a run of amendments to the operators, until so many have all of it that one is honest and spreads it.
+    ///
+    /// Each operator gets them in order and at its own pace, since it refuses one whose predecessor it lacks.
+    pub async fn submit(&self, amendments: &[Amendment]) -> Result<(), Unanswered> {
+        let run: &Vec<bytes::Bytes> = &amendments.iter().map(|a| wire::encode_versioned(a).into()).collect();
+        let post = |source: Source| async move {
+            for amendment in run {
+                source.submit(amendment.clone()).await?;
+            }
+            Ok(())
         };
         let mut running: FuturesUnordered<_> = self.sources(0).map(post).collect();
         let (mut needed, mut errors) =

@@ -5,6 +5,7 @@ use gridsum_client::access::Access;
 use gridsum_client::now_ms;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
 use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
+use gridsum_lab::folder::NodeFolder;
 use gridsum_lab::testbed::Port;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::committee::Committee;
@@ -23,7 +24,7 @@ use tokio::runtime::Runtime;
 
 /// The first roster has meters 1 to this.
 pub const METERS: MeterId = 55;
-const PATIENCE: Duration = Duration::from_secs(180);
+pub const PATIENCE: Duration = Duration::from_secs(180);
 
 /// An operator's folder, by number, and one of its workers.
 pub type Place = (usize, usize);
@@ -33,6 +34,7 @@ pub struct Deployment {
     nodes: BTreeMap<Place, Child>,
     /// For readers, and for peers.
     ports: BTreeMap<Place, [Port; 2]>,
+    liars: Vec<usize>,
     folder: tempfile::TempDir,
     _turn: Turn,
 }
@@ -44,16 +46,41 @@ impl Deployment {
     }
 
     pub fn start_with(operators: &[usize]) -> Self {
-        let (_turn, folder, runtime) = (Turn::wait(), tempfile::tempdir().unwrap(), Runtime::new().unwrap());
-        let mut it = Self { runtime, nodes: BTreeMap::new(), ports: BTreeMap::new(), folder, _turn };
-        std::fs::create_dir(it.path("logs")).unwrap();
-        it.write("meters.csv", (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect());
-        let first_close = utc(now_ms() / 1000 * 1000 + 7000);
-        let terms =
-            format!("--meters meters.csv --first-close {first_close} --interval 2s --cutoff 2s --notice 6");
-        it.ceremony("epoch0", operators, 1, &terms);
+        let meters = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
+        let mut it = Self::found(operators, meters, "--interval 2s --cutoff 2s --notice 6");
         operators.iter().for_each(|&operator| it.start_node((operator, 0)));
         it
+    }
+
+    /// Holds the first ceremony, and starts no node.
+    pub fn found(operators: &[usize], meters: String, schedule: &str) -> Self {
+        let (_turn, folder, runtime) = (Turn::wait(), tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+        let (nodes, ports, liars) = Default::default();
+        let mut it = Self { runtime, nodes, ports, liars, folder, _turn };
+        std::fs::create_dir(it.path("logs")).unwrap();
+        it.write("meters.csv", meters);
+        let first_close = utc(now_ms() / 1000 * 1000 + 7000);
+        it.ceremony(
+            "epoch0",
+            operators,
+            1,
+            &format!("--meters meters.csv --first-close {first_close} {schedule}"),
+        );
+        it
+    }
+
+    /// Makes these operators' nodes collude, from their next start.
+    pub fn corrupt(&mut self, liars: &[usize], strategy: &str) {
+        let fault = format!("kind = 'lie', strategy = '{strategy}', nodes = {liars:?}, at_s = -60");
+        for &liar in liars {
+            self.folder_of(liar).reset_faults(0).unwrap();
+            self.folder_of(liar).write_faults(&[fault.parse().unwrap()]).unwrap();
+        }
+        self.liars = liars.to_vec();
+    }
+
+    pub fn folder_of(&self, operator: usize) -> NodeFolder {
+        NodeFolder::at(&self.path(&format!("op{operator}"))).unwrap()
     }
 
     /// Returns the committee, whose file is `committee.toml` in the folder `exchange`.
@@ -94,7 +121,12 @@ impl Deployment {
         let suffix = if worker == 0 { String::new() } else { format!("-{worker}") };
         let log =
             File::options().create(true).append(true).open(self.path(&format!("logs/{operator}{suffix}")));
-        let mut node = self.command(&format!("node --config op{operator}/node{suffix}.toml"));
+        let accomplices = self.liars.iter().map(|liar| format!(" --accomplice op{liar}/keys/operator.key"));
+        let program = match self.liars.contains(&operator) {
+            true => format!("lab-node{}", accomplices.collect::<String>()),
+            false => "node".into(),
+        };
+        let mut node = self.command(&format!("{program} --config op{operator}/node{suffix}.toml"));
         self.nodes.insert(place, node.env("GRIDSUM_NODE_THREADS", "2").stderr(log.unwrap()).spawn().unwrap());
     }
 
@@ -239,6 +271,6 @@ pub fn own_keys(meters: impl IntoIterator<Item = MeterId>) -> impl Iterator<Item
     meters.into_iter().map(|meter| (meter, meter))
 }
 
-fn secret(key: MeterId) -> MeterSecret {
-    MeterSecret::from_bytes([key as u8; 32])
+pub fn secret(key: MeterId) -> MeterSecret {
+    MeterSecret::from_bytes(*blake3::hash(&key.to_le_bytes()).as_bytes())
 }

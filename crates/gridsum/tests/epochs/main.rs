@@ -3,10 +3,13 @@
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
 mod deployment;
+mod handing_in;
+mod liars;
 mod outages;
 mod refusals;
 #[path = "../support/mod.rs"]
 mod support;
+mod town;
 mod workers;
 
 use gridsum_lab::testbed::Port;

@@ -13,25 +13,37 @@ use gridsum_client::now_ms;
 use gridsum_liars::{Liar, Orders, TICK_MS};
 use gridsum_node::net::{Envelope, Transport};
 use gridsum_node::{Config, Tap};
-use gridsum_protocol::Operator;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::keys::{OperatorSecrets, PublicKey};
 use gridsum_protocol::upload::Upload;
-use std::path::Path;
+use gridsum_protocol::{Interval, Operator};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// Runs a lab node until it is told to stop. Its `node.toml` must be in a [`NodeFolder`].
-pub fn serve(config_file: &Path) -> Result<()> {
+///
+/// A liar has its accomplices' keys from the lab's seed, or from their key files if they come from a ceremony.
+pub fn serve(config_file: &Path, accomplices: &[PathBuf]) -> Result<()> {
     let config = Config::load(config_file)?;
     let folder =
         NodeFolder::at(std::path::absolute(config_file)?.parent().context("--config names no file")?)?;
     let (committee, secrets) = (read_committee(&config.committee)?, read_secrets(&config.key_file)?);
     let keys = Keys { seed: folder.read_seed()?, threshold: committee.threshold() };
-    let cues = Cues::follow(folder, &committee, committee.identify(&secrets)?, config.worker)?;
+    let operator_of = |secrets: &OperatorSecrets| {
+        committee
+            .operator_of(&secrets.signing.public())
+            .context("a lab node's keys must be of the first committee")
+    };
+    let mut operators = keys.operators();
+    for key_file in accomplices {
+        let secrets = read_secrets(key_file)?;
+        operators[operator_of(&secrets)?.index()] = secrets.clone();
+    }
+    let cues = Cues::follow(folder, &committee, operator_of(&secrets)?, config.worker)?;
     let actor = Arc::new(Actor { cues, liar: Liar::new(keys.seed) });
     let prompted = actor.clone();
-    std::thread::Builder::new().name("liar".into()).spawn(move || prompted.prompt(&keys.operators()))?;
+    std::thread::Builder::new().name("liar".into()).spawn(move || prompted.prompt(&operators))?;
     gridsum_node::serve(&config, actor)
 }
 
@@ -60,8 +72,8 @@ impl Actor {
 }
 
 impl Tap for Actor {
-    fn attach(&self, seat: &Arc<Seat>, transport: Arc<dyn Transport>) {
-        self.liar.attach(seat, transport);
+    fn attach(&self, from: Interval, seat: &Arc<Seat>, transport: Arc<dyn Transport>) {
+        self.liar.attach(from, seat, transport);
     }
 
     fn clock_offset_ms(&self) -> i64 {

@@ -5,6 +5,7 @@ mod all;
 mod bad_sums;
 mod censor;
 mod equivocate;
+mod filibuster;
 mod flood;
 mod phantom;
 mod probe;
@@ -38,12 +39,14 @@ pub enum Strategy {
     Stall,
     /// Sends junk and oversized messages.
     Flood,
-    /// Switches among the others at random.
+    /// Lies about amendments: backs all, votes for none, serves forgeries and proposes others.
+    Filibuster,
+    /// Switches among [`Self::PURE`] at random.
     All,
 }
 
 impl Strategy {
-    /// Every strategy but [`Self::All`].
+    /// The strategies that attack any interval, each in one way.
     pub const PURE: [Self; 8] = [
         Self::Equivocate,
         Self::BadSums,
@@ -65,6 +68,7 @@ impl Strategy {
             Self::Probe => Box::<probe::Probe>::default(),
             Self::Stall => Box::new(stall::Stall),
             Self::Flood => Box::<flood::Flood>::default(),
+            Self::Filibuster => Box::<filibuster::Filibuster>::default(),
             Self::All => Box::<all::All>::default(),
         }
     }

@@ -99,7 +99,7 @@ impl<E: Runtime> Worker<E> {
     /// Opens the disk and starts the worker's tasks. The handle ends only if one of them fails.
     pub async fn start(context: E, parts: Parts) -> Result<(Arc<Self>, Handle<()>), StoreError> {
         let Parts { post, transport, cores, tuning, retention, tap } = parts;
-        post.seat.iter().for_each(|seat| tap.attach(seat, transport.clone()));
+        post.seat.iter().for_each(|seat| tap.attach(0, seat, transport.clone()));
         let (registrar, errands) = mpsc::channel(64);
         let (catch_up, messages) = mpsc::channel(64);
         let worker = Arc::new(Self {

@@ -212,7 +212,14 @@ impl<E: Runtime> Registrar<E> {
             });
             voters.count() + 1 >= round.seat.threshold().quorum()
         };
-        let propose = accept.iter().rfind(has_votes).copied();
+        // Liars can pretend to back a committee that lacks the votes, and that must not keep all else waiting. So
+        // changes of the roster, which every honest operator backs, go first, and committees take turns.
+        let is_roster =
+            |digest: &Hash| self.docket.get(digest).is_some_and(|a| matches!(a.change(), Change::Roster(_)));
+        let (rosters, committees): (Vec<_>, Vec<_>) =
+            accept.iter().filter(has_votes).copied().partition(is_roster);
+        let turn = settled.checked_rem(committees.len() as u64).map(|turn| committees[turn as usize]);
+        let propose = rosters.last().copied().or(turn);
         let _ = round.events.try_send(Event::Amendments { propose, accept });
     }
 

@@ -125,7 +125,7 @@ impl<E: Runtime> Worker<E> {
 
     /// Supplies the seat for a term.
     pub fn take_seat(&self, term: Interval, seat: Arc<Seat>) {
-        self.outbox.tap.attach(&seat, self.outbox.transport.clone());
+        self.outbox.tap.attach(term, &seat, self.outbox.transport.clone());
         self.tenure.seats.write().insert(term, seat);
     }
 

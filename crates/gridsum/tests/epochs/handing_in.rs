@@ -1,0 +1,55 @@
+//! The utility hands a change of several pieces to operators that are slow, or lie.
+
+use axum::body::Bytes;
+use axum::http::StatusCode;
+use gridsum_client::access::Access;
+use gridsum_client::reader::Reader;
+use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::{Hash, Operator, Threshold, wire};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::net::TcpListener;
+
+const PIECES: u64 = 3;
+
+/// With one quick honest operator, the liars make three who have the first piece while the rest still lack it.
+#[tokio::test]
+async fn liars_cannot_make_the_utility_give_up_halfway_through_a_change() {
+    let (mut urls, mut held) = (Vec::new(), Vec::new());
+    for (delay_ms, most) in [(0, 1), (0, 1), (0, PIECES)].into_iter().chain([(300, PIECES); 4]) {
+        let (url, pieces) = operator(Duration::from_millis(delay_ms), most).await;
+        urls.push(url);
+        held.push(pieces);
+    }
+    let address = |operator: Operator, _| (String::new(), urls[operator.index()].clone());
+    let rehearsal = Rehearsal::new(Threshold::new(7).unwrap(), 1, Hash::default(), address, &mut rand::rng());
+    let reader = Reader::new(Arc::new(rehearsal.sign().unwrap()), &Access::default()).unwrap();
+    let piece = |sequence| {
+        let change = Change::Roster(RosterChange { remove: vec![sequence], enrol: Vec::new() });
+        Amendment::sign(Place { sequence, previous: Hash::default() }, change, &rehearsal.utility)
+    };
+    reader.submit(&Vec::from_iter((0..PIECES).map(piece))).await.unwrap();
+    assert!(held.iter().filter(|pieces| pieces.load(Relaxed) == PIECES).count() >= 3);
+}
+
+/// Takes up to `most` pieces, in order, each after a delay. Returns its URL, and how many it has.
+async fn operator(delay: Duration, most: u64) -> (String, Arc<AtomicU64>) {
+    let held = Arc::new(AtomicU64::new(0));
+    let next = held.clone();
+    let take = async move |body: Bytes| {
+        let sequence = wire::decode_versioned::<Amendment>(&body).unwrap().place().sequence;
+        if sequence != next.load(Relaxed) || sequence == most {
+            return StatusCode::UNPROCESSABLE_ENTITY;
+        }
+        tokio::time::sleep(delay).await;
+        next.store(sequence + 1, Relaxed);
+        StatusCode::ACCEPTED
+    };
+    let router = axum::Router::new().route("/v1/amendments", axum::routing::post(take));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    (url, held)
+}
