@@ -4,7 +4,9 @@
 
 mod disk;
 mod door;
+mod needles;
 mod retention;
+mod secrets;
 mod site;
 #[path = "../support/mod.rs"]
 mod support;

@@ -10,7 +10,7 @@ use gridsum_lab::cache::Cache;
 use gridsum_lab::folder::{Addresses, NodeFolder};
 use gridsum_lab::keys::Keys;
 use gridsum_lab::provisions::Provisions;
-use gridsum_lab::scenario::Script;
+use gridsum_lab::scenario::{Scenario, Script};
 use gridsum_lab::testbed::Port;
 use gridsum_meter::Dealer;
 use gridsum_protocol::answer::Verdict;
@@ -53,11 +53,15 @@ pub struct Burst {
 impl Site {
     /// Writes every node's folder, and starts none. Meter `m` always reads `m` Wh.
     pub fn prepare(scheme: &str) -> Self {
+        Self::prepare_for(scheme, &town(&[("A", METERS as usize)]))
+    }
+
+    /// The same with other meters, which are the test's to play.
+    pub fn prepare_for(scheme: &str, town: &Scenario) -> Self {
         let (turn, folder) = (Turn::wait(), tempfile::tempdir().unwrap());
         let keys = Keys { seed: 0, threshold: Threshold::new(4).unwrap() };
         let cache = Cache::open(&folder.path().join("cache")).unwrap();
-        let provisions =
-            Provisions::prepare(&town(&[("A", METERS as usize)]), keys, 1, None, &cache).unwrap();
+        let provisions = Provisions::prepare(town, keys, 1, None, &cache).unwrap();
         let nodes: Vec<_> =
             (1..=4).map(|number| Node::new(folder.path().join(format!("{number}")))).collect();
         let addresses = |operator: Operator, _| {
