@@ -1,8 +1,11 @@
 //! Amendments while two operators lie, and others are killed.
 
-use crate::deployment::{Deployment, METERS, eventually, row};
+use crate::deployment::{Deployment, METERS, eventually, row, secret};
 use crate::town::Town;
-use gridsum_protocol::{Interval, MeterId, UnixMs};
+use gridsum_ceremony::files::read_secrets;
+use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
+use gridsum_protocol::roster::{Class, Enrolment};
+use gridsum_protocol::{Interval, MeterId, UnixMs, wire};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -76,10 +79,7 @@ fn upheaval(strategy: &str, size: MeterId, schedule: &str) {
 /// Each rival has four honest votes, and each honest leader proposes one, since the liars say that they back both.
 #[test]
 fn rival_committees_that_liars_pretend_to_back_stop_neither_totals_nor_the_roster() {
-    let meters = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
-    let mut it = Deployment::found(&SEVEN, meters, "--interval 6s --cutoff 1s --notice 6");
-    it.corrupt(&LIARS, "filibuster");
-    SEVEN.into_iter().for_each(|operator| it.start_node((operator, 0)));
+    let mut it = filibustered("--interval 6s --cutoff 1s --notice 6");
     it.ceremony("one", &[1, 2, 3, 4, 5, 6, 8], 1, "--after epoch0");
     it.ceremony("other", &[9, 2, 3, 4, 5, 6, 7], 1, "--after epoch0");
     eventually("the nodes", || SEVEN.into_iter().all(|operator| it.is_ready((operator, 0))));
@@ -93,6 +93,44 @@ fn rival_committees_that_liars_pretend_to_back_stop_neither_totals_nor_the_roste
     it.write("enrol.csv", row(100, "Harbour", 100));
     it.amend("roster change --enrol enrol.csv");
     assert_lies_were_heard_and_blamed_on_liars(&it);
+}
+
+/// The liars' messages pile up while a node checks one piece of a change, and that is just when the next comes.
+#[test]
+fn liars_that_crowd_the_registrar_do_not_keep_the_utility_out() {
+    let it = filibustered("--interval 2s --cutoff 1s --notice 600");
+    eventually("the nodes", || SEVEN.into_iter().all(|operator| it.is_ready((operator, 0))));
+    let (utility, keys) =
+        (read_secrets(&it.path("utility.key")).unwrap().signing, secret(0).enrolment(0, Class::Household));
+    let mut place = Place { sequence: 0, previous: it.committee("epoch0").fingerprint() };
+    let sign = |piece| {
+        let amendment = Amendment::sign(place, Change::Roster(piece), &utility);
+        place = amendment.next_place();
+        wire::encode_versioned(&amendment)
+    };
+    let rows = (100..430_000).map(|meter| ("Hill", Enrolment { meter, ..keys }));
+    let run: Vec<_> = RosterChange::split(&[], rows).into_iter().map(sign).collect();
+    let hand_in = |operator| {
+        for piece in &run {
+            assert_eq!(
+                it.ask((operator, 0), "/v1/amendments", Some(piece.clone())),
+                Some((202, String::new()))
+            );
+        }
+    };
+    std::thread::scope(|scope| {
+        for operator in SEVEN.into_iter().filter(|operator| !LIARS.contains(operator)) {
+            scope.spawn(move || hand_in(operator));
+        }
+    });
+}
+
+fn filibustered(schedule: &str) -> Deployment {
+    let meters = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
+    let mut it = Deployment::found(&SEVEN, meters, schedule);
+    it.corrupt(&LIARS, "filibuster");
+    SEVEN.into_iter().for_each(|operator| it.start_node((operator, 0)));
+    it
 }
 
 /// Stops the meters if the test fails, since it waits for them.

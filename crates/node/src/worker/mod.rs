@@ -22,7 +22,7 @@ pub use tenure::{Post, Standing, neighbours};
 
 use crate::engine::Command;
 use crate::metrics::Metrics;
-use crate::net::{ArchiveMessage, Envelope, Outbox, Transport};
+use crate::net::{AmendmentMessage, ArchiveMessage, Envelope, Outbox, Transport};
 use crate::store::{Archive, StoreError};
 use crate::{Cores, Retention, Runtime, Tap};
 use commonware_runtime::Handle;
@@ -32,7 +32,7 @@ use gridsum_protocol::amendment::Amendment;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::{Interval, UnixMs};
 use parking_lot::{Mutex, RwLock};
-use registrar::{Errand, Registrar};
+use registrar::{Registrar, Submission};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -72,7 +72,8 @@ pub struct Worker<E: Runtime> {
     archive: Archive<E>,
     rounds: RwLock<BTreeMap<Interval, RoundHandle>>,
     catch_up: mpsc::Sender<(PublicKey, ArchiveMessage)>,
-    registrar: mpsc::Sender<Errand>,
+    registrar: mpsc::Sender<(PublicKey, AmendmentMessage)>,
+    submissions: mpsc::Sender<Submission>,
     contacts: Mutex<BTreeMap<PublicKey, Contact>>,
     trouble: Mutex<Trouble>,
 }
@@ -100,7 +101,8 @@ impl<E: Runtime> Worker<E> {
     pub async fn start(context: E, parts: Parts) -> Result<(Arc<Self>, Handle<()>), StoreError> {
         let Parts { post, transport, cores, tuning, retention, tap } = parts;
         post.seat.iter().for_each(|seat| tap.attach(0, seat, transport.clone()));
-        let (registrar, errands) = mpsc::channel(64);
+        let (registrar, from_peers) = mpsc::channel(registrar::QUEUE_MAX);
+        let (submissions, submitted) = mpsc::channel(registrar::QUEUE_MAX);
         let (catch_up, messages) = mpsc::channel(64);
         let worker = Arc::new(Self {
             archive: Archive::open(context.child("archive")).await?,
@@ -113,6 +115,7 @@ impl<E: Runtime> Worker<E> {
             rounds: RwLock::default(),
             catch_up,
             registrar,
+            submissions,
             contacts: Mutex::default(),
             trouble: Mutex::default(),
         });
@@ -130,8 +133,10 @@ impl<E: Runtime> Worker<E> {
                 .child("archivist")
                 .dedicated()
                 .spawn(|context| clerk::keep_archive(context, for_archive));
-            let registrar =
-                context.child("registrar").dedicated().spawn(|context| registrar.run(context, errands));
+            let registrar = context
+                .child("registrar")
+                .dedicated()
+                .spawn(|context| registrar.run(context, from_peers, submitted));
             let _ = futures::future::select_all([clerk, catch_up, archivist, registrar]).await;
         });
         Ok((worker, task))
@@ -140,7 +145,7 @@ impl<E: Runtime> Worker<E> {
     /// Checks an amendment and puts it on disk, to be spread and voted for.
     pub async fn submit(&self, amendment: Amendment) -> Result<(), SubmitError> {
         let (reply, outcome) = oneshot::channel();
-        self.registrar.try_send(Errand::Submit(Arc::new(amendment), reply)).or(Err(SubmitError::Full))?;
+        self.submissions.send((Arc::new(amendment), reply)).await.or(Err(SubmitError::Full))?;
         outcome.await.unwrap_or(Err(SubmitError::Full))
     }
 
@@ -212,7 +217,7 @@ impl<E: Runtime> Worker<E> {
                     let _ = round.engine.send(Command::Message(from, channel, bytes)).await;
                 }
             }
-            Envelope::Amendment(message) => drop(self.registrar.try_send(Errand::Message(from, message))),
+            Envelope::Amendment(message) => drop(self.registrar.try_send((from, message))),
             Envelope::Archive(message) => drop(self.catch_up.try_send((from, message))),
         }
     }

@@ -23,11 +23,11 @@ const PERIOD: Duration = Duration::from_millis(250);
 const RETRY_MS: u64 = 2_000;
 /// How many intervals pass between two bookmarks.
 const BOOKMARK_INTERVALS: Interval = 16;
+/// How many of peers' messages may wait, and how many amendments that were handed in.
+pub(super) const QUEUE_MAX: usize = 64;
 
-pub(super) enum Errand {
-    Message(PublicKey, AmendmentMessage),
-    Submit(Arc<Amendment>, oneshot::Sender<Result<(), SubmitError>>),
-}
+/// An amendment that was handed in, and who waits for the answer.
+pub(super) type Submission = (Arc<Amendment>, oneshot::Sender<Result<(), SubmitError>>);
 
 /// Why a worker does not take an amendment.
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +71,13 @@ impl<E: Runtime> Registrar<E> {
         Ok(registrar)
     }
 
-    pub async fn run(mut self, context: E, mut errands: mpsc::Receiver<Errand>) {
+    /// Peers and the utility have a queue each, and each turn serves both, so that neither can crowd out the other.
+    pub async fn run(
+        mut self,
+        context: E,
+        mut messages: mpsc::Receiver<(PublicKey, AmendmentMessage)>,
+        mut submissions: mpsc::Receiver<Submission>,
+    ) {
         let mut held = self.worker.archive.held();
         let mut tick = Box::pin(context.sleep(Duration::ZERO));
         loop {
@@ -83,10 +89,11 @@ impl<E: Runtime> Registrar<E> {
                     self.canvass();
                 }
                 Ok(()) = held.changed() => self.warn_of_unapproved(),
-                Some(errand) = errands.recv() => match errand {
-                    Errand::Message(from, message) => self.receive(from, message).await,
-                    Errand::Submit(amendment, reply) => drop(reply.send(self.admit(amendment).await)),
-                },
+                Some((amendment, reply)) = submissions.recv() => drop(reply.send(self.admit(amendment).await)),
+                Some((from, message)) = messages.recv() => self.receive(from, message).await,
+            }
+            for (from, message) in std::iter::from_fn(|| messages.try_recv().ok()).take(QUEUE_MAX) {
+                self.receive(from, message).await;
             }
             self.settle().await;
             self.fetch();
