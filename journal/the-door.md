@@ -46,7 +46,21 @@ responses finish.
 and any of them could then sign for another's host. Discarding the key stops only a thief, not a dishonest operator, who could
 take a gateway's token for another node if it also controls the network. Readings and receipts do not depend on TLS.
 
+## When connections run short
+
+A token is seen only after a connection is accepted, so thirteen addresses could take all 50,000 connections, and five
+could take what 20,000 open files allow. Everyone else then waited in the system's queue until idle ones timed out.
+
+A lower limit for each address would cut off a carrier's NAT on a node with room to spare. So nothing changes until 15 places in
+16 are taken, and then each arrival closes the idlest connection of the address that has the most. The spare sixteenth means
+that the listener never waits for a victim to close. An address with eight or fewer is left alone: levelling further would
+have an honest crowd cut off gateways' uploads, when waiting serves everyone. A request now also reads the clock; the table's lock is
+taken only as a connection opens and closes.
+
+The test has twelve addresses open 300 connections to a server with 160 places. It failed before, and now twenty newcomers are served.
+The table alone is also tried with 1,000 addresses of eight connections among 100 hoarders, in 19,488 places; none of the 8,000 is closed.
+
 ## Still open
 
-A token is seen only after a connection is accepted, so thirteen addresses can take all 50,000 connections. Meters have no way
-yet to show a token to a gateway, so a stranger's forgeries come out of that gateway's quota.
+Four addresses can fill the strangers' memory with unfinished uploads, which by the limits takes 27 MB/s between them. The same cure would fit: cut off
+the largest holder. Meters have no way yet to show a token to a gateway, so a stranger's forgeries come out of that gateway's quota.
