@@ -17,19 +17,21 @@ fn the_roster_and_the_committee_change_under_liars_and_kills() {
     upheaval("filibuster", 240, "--interval 4s --cutoff 4s --notice 3");
 }
 
-/// `STRATEGY=probe METERS=36000 cargo test -p gridsum --test epochs -- --ignored --nocapture`
+/// `STRATEGY=probe METERS=30000 cargo test -p gridsum --test epochs -- --ignored --nocapture`
 #[test]
 #[ignore = "needs some 16 cores"]
 fn the_same_with_any_strategy_at_any_size() {
     let setting = |name, default: &str| std::env::var(name).unwrap_or(default.into());
-    let size = setting("METERS", "36000").parse().unwrap();
-    upheaval(&setting("STRATEGY", "all"), size, "--interval 10s --cutoff 8s --notice 3");
+    let size = setting("METERS", "30000").parse().unwrap();
+    let late = upheaval(&setting("STRATEGY", "all"), size, "--interval 15s --cutoff 10s --notice 3");
+    assert_eq!(late, 0, "this machine cannot make so many reports in time");
 }
 
 /// The roster triples. Then operator 8 replaces 7 and all get a second worker, and then they drop it again.
 ///
-/// With each change an honest node is killed, so for a while three are faulty and nothing can be decided.
-fn upheaval(strategy: &str, size: MeterId, schedule: &str) {
+/// With each change an honest node is killed, so for a while three are faulty and nothing may be decided.
+/// Returns how many readings the test was too slow to send.
+fn upheaval(strategy: &str, size: MeterId, schedule: &str) -> u64 {
     let mut it = Deployment::found(&SEVEN, Town::first_rows(size), schedule);
     it.corrupt(&LIARS, strategy);
     SEVEN.into_iter().for_each(|operator| it.start_node((operator, 0)));
@@ -74,6 +76,7 @@ fn upheaval(strategy: &str, size: MeterId, schedule: &str) {
     assert_eq!(it.publication(last).signed.summary.epoch, 2);
     it.run(0, &format!("audit --interval {last}"));
     assert_lies_were_heard_and_blamed_on_liars(&it);
+    town.late.into_inner()
 }
 
 /// Each rival has four honest votes, and each honest leader proposes one, since the liars say that they back both.

@@ -31,6 +31,8 @@ pub struct Town {
     runtime: Runtime,
     /// The first interval in which nobody reports.
     pub end: AtomicU64,
+    /// Readings that came too late only because the test was slow to make them.
+    pub late: AtomicU64,
 }
 
 /// A meter with one of its keys, and where that is enrolled.
@@ -43,7 +45,7 @@ struct Home {
 impl Town {
     pub fn new(it: &Deployment, size: MeterId) -> Self {
         let (first, runtime) = (it.committee("epoch0"), Runtime::new().unwrap());
-        Self { size, first, runtime, end: AtomicU64::new(Interval::MAX) }
+        Self { size, first, runtime, end: AtomicU64::new(Interval::MAX), late: AtomicU64::new(0) }
     }
 
     pub fn first_rows(size: MeterId) -> String {
@@ -58,7 +60,7 @@ impl Town {
         (enrol.collect(), remove.map(|meter| format!("{meter}\n")).collect())
     }
 
-    /// Reports until [`Self::end`], and checks each interval. Returns how many were counted in the last.
+    /// Reports until [`Self::end`], and checks each interval. Returns how many were enrolled in the last.
     pub fn live(&self) -> usize {
         let (notice, mut history) = (self.first.terms().notice_intervals, History::new(self.first.clone()));
         let first_roster = self.ask(async |reader| reader.first_roster().await.ok());
@@ -112,7 +114,7 @@ impl Town {
         homes
     }
 
-    /// The lists must hold the saved reports, once each, and no others. Returns how many they are.
+    /// The lists must hold the saved reports, once each, and no others. Returns how many were enrolled.
     fn play(
         &self,
         committee: Arc<Committee>,
@@ -137,7 +139,7 @@ impl Town {
                     saved.entry(district).or_default().push((home.meter, id))
                 }
                 // On a busy machine, the reports may not have been made in time.
-                (Some(_), Some(Verdict::Late)) if sent_ms > opening + 1000 => late += 1,
+                (Some(_), Some(Verdict::Late)) if sent_ms + 1000 > cutoff => late += 1,
                 (None, None | Some(Verdict::Late | Verdict::Conflict)) => {}
                 _ => panic!("interval {interval}, meter {}, key {}: {delivery:?}", home.meter, home.key),
             }
@@ -164,6 +166,7 @@ impl Town {
         eprintln!(
             "interval {interval}: epoch {epoch}, adopts {adopts}, {counted} counted, {late} late, after {seen_ms} ms"
         );
+        self.late.fetch_add(late as u64, Relaxed);
         counted + late
     }
 
