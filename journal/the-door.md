@@ -62,5 +62,5 @@ The table alone is also tried with 1,000 addresses of eight connections among 10
 
 ## Still open
 
-Four addresses can fill the strangers' memory with unfinished uploads, which by the limits takes 27 MB/s between them. The same cure would fit: cut off
+Four addresses can fill the strangers' memory with unfinished uploads, which by the limits takes 9 MB/s between them. The same cure would fit: cut off
 the largest holder. Meters have no way yet to show a token to a gateway, so a stranger's forgeries come out of that gateway's quota.
