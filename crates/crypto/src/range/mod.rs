@@ -6,6 +6,7 @@
 //! `docs/wire-format.md`, and `docs/verifier.md` has the algebra.
 
 mod generators;
+mod lockstep;
 mod proof;
 mod prover;
 mod transcript;

@@ -2,8 +2,7 @@
 
 use super::generators::Generators;
 use super::proof::Proof;
-use super::transcript::Transcript;
-use super::{Statement, Width};
+use super::{Statement, Width, transcript};
 use crate::Point;
 use crate::batch::{self, Equation};
 use alloc::{vec, vec::Vec};
@@ -26,11 +25,20 @@ pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor]) -> Vec<bool> 
     let mut valid = vec![false; claims.len()];
     for width in [Width::Bits16, Width::Bits32] {
         let of_width = claims.iter().enumerate().filter(|(_, claim)| claim.statement.width == width);
-        let (positions, replays): (Vec<_>, Vec<_>) =
-            of_width.filter_map(|(i, claim)| Some((i, Replay::new(claim, weights[i])?))).unzip();
-        if replays.is_empty() {
+        let parsed: Vec<_> = of_width.filter_map(|(i, claim)| Some((i, Proof::parse(width, claim.proof)?))).collect();
+        if parsed.is_empty() {
             continue;
         }
+        let said: Vec<_> = parsed.iter().map(|(i, proof)| (&claims[*i].statement, proof)).collect();
+        let challenges = transcript::replay(width, &said);
+        let (positions, replays): (Vec<_>, Vec<_>) = parsed
+            .iter()
+            .zip(&challenges)
+            .filter_map(|(&(i, ref proof), challenges)| {
+                let &[y, z, ref rounds @ .., e] = challenges.as_deref()? else { return None };
+                Some((i, Replay { proof, commitment: claims[i].commitment, weight: weights[i], y, z, rounds, e }))
+            })
+            .unzip();
         let points = Point::decode_all(replays.iter().flat_map(|replay| replay.proof.points()));
         let mut inverses: Vec<_> = replays.iter().flat_map(Replay::to_invert).collect();
         Factor::invert_all(&mut inverses);
@@ -50,33 +58,18 @@ pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor]) -> Vec<bool> 
 }
 
 /// A proof with the challenges that its prover must have seen.
-struct Replay {
-    proof: Proof,
+struct Replay<'a> {
+    proof: &'a Proof,
     commitment: Element,
     weight: Factor,
     y: Factor,
     z: Factor,
     /// `e_1` to `e_m`.
-    rounds: Vec<Factor>,
+    rounds: &'a [Factor],
     e: Factor,
 }
 
-impl Replay {
-    fn new(claim: &Claim<'_>, weight: Factor) -> Option<Self> {
-        let proof = Proof::parse(claim.statement.width, claim.proof)?;
-        let mut transcript = Transcript::new(&claim.statement);
-        transcript.append_bits(&proof.a);
-        let (y, z) = (transcript.challenge(b"y")?, transcript.challenge(b"z")?);
-        let mut rounds = Vec::with_capacity(proof.rounds.len());
-        for round in &proof.rounds {
-            transcript.append_round(round);
-            rounds.push(transcript.challenge(b"e")?);
-        }
-        transcript.append_last(&proof.a1, &proof.b);
-        let e = transcript.challenge(b"e")?;
-        Some(Self { proof, commitment: claim.commitment, weight, y, z, rounds, e })
-    }
-
+impl Replay<'_> {
     fn to_invert(&self) -> impl Iterator<Item = Factor> {
         [self.y].into_iter().chain(self.rounds.iter().copied())
     }
@@ -85,7 +78,7 @@ impl Replay {
     ///
     /// Takes [`Proof::points`] decoded, and [`Self::to_invert`] inverted.
     fn equation(&self, points: &[Option<Element>], inverses: &[Factor]) -> Option<Equation> {
-        let &Self { weight: w, y, z, e, proof: Proof { r1, s1, d1, .. }, .. } = self;
+        let &Self { weight: w, y, z, e, proof: &Proof { r1, s1, d1, .. }, .. } = self;
         let (&y_inverse, inverse_rounds) = inverses.split_first()?;
         let squares: Vec<_> = self.rounds.iter().map(|e_j| e_j.square()).collect();
         let inverse_squares: Vec<_> = inverse_rounds.iter().map(|inverse| inverse.square()).collect();
@@ -119,7 +112,7 @@ impl Replay {
         let on_g = subset_products(product(we * r1, inverse_rounds), g_steps);
         fixed.extend(on_g.into_iter().map(|term| -(term + weez)));
 
-        let on_h = subset_products(product(we * s1, &self.rounds), inverse_squares.into_iter().rev());
+        let on_h = subset_products(product(we * s1, self.rounds), inverse_squares.into_iter().rev());
         let two_over_y = y_inverse + y_inverse;
         let bit_terms = successors(Some(bit_term), |&term| Some(term * two_over_y));
         fixed.extend(on_h.into_iter().zip(bit_terms).map(|(term, bit_term)| weez + bit_term - term));
