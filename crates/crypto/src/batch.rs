@@ -18,7 +18,7 @@ const LOCATE_SPAN_MAX: usize = 64;
 pub(crate) struct Equation {
     /// Public multiples of points that only this equation has.
     pub own: Vec<(Factor, Element)>,
-    /// Multiples of the first so many fixed bases. These may be secret.
+    /// Multiples of the first so many fixed bases. These may be secret if the bases are [`Fixed::Secret`].
     pub fixed: Vec<Factor>,
 }
 
@@ -26,6 +26,15 @@ impl Drop for Equation {
     fn drop(&mut self) {
         self.fixed.iter_mut().zeroize();
     }
+}
+
+/// The bases that all the equations of a batch share.
+#[derive(Clone, Copy)]
+pub(crate) enum Fixed<'a> {
+    /// Multiplied in constant time.
+    Secret(&'a Bases),
+    /// Multiplied along with the equations' own points, which is quicker but reveals the multiples.
+    Public(&'a [Element]),
 }
 
 /// Draws weights of 120 bits, so that a false equation slips through a sum once in 2^120 tries.
@@ -39,7 +48,7 @@ pub(crate) fn weights(count: usize, rng: &mut dyn CryptoRng) -> Vec<Factor> {
 }
 
 /// Says which equations hold. `None` is false from the start.
-pub(crate) fn solve(bases: &Bases, equations: &[Option<Equation>]) -> Vec<bool> {
+pub(crate) fn solve(bases: Fixed<'_>, equations: &[Option<Equation>]) -> Vec<bool> {
     let mut valid: Vec<_> = equations.iter().map(Option::is_some).collect();
     let (positions, equations): (Vec<_>, Vec<_>) =
         equations.iter().enumerate().filter_map(|(i, equation)| Some((i, equation.as_ref()?))).unzip();
@@ -52,7 +61,7 @@ pub(crate) fn solve(bases: &Bases, equations: &[Option<Equation>]) -> Vec<bool> 
 
 /// Residues add up, so whenever a span is halved only the left half's is computed.
 struct Hunt<'a> {
-    bases: &'a Bases,
+    bases: Fixed<'a>,
     equations: Vec<&'a Equation>,
     culprits: Vec<usize>,
 }
@@ -119,7 +128,13 @@ impl Hunt<'_> {
             own.extend(equation.own.iter().map(|(factor, element)| (scaled(*factor), element)));
             fixed.iter_mut().zip(&equation.fixed).for_each(|((_, sum), factor)| *sum += scaled(*factor));
         }
-        Engine::fastest().public_sum(own) + self.bases.sum(&fixed)
+        match self.bases {
+            Fixed::Secret(bases) => Engine::fastest().public_sum(own) + bases.sum(&fixed),
+            Fixed::Public(bases) => {
+                let fixed = fixed.iter().map(|&(base, factor)| (factor, &bases[base]));
+                Engine::fastest().public_sum(own.into_iter().chain(fixed))
+            }
+        }
     }
 }
 

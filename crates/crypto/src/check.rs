@@ -1,6 +1,6 @@
 //! Checking many dealings at once, and finding the bad ones among them.
 
-use crate::batch::{self, Equation};
+use crate::batch::{self, Equation, Fixed};
 use crate::group::{pedersen_bases, to_factor};
 use crate::{Commitments, Operator, Share, range};
 use alloc::{vec, vec::Vec};
@@ -34,7 +34,7 @@ fn shares(operator: Operator, items: &[Item<'_>], weights: &[Factor]) -> Vec<boo
         Some(Equation { own: vec![(weight, committed)], fixed: fixed.into() })
     };
     batch::solve(
-        pedersen_bases(),
+        Fixed::Secret(pedersen_bases()),
         &items.iter().zip(committed).zip(weights).map(equation).collect::<Vec<_>>(),
     )
 }

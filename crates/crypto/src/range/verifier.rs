@@ -4,7 +4,7 @@ use super::generators::Generators;
 use super::proof::Proof;
 use super::{Statement, Width, transcript};
 use crate::Point;
-use crate::batch::{self, Equation};
+use crate::batch::{self, Equation, Fixed};
 use alloc::{vec, vec::Vec};
 use core::iter::successors;
 use gridsum_curve::{Element, Factor};
@@ -48,7 +48,7 @@ pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor]) -> Vec<bool> 
             .zip(each)
             .map(|(replay, (points, inverses))| replay.equation(points, inverses))
             .collect();
-        let bases = &Generators::of(width).bases;
+        let bases = Fixed::Public(&Generators::of(width).elements);
         let verdicts = equations.chunks(GROUP_PROOFS).flat_map(|group| batch::solve(bases, group));
         for (i, holds) in positions.into_iter().zip(verdicts) {
             valid[i] = holds;
