@@ -13,6 +13,8 @@ libfuzzer_sys::fuzz_target!(|input: Vec<([u8; 32], [u8; 32])>| {
     let scalars: Vec<_> = numbers.iter().copied().map(Scalar::from_bytes_mod_order).collect();
     let factors: Vec<_> = numbers.iter().map(Factor::reduce).collect();
     let sum: RistrettoPoint = points.iter().zip(&scalars).map(|(&point, scalar)| point * scalar).sum();
+    // Longer sums have wider digits.
+    let copies = numbers.last().map_or(0, |number| number[0] % 64);
 
     for engine in Engine::available() {
         let elements = engine.decode(&encodings);
@@ -24,6 +26,8 @@ libfuzzer_sys::fuzz_target!(|input: Vec<([u8; 32], [u8; 32])>| {
             engine.encode(&[public, Bases::new(engine, &elements).sum(&terms)]),
             [sum.compress().0; 2]
         );
+        let long = (0..copies).flat_map(|_| factors.iter().copied().zip(&elements));
+        assert_eq!(engine.encode(&[engine.public_sum(long)]), [(sum * Scalar::from(copies)).compress().0]);
         if let (Some(element), Some(&point)) = (elements.first(), points.first()) {
             let multiples = engine.encode(&engine.multiples(element, &factors));
             assert!(multiples.into_iter().eq(scalars.iter().map(|scalar| (point * scalar).compress().0)));

@@ -80,7 +80,10 @@ impl Claim {
 
 /// Says of each claim what [`Claim::verify`] would, at a fraction of the cost.
 pub fn verify_all(keyset: &Hash, claims: &[Claim], rng: &mut impl CryptoRng) -> Vec<bool> {
-    batch::solve(Fixed::Secret(pedersen_bases()), &equations(keyset, claims, &batch::weights(claims.len(), rng)))
+    batch::solve(
+        Fixed::Secret(pedersen_bases()),
+        &equations(keyset, claims, &batch::weights(claims.len(), rng)),
+    )
 }
 
 /// `R + c A - s G` for each claim.

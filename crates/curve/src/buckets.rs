@@ -1,16 +1,16 @@
 //! Long sums of public multiples, by Pippenger's bucket method. Not constant time.
 //!
-//! Factors are cut into signed digits. For each digit position, every point goes into the bucket of its
-//! digit, and the buckets are then added up by rank. Here *the lanes are eight neighbouring positions*: each
-//! has buckets of its own, so lanes never collide, and a factor of half the length takes half the passes.
+//! Factors are cut into signed digits, and a digit's *rank* is its size. At each digit position the points are
+//! added up in order of falling rank. The running sum after rank `r` is the *tail* of `r`, and a point of rank
+//! `r` is in exactly `r` tails, so the sum of all the tails is what that position contributes.
+//!
+//! *The lanes are eight neighbouring positions*, so a factor of half the length takes half the passes.
 
 use crate::edwards::{Addend, Point};
 use crate::field::{LANES_MAX, Lanes, Mask, OneLane, Serial};
+use crate::ranking::{POSITIONS, Ranking};
 use crate::{Element, Factor};
 use alloc::{vec, vec::Vec};
-
-/// The digit positions in one pass. Eight digits of `width` bits are `width` whole bytes of a factor.
-const POSITIONS: usize = 8;
 
 /// One multiple, ready to be added.
 pub(crate) struct Term {
@@ -50,48 +50,65 @@ impl Term {
 #[inline(always)]
 pub(crate) fn sum<L: Lanes>(lanes: L, terms: &mut [Term]) -> Element {
     let (width, passes) = plan(terms);
-    let ranks = 1 << (width - 1);
-    // Digit 0 has a bucket too, which is never read.
-    let mut buckets = vec![Point::IDENTITY; (ranks + 1) * POSITIONS];
+    // Rank 0 has a tail too, which is never read.
+    let mut tails = vec![Point::IDENTITY; ((1 << (width - 1)) + 1) * L::COUNT];
     let mut sums = vec![Point::IDENTITY; passes * POSITIONS];
+    let mut ranking = Ranking::new(terms.len());
     for (pass, sums) in sums.chunks_mut(POSITIONS).enumerate() {
-        buckets.fill(Point::IDENTITY);
-        for term in terms.iter_mut() {
-            let digits = term.digits(pass, width);
-            if digits != [0; POSITIONS] {
-                drop_in(lanes, &mut buckets, &term.addend, digits);
-            }
-        }
+        ranking.sort(terms.iter_mut().map(|term| term.digits(pass, width)));
         for first in (0..POSITIONS).step_by(L::COUNT) {
-            let sum = Point::ranked_sum(
-                lanes,
-                ranks,
-                #[inline(always)]
-                |rank| Point::gather(lanes, |lane| &buckets[rank * POSITIONS + first + lane]),
-            );
-            sum.scatter(sums, |lane| first + lane);
+            find_tails(lanes, terms, &ranking, first, &mut tails);
+            add_tails(lanes, &tails, &ranking, first).scatter(sums, |lane| first + lane);
         }
     }
     sums.iter().rev().fold(Element::IDENTITY, |total, sum| total.doubled(width) + Element(*sum))
 }
 
+/// Writes the tail of each rank that occurs, for the positions from `first` on.
 #[inline(always)]
-fn drop_in<L: Lanes>(
+fn find_tails<L: Lanes>(
     lanes: L,
-    buckets: &mut [Point<Serial>],
-    addend: &Addend<Serial>,
-    digits: [i8; POSITIONS],
+    terms: &[Term],
+    ranking: &Ranking,
+    first: usize,
+    tails: &mut [Point<Serial>],
 ) {
-    for first in (0..POSITIONS).step_by(L::COUNT) {
-        let (mut places, mut negate) = ([0; LANES_MAX], 0);
+    let mut tail = Point::IDENTITY.splat(lanes);
+    for [picks, next] in ranking.rows(first..first + L::COUNT).array_windows() {
+        let (picks, next) = (&picks[first..][..L::COUNT], &next[first..][..L::COUNT]);
+        let (mut negate, mut ends_a_rank) = (0, false);
         for lane in 0..L::COUNT {
-            let digit = digits[first + lane];
-            places[lane] = usize::from(digit.unsigned_abs()) * POSITIONS + first + lane;
-            negate |= Mask::from(digit < 0) << lane;
+            negate |= Mask::from(picks[lane].negative) << lane;
+            ends_a_rank |= picks[lane].rank != next[lane].rank;
         }
-        let before = Point::gather(lanes, |lane| &buckets[places[lane]]);
-        before.add(&addend.splat(lanes), negate).scatter(buckets, |lane| places[lane]);
+        let addend = Addend::gather(lanes, |lane| &terms[picks[lane].term as usize].addend);
+        tail = tail.add(&addend, negate);
+        if ends_a_rank {
+            // A lane in the middle of its rank is written too, and again at the end of it.
+            tail.scatter(tails, |lane| usize::from(picks[lane].rank) * L::COUNT + lane);
+        }
     }
+}
+
+/// A rank that does not occur has the tail of the one above it.
+#[inline(always)]
+fn add_tails<L: Lanes>(
+    lanes: L,
+    tails: &[Point<Serial>],
+    ranking: &Ranking,
+    first: usize,
+) -> Point<L::Field> {
+    let mut total = Point::IDENTITY.splat(lanes);
+    let mut latest = [&Point::IDENTITY; LANES_MAX];
+    for (rank, tails) in tails.chunks(L::COUNT).enumerate().skip(1).rev() {
+        for lane in 0..L::COUNT {
+            if ranking.occurs(first + lane, rank) {
+                latest[lane] = &tails[lane];
+            }
+        }
+        total = total.add(&Point::gather(lanes, |lane| latest[lane]).addend(lanes), 0);
+    }
+    total
 }
 
 /// Picks the width of a digit that takes the fewest additions, and says how many passes that makes.
@@ -99,7 +116,8 @@ fn plan(terms: &[Term]) -> (usize, usize) {
     let lengths: Vec<_> = terms.iter().map(Term::length).collect();
     let passes = |width: usize| lengths.iter().map(move |length| length.div_ceil(width));
     let most = |width| passes(width).max().unwrap_or(0);
-    let width =
-        (4..=8).min_by_key(|&width| passes(width).sum::<usize>() + (most(width) << width)).unwrap_or(8);
+    // Each of a pass's `2^(width - 1)` ranks costs about as much as one and a half terms.
+    let cost = |width| passes(width).sum::<usize>() + most(width) * (3 << (width - 2));
+    let width = (4..=8).min_by_key(|&width| cost(width)).unwrap_or(8);
     (width, most(width))
 }

@@ -115,6 +115,16 @@ pub(crate) struct Addend<F> {
 
 impl Addend<Serial> {
     #[inline(always)]
+    pub fn gather<'a, L: Lanes>(lanes: L, lane: impl Fn(usize) -> &'a Self) -> Addend<L::Field> {
+        Addend {
+            sum: lanes.gather(|index| &lane(index).sum),
+            difference: lanes.gather(|index| &lane(index).difference),
+            twice_z: lanes.gather(|index| &lane(index).twice_z),
+            twice_dt: lanes.gather(|index| &lane(index).twice_dt),
+        }
+    }
+
+    #[inline(always)]
     pub fn splat<L: Lanes>(&self, lanes: L) -> Addend<L::Field> {
         Addend {
             sum: lanes.splat(&self.sum),

@@ -20,6 +20,7 @@ mod engine;
 mod factor;
 mod field;
 mod horner;
+mod ranking;
 mod ristretto;
 mod secret;
 

@@ -97,6 +97,22 @@ fn public_sums_of_every_size() {
     }
 }
 
+/// A sum sorts its terms by digit, so these have every digit alike, or none, or one that stands out.
+#[test]
+fn public_sums_whose_digits_are_crowded_or_missing() {
+    let points = points(900);
+    let elements = elements(&points);
+    let every_byte =
+        |byte| Scalar::from_bytes_mod_order(std::array::from_fn(|i| if i < 31 { byte } else { 0 }));
+    for (most, last) in [(0, 0), (0, 0x80), (1, 0), (0x80, 1), (0x7f, 0xff), (0x55, 0x55)] {
+        let scalars = [vec![every_byte(most); 899], vec![every_byte(last)]].concat();
+        let theirs = RistrettoPoint::vartime_multiscalar_mul(&scalars, &points);
+        for engine in Engine::available() {
+            assert_same(engine, &[engine.public_sum(scalars.iter().map(factor).zip(&elements))], &[theirs]);
+        }
+    }
+}
+
 #[test]
 fn awkward_factors_alone_in_every_multiplication() {
     let (points, scalars) = (points(1), [awkward_scalars(), random_scalars().take(51).collect()].concat());

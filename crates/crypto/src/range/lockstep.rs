@@ -110,7 +110,9 @@ impl Lockstep {
 
     fn permute(&mut self) {
         for (state, own) in self.states.iter_mut().zip(&mut self.own) {
-            for ((word, own), common) in state.iter_mut().zip(own.as_chunks().0).zip(self.common.as_chunks().0) {
+            for ((word, own), common) in
+                state.iter_mut().zip(own.as_chunks().0).zip(self.common.as_chunks().0)
+            {
                 *word ^= u64::from_le_bytes(*own) ^ u64::from_le_bytes(*common);
             }
             own.fill(0);

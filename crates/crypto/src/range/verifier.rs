@@ -25,7 +25,8 @@ pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor]) -> Vec<bool> 
     let mut valid = vec![false; claims.len()];
     for width in [Width::Bits16, Width::Bits32] {
         let of_width = claims.iter().enumerate().filter(|(_, claim)| claim.statement.width == width);
-        let parsed: Vec<_> = of_width.filter_map(|(i, claim)| Some((i, Proof::parse(width, claim.proof)?))).collect();
+        let parsed: Vec<_> =
+            of_width.filter_map(|(i, claim)| Some((i, Proof::parse(width, claim.proof)?))).collect();
         if parsed.is_empty() {
             continue;
         }
@@ -36,7 +37,10 @@ pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor]) -> Vec<bool> 
             .zip(&challenges)
             .filter_map(|(&(i, ref proof), challenges)| {
                 let &[y, z, ref rounds @ .., e] = challenges.as_deref()? else { return None };
-                Some((i, Replay { proof, commitment: claims[i].commitment, weight: weights[i], y, z, rounds, e }))
+                Some((
+                    i,
+                    Replay { proof, commitment: claims[i].commitment, weight: weights[i], y, z, rounds, e },
+                ))
             })
             .unzip();
         let points = Point::decode_all(replays.iter().flat_map(|replay| replay.proof.points()));
