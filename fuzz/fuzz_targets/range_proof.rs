@@ -6,7 +6,7 @@
 mod oracle;
 
 use arbitrary::Arbitrary;
-use gridsum_crypto::check::{self, Item};
+use gridsum_crypto::check::{self, Item, Outlook};
 use gridsum_crypto::range::{Statement, Width};
 use gridsum_crypto::{Commitments, Hash, Operator, Point, Scalar, Share, commit};
 use rand_core::SeedableRng;
@@ -56,7 +56,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     let item = Item { share: &share, commitments: &commitments, proof: None };
     let items: Vec<_> = claims.iter().map(|(s, proof)| Item { proof: Some((*s, proof)), ..item }).collect();
     assert_eq!(
-        check::dealings(Operator(1), &items, &mut rand_chacha::ChaCha20Rng::from_seed(seed)),
+        check::dealings(Operator(1), &items, Outlook::Clean, &mut rand_chacha::ChaCha20Rng::from_seed(seed)),
         expected
     );
 });

@@ -6,7 +6,8 @@ use crate::table::Key;
 use crate::tally::{Sheet, Sum};
 use crate::{Chunk, ChunkId, Seat};
 use bytes::Bytes;
-use gridsum_crypto::{Commitments, check, schnorr};
+use gridsum_crypto::check::{self, Outlook};
+use gridsum_crypto::{Commitments, schnorr};
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
@@ -34,7 +35,7 @@ pub(crate) enum Task {
     /// Check the signatures of reports from a peer.
     Receive { from: Operator, request: u32, reports: Vec<Bytes> },
     /// Check shares, and perhaps proofs, and add the good reports to the sheet.
-    Judge { reports: Vec<Located>, proofs: bool, sheet: Sheet },
+    Judge { reports: Vec<Located>, proofs: bool, outlook: Outlook, sheet: Sheet },
     /// Extract shares and commitments from reports that the sums should, or should not, have.
     Weigh(Vec<Located>),
     /// Turn one meter's reports into evidence.
@@ -113,10 +114,10 @@ impl Job {
                     authenticate(&seat, reports.iter().map(|(slot, report)| (*slot, report)), &mut rng);
                 Outcome::Received { from, request, reports, signed }
             }
-            Task::Judge { proofs, mut sheet, .. } => {
+            Task::Judge { proofs, outlook, mut sheet, .. } => {
                 let mut opinions: Vec<_> = unreadable.iter().map(|located| (located.key, None)).collect();
-                for ((key, sum), (located, _)) in judge(&seat, &loaded, proofs, &mut rng).iter().zip(&loaded)
-                {
+                let sums = judge(&seat, &loaded, proofs, outlook, &mut rng);
+                for ((key, sum), (located, _)) in sums.iter().zip(&loaded) {
                     opinions.push((*key, Some(sum.is_some())));
                     sum.iter().for_each(|sum| sheet[seat.roll.district_of(located.entry.slot)] += sum);
                 }
@@ -192,6 +193,7 @@ fn judge(
     seat: &Seat,
     reports: &[(Located, Report)],
     proofs: bool,
+    outlook: Outlook,
     rng: &mut ChaCha20Rng,
 ) -> Vec<(Key, Option<Sum>)> {
     let mut sums = weigh(seat, reports);
@@ -201,7 +203,7 @@ fn judge(
         let proof = proofs.then(|| (report.header().range_statement(&keyset), report.proof()));
         Some(check::Item { share, commitments, proof })
     });
-    let good = check::dealings(seat.me.operator, &items.collect::<Vec<_>>(), rng);
+    let good = check::dealings(seat.me.operator, &items.collect::<Vec<_>>(), outlook, rng);
     for ((_, sum), good) in sums.iter_mut().filter(|(_, sum)| sum.is_some()).zip(good) {
         sum.take_if(|_| !good);
     }

@@ -7,7 +7,7 @@
 
 use cpu_time::ThreadTime;
 use ed25519_dalek::{Signer, Verifier};
-use gridsum_crypto::check::{self, Item};
+use gridsum_crypto::check::{self, Item, Outlook};
 use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, operator_pads};
 use gridsum_crypto::range::{Statement, Width};
 use gridsum_crypto::schnorr::{self, Claim, SigningKey};
@@ -89,7 +89,11 @@ fn main() {
             }
         };
         let items: Vec<_> = (0..READINGS).map(item).collect();
-        let good = items.chunks(batch).flat_map(|items| check::dealings(ME, items, rng)).filter(|&good| good);
+        let outlook = Outlook::after(100, bad_percent.into());
+        let good = items
+            .chunks(batch)
+            .flat_map(|items| check::dealings(ME, items, outlook, rng))
+            .filter(|&good| good);
         assert!(good.count() == READINGS || bad_percent > 0);
     };
     for (bad_percent, case) in [(0, "all good"), (1, "1% bad")] {

@@ -18,10 +18,41 @@ pub struct Item<'a> {
     pub proof: Option<(range::Statement, &'a [u8])>,
 }
 
+/// How many bad proofs to expect. It changes what a check costs, and never what it says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outlook {
+    /// Hardly any. Proofs go into long sums, which cost a tenth less, but far more to search.
+    Clean,
+    /// Enough that short sums are worth their price.
+    Hostile,
+}
+
+impl Outlook {
+    /// Goes by how many items were bad while this many proofs were checked.
+    ///
+    /// Searching a long sum costs about what long sums save on 2,048 proofs. So an attacker who lies low and then
+    /// strikes can take back what was saved, and little more.
+    pub fn after(proofs: u64, bad: u64) -> Self {
+        if bad <= proofs / 2048 { Self::Clean } else { Self::Hostile }
+    }
+
+    fn proofs_in_a_sum(self) -> usize {
+        match self {
+            Self::Clean => 512,
+            Self::Hostile => 64,
+        }
+    }
+}
+
 /// Says of each item whether `operator`'s share fits the commitments and the proof, if any, holds.
-pub fn dealings(operator: Operator, items: &[Item<'_>], rng: &mut impl CryptoRng) -> Vec<bool> {
+pub fn dealings(
+    operator: Operator,
+    items: &[Item<'_>],
+    outlook: Outlook,
+    rng: &mut impl CryptoRng,
+) -> Vec<bool> {
     let mut valid = shares(operator, items, &batch::weights(items.len(), rng));
-    proofs(items, &mut valid, rng);
+    proofs(items, &mut valid, outlook, rng);
     valid
 }
 
@@ -40,7 +71,7 @@ fn shares(operator: Operator, items: &[Item<'_>], weights: &[Factor]) -> Vec<boo
 }
 
 /// Checks the proofs of the items that are still valid.
-fn proofs(items: &[Item<'_>], valid: &mut [bool], rng: &mut dyn CryptoRng) {
+fn proofs(items: &[Item<'_>], valid: &mut [bool], outlook: Outlook, rng: &mut dyn CryptoRng) {
     let (mut verdicts, mut claims) = (Vec::new(), Vec::new());
     for (item, verdict) in items.iter().zip(valid).filter(|(_, valid)| **valid) {
         if let Some((statement, proof)) = item.proof {
@@ -48,6 +79,6 @@ fn proofs(items: &[Item<'_>], valid: &mut [bool], rng: &mut dyn CryptoRng) {
             verdicts.push(verdict);
         }
     }
-    let holds = range::verify_all(&claims, &batch::weights(claims.len(), rng));
+    let holds = range::verify_all(&claims, &batch::weights(claims.len(), rng), outlook.proofs_in_a_sum());
     verdicts.into_iter().zip(holds).for_each(|(verdict, holds)| *verdict = holds);
 }

@@ -172,7 +172,9 @@ impl Opening {
             let items: Vec<_> =
                 pairs.map(|(share, commitments)| check::Item { share, commitments, proof: None }).collect();
             shares.len() == sets.len()
-                && check::dealings(sums.operator, &items, rng).into_iter().all(|good| good)
+                && check::dealings(sums.operator, &items, check::Outlook::Clean, rng)
+                    .into_iter()
+                    .all(|good| good)
         };
         match sums.shares.iter().map(Share::from_bytes).collect::<Option<Vec<_>>>().filter(fit) {
             Some(shares) => drop(self.shares.insert(sums.operator, shares)),

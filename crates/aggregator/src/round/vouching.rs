@@ -6,6 +6,7 @@ use crate::chunk::Place;
 use crate::job::{Located, Task};
 use crate::message::Message;
 use crate::table::{Judgement, Key};
+use gridsum_crypto::check::Outlook;
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head, Slot};
 
@@ -45,8 +46,9 @@ impl Round {
             return None;
         }
         let (keys, proofs) = self.agenda.take(self.now, &mut self.table, &self.tuning)?;
+        let outlook = Outlook::after(self.counters.proofs_checked, self.counters.invalid);
         self.counters.proofs_checked += if proofs { keys.len() as u64 } else { 0 };
-        Some(Task::Judge { reports: self.locate(keys), proofs, sheet: self.sheets.lend() })
+        Some(Task::Judge { reports: self.locate(keys), proofs, outlook, sheet: self.sheets.lend() })
     }
 
     /// Where those of these candidates are that are held.

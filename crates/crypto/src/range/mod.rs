@@ -68,7 +68,7 @@ impl Statement {
     /// Checks one proof.
     pub fn verify(&self, proof: &[u8]) -> bool {
         Point::decode_all([self.commitment])[0].is_some_and(|commitment| {
-            verify_all(&[Claim { statement: *self, commitment, proof }], &[Factor::ONE])[0]
+            verify_all(&[Claim { statement: *self, commitment, proof }], &[Factor::ONE], 1)[0]
         })
     }
 }

@@ -9,10 +9,6 @@ use alloc::{vec, vec::Vec};
 use core::iter::successors;
 use gridsum_curve::{Element, Factor};
 
-/// Proofs in one sum. Longer sums cost a seventh less while all is well, but a quarter more once one proof in
-/// 200 is bad, and it is the worst case that has a deadline.
-const GROUP_PROOFS: usize = 64;
-
 /// A statement with its decoded commitment, and what is said to prove it.
 pub(crate) struct Claim<'a> {
     pub statement: Statement,
@@ -21,7 +17,7 @@ pub(crate) struct Claim<'a> {
 }
 
 /// Says of each claim whether its proof holds, given one weight for each.
-pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor]) -> Vec<bool> {
+pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor], proofs_in_a_sum: usize) -> Vec<bool> {
     let mut valid = vec![false; claims.len()];
     for width in [Width::Bits16, Width::Bits32] {
         let of_width = claims.iter().enumerate().filter(|(_, claim)| claim.statement.width == width);
@@ -53,7 +49,7 @@ pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor]) -> Vec<bool> 
             .map(|(replay, (points, inverses))| replay.equation(points, inverses))
             .collect();
         let bases = Fixed::Public(&Generators::of(width).elements);
-        let verdicts = equations.chunks(GROUP_PROOFS).flat_map(|group| batch::solve(bases, group));
+        let verdicts = equations.chunks(proofs_in_a_sum).flat_map(|group| batch::solve(bases, group));
         for (i, holds) in positions.into_iter().zip(verdicts) {
             valid[i] = holds;
         }

@@ -2,7 +2,7 @@
 
 use crate::oracle;
 use crate::world::{KEYSET, rng};
-use gridsum_crypto::check::{self, Item};
+use gridsum_crypto::check::{self, Item, Outlook};
 use gridsum_crypto::range::{Statement, Width};
 use gridsum_crypto::schnorr::{self, Claim, SigningKey};
 use gridsum_crypto::{
@@ -59,7 +59,9 @@ fn planned_errors_in_shares_and_proofs_neither_hide_nor_frame_a_neighbour() {
             .iter()
             .map(|(share, proof)| Item { share, commitments, proof: Some((statement, proof)) })
             .collect();
-        assert_eq!(check::dealings(Operator(3), &items, &mut rng(1)), honest(&errors));
+        for outlook in [Outlook::Clean, Outlook::Hostile] {
+            assert_eq!(check::dealings(Operator(3), &items, outlook, &mut rng(1)), honest(&errors));
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::library::plus_order;
 use crate::world::{KEYSET, World, rng};
-use gridsum_crypto::check::{self, Item};
+use gridsum_crypto::check::{self, Item, Outlook};
 use gridsum_crypto::range::{Statement, Width};
 use gridsum_crypto::schnorr::{self, Claim, SigningKey};
 use gridsum_crypto::{Commitments, Hash, Operator, Point, Scalar, Share, commit, hash};
@@ -123,7 +123,18 @@ impl Dealt {
 }
 
 fn check(operator: Operator, batch: &[Dealt]) -> Vec<bool> {
-    check::dealings(operator, &batch.iter().map(Dealt::item).collect::<Vec<_>>(), &mut rng(2))
+    let items: Vec<_> = batch.iter().map(Dealt::item).collect();
+    let verdicts = check::dealings(operator, &items, Outlook::Hostile, &mut rng(2));
+    assert_eq!(check::dealings(operator, &items, Outlook::Clean, &mut rng(2)), verdicts);
+    verdicts
+}
+
+#[test]
+fn a_bad_report_spoils_the_outlook_until_many_good_proofs_have_paid_for_it() {
+    assert_eq!(Outlook::after(0, 0), Outlook::Clean);
+    assert_eq!(Outlook::after(2047, 1), Outlook::Hostile);
+    assert_eq!(Outlook::after(2048, 1), Outlook::Clean);
+    assert_eq!(Outlook::after(1_000_000, 1_000), Outlook::Hostile);
 }
 
 #[test]
