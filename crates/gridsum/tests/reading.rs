@@ -120,3 +120,11 @@ fn an_interval_is_audited_live_and_from_its_bundle_once_the_committee_is_gone() 
     fs::write(file("bundle"), &bundle[..bundle.len() - 100]).unwrap();
     assert!(expect(3, &mut command("audit --bundle bundle")).contains("damaged in its reports"));
 }
+
+#[test]
+fn the_page_takes_its_committee_from_the_environment() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut page = gridsum("page --out site");
+    let output = page.current_dir(&folder).env("GRIDSUM_COMMITTEE", "named.toml").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("named.toml"), "{output:?}");
+}

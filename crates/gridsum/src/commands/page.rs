@@ -8,7 +8,7 @@ use std::process::ExitCode;
 #[derive(clap::Args)]
 pub struct Args {
     /// The committee file to pin the page to
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_COMMITTEE")]
     committee: PathBuf,
     /// The folder to write
     #[arg(long, value_name = "DIR")]
