@@ -1,6 +1,8 @@
 """Times, gaps, epochs and silent operators, against a committee that exists only in memory."""
 
 import threading
+import time
+from functools import partial
 
 import pandas as pd
 import pytest
@@ -90,12 +92,58 @@ def test_a_silent_operator_is_not_waited_for():
         release.set()
 
 
-def test_a_token_goes_only_to_its_operator():
-    seen = {}
-    network = Network(lambda url, path, request: seen.update({url: request.headers.get("Authorization")}))
+def tokens_shown(connect, bodies):
+    """Who is shown which token by a client that asks everyone for totals in vain."""
+    shown = set()
+
+    def serve(url, path, request):
+        if "Authorization" in request.headers:
+            shown.add((url, request.headers["Authorization"]))
+        return bodies.get(path)
+
     with pytest.raises(Unavailable):
-        Client(FIRST.committee, session=network, tokens={3: "secret"}).totals()
-    assert {url: token for url, token in seen.items() if token} == {"https://operator3.example": "Bearer secret"}
+        connect(session=Network(serve)).totals()
+    return shown
+
+
+def handing_over(closed):
+    """A committee whose successor's time starts with interval 17, half an interval after the close of `closed`."""
+    first_close_ms = time.time_ns() // 1_000_000 - closed * 900_000 - 450_000
+    return Cabal(schedule={"first_close_ms": first_close_ms, "interval_ms": 900_000, "cutoff_ms": 60_000})
+
+
+def test_a_token_goes_only_to_its_operator():
+    shown = tokens_shown(partial(Client, FIRST.committee, tokens={3: "secret"}), {})
+    assert shown == {("https://operator3.example", "Bearer secret")}
+
+
+def test_a_client_made_from_a_url_takes_tokens():
+    connect = partial(Client.from_url, "https://any.example", fingerprint=FIRST.fingerprint.hex(), tokens={3: "secret"})
+    assert tokens_shown(connect, {"/v1/committee": FIRST.file}) == {("https://operator3.example", "Bearer secret")}
+
+
+@pytest.mark.parametrize(("closed", "expected"), [(15, ["old"]), (16, []), (17, ["new"])])
+def test_a_successor_at_the_same_url_is_shown_only_its_own_token(closed, expected):
+    first = handing_over(closed)
+    second = first.successor(schedule=first.file["terms"]["schedule"])
+    connect = partial(Client, first.committee, tokens={3: "old", second.file["terms"]["members"][2]["key"]: "new"})
+    shown = tokens_shown(connect, {"/v1/epochs/1": first.hand_over(second, 5)})
+    assert shown == {("https://operator3.example", f"Bearer {token}") for token in expected}
+
+
+def test_a_token_follows_its_operator_to_a_new_url():
+    first = handing_over(17)
+    # Under its first name, a cabal keeps its members' keys.
+    moved = Cabal(**first.strangers().file["terms"])
+    connect = partial(Client, first.committee, tokens={3: "secret"})
+    shown = tokens_shown(connect, {"/v1/epochs/1": first.hand_over(moved, 5)})
+    assert shown == {("https://operator3.new.example", "Bearer secret")}
+
+
+@pytest.mark.parametrize("operator", [0, 8, "3"])
+def test_a_token_for_nobody_is_refused(operator):
+    with pytest.raises(ValueError, match="operator's number"):
+        Client(FIRST.committee, tokens={operator: "secret"})
 
 
 @pytest.mark.parametrize("scope", [None, "system"])

@@ -1,5 +1,6 @@
 """What a user calls."""
 
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain
 from os import PathLike, fspath
@@ -10,6 +11,7 @@ import requests
 
 from .audit import Audit, Auditor
 from .committee import Committee
+from .epochs import Epochs
 from .errors import Unavailable, require
 from .receipt import Receipt
 from .source import COMMITTEE_BYTES_MAX, Source
@@ -19,6 +21,7 @@ from .totals import Statement
 from .transport import Request, Transport
 
 File = str | PathLike[str]
+Tokens = Mapping[int, str] | Mapping[str, str] | Mapping[int | str, str]
 
 
 class Client:
@@ -34,7 +37,7 @@ class Client:
         *,
         fingerprint: str | None = None,
         ca: File | None = None,
-        tokens: Mapping[int, str] | None = None,
+        tokens: Tokens | None = None,
         timeout_s: float = 30,
         session: requests.Session | None = None,
     ) -> None:
@@ -43,33 +46,42 @@ class Client:
             committee: the committee file that you trust. It verifies its own epoch and later ones.
             fingerprint: if given, the file must have this fingerprint.
             ca: a PEM file of the authorities behind the operators' certificates, if those are private.
-            tokens: bearer tokens by operator number, for operators that demand one.
+            tokens: for operators that demand one, by number in this committee file or by public key in hex.
             timeout_s: how long an operator may stay silent before it is given up.
             session: for proxies and the like.
         """
         self.committee = committee if isinstance(committee, Committee) else Committee.load(committee)
         if fingerprint is not None:
             _pinned(self.committee, fingerprint)
-        tokens_by_url = {
-            worker.url: tokens[operator]
-            for operator, member in enumerate(self.committee.terms.members, start=1)
-            for worker in member.workers
-            if tokens and operator in tokens
-        }
-        self._source = Source(self.committee, Transport(_trusting(ca, session), tokens_by_url, timeout_s))
+        epochs = Epochs(self.committee)
+        by_key = {_key_of(operator, self.committee): token for operator, token in (tokens or {}).items()}
+
+        def token_for(url: str) -> str | None:
+            key = epochs.operator_at(url)
+            return None if key is None else by_key.get(key)
+
+        self._source = Source(epochs, Transport(_trusting(ca, session), token_for, timeout_s))
 
     @classmethod
     def from_url(
-        cls, url: str, *, fingerprint: str, epoch: int | None = None, ca: File | None = None, timeout_s: float = 30
+        cls,
+        url: str,
+        *,
+        fingerprint: str,
+        epoch: int | None = None,
+        ca: File | None = None,
+        tokens: Tokens | None = None,
+        timeout_s: float = 30,
+        session: requests.Session | None = None,
     ) -> Self:
         """Takes the committee file from any node. Get the fingerprint by another channel: all trust rests on it.
 
         Give the `epoch` that the fingerprint is of, and this outlasts handovers. The default is the current one.
         """
-        transport = Transport(_trusting(ca, None), {}, timeout_s)
+        transport = Transport(_trusting(ca, session), lambda _: None, timeout_s)
         request = Request("/v1/committee" if epoch is None else f"/v1/committee?epoch={epoch}", COMMITTEE_BYTES_MAX)
         committee = transport.first([url], request, lambda body: _pinned(Committee.parse(body), fingerprint))
-        return cls(committee, ca=ca, timeout_s=timeout_s)
+        return cls(committee, ca=ca, tokens=tokens, timeout_s=timeout_s, session=session)
 
     def totals(
         self,
@@ -173,6 +185,15 @@ def _pinned(committee: Committee, fingerprint: str) -> Committee:
         actual == fingerprint.lower(), f"this committee of epoch {epoch} has fingerprint {actual}, not {fingerprint}"
     )
     return committee
+
+
+def _key_of(operator: int | str, committee: Committee) -> bytes:
+    members = committee.terms.members
+    if isinstance(operator, int) and 1 <= operator <= len(members):
+        return members[operator - 1].key
+    if isinstance(operator, str) and re.fullmatch("[0-9a-fA-F]{64}", operator):
+        return bytes.fromhex(operator)
+    raise ValueError(f"give each token under its operator's number, 1 to {len(members)}, or its public key in hex")
 
 
 def _trusting(ca: File | None, session: requests.Session | None) -> requests.Session:

@@ -23,12 +23,17 @@ class Epochs:
     @property
     def current(self) -> Committee:
         """Whom to ask: the committee of the interval that closed last. A newer one may not be running yet."""
-        next_to_start = self.newest.terms.schedule.first_from(time.time_ns() // 1_000_000)
-        return self.in_charge(next_to_start - 2)
+        return self.in_charge(self._last_closed())
 
     def in_charge(self, interval: int) -> Committee:
         """The only committee whose word counts for an interval. A retired one's keys may have leaked since."""
         return next(committee for first, committee in reversed(self._reigns) if first <= max(0, interval))
+
+    def operator_at(self, url: str) -> bytes | None:
+        """The key of the operator at a URL. None in the interval in which it passes from one to another."""
+        closed = self._last_closed()
+        keys = {self._holders(interval).get(url) for interval in (closed, closed + 1)} - {None}
+        return keys.pop() if len(keys) == 1 else None
 
     def follow(self, handover: "Handover") -> None:
         first, committee = self._reigns[-1]
@@ -36,6 +41,15 @@ class Epochs:
         adopted = handover.adoption.summary.interval
         require(adopted >= first, "the handover was adopted by a committee that was not in charge yet")
         self._reigns.append((adopted + committee.terms.notice_intervals, handover.committee))
+
+    def _last_closed(self) -> int:
+        return self.newest.terms.schedule.first_from(time.time_ns() // 1_000_000) - 2
+
+    def _holders(self, interval: int) -> dict[str, bytes]:
+        """For each URL, the last operator to have been given it by that interval."""
+        committees = (committee for first, committee in self._reigns if first <= max(0, interval))
+        members = (member for committee in committees for member in committee.terms.members)
+        return {worker.url: member.key for member in members for worker in member.workers}
 
 
 class Place(Record):

@@ -6,7 +6,6 @@ from datetime import UTC, datetime, timedelta
 from typing import TypeVar
 
 from . import lists
-from .committee import Committee
 from .encoding import Record
 from .epochs import Epochs, Handover
 from .errors import Invalid, Unavailable, require
@@ -36,8 +35,8 @@ class _Rows(Record):
 
 
 class Source:
-    def __init__(self, trusted: Committee, transport: Transport) -> None:
-        self.epochs = Epochs(trusted)
+    def __init__(self, epochs: Epochs, transport: Transport) -> None:
+        self.epochs = epochs
         self._transport = transport
 
     def follow_epochs(self) -> None:
@@ -134,7 +133,7 @@ class Source:
 
     def _follow_handover(self) -> bool:
         committee = self.epochs.newest
-        request = Request(f"/v1/epochs/{committee.terms.epoch + 1}", COMMITTEE_BYTES_MAX)
+        request = Request(f"/v1/epochs/{committee.terms.epoch + 1}", COMMITTEE_BYTES_MAX, public=True)
         denials = 0
         for answer in self._transport.answers(committee.urls(), request, at_once=True):
             if answer.trouble is None:

@@ -32,6 +32,8 @@ class Request:
     bytes_max: int
     """A longer answer is dropped, so that a liar cannot fill the memory."""
     query: Mapping[str, str] = field(default_factory=dict)
+    public: bool = False
+    """It takes no token, and is shown none: these are asked before we know who is at an address now."""
 
 
 @dataclass(frozen=True)
@@ -43,10 +45,10 @@ class Answer:
 
 
 class Transport:
-    def __init__(self, session: requests.Session, tokens: Mapping[str, str], timeout_s: float) -> None:
-        """`tokens` is keyed by URL, so that no operator ever sees another's."""
+    def __init__(self, session: requests.Session, token_for: Callable[[str], str | None], timeout_s: float) -> None:
+        """`token_for` gives the token of whoever is at a URL, so that no operator sees another's."""
         self._session = session
-        self._tokens = tokens
+        self._token_for = token_for
         self._timeout_s = timeout_s
         self._ranks: dict[str, float] = {}
 
@@ -124,10 +126,11 @@ class Transport:
             arrivals.put(Answer(url, trouble=f"unreachable ({type(error).__name__})"))
 
     def _get(self, url: str, request: Request, deadline: float) -> Answer:
+        token = None if request.public else self._token_for(url)
         with self._session.get(
             url.rstrip("/") + request.path,
             params=request.query,
-            headers={"Authorization": f"Bearer {self._tokens[url]}"} if url in self._tokens else None,
+            headers=None if token is None else {"Authorization": f"Bearer {token}"},
             # Left out, this would give way to the environment's REQUESTS_CA_BUNDLE.
             verify=self._session.verify,
             timeout=self._timeout_s,
