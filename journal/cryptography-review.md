@@ -80,5 +80,5 @@ chunk or a recount, since that would release a sum one meter away from the true 
 | low | The compiler turns eight-lane selections into loads and stores under secret masks. | Their addresses are fixed, and an attacker cannot choose the digits. |
 | low | Proofs and signatures are deterministic, so a fault injected into a repeat can reveal the reading or the key. | A retry must be the same bytes, and whoever can do this holds the meter. |
 | low | The outbox keeps readings in the clear. | The key beside them opens every report anyway. |
-| note | A first roster in binary may hold the identity as a key, for which anyone can sign. | The CSV reader and amendments refuse it, and the utility is trusted for enrolment. |
+| note | A first roster in binary may hold the identity as a key, for which anyone can sign. | Fixed later: no roster may hold it, and no signature verifies under it. |
 | note | An audit does not check range proofs. | Stubs carry only their hashes. A bad proof is counted only if more than two operators lie. |

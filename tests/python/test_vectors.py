@@ -1,6 +1,7 @@
 """The vectors that the Rust code writes, read by code that shares nothing with it."""
 
 import struct
+from dataclasses import replace
 
 import pytest
 from blake3 import blake3
@@ -117,3 +118,16 @@ def test_a_tampered_receipt_is_refused(complaint, tamper):
     tamper(receipt, receipt["placements"][0]["verdicts"])
     with pytest.raises(Invalid, match=complaint):
         Receipt.parse(receipt).verify(COMMITTEE)
+
+
+def test_nobody_signs_for_the_identity():
+    [stub] = Stub.read_all(bytes(69) + b"\x01" + bytes(128))
+    forged = replace(stub, signature=group.times_base(1) + (1).to_bytes(32, "little"))
+    with pytest.raises(Invalid, match="identity"):
+        forged.verify_signature(group.IDENTITY, COMMITTEE.keyset)
+
+
+@pytest.mark.parametrize("keys", [(group.IDENTITY, group.BLINDING_BASE), (group.BLINDING_BASE, group.IDENTITY)])
+def test_a_roster_cannot_enrol_the_identity(keys):
+    with pytest.raises(Invalid, match="identity"):
+        Roster.decode(struct.pack("<BIIcIQB32s32s", 1, 1, 1, b"a", 1, 7, 0, *keys))

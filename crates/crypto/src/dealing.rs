@@ -27,7 +27,11 @@ pub struct Dealing {
 }
 
 /// Deals `value`, given one pad for each of [`Threshold::coalitions`], in that order.
+///
+/// # Panics
+/// With any other number of pads. A coalition whose pad was left out could read the value.
 pub fn deal(threshold: Threshold, pads: &[Pad], interval: u64, nonce: &Nonce, value: Scalar) -> Dealing {
+    assert_eq!(pads.len(), threshold.coalitions().count(), "a dealing takes one pad for each coalition");
     let mut hasher = SecretHasher::default();
     let mut sums = vec![MaskSum::default(); threshold.witnesses()];
     for (coalition, pad) in threshold.coalitions().zip(pads) {
@@ -57,7 +61,11 @@ impl ShareKey {
     }
 
     /// Extracts the share, given the pads of the coalitions that this operator is not in, in order.
+    ///
+    /// # Panics
+    /// With any other number of pads. The share would not fit, and an honest meter would be blamed.
     pub fn share(&self, pads: &[Pad], interval: u64, nonce: &Nonce, offset: Scalar) -> Share {
+        assert_eq!(pads.len(), self.factors.len(), "a share takes every pad that its operator holds");
         let (mut hasher, mut sum) = (SecretHasher::default(), MaskSum::default());
         for (pad, &factor) in pads.iter().zip(&self.factors) {
             sum.add(mask(&mut hasher, pad, interval, nonce), factor);

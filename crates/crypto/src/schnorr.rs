@@ -66,9 +66,17 @@ impl Claim {
     pub fn verify(&self, keyset: &Hash) -> bool {
         let (r, s) = self.halves();
         let c = Scalar::from_bytes_mod_order(challenge(&r, &self.key, keyset, &self.digest).to_bytes());
-        self.key.decode().zip(Scalar::from_canonical_bytes(s).into_option()).is_some_and(|(key, s)| {
-            Point::from(RistrettoPoint::vartime_double_scalar_mul_basepoint(&-c, &key, &s)) == r
-        })
+        self.key()
+            .and_then(|key| key.decode())
+            .zip(Scalar::from_canonical_bytes(s).into_option())
+            .is_some_and(|(key, s)| {
+                Point::from(RistrettoPoint::vartime_double_scalar_mul_basepoint(&-c, &key, &s)) == r
+            })
+    }
+
+    /// The key, unless it is the identity, for which anyone can sign.
+    fn key(&self) -> Option<Point> {
+        (self.key != Point::default()).then_some(self.key)
     }
 
     /// `R` and `s`.
@@ -91,7 +99,7 @@ fn equations(keyset: &Hash, claims: &[Claim], weights: &[Factor]) -> Vec<Option<
     let points = Point::decode_all(claims.iter().flat_map(|claim| [claim.halves().0, claim.key]));
     let equation = |((claim, points), &weight): ((&Claim, &[Option<Element>]), &Factor)| {
         let (r, s) = claim.halves();
-        let c = challenge(&r, &claim.key, keyset, &claim.digest);
+        let c = challenge(&r, &claim.key()?, keyset, &claim.digest);
         let own = vec![(weight, points[0]?), (weight * c, points[1]?)];
         Some(Equation { own, fixed: vec![-weight * Factor::decode(&s)?] })
     };

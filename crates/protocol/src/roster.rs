@@ -47,6 +47,11 @@ impl Roster {
         if let Some(bad) = districts.iter().find(|d| !(1..=DISTRICT_NAME_MAX).contains(&d.name.len())) {
             return Err(RosterError::Name(bad.name.clone()));
         }
+        // Decoding millions of keys would be slow, and one that does not decode only shuts out its own meter.
+        let is_open = |e: &&Enrolment| [e.signing_key, e.exchange_key].contains(&Point::default());
+        if let Some(open) = districts.iter().flat_map(|d| &d.meters).find(is_open) {
+            return Err(RosterError::IdentityKey(open.meter));
+        }
         meters.sort_unstable();
         if let Some(pair) = meters.windows(2).find(|pair| pair[0] == pair[1]) {
             return Err(RosterError::Twice(pair[0]));
@@ -201,4 +206,7 @@ pub enum RosterError {
     /// A repeated meter.
     #[error("meter {0} is enrolled twice")]
     Twice(MeterId),
+    /// A key whose secret everyone knows.
+    #[error("a key of meter {0} is all zeros; enrol the keys that the meter made")]
+    IdentityKey(MeterId),
 }

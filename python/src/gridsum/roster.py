@@ -8,14 +8,14 @@ from typing import NamedTuple, Self
 
 from .encoding import Reader, sequence, string, u32
 from .errors import Invalid, require
+from .group import IDENTITY
 from .hashing import digest
 
 DISTRICTS_MAX = 8192
 METERS_MAX = 2**27
 NAME_BYTES_MAX = 100
 
-# Only operators need the exchange key, which comes last.
-_ENROLMENT = struct.Struct("<QB32s32x")
+_ENROLMENT = struct.Struct("<QB32s32s")
 
 
 @dataclass(frozen=True)
@@ -56,7 +56,9 @@ class District:
         body = reader.take(count * _ENROLMENT.size)
         rows = list(_ENROLMENT.iter_unpack(body))
         require(all(a[0] < b[0] for a, b in pairwise(rows)), f"the meters of {name!r} are out of order")
-        meters = {meter: Enrolment(MeterClass.from_tag(tag), key) for meter, tag, key in rows}
+        require(all(IDENTITY not in row[2:] for row in rows), f"a key in {name!r} is the identity")
+        # Only operators need the exchange key, which comes last.
+        meters = {meter: Enrolment(MeterClass.from_tag(tag), key) for meter, tag, key, _ in rows}
         return cls(name, digest("district", string(name), u32(count), body), meters)
 
 

@@ -45,6 +45,7 @@ class Stub:
         return digest("report id", self.digest, self.signature)
 
     def verify_signature(self, signing_key: bytes, keyset: bytes) -> None:
+        require(signing_key != group.IDENTITY, "the meter's key is the identity, for which anyone can sign")
         nonce, response = group.point(self.signature[:32]), group.scalar(self.signature[32:])
         challenge = group.hash_to_scalar("signature", nonce, signing_key, keyset, self.digest)
         expected = group.add(nonce, group.times(challenge, group.point(signing_key)))

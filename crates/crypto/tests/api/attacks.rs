@@ -78,8 +78,8 @@ fn identities_and_zeros_get_the_same_verdict_alone_and_in_a_batch() {
     }
     let alone: Vec<_> = claims.iter().map(|claim| claim.verify(&KEYSET)).collect();
     assert_eq!(schnorr::verify_all(&KEYSET, &claims, &mut rng(1)), alone);
-    // Anyone can sign for the identity, which is why it cannot be enrolled.
-    assert_eq!(alone.iter().filter(|&&holds| holds).count(), 2);
+    // Two of these satisfy the equation, since anyone can sign for the identity.
+    assert!(!alone.contains(&true));
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use crate::world::{INTERVAL, KEYSET, METER, World};
 use gridsum_crypto::pad::{CoalitionKeys, Pad, operator_pads};
 use gridsum_crypto::{
-    Commitments, Nonce, Operator, OperatorSet, Point, RistrettoPoint, Scalar, Share, Threshold, commit, open,
-    scalar_from_i64, scalar_to_i64,
+    Commitments, Nonce, Operator, OperatorSet, Point, RistrettoPoint, Scalar, Share, ShareKey, Threshold,
+    commit, open, scalar_from_i64, scalar_to_i64,
 };
 
 const NONCE: Nonce = [3; 16];
@@ -23,6 +23,21 @@ fn any_f_plus_one_shares_open_a_reading() {
             assert_eq!(scalar_to_i64(&open(&pick(set, &shares)).value), None);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "one pad for each coalition")]
+fn nothing_is_dealt_with_a_pad_missing() {
+    let mut world = World::new(7);
+    world.pads.pop();
+    world.deal(&NONCE, Scalar::ONE);
+}
+
+#[test]
+#[should_panic(expected = "every pad that its operator holds")]
+fn no_share_is_taken_with_a_pad_missing() {
+    let (world, operator) = (World::new(7), Operator(1));
+    ShareKey::new(world.threshold, operator).share(&world.held(operator)[1..], INTERVAL, &NONCE, Scalar::ONE);
 }
 
 #[test]
