@@ -55,3 +55,28 @@ ceremony or by `epoch approve`. The roster has no such guard: operators cannot t
 Rotating an operator's signing key in place would change its link keys, and the network layer has one identity for each
 listening socket. A node would need two networks across the boundary. The keys that open readings are always new; an identity
 is replaced by joining as a new operator, which is a path that has to work anyway.
+
+## Under liars
+
+The liars could not have tested a change. Each kept only its newest seat, so during a handover's notice it would have signed its lies for
+the wrong epoch. Now it keeps one for each term. None lied about amendments either, so `filibuster` was written from a reading of
+the registrar. It found the first two of these; the third needs only an operator that lies over HTTP. Each has a test that failed before its fix.
+
+**Two rival committees stopped the totals for good.** "A leader proposes only what five back" took the liars' word. With two
+committees waiting, each approved by four of the five honest operators, every honest leader proposed one, and the liars never
+voted. The interval was still undecided after three minutes and 36 views. Now a leader leaves the amendment out of every other
+proposal after its first. Leaving it out of all later ones would be simpler, but on links so slow that the first views always
+fail, nothing would ever be adopted. A change of the roster is now proposed before any committee, so that it can displace
+them. My first test passed on the broken code: it asked for the next interval's totals, which are published around the stuck one.
+
+**Liars kept a large change out.** Peers' messages and the utility's amendments shared one queue of 64, which the liars filled
+while the node checked a piece. Of a change in 20 pieces, all five honest nodes refused one with a 503, two of them the eleventh.
+Now each has its own queue, and the utility waits for room.
+
+**Liars made the utility give up halfway.** It sent the next piece once three operators had the last. If two of those were
+liars, slower operators never got it and refused the next, so the command stopped with half a change handed in. Real nodes on
+loopback were too quick to show this; stand-ins with a delay of 300 ms did. Now each operator gets the whole run at its own pace.
+
+No saved reading was lost or counted twice in [the large runs](../docs/promises.md#changes-under-liars). Their first round passed too
+easily: on a busy machine the test fell behind in making reports, and in three runs of ten it sent whole intervals late and excused
+them. The large run now excuses none, and has intervals of 15 s instead of 10.
