@@ -91,7 +91,7 @@ took 4.5 µs, no better than one lane. Hiding the operands from it gave 2.0, tho
 We expected locating to be the big win, and it was not: most of the cost is in the first few halvings, which repeat
 long sums. Starting with short sums avoids those, and costs 6 µs a proof when all is well. We took 64 because the
 deadline is tested under attack. Choosing the length from the recent rate of bad reports would get the best of both,
-but needs state that outlives a call.
+but needs state that outlives a call. [That came later](#a-second-pass).
 
 Batch size matters little from 256 up: 1.19 units at 16, 0.79 at 64, 0.77 at 256, 0.72 at 512 and 0.70 at 2,048 (one run each).
 
@@ -107,7 +107,66 @@ We meant to keep the library's. Reading it, we found two reasons not to.
 Ours gives the same bytes, so the pinned vectors did not change. It is four times faster with IFMA, which is what the
 lab needs, and 30% slower on one lane, which is what a real meter has: the price of constant time.
 
+## A second pass
+
+With two of seven operators down, each of the rest checks 3/5 to 4/5 of the proofs, and the time to the totals was bound
+by CPU. A profile of such a node, with IFMA, gave 30% to sums and decoding, 9% to BLAKE3, 7% to Merlin, 6% to scalar
+products, 5% to the kernel clearing pages and 4% to copies. The rule was to add arithmetic of our own only for about 3% of a node.
+
+The table has µs to check a share and a proof, in thread CPU time. Each run took the third least of 21 rounds, and each
+figure is the least of three runs, because the machine's load average was 100 to 300. Steps are cumulative.
+
+| | IFMA, 512 | the same, 1% bad | AVX2, 512 | the same, 1% bad | AVX2, batches of 32 |
+|---|---|---|---|---|---|
+| before | 40.3 | 46.7 | 112 | 134 | 138 |
+| transcripts in step (`885bad5`) | 36.1 | 42.5 | 110 | 133 | 136 |
+| generators among the proof's own points (`c99a8ce`) | 35.5 | 42.1 | 104 | 126 | 138 |
+| terms sorted by digit (`5d8f3ba`) | 34.5 | 40.4 | 85 | 102 | 98 |
+| sums of 512 while all is well (`c0239c8`) | **30.2** | **40.1** | **80** | **102** | **99** |
+
+- **Transcripts.** All proofs of a width hash messages of the same lengths, so their states are permuted at the same
+  moments. The `keccak` crate permutes four at once, so only Merlin's framing is ours, and the labels are written once for a
+  batch. Cloning a common prefix was no option: each meter's context comes first.
+- **Generators.** They went through the constant-time comb, though a proof's scalars are public.
+- **Sorting.** Each addition used to load eight buckets and store them again, and each rank then cost two additions. With the
+  points in order of rank, one running sum stays in registers and a rank costs one. By counting instructions we expected a quarter off
+  the sums with IFMA, and got far less: the sort itself is 2% of a node. AVX2, which converts limbs at every load and store, gained a fifth.
+  Its signatures went from 13.5 to 11.3 µs.
+- **Long sums.** Always taking 512 costs 50 µs against 42 with 1% bad, so the round chooses from its own counts. The threshold, one bad
+  report for 2,048 proofs, is an estimate of where a search eats the saving. It was not tuned.
+
+Whole nodes, in µs of CPU a reading, old and new alternately, three runs each of `gridsum run` with a 10 s burst:
+
+| | before | after |
+|---|---|---|
+| IFMA, 200,000 meters | 63.6, 60.4, 65.0 | 57.9, 57.8, 61.7 |
+| IFMA, 200,000 meters, two killed | 71.1, 66.8, 75.4 | 64.3, 63.7, 70.8 |
+| AVX2, 50,000 meters | 179, 182, 188 | 152, 145, 143 |
+
+That is 6%, 7% and 20%. The machine was so busy that acks took seconds, so batches were larger than on an idle one, and these runs say
+nothing about latency. One run of `scripts/benchmark` for each, side by side, at 200,000 meters with two killed, gave 1.69 and 1.50 units.
+Both passed `gridsum check`. The fuzzers found no difference from the libraries in 45,000 inputs for sums and 10,000 for proofs, 100 s each.
+
+| tried | effect | kept |
+|---|---|---|
+| skip a product for points with `z = 1`, again, after sorting | 34.5 → 33.7 µs a proof, and 85 → 82 with AVX2 | no: 1% of a node, for another formula |
+| take eight digits with one addition and no chain of carries | 30.3 → 30.1 | no |
+| join a mask's inputs before hashing | 2.4 → 2.1 µs a share | no: one more copy of a pad to wipe |
+| compile everything with BMI2 and ADX | 30.2 → 30.5 | no |
+| fat LTO and one codegen unit (the cryptography alone) | 30.2 → 31.8 | no |
+| the allocator never returns pages | 93 and 82 → 90 and 84 µs a reading, at 50,000 meters | no |
+| no huge pages | AVX2 at 50,000: 150, 154, 152 → 158, 147, 145; peak memory 480 → 285 MB | no: within the noise, and not tried at size |
+| 4 judging threads a node, not this machine's 32 | the same: 152, 155, 158 → 144, 138, 122; peak memory 480 → 210 MB | no: it is the operator's setting |
+
+We guessed that the clearing of pages came from buffers being returned and faulted in again. Keeping every page changed nothing, so it is
+probably first touches. We also guessed that small batches were most of the cost at light load. With AVX2 at 50,000 meters,
+vector arithmetic is 44% of a node and the kernel 26%, mostly waking threads and clearing pages. Some of that comes from the
+benchmark, which gives each of seven nodes a thread for every core.
+
 ## What is left
 
-By estimate from the parts, a proof's 40 µs are 17 of sums, 7 of decoding, 5 of scalars and 5 of Keccak. Running eight
-transcripts in step might save 4 µs a proof, or 6% of the total, for a second implementation of Merlin.
+With two nodes down and IFMA, vector arithmetic is now 35% of a node. Two things are over 3%, and neither was built:
+
+- Scalar products, 6%. Eight at a time might save 4%, but would replace proved code with ours, and only with IFMA.
+- BLAKE3, 6%, on inputs too short for the library's lanes. Its function for many inputs at once is not a public interface. Judging
+  hashes each report a second time, and we kept that: it is why a bad disk is never blamed on a meter.
