@@ -7,6 +7,9 @@ use crate::table::{Key, Table};
 use gridsum_protocol::UnixMs;
 use std::collections::{BTreeMap, VecDeque};
 
+const OVERDUE_MAX: usize = 64;
+const PATIENCE_MS_MAX: u64 = 30_000;
+
 /// What one peer is being asked for.
 #[derive(Default)]
 pub(crate) struct Fetcher {
@@ -14,6 +17,10 @@ pub(crate) struct Fetcher {
     /// Wants that had to wait. They have their own queue, so that they hold up no new ones.
     retries: VecDeque<Want>,
     requests: BTreeMap<u32, Request>,
+    /// When the last few requests that were given up on had been sent.
+    overdue: VecDeque<(u32, UnixMs)>,
+    /// How long the last reply took, even if it came too late.
+    reply_ms: u64,
     next_request: u32,
     distrusted: bool,
 }
@@ -46,11 +53,7 @@ impl Fetcher {
 
     /// Makes the next request, if one is due.
     pub fn request(&mut self, now: UnixMs, table: &mut Table, pace: Pace) -> Option<(u32, &[Key])> {
-        // Replies are large and links may be full, so they get longer than other messages.
-        let overdue = |request: &Request| request.sent.is_some_and(|sent| sent + 4 * pace.retry_ms <= now);
-        while let Some((&number, _)) = self.requests.iter().find(|(_, request)| overdue(request)) {
-            self.finish(now, number, table);
-        }
+        self.give_up(now, table, pace);
         if self.distrusted || self.requests.len() >= pace.requests_max {
             return None;
         }
@@ -83,16 +86,32 @@ impl Fetcher {
         Some((self.next_request, &request.keys))
     }
 
+    /// Replies are large, so they get longer than other messages, and longer still on a link that has been slow.
+    /// With a fixed time, such a link would fill up with replies that all come too late.
+    fn give_up(&mut self, now: UnixMs, table: &mut Table, pace: Pace) {
+        let patience_ms = (2 * self.reply_ms).min(PATIENCE_MS_MAX).max(4 * pace.retry_ms);
+        let overdue = |request: &Request| request.sent.filter(|sent| sent + patience_ms <= now);
+        while let Some((number, sent)) =
+            self.requests.iter().find_map(|(&n, request)| Some((n, overdue(request)?)))
+        {
+            self.overdue.truncate(OVERDUE_MAX - 1);
+            self.overdue.push_front((number, sent));
+            self.finish(now, number, table);
+        }
+    }
+
     /// Stops asking a peer that served a forgery. No honest one does, and they are slow to refuse.
     pub fn distrust(&mut self) {
         self.distrusted = true;
     }
 
     /// Whether a reply with this number and size is expected. Only the first is.
-    pub fn accept(&mut self, number: u32, reports: usize) -> bool {
-        self.requests
-            .get_mut(&number)
-            .is_some_and(|request| reports <= request.keys.len() && request.sent.take().is_some())
+    pub fn accept(&mut self, now: UnixMs, number: u32, reports: usize) -> bool {
+        let open = self.requests.get_mut(&number).filter(|request| reports <= request.keys.len());
+        let sent = open.and_then(|request| request.sent.take());
+        let late = || self.overdue.iter().find(|request| request.0 == number).map(|request| request.1);
+        self.reply_ms = sent.or_else(late).map_or(self.reply_ms, |sent| now - sent);
+        sent.is_some()
     }
 
     /// Ends a request. What it did not bring is asked for again later.

@@ -175,6 +175,11 @@ impl Table {
         self.keys_of(slot).map(|key| &self[key])
     }
 
+    /// Whether this operator holds a report that the meter signed.
+    pub fn holds_any(&self, slot: Slot) -> bool {
+        self.of(slot).any(Candidate::is_held)
+    }
+
     /// Whether this operator holds two reports that the meter signed.
     pub fn has_conflict(&self, slot: Slot) -> bool {
         self.of(slot).filter(|candidate| candidate.is_held()).nth(1).is_some()

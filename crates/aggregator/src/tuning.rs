@@ -15,7 +15,8 @@ pub struct Tuning {
     pub patience_ms: u64,
     /// How long a report that a peer mentions may take to arrive from its meter, before it is fetched.
     pub fetch_delay_ms: u64,
-    /// The door shuts after the first stretch this long, past the cutoff, in which few new reports came.
+    /// The door shuts after the first stretch this long, past the cutoff, in which few new reports came. It
+    /// takes a longer one if reports have been slow to come.
     pub lull_ms: u64,
     /// Without a lull, the door shuts this long after the cutoff...
     pub overtime_ms: u64,

@@ -5,9 +5,12 @@
 //! party may be an honest gateway, so it is not refused for what it sent before, only for what a sample shows.
 
 mod line;
+mod overtime;
 
+pub(crate) use overtime::Overtime;
+
+use crate::Source;
 use crate::waiters::Sender;
-use crate::{Source, Tuning};
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
@@ -41,6 +44,8 @@ pub(crate) struct Arrival {
     pub sender: Sender,
     pub flow: Flow,
     pub slot: Slot,
+    /// How long it was on its way, if its sender is to be believed.
+    pub lag_ms: u64,
     pub report: Report,
 }
 
@@ -76,9 +81,6 @@ pub(crate) struct Door {
     /// Suspects have one job at a time.
     sample: Option<Sample>,
     next_sample: UnixMs,
-    stretch: Option<Stretch>,
-    /// How many meters have been heard from for the first time since the cutoff.
-    latecomers: u64,
     shut: bool,
 }
 
@@ -157,41 +159,11 @@ impl Door {
         if let Some(debt) = self.debts.get_mut(&flow.account) {
             *debt = debt.saturating_sub(FRESH_CREDIT);
         }
-        if let Some(stretch) = &mut self.stretch {
-            stretch.fresh += 1;
-        }
     }
 
-    /// Notes a meter's first signed report.
-    pub fn note_meter(&mut self) {
-        self.latecomers += u64::from(self.stretch.is_some());
-    }
-
-    /// Notes that uploads are being kept waiting, so that their absence is no lull.
-    pub fn note_queue(&mut self) {
-        if let Some(stretch) = &mut self.stretch {
-            stretch.queued = true;
-        }
-    }
-
-    /// Shuts the door at the first lull after the cutoff.
-    ///
-    /// Reports sent just before the cutoff are still on their way at it, and for seconds if links are full.
-    /// Only new, signed reports hold the door, and it takes many, so neither a trickle of junk nor a few meters
-    /// can. A large backlog holds it too, at no cost: the lane could not end yet anyway.
-    ///
-    /// There is a limit, or hacked meters could hold up the totals for ever. But a fixed one would make a slow
-    /// node call on-time readings late, so each meter that comes after the cutoff adds its share of more time.
-    pub fn watch(&mut self, overtime_ms: u64, meters: usize, due: usize, tuning: &Tuning) {
-        let next = Stretch { ends_ms: overtime_ms + tuning.lull_ms, fresh: 0, queued: false };
-        let Stretch { ends_ms, fresh, queued } = *self.stretch.get_or_insert(next);
-        if overtime_ms >= ends_ms {
-            let idle = !queued && self.trusted.len + self.checking + due < JOB_REPORTS;
-            self.shut |= idle && fresh < (meters / 2000).max(16);
-            self.stretch = Some(next);
-        }
-        let earned_ms = tuning.earned_overtime_ms * self.latecomers / meters.max(1) as u64;
-        self.shut |= overtime_ms >= tuning.overtime_ms + earned_ms;
+    /// Whether these and the `due` reports that are still to be judged make up a job or more.
+    pub fn has_backlog(&self, due: usize) -> bool {
+        self.trusted.len + self.checking + due >= JOB_REPORTS
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -223,15 +195,6 @@ struct Sample {
     rest: usize,
 }
 
-/// A short time after the cutoff, in which the door looks for a lull.
-#[derive(Clone, Copy)]
-struct Stretch {
-    /// Counted from the cutoff.
-    ends_ms: u64,
-    fresh: usize,
-    queued: bool,
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -253,21 +216,5 @@ mod tests {
             door.note_fresh(flow(&door, 1, 0));
         }
         assert!(!door.is_suspect(flow(&door, 1, 0)), "a gateway's readings clear its name");
-    }
-
-    /// When the door shuts, if there is never a lull and this many of 10,000 meters come each second.
-    fn shuts_after_s(each_second: usize) -> u64 {
-        let (mut door, mut waiting) = (Door::default(), 0..10_000);
-        let shut = (0..).find(|seconds| {
-            door.watch(seconds * 1000, 10_000, JOB_REPORTS, &Tuning::default());
-            waiting.by_ref().take(each_second).for_each(|_| door.note_meter());
-            door.is_shut()
-        });
-        shut.expect("there is a limit")
-    }
-
-    #[test]
-    fn a_slow_node_gets_time_for_a_whole_burst_and_a_trickle_gets_little() {
-        assert_eq!([0, 10, 50, 170, 10_000].map(shuts_after_s), [20, 22, 29, 80, 80]);
     }
 }

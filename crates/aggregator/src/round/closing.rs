@@ -12,8 +12,10 @@ impl Round {
             self.others_ended_at.get_or_insert(self.now);
         }
         let by_clock = self.wall.and_then(|wall| wall.checked_sub(cutoff));
-        if let Some(overtime_ms) = by_clock.max(self.others_ended_at.map(|since| self.now - since)) {
-            self.door.watch(overtime_ms, self.seat.roll.len(), self.due, &self.tuning);
+        if let Some(overtime_ms) = by_clock.max(self.others_ended_at.map(|since| self.now - since))
+            && self.overtime.is_over(self.now, overtime_ms, self.door.has_backlog(self.due), &self.tuning)
+        {
+            self.door.shut();
         }
     }
 

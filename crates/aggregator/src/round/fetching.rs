@@ -25,6 +25,9 @@ impl Round {
 
     pub(super) fn request_reports(&mut self) {
         // While the door is open the report is probably on its way, and the link is needed for that.
+        if !self.door.is_shut() && self.overtime.is_behind(self.now, self.tuning.fetch_delay_ms) {
+            return;
+        }
         let patient = !self.door.is_shut() || self.door.len() > FETCH_REPORTS_MAX;
         let pace = Pace {
             delay_ms: if patient { self.tuning.fetch_delay_ms } else { 0 },
@@ -43,7 +46,7 @@ impl Round {
     }
 
     pub(super) fn receive_reports(&mut self, from: Operator, request: u32, reports: Vec<Bytes>) {
-        if self.peers[from.index()].fetcher.accept(request, reports.len()) {
+        if self.peers[from.index()].fetcher.accept(self.now, request, reports.len()) {
             self.services.push_back(Task::Receive { from, request, reports });
         }
     }
@@ -69,6 +72,9 @@ impl Round {
             }
         }
         self.counters.fetched += fresh.len() as u64;
+        for _ in fresh.keys().filter(|&&key| !self.table.holds_any(self.table[key].slot)) {
+            self.overtime.note_meter(self.now);
+        }
         // The door passes over what is held already, so a copy that may yet come on time must be judged as one.
         let on_time = !self.door.is_shut() || self.door.len() > 0;
         self.spool(fresh.into_iter().collect(), on_time);

@@ -4,7 +4,7 @@ use super::Round;
 use crate::chunk::{CHUNK_REPORTS, Place};
 use crate::door::Arrival;
 use crate::job::Task;
-use crate::table::{Candidate, Key};
+use crate::table::Key;
 use crate::verdict::Stage;
 use crate::waiters::Sender;
 use crate::{Action, Chunk, ChunkId, Record, Source, Ticket};
@@ -19,6 +19,7 @@ impl Round {
         let interval = self.scope.interval;
         let on_time =
             !self.door.is_shut() && upload.sent_ms <= self.seat.committee.schedule().cutoff(interval);
+        let lag_ms = self.wall.unwrap_or_default().saturating_sub(upload.sent_ms);
         let screen = |report: &Option<Report>| {
             self.seat.screen(interval, report.as_ref().ok_or(Notice::Malformed)?.header())
         };
@@ -30,7 +31,7 @@ impl Round {
                 self.waiters.answer(sender, Answer::Notice(slot.err().unwrap_or(Notice::Malformed)));
                 continue;
             };
-            let arrival = Arrival { sender, flow: self.door.flow(source, slot), slot, report };
+            let arrival = Arrival { sender, flow: self.door.flow(source, slot), slot, lag_ms, report };
             if !on_time || !self.has_use_for(&arrival.entry()) {
                 self.answer_or_wait(&arrival);
             } else {
@@ -70,8 +71,9 @@ impl Round {
             if let Some(key) = key {
                 self.counters.admitted += 1;
                 self.door.note_fresh(arrival.flow);
-                if !self.table.of(arrival.slot).any(Candidate::is_held) {
-                    self.door.note_meter();
+                if !self.table.holds_any(arrival.slot) {
+                    self.overtime.note_lag(arrival.lag_ms);
+                    self.overtime.note_meter(self.now);
                 }
                 fresh.push((key, arrival.report));
             }

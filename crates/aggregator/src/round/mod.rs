@@ -10,7 +10,7 @@ mod syncing;
 mod vouching;
 
 use crate::agenda::Agenda;
-use crate::door::Door;
+use crate::door::{Door, Overtime};
 use crate::draft::Draft;
 use crate::job::{Outcome, Task};
 use crate::lanes::Lanes;
@@ -43,6 +43,7 @@ pub struct Round {
     counters: Counters,
 
     door: Door,
+    overtime: Overtime,
     waiters: Waiters,
     /// Every waiter is to be looked at again. That is left to the next tick, as the totals come first.
     review_due: bool,
@@ -107,6 +108,7 @@ impl Round {
             actions: VecDeque::new(),
             counters: Counters::default(),
             door: Door::default(),
+            overtime: Overtime::new(meters),
             waiters: Waiters::default(),
             review_due: false,
             table: Table::new(meters),
@@ -159,7 +161,7 @@ impl Round {
         match event {
             // An upload changes nothing until its signatures are checked, and there may be millions.
             Event::Upload(ticket, source, upload) => return self.receive_upload(ticket, source, upload),
-            Event::Queue => return self.door.note_queue(),
+            Event::Queue => return self.overtime.note_queue(self.now),
             Event::Tick => self.tick(),
             Event::Message(from, message) => self.receive(from, message),
             Event::Done(done) => self.finish(done),

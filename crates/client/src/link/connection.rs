@@ -11,13 +11,13 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 use tokio_util::io::{InspectReader, InspectWriter};
 
 const PING_INTERVAL: Duration = Duration::from_secs(5);
-/// Long, because a ping queues behind the uploads in the socket of an overloaded server.
-const PING_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a server may say nothing at all. Its answer to a ping can take far longer, as that queues behind uploads.
+const SILENCE_MAX: Duration = Duration::from_secs(20);
 /// A connection is closed once requests of this size in all have been given up on.
 const ABANDONED_BYTES_MAX: usize = 32 << 20;
 /// The most response bytes that a server can make one connection buffer.
@@ -57,7 +57,20 @@ struct Health {
     /// Set once the connection takes no new requests. Those under way may still finish.
     spent: AtomicBool,
     abandoned_bytes: AtomicUsize,
+    /// Whether any bytes have come since the last look.
+    heard: AtomicBool,
     hang_up: Notify,
+}
+
+impl Health {
+    /// Returns once the server has been silent for too long.
+    async fn silence(&self) {
+        let mut silent = Duration::ZERO;
+        while silent < SILENCE_MAX {
+            sleep(PING_INTERVAL).await;
+            silent = if self.heard.swap(false, Relaxed) { Duration::ZERO } else { silent + PING_INTERVAL };
+        }
+    }
 }
 
 /// Counts a request against its connection if it is dropped before the server responds.
@@ -91,16 +104,22 @@ impl Dialer {
         let socket = TcpStream::connect((host, port)).await?;
         socket.set_nodelay(true)?;
         let (reads, writes) = (self.counter.clone(), self.counter.clone());
-        let socket = InspectReader::new(socket, move |bytes| reads.add_received(bytes));
+        let health = Arc::<Health>::default();
+        let listener = health.clone();
+        let socket = InspectReader::new(socket, move |bytes| {
+            reads.add_received(bytes);
+            listener.heard.store(true, Relaxed);
+        });
         let socket = InspectWriter::new(socket, move |bytes| writes.add_sent(bytes));
-        let Some(tls) = &self.tls else { return handshake(socket).await };
+        let Some(tls) = &self.tls else { return handshake(socket, health).await };
         let name = host.to_owned().try_into().map_err(|_| LinkError::Url(self.uri.to_string()))?;
-        handshake(tls.connect(name, socket).await?).await
+        handshake(tls.connect(name, socket).await?, health).await
     }
 }
 
 async fn handshake(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    health: Arc<Health>,
 ) -> Result<Connection, LinkError> {
     let (sender, mut connection) = h2::client::Builder::new()
         .enable_push(false)
@@ -111,19 +130,19 @@ async fn handshake(
         .initial_max_send_streams(100)
         .handshake(socket)
         .await?;
-    let opened = Connection { sender, health: Arc::default() };
-    let health = opened.health.clone();
+    let opened = Connection { sender, health: health.clone() };
     let pings = connection.ping_pong();
-    let silence = async move {
+    let pinging = async move {
         let Some(mut pings) = pings else { return std::future::pending().await };
-        while let Ok(Ok(_)) = timeout(PING_TIMEOUT, pings.ping(h2::Ping::opaque())).await {
+        while pings.ping(h2::Ping::opaque()).await.is_ok() {
             sleep(PING_INTERVAL).await;
         }
     };
     tokio::spawn(async move {
         tokio::select! {
             _ = connection => {}
-            () = silence => {}
+            () = pinging => {}
+            () = health.silence() => {}
             () = health.hang_up.notified() => {}
         }
         health.spent.store(true, Relaxed);

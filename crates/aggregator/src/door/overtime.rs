@@ -1,0 +1,143 @@
+//! How long the door stays open after the cutoff: until the first lull.
+//!
+//! Reports sent just before the cutoff are still on their way at it, and for many seconds if links are full.
+//! Only a meter's first signed report holds the door, and it takes many, so neither junk nor a few meters can.
+
+use crate::Tuning;
+use gridsum_protocol::UnixMs;
+
+/// Traffic is a lull while less than one in this many meters is heard from.
+const CROWD_SHARE: usize = 2000;
+/// The lag is an average over about the last one in this many meters.
+const LAG_SHARE: usize = 50;
+/// The same, for a small roster.
+const METERS_MIN: usize = 16;
+/// Senders state their own times, so this limits what a lie can do.
+const LAG_MS_MAX: u64 = 10_000;
+
+pub(crate) struct Overtime {
+    meters: usize,
+    /// How many meters have been heard from: in all, when traffic was last more than a lull, and by the cutoff.
+    heard: usize,
+    busy: Mark,
+    cutoff: Option<Mark>,
+    /// How long reports have lately taken to come.
+    lag_ms: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    at: UnixMs,
+    heard: usize,
+}
+
+impl Overtime {
+    pub fn new(meters: usize) -> Self {
+        Self { meters, heard: 0, busy: Mark::default(), cutoff: None, lag_ms: 0.0 }
+    }
+
+    /// Notes a meter's first signed report. One from a peer counts too: this node's own links may be starved.
+    pub fn note_meter(&mut self, now: UnixMs) {
+        self.heard += 1;
+        if self.heard >= self.busy.heard + self.one_in(CROWD_SHARE) {
+            self.note_queue(now);
+        }
+    }
+
+    /// Notes how long such a report was on its way to the door.
+    pub fn note_lag(&mut self, lag_ms: u64) {
+        let weight = self.one_in(LAG_SHARE).min(self.heard + 1) as f64;
+        self.lag_ms += (lag_ms.min(LAG_MS_MAX) as f64 - self.lag_ms) / weight;
+    }
+
+    /// Notes that uploads are being kept waiting, so that their absence is no lull.
+    pub fn note_queue(&mut self, now: UnixMs) {
+        self.busy = Mark { at: now, heard: self.heard };
+    }
+
+    /// Whether reports are still pouring in, and are more than this far behind their senders.
+    pub fn is_behind(&self, now: UnixMs, by_ms: u64) -> bool {
+        self.lag_ms > by_ms as f64 && now < self.busy.at + by_ms
+    }
+
+    /// Whether to shut the door, now that the cutoff is `overtime_ms` ago.
+    ///
+    /// A backlog holds the door at no cost, since the lane could not end yet anyway.
+    pub fn is_over(&mut self, now: UnixMs, overtime_ms: u64, backlog: bool, tuning: &Tuning) -> bool {
+        let cutoff = *self.cutoff.get_or_insert(Mark { at: now, heard: self.heard });
+        let quiet_since = cutoff.at.max(self.busy.at + self.stall_ms());
+        // Without a limit, hacked meters could hold up the totals for ever. With a fixed one, a slow node would
+        // call on-time readings late.
+        let earned_ms = tuning.earned_overtime_ms as f64 * self.share(self.heard - cutoff.heard);
+        (!backlog && now >= quiet_since + tuning.lull_ms)
+            || overtime_ms >= tuning.overtime_ms + earned_ms as u64
+    }
+
+    /// A full link delivers in fits and starts. The further behind it is, and the more meters are missing, the
+    /// longer a pause must be to mean that nothing more is coming.
+    fn stall_ms(&self) -> u64 {
+        let missing = 1.0 - self.share(self.heard);
+        ((self.lag_ms * (0.5 + 4.0 * missing)) as u64).min(LAG_MS_MAX)
+    }
+
+    fn one_in(&self, many: usize) -> usize {
+        (self.meters / many).max(METERS_MIN)
+    }
+
+    fn share(&self, meters: usize) -> f64 {
+        meters as f64 / self.meters.max(1) as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CUTOFF_MS: u64 = 60_000;
+
+    /// How long after the cutoff the door shuts, for 100,000 meters. `coming` says how many arrive at each
+    /// multiple of 20 ms, and how long ago they were sent.
+    fn shuts_after_ms(coming: impl Fn(UnixMs) -> (usize, u64)) -> u64 {
+        let (mut overtime, mut waiting) = (Overtime::new(100_000), 0..100_000);
+        let shut = (0..).step_by(20).find(|&now| {
+            let (count, lag_ms) = coming(now);
+            for _ in waiting.by_ref().take(count) {
+                overtime.note_lag(lag_ms);
+                overtime.note_meter(now);
+            }
+            now >= CUTOFF_MS && overtime.is_over(now, now - CUTOFF_MS, false, &Tuning::default())
+        });
+        shut.expect("there is a limit") - CUTOFF_MS
+    }
+
+    #[test]
+    fn a_burst_that_is_long_over_costs_nothing_however_it_lagged() {
+        assert_eq!(shuts_after_ms(|now| (100, now)), 200);
+    }
+
+    #[test]
+    fn a_full_link_that_stalls_for_a_second_at_a_time_delivers_everything() {
+        // All are sent 5 s before the cutoff, and the last arrive 44 s after it.
+        let coming = |now: u64| match now.checked_sub(CUTOFF_MS - 5_000) {
+            Some(lag_ms) if now.is_multiple_of(1_000) => (2_000, lag_ms),
+            _ => (0, 0),
+        };
+        assert!((44_000..50_000).contains(&shuts_after_ms(coming)));
+    }
+
+    #[test]
+    fn a_few_meters_that_lie_about_their_times_gain_little() {
+        let coming = |now| match now {
+            0 => (99_000, 0),
+            CUTOFF_MS => (100, u64::MAX),
+            _ => (0, 0),
+        };
+        assert!(shuts_after_ms(coming) < 500);
+    }
+
+    #[test]
+    fn a_tenth_of_all_meters_cannot_hold_the_door_past_26_seconds() {
+        let ms = shuts_after_ms(|now| (if now >= CUTOFF_MS { 7 } else { 0 }, u64::MAX));
+        assert!((20_000..=26_000).contains(&ms), "{ms}");
+    }
+}
