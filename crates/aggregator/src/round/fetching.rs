@@ -9,7 +9,7 @@ use bytes::Bytes;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::{Operator, OperatorSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 impl Round {
     /// Notes that a peer's lane mentions a report, in case it does not come from its meter.
@@ -72,7 +72,9 @@ impl Round {
             }
         }
         self.counters.fetched += fresh.len() as u64;
-        for _ in fresh.keys().filter(|&&key| !self.table.holds_any(self.table[key].slot)) {
+        // A lane can mention two reports of one meter.
+        let meters: BTreeSet<_> = fresh.keys().map(|&key| self.table[key].slot).collect();
+        for _ in meters.into_iter().filter(|&slot| !self.table.holds_any(slot)) {
             self.overtime.note_meter(self.now);
         }
         // The door passes over what is held already, so a copy that may yet come on time must be judged as one.

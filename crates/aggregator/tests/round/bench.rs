@@ -120,11 +120,16 @@ impl Bench {
     }
 
     pub fn send(&mut self, reports: &[Report], to: &[u8]) {
+        self.deliver(reports, to, self.now);
+    }
+
+    /// Has reports arrive now that were sent earlier.
+    pub fn deliver(&mut self, reports: &[Report], to: &[u8], sent_ms: u64) {
         let ticket = Ticket(self.uploads.len() as u64);
         self.uploads.push(reports.iter().map(Report::id).collect());
         let upload = Upload {
             interval: 0,
-            sent_ms: CLOSE_MS + self.now,
+            sent_ms: CLOSE_MS + sent_ms,
             reports: reports.iter().cloned().map(Some).collect(),
         };
         to.iter().for_each(|&operator| {

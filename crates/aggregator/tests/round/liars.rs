@@ -114,6 +114,34 @@ fn a_peer_that_serves_a_forgery_is_asked_no_more() {
 }
 
 #[test]
+fn a_hacked_meter_holds_the_door_only_once_though_a_liar_serves_two_of_its_reports() {
+    let mut bench = bench(50);
+    // One meter short of a crowd.
+    let reports = [1, 2].map(|wh| (0..15).map(|meter| bench.report(meter, wh)).collect::<Vec<_>>());
+    let [passes, fails] = reports.each_ref().map(|reports| {
+        reports.iter().zip(0..).map(|(report, slot)| Entry { slot, id: report.id() }).collect()
+    });
+    bench.link = |_, _, _| false;
+    bench.run_until(CUTOFF_MS - 1_500);
+    hand(
+        &mut bench,
+        1,
+        [Body::Judged { passes, fails: Vec::new() }, Body::Judged { passes: Vec::new(), fails }],
+    );
+    bench.run_until(CUTOFF_MS + 180);
+    let reports = reports.iter().flatten().map(|report| report.bytes().clone()).collect();
+    let liar = bench.node(LIAR).seat.me;
+    bench.tell(1, Event::Message(liar, Message::Reports { request: 1, reports }));
+    assert_eq!(bench.counters(1).fetched, 30);
+
+    bench.run_until(CUTOFF_MS + 200);
+    let late = bench.report(49, 1);
+    bench.deliver(&[late], &[1], CUTOFF_MS);
+    bench.run_until(CUTOFF_MS + 300);
+    assert_eq!(bench.counters(1).admitted, 0, "the door is still open");
+}
+
+#[test]
 fn a_batch_that_names_one_meter_twice_is_refused() {
     let mut bench = bench(50);
     hand(&mut bench, 1, [phantoms(&[3, 4, 3], 0)]);

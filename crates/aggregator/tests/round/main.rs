@@ -2,6 +2,7 @@
 
 mod bench;
 mod door;
+mod fetching;
 mod liars;
 
 use bench::{ALL, Bench, CUTOFF_MS};
