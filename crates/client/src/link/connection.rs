@@ -149,3 +149,39 @@ async fn handshake(
     });
     Ok(opened)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    /// HTTP/2's frame of settings, with none in it.
+    const SETTINGS: [u8; 9] = [0, 0, 0, 4, 0, 0, 0, 0, 0];
+
+    /// The clock is paused, and jumps whenever nothing is ready to run.
+    #[tokio::test(start_paused = true)]
+    async fn any_bytes_keep_a_connection_whose_ping_is_unanswered_and_silence_ends_it()
+    -> Result<(), LinkError> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let uri = format!("http://{}", listener.local_addr()?).parse().expect("it is a URL");
+        let counter = Arc::<ByteCounter>::default();
+        let connection = Dialer { uri, tls: None, counter: counter.clone() }.connect().await?;
+        let (mut server, _) = listener.accept().await?;
+        server.set_nodelay(true)?;
+
+        for byte in SETTINGS {
+            sleep(Duration::from_secs(19)).await;
+            assert!(!connection.is_spent());
+            let before = counter.traffic().received;
+            server.write_all(&[byte]).await?;
+            // Yielding keeps the clock still, however long the byte takes.
+            while counter.traffic().received == before {
+                tokio::task::yield_now().await;
+            }
+        }
+        sleep(Duration::from_secs(26)).await;
+        assert!(connection.is_spent());
+        Ok(())
+    }
+}
