@@ -14,6 +14,7 @@ GRIDSUM=$(command -v "${GRIDSUM:-gridsum}") || { echo "no gridsum; run: cargo bu
 GRIDSUM=$(realpath "$GRIDSUM")
 read -ra PORTS <<<"${PORTS:-$(seq -s ' ' 7400 7416)}"
 INTERVAL=3
+EARLY=5 # An interval opens this many seconds before its close.
 METERS=52
 
 if [[ $# -gt 0 ]]; then mkdir "$1" && cd "$1"; else scratch=$(mktemp -d) && cd "$scratch"; fi
@@ -72,13 +73,18 @@ secure() {
     done
 }
 
-# Meter m uses m Wh in every interval. It knows only the first committee file and its gateway.
+# A meter knows only the first committee file and its gateway. Its registers come through a pipe.
 start_meter() {
-    awk -v m="$1" -v t="$first_close" -v s=$INTERVAL \
-        'BEGIN { print "time,import_wh,export_wh"; for (k = 0; k < 200; k++) printf "%d,%d,0\n", t + (k - 1) * s, m * k }' \
-        >"meter$1/registers.csv"
-    start "meter$1" meter run --dir "meter$1" --csv --tolerance 1 \
-        --gateway "https://127.0.0.1:${PORTS[0]}" --no-direct --ca gateway/tls/ca.pem <"meter$1/registers.csv"
+    mkfifo "meter$1/registers"
+    start "meter$1" meter run --dir "meter$1" --csv --tolerance 1 --log error,gridsum=info \
+        --gateway "https://127.0.0.1:${PORTS[0]}" --no-direct --ca gateway/tls/ca.pem <>"meter$1/registers"
+}
+is_reading() { grep -q 'reading standard input' "logs/meter$1.log"; }
+
+# Meter m uses m Wh in every interval from $first on.
+use_energy() {
+    echo time,import_wh,export_wh
+    for ((k = first; k < first + 200; k++)); do echo "$((first_close + (k - 1) * INTERVAL)),$(($1 * k)),0"; done
 }
 
 say "Each meter makes its own key, and the utility collects the public halves"
@@ -98,12 +104,19 @@ gridsum certificate --host 127.0.0.1 --out "$PWD/gateway/tls" >gateway/gateway.t
 start gateway gateway --listen "127.0.0.1:${PORTS[0]}" --config gateway/gateway.toml --tokens gateway/tokens.toml
 for i in {1..7}; do eventually is_ready "$i"; done
 for m in $(seq $METERS); do start_meter "$m"; done
-gridsum totals --interval 0 --wait 120
+for m in $(seq $METERS); do eventually is_reading "$m"; done
+# A busy machine may have taken until after the first close. So the meters begin with the next interval to open.
+overrun=$(($(date +%s) + EARLY - first_close))
+first=$((overrun < 0 ? 0 : overrun / INTERVAL + 1))
+for m in $(seq $METERS); do use_energy "$m" >"meter$m/registers"; done
+gridsum totals --interval "$first" --wait 120
 
 say "The utility enrols meter 100 and removes meter 1"
 gridsum meter init --dir meter100 --meter 100 --district Harbour >utility/joining.csv
 echo 1 >utility/leaving.csv
 start_meter 100
+eventually is_reading 100
+use_energy 100 >meter100/registers
 new_roster=$(gridsum roster change --enrol utility/joining.csv --remove utility/leaving.csv "${as_utility[@]}" | field holds_from)
 echo "The new roster holds from interval $new_roster."
 
@@ -134,7 +147,11 @@ stop operator7
 
 say "Every interval has its exact total"
 last=$(gridsum totals --json | field interval | tail -n 1)
-for k in $(seq 0 $((last + 1))); do
+for ((k = 0; k < first; k++)); do
+    counted=$(gridsum totals --interval "$k" --wait 120 --district Harbour --json | field counted_meters)
+    [[ $counted == 0 ]] || fail "interval $k counts $counted meters, before any had begun"
+done
+for k in $(seq "$first" $((last + 1))); do
     expected=$((METERS * (METERS + 1) / 2 + (k >= new_roster ? 100 - 1 : 0)))
     total=$(gridsum totals --interval "$k" --wait 120 --district Harbour --json | field net_wh) || total=none
     echo "interval $k: $total Wh"
