@@ -95,7 +95,9 @@ impl Round {
     }
 
     pub(super) fn serve_next(&mut self, to: Operator) {
-        let busy = self.door.len() + self.due > 0;
+        // Votes run against timeouts, and need no reports.
+        let voting = self.vote.started && self.vote.decision.is_none();
+        let busy = voting || self.door.len() + self.due > 0;
         if let Some((request, entries)) = self.peers[to.index()].supplier.take(self.now, busy) {
             let reports = self.locate(entries.iter().filter_map(|entry| self.table.find(entry)));
             self.peers[to.index()].supplier.charge(self.now, &reports);
