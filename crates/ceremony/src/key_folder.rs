@@ -12,7 +12,8 @@ use std::path::{Path, PathBuf};
 /// - `ceremony.key`, while a ceremony lasts;
 /// - `epoch-N-FINGERPRINT.key`, the secrets for one committee;
 /// - `epoch-N-KEY.opener`, empty, while the ceremony key that it names can open those secrets again;
-/// - `epoch-N-FINGERPRINT.toml`, a committee file that this operator has approved.
+/// - `epoch-N-FINGERPRINT.toml`, a committee file that this operator has approved;
+/// - any of these names followed by `.RANDOM.draft`, after a crash.
 #[derive(Clone, Debug)]
 pub struct KeyFolder {
     key_file: PathBuf,
@@ -73,7 +74,8 @@ impl KeyFolder {
     pub fn keep_secrets(&self, terms: &Terms, secrets: &OperatorSecrets) -> anyhow::Result<PathBuf> {
         self.opener_mark(terms.epoch)?.map(|mark| files::write_public(&mark, &[])).transpose()?;
         let path = self.path(terms, "key");
-        files::write_secrets(&path, secrets).map(|()| path)
+        let write = if path.exists() { files::erase_all_but } else { files::write_secrets };
+        write(&path, secrets).map(|()| path)
     }
 
     /// The secrets for a committee, checked against it. The key file itself may hold one epoch's.
@@ -107,7 +109,8 @@ impl KeyFolder {
     /// Erases the secrets of a committee whose time is over, of earlier ones, and of ceremonies for those
     /// epochs that came to nothing. Returns whether there were any.
     pub fn erase_through(&self, committee: &Committee) -> anyhow::Result<bool> {
-        let over: Vec<_> = self.list("key").filter(|(epoch, _)| *epoch <= committee.terms().epoch).collect();
+        let secret_files = self.list("key").chain(self.list("draft"));
+        let over: Vec<_> = secret_files.filter(|(epoch, _)| *epoch <= committee.terms().epoch).collect();
         over.iter().try_for_each(|(_, path)| files::erase(path))?;
         let own = files::read_secrets(&self.key_file)?;
         let in_key_file = committee.identify(&own).is_ok();

@@ -204,6 +204,29 @@ fn secrets_in_the_key_file_itself_are_overwritten() {
 }
 
 #[test]
+fn secrets_that_a_crash_left_in_a_draft_go_with_their_epoch() {
+    let (committee, secrets) = Table::new(4).finish().unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let keys = KeyFolder::around(folder.path().join("operator.key"));
+    gridsum_ceremony::files::establish_key(&folder.path().join("operator.key"), &mut rand::rng()).unwrap();
+    let path = keys.keep_secrets(committee.terms(), &secrets[0]).unwrap();
+    std::mem::forget(gridsum_files::Draft::with(&path, 0o600, secrets[0].to_toml().as_bytes()).unwrap());
+    keys.erase_through(&committee).unwrap();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 1, "only the identity is left");
+}
+
+#[test]
+fn keeping_secrets_again_overwrites_the_first_copy() {
+    let (committee, secrets) = Table::new(4).finish().unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let keys = KeyFolder::around(folder.path().join("operator.key"));
+    let keep = || keys.keep_secrets(committee.terms(), &secrets[0]).unwrap();
+    let blocks = std::fs::File::open(keep()).unwrap();
+    assert_eq!(gridsum_ceremony::files::read_secrets(&keep()).unwrap().coalitions.len(), 3);
+    assert!(std::io::read_to_string(blocks).unwrap().bytes().all(|byte| byte == 0));
+}
+
+#[test]
 fn a_process_that_has_read_a_key_file_leaves_no_core_dump() {
     let folder = tempfile::tempdir().unwrap();
     gridsum_ceremony::files::establish_key(&folder.path().join("key"), &mut rand::rng()).unwrap();

@@ -1,10 +1,11 @@
 //! Files that are whole or absent, whenever the power goes.
 
+use std::ffi::OsString;
 use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use tempfile::NamedTempFile;
+use tempfile::{Builder, NamedTempFile};
 
 /// A file that is being written. It takes its name only once it is on disk, and then the name is synced too.
 ///
@@ -16,10 +17,10 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// Starts an empty file that is to be `path`. If the draft is dropped, the file is removed.
+    /// Starts an empty file that is to be `path`. If the draft is dropped, the file is removed. A crash leaves it,
+    /// as `PATH.RANDOM.draft`.
     pub fn new(path: &Path, mode: u32) -> io::Result<Self> {
-        let open = |draft: &Path| File::options().write(true).create_new(true).mode(mode).open(draft);
-        Ok(Self { file: tempfile::Builder::new().make_in(folder_of(path), open)?, path: path.into() })
+        Self::start(path, mode, Builder::new().prefix(&stem_of(path)).suffix(".draft"))
     }
 
     /// As [`Self::new`], with these bytes in it.
@@ -29,16 +30,14 @@ impl Draft {
     }
 
     /// As [`Self::new`], for a large secret that has one writer. The draft is always `PATH.draft` and is never
-    /// removed, so crashes cannot pile up copies, and its owner can find it to erase it.
+    /// removed, so crashes cannot pile up copies. Its owner must erase it before starting another.
     pub fn named(path: &Path, mode: u32) -> io::Result<Self> {
-        let open =
-            |draft: &Path| File::options().write(true).create(true).truncate(true).mode(mode).open(draft);
-        let mut name = tempfile::Builder::new();
-        name.prefix(path.file_name().unwrap_or_default())
-            .rand_bytes(0)
-            .suffix(".draft")
-            .disable_cleanup(true);
-        Ok(Self { file: name.make_in(folder_of(path), open)?, path: path.into() })
+        let stem = stem_of(path);
+        Self::start(
+            path,
+            mode,
+            Builder::new().prefix(&stem).rand_bytes(0).suffix("draft").disable_cleanup(true),
+        )
     }
 
     /// The file so far.
@@ -62,6 +61,12 @@ impl Draft {
             named => sync_folder_of(&self.path).and(named.map(drop)),
         }
     }
+
+    /// Never opens a file that exists: it would keep its own mode, or might be a link to another.
+    fn start(path: &Path, mode: u32, name: &Builder<'_, '_>) -> io::Result<Self> {
+        let open = |draft: &Path| File::options().write(true).create_new(true).mode(mode).open(draft);
+        Ok(Self { file: name.make_in(folder_of(path), open)?, path: path.into() })
+    }
 }
 
 impl Write for Draft {
@@ -83,6 +88,11 @@ pub fn create_folder(path: &Path, mode: u32) -> io::Result<()> {
 /// The folder that a path is in: for a bare name, the current one.
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// How the names of a file's drafts begin.
+fn stem_of(path: &Path) -> OsString {
+    [path.file_name().unwrap_or_default(), ".".as_ref()].into_iter().collect()
 }
 
 fn sync_folder_of(path: &Path) -> io::Result<()> {
@@ -146,15 +156,17 @@ mod tests {
     }
 
     #[test]
-    fn a_named_draft_is_left_to_be_erased_and_the_next_one_starts_it_afresh() {
+    fn a_named_draft_is_left_to_be_erased_and_there_is_no_other_until_then() {
         let folder = tempfile::tempdir().unwrap();
         let draft = |text: &str| {
-            let mut draft = Draft::named(&folder.path().join("pads"), 0o600).unwrap();
-            draft.write_all(text.as_bytes()).map(|()| draft).unwrap()
+            let mut draft = Draft::named(&folder.path().join("pads"), 0o600)?;
+            draft.write_all(text.as_bytes()).map(|()| draft)
         };
-        drop(draft("broken off"));
+        drop(draft("broken off").unwrap());
+        assert_eq!(draft("too soon").err().unwrap().kind(), ErrorKind::AlreadyExists);
         assert_eq!(files(&folder), ["pads.draft: broken off"]);
-        draft("whole").replace().unwrap();
+        fs::remove_file(folder.path().join("pads.draft")).unwrap();
+        draft("whole").unwrap().replace().unwrap();
         assert_eq!(files(&folder), ["pads: whole"]);
     }
 

@@ -4,6 +4,7 @@
 //! carries a checksum that also ties it to its keys, roster and position.
 
 use gridsum_aggregator::Seat;
+use gridsum_ceremony::files::erase;
 use gridsum_crypto::pad::Pad;
 use gridsum_files::Draft;
 use gridsum_protocol::lane::Slot;
@@ -54,7 +55,12 @@ impl Cache {
         mut meters: impl Iterator<Item = P>,
     ) -> io::Result<()> {
         fs::create_dir_all(data_dir.join("pads"))?;
-        let mut file = Draft::named(&self.path(data_dir), 0o600)?;
+        let path = self.path(data_dir);
+        // A damaged cache, or half of one, still holds pads, and its blocks are out of reach once it is replaced.
+        for old in [&path, &path.with_extension("draft")] {
+            erase(old).map_err(|error| io::Error::other(format!("{error:#}")))?;
+        }
+        let mut file = Draft::named(&path, 0o600)?;
         for index in 0u32.. {
             let block: Vec<_> = meters.by_ref().take(BLOCK_METERS).collect();
             if block.is_empty() {
@@ -133,6 +139,65 @@ pub(crate) fn erase_except(data_dir: &Path, in_use: &[Cache]) -> anyhow::Result<
     let paths = data_dir.join("pads").read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
     paths
         .filter(|path| in_use.iter().all(|cache| cache.path(data_dir) != path.with_extension("")))
-        .map(|path| gridsum_ceremony::files::erase(&path))
+        .map(|path| erase(&path))
         .fold(Ok(()), Result::and)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_crypto::pad::ExchangeSecret;
+    use gridsum_protocol::Threshold;
+    use gridsum_protocol::rehearsal::Rehearsal;
+    use gridsum_protocol::roster::{Class, Roster};
+    use std::os::unix::fs::PermissionsExt;
+
+    /// Makes the same seat each time, with one meter and no pads yet.
+    fn seats() -> impl Fn() -> Seat {
+        let key = ExchangeSecret::from_seed(&[1; 32]).public();
+        let meter = Enrolment { meter: 1, class: Class::Household, signing_key: key, exchange_key: key };
+        let roster = Roster::new([("a", meter)]).unwrap();
+        let addresses = |operator, _| (format!("op{operator}:1"), format!("http://op{operator}"));
+        let all = Rehearsal::new(Threshold::new(4).unwrap(), 1, roster.digest(), addresses, &mut rand::rng());
+        move || Seat::new(all.sign().unwrap(), &roster, all.operators[0].clone(), 0).unwrap()
+    }
+
+    fn write(seat: &Seat, data_dir: &Path) -> PathBuf {
+        seat.warm(0);
+        Cache::of(seat).write(data_dir, seat.keyring.get(0).into_iter()).unwrap();
+        Cache::of(seat).path(data_dir)
+    }
+
+    /// Taking a share with the wrong number of pads would panic.
+    #[test]
+    fn a_damaged_cache_gives_no_pads() {
+        let (seats, folder) = (seats(), tempfile::tempdir().unwrap());
+        let (path, seat) = (write(&seats(), folder.path()), seats());
+        let load = |bytes: &[u8]| {
+            fs::write(&path, bytes).unwrap();
+            Cache::of(&seat).load(folder.path(), &seat) || seat.keyring.get(0).is_some()
+        };
+        let sound = fs::read(&path).unwrap();
+        for bit in 0..8 * sound.len() {
+            let mut flipped = sound.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(!load(&flipped) && !load(&sound[..bit / 8]));
+        }
+        assert!(load(&sound));
+    }
+
+    #[test]
+    fn a_new_cache_overwrites_the_old_one_and_its_draft_and_is_private_whatever_they_were() {
+        let (seat, folder) = (seats()(), tempfile::tempdir().unwrap());
+        let path = write(&seat, folder.path());
+        let draft = path.with_extension("draft");
+        fs::copy(&path, &draft).unwrap();
+        fs::set_permissions(&draft, fs::Permissions::from_mode(0o644)).unwrap();
+        let old = [&path, &draft].map(|path| File::open(path).unwrap());
+        write(&seat, folder.path());
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0);
+        for blocks in old {
+            assert!(io::Read::bytes(BufReader::new(blocks)).all(|byte| byte.unwrap() == 0));
+        }
+    }
 }

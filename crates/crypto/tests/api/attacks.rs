@@ -8,6 +8,7 @@ use gridsum_crypto::schnorr::{self, Claim, SigningKey};
 use gridsum_crypto::{
     Commitments, Hash, Operator, Point, RistrettoPoint, Scalar, Share, commit, scalar_from_i64,
 };
+use rand_core::Rng;
 
 /// But for the weights, the first would pass for one error at the honest middle, and the others for none.
 const ERRORS: [&[i64]; 4] = [&[1, 0, 1], &[1, 0, -1], &[1, -2, 1], &[1, -3, 3, -1]];
@@ -97,6 +98,49 @@ fn a_proof_does_not_carry_over_to_a_related_commitment() {
             for proof in [&proof, &zeroed] {
                 assert!(!statement.verify(proof) && !oracle::verify(&statement, proof));
             }
+        }
+    }
+}
+
+/// Enough proofs of both widths for more than one long sum, with some that drop out at each stage before it.
+#[test]
+fn long_mixed_batches_get_the_librarys_verdicts() {
+    let mut cases = Vec::new();
+    for (width, value, blinding) in
+        [(Width::Bits16, 0u64, 0u8), (Width::Bits16, 65_535, 9), (Width::Bits32, 1 << 31, 0)]
+    {
+        let share = Share { value: value.into(), blinding: blinding.into() };
+        let statement = Statement { width, context: KEYSET, commitment: share.commitment().into() };
+        let commitments = Commitments::decode(&[statement.commitment]).unwrap();
+        let good = statement.prove(value, &share.blinding, &[0; 32]).unwrap();
+        let spoilers: [fn(&mut Vec<u8>); 7] = [
+            |_| {},
+            |proof| shift(&mut proof[1..], 1),
+            |proof| shift(&mut proof[1..], -1),
+            |proof| proof.copy_within(33..65, 65),
+            |proof| proof[65..97].fill(0),
+            |proof| proof[97..129].fill(0xff),
+            |proof| proof.resize(449 + 513 - proof.len(), 2),
+        ];
+        cases.push(spoilers.map(|spoil| {
+            let mut proof = good.clone();
+            spoil(&mut proof);
+            (oracle::verify(&statement, &proof), share.clone(), commitments.clone(), statement, proof)
+        }));
+    }
+    assert!(cases.iter().all(|kind| kind[0].0 && kind[1..].iter().all(|case| !case.0)));
+    let rng = &mut rng(3);
+    for (count, one_in) in [(771, 400), (900, 100), (1_601, 30), (803, 3)] {
+        let mut below = |limit: usize| rng.next_u32() as usize % limit;
+        let pick = |_| &cases[below(3)][if below(one_in) == 0 { 1 + below(6) } else { 0 }];
+        let (expected, items): (Vec<_>, Vec<_>) = (0..count)
+            .map(pick)
+            .map(|(holds, share, commitments, statement, proof)| {
+                (*holds, Item { share, commitments, proof: Some((*statement, &proof[..])) })
+            })
+            .unzip();
+        for outlook in [Outlook::Clean, Outlook::Hostile] {
+            assert_eq!(check::dealings(Operator(3), &items, outlook, rng), expected);
         }
     }
 }
