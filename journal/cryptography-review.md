@@ -76,9 +76,44 @@ chunk or a recount, since that would release a sum one meter away from the true 
 | severity | what | why |
 |---|---|---|
 | low | Freed memory can hold an ended epoch's keys and pads. | They are one operator's, and take access to the live process. An allocator that wipes would tax every burst. Restart after an epoch. |
-| low | An old pad cache is erased only once the next seat is ready, and a failed attempt waits for the next change or restart. A crash while writing a key file can leave a private temporary file. | Each takes another failure first, and the first two log an error. Still open. |
+| low | An old pad cache is erased only once the next seat is ready, and a failed attempt waits for the next change or restart. A crash while writing a key file can leave a private temporary file. | Each takes another failure first, and the first two log an error. The last is fixed below. |
 | low | The compiler turns eight-lane selections into loads and stores under secret masks. | Their addresses are fixed, and an attacker cannot choose the digits. |
 | low | Proofs and signatures are deterministic, so a fault injected into a repeat can reveal the reading or the key. | A retry must be the same bytes, and whoever can do this holds the meter. |
 | low | The outbox keeps readings in the clear. | The key beside them opens every report anyway. |
 | note | A first roster in binary may hold the identity as a key, for which anyone can sign. | Fixed later: no roster may hold it, and no signature verifies under it. |
 | note | An audit does not check range proofs. | Stubs carry only their hashes. A bad proof is counted only if more than two operators lie. |
+
+## A later pass, over the faster verifier and the shared file writer
+
+Another reader took what changed after `c1b2cd5`: the lockstep transcripts, the sum by tails, the generators in the
+variable-time sum, the `Outlook`, the refusal of the identity key, `Draft` and its callers, and the Python client's tokens.
+It found no wrong verdict, no secret in a variable-time sum, and no new way for a share to leave. Again the faults were in erasing.
+Each fix has a test that failed before it.
+
+| | severity | finding | fix |
+|---|---|---|---|
+| 6 | low | A crash while an epoch's key file was written left all its secrets under a random name, for good. | A draft is named after its file, and goes with its epoch. |
+| 7 | low | A pad cache was written into any draft that was already there, and so kept that file's mode, say 644 after a restore. | A draft is always a new file. |
+| 8 | low | Signing a ceremony twice, or rebuilding a damaged pad cache, freed the first copy's blocks without overwriting them. | The old copy, and the cache's old draft, are overwritten. |
+
+**Suspicions that came to nothing.**
+
+- *No test had more proofs than one long sum holds.* One now has up to 1,601, of both widths, with bad ones that drop out at
+  each stage. It gets the library's verdicts under both outlooks, on all three engines. The fuzzers ran 119,618 cases
+  against that library and 75,630 against dalek, with no difference.
+- *A damaged cache might reach the assertion on the number of pads.* Every flipped bit and every truncation of a small
+  cache gives no pads at all. By reading, a roster gives a meter all its pads or none, and a key file is checked for its number.
+- *Amending a roster skips the check for the identity key.* It does, but such an amendment is refused before any vote.
+- *A few bad proofs might make long sums ruinous.* These are milliseconds of CPU for a job of 512 proofs, with the bad ones
+  evenly spread (AVX-512 IFMA, median of 9, a busy machine). One by one, 512 good proofs take 103.
+
+  | bad proofs | 0 | 1 | 4 | 16 | 64 | 512 |
+  |---|---|---|---|---|---|---|
+  | `Clean` | 15.8 | 23.5 | 32.3 | 48.3 | 85.1 | 255 |
+  | `Hostile` | 17.6 | 18.8 | 22.3 | 38.5 | 75.4 | 243 |
+
+  So one bad proof in 2,048 costs 7.7 ms and long sums save 7.2 on as many, as `Outlook` assumes. A job that is all bad costs
+  15 times a good one, and over twice what single checks would. That is accepted: each takes an enrolled meter's signature.
+
+**Not examined:** the insides of the `keccak` crate, and its parallel paths on other processors; instruction traces, which were not run
+again; the page's verifier. The Python changes were only read.
