@@ -19,6 +19,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Who checks each proof](who-checks-proofs.md).
 - [Proofs on shares](proofs-on-shares.md): Prio3, tried and not taken.
 - [The round's thread](the-round-thread.md), and the work after the decision.
+- [Short lanes](short-lanes.md): passes that travel without their ids.
 - [Overload](overload.md): slow the senders, and refuse nobody.
 - [Sending](sending.md) two million reports to seven operators.
 

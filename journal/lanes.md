@@ -44,10 +44,10 @@ We expected one signature for each group. In a backlog a group's reports are cer
 of a node's CPU, which is about five signatures a group. Letting answers wait a fifth of their age for their neighbours, where
 it had been a tenth, brought that to about 3%.
 
-## Not done: shorter lanes
+## Not done at first: shorter lanes
 
 A pass is 36 bytes, sent to six peers: 218 bytes a reading, measured, against an aim of 40. Sending only the slot, and
 having the receiver fill in the id, would give 24. But with 0.5% of meters dying mid-send, nearly every batch would name a
 report that the receiver lacks, and cost a further round trip twice on the way to each ack. Leaving out only the ids that
 another lane has already given would be about 106. Neither was built: peer traffic is a third of what meters send, and no run
-was limited by it.
+was limited by it. [Short lanes](short-lanes.md) came later, and avoid that round trip.

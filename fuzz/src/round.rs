@@ -12,7 +12,7 @@ use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head, Proposal};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::sums::PartialSums;
-use gridsum_protocol::{Hash, Operator, OperatorSet};
+use gridsum_protocol::{Hash, Operator, OperatorSet, wire};
 use rand_core::{Rng, SeedableRng};
 
 const MOVES_MAX: usize = 100;
@@ -75,6 +75,21 @@ enum Lie {
         root: u8,
     },
     Echo(u8),
+    /// The liar's next batch in short: it passes `count` meters, and may have one bit flipped.
+    Short {
+        count: u8,
+        salt: u8,
+        flip: Option<u16>,
+    },
+    WantIds {
+        after: u8,
+        positions: [u8; 2],
+    },
+    Ids {
+        after: u8,
+        count: u8,
+        salt: u8,
+    },
 }
 
 #[derive(Arbitrary, Debug)]
@@ -224,6 +239,23 @@ impl Play {
                 Message::Endorsed(summary, key.sign(&summary.digest()))
             }
             Lie::Echo(number) => pick(&self.stage.overheard, number)?,
+            Lie::Short { count, salt, flip } => {
+                let passes = (0..count.into()).map(|slot| Entry { slot, id: Hash([salt; 32]) }).collect();
+                let body = Body::Judged { passes, fails: Vec::new() };
+                let (batch, _) = Batch::sign(&scope, liar, tip(liar, 0), body, key);
+                let mut bytes = wire::encode(&Message::announcing(&batch));
+                self.forged.push(batch);
+                if let Some(bit) = flip.map(|bit| usize::from(bit) % (8 * bytes.len())) {
+                    bytes[bit / 8] ^= 1 << (bit % 8);
+                }
+                wire::decode(&bytes).ok()?
+            }
+            Lie::WantIds { after, positions } => {
+                Message::WantIds { after: after.into(), positions: positions.map(u16::from).into() }
+            }
+            Lie::Ids { after, count, salt } => {
+                Message::Ids { after: after.into(), ids: vec![Hash([salt; 32]); count.into()] }
+            }
         })
     }
 

@@ -139,6 +139,12 @@ impl Stage {
                             .extend(present.iter().map(|to| (operator, to.operator, message.clone())));
                         self.overheard.extend((!absent.is_empty()).then_some(message));
                     }
+                    Action::Announce(peers, batch) => {
+                        let present = peers.iter().filter(|to| to.operator.index() < honest);
+                        self.in_flight
+                            .extend(present.map(|to| (operator, to.operator, Message::announcing(&batch))));
+                        self.overheard.push(Message::Batches(vec![batch]));
+                    }
                     Action::Answer(ticket, answers) => {
                         for (position, answer) in answers {
                             let id = self.uploads[ticket.0 as usize][usize::from(position)];

@@ -52,6 +52,8 @@ pub enum Action {
     Record(Record),
     /// Send a message, which may be lost.
     Send(Vec<Peer>, Message),
+    /// Send a new batch, as [`Message::announcing`] words it.
+    Announce(Vec<Peer>, Batch),
     /// Answer the reports at these positions of an upload.
     Answer(Ticket, Vec<(u16, Answer)>),
     /// Start the engine for this interval: there is something to decide on.

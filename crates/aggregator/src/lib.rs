@@ -13,6 +13,7 @@
 //!    *passes* it in its lane: one report for each meter, ever. Three passes include an honest one, so a
 //!    report that has three needs no further proof check. Five passes *certify* it, and it is acked.
 //!    A report that a peer mentions and this operator lacks is fetched and judged too (`round/fetching.rs`).
+//!    Passes travel without their ids, which the receiver puts back (`short.rs`, `round/guessing.rs`).
 //! 3. **Closing** (`round/closing.rs`). After the cutoff the door shuts and the lane *ends*. Once five lanes
 //!    have ended and every pass in them is settled, the operator *seals*: it signs the head of each lane.
 //! 4. **Deciding** (`round/deciding.rs`). The engine agrees on five seals. An operator votes only when it has
@@ -40,6 +41,7 @@ mod progress;
 mod reach;
 mod round;
 mod seat;
+mod short;
 mod supplier;
 mod table;
 mod tally;
@@ -55,4 +57,5 @@ pub use list::List;
 pub use progress::{Counters, Phase, Progress};
 pub use round::Round;
 pub use seat::{Roll, Seat};
+pub use short::ShortBatch;
 pub use tuning::Tuning;

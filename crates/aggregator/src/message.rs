@@ -1,5 +1,6 @@
 //! What workers say to each other about one interval.
 
+use crate::ShortBatch;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_crypto::Point;
@@ -70,9 +71,30 @@ pub enum Message {
     Sums(PartialSums),
     /// The sender's signature on the totals.
     Endorsed(Summary, Signature),
+    /// A new batch of the sender's, in short.
+    Short(ShortBatch),
+    /// Asks for the ids that the sender could not put back into a [`Message::Short`].
+    WantIds {
+        /// How many batches of the receiver's lane precede that one.
+        after: u32,
+        /// Which of its passes.
+        positions: Vec<u16>,
+    },
+    /// The reply to a [`Message::WantIds`].
+    Ids {
+        /// Which batch.
+        after: u32,
+        /// In the order asked.
+        ids: Vec<Hash>,
+    },
 }
 
 impl Message {
+    /// The shortest message that tells peers of a new batch.
+    pub fn announcing(batch: &Batch) -> Self {
+        ShortBatch::new(batch).map_or_else(|| Self::Batches(vec![batch.clone()]), Self::Short)
+    }
+
     /// Roughly how many microseconds of the round's thread this message takes, at worst.
     ///
     /// The node gives each peer a budget of these, so that a liar cannot crowd out the others.
@@ -80,6 +102,9 @@ impl Message {
         const SIGNATURE: usize = 60;
         let cost = match self {
             Self::Batches(batches) => batches.iter().map(|batch| SIGNATURE + batch.body.entries() / 8).sum(),
+            Self::Short(short) => SIGNATURE + (short.passes.len() + short.fails.len()) / 4,
+            Self::WantIds { positions, .. } => positions.len() / 8,
+            Self::Ids { ids, .. } => ids.len() / 64,
             Self::Pull { .. } | Self::Trace { .. } => RUN_ENTRIES_MAX / 8,
             Self::Fetch { entries, .. } => 4 * entries.len(),
             Self::Reports { reports, .. } => reports.len(),

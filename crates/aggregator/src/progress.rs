@@ -41,6 +41,10 @@ pub struct Counters {
     pub batches_traced: u64,
     /// Requests for batches that were missed.
     pub pulls: u64,
+    /// Ids that could not be put back into short batches, and were asked for.
+    pub ids_asked: u64,
+    /// Short batches that were put back together, and turned out not to be what their author signed.
+    pub wrong_guesses: u64,
     /// Spooled reports that could not be read back.
     pub unreadable: u64,
     /// Reports added to the sums, or taken out, after the decision.

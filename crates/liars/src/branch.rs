@@ -1,9 +1,9 @@
 //! A lane of the liar's own making.
 
 use gridsum_aggregator::message::{RUN_BATCHES_MAX, RUN_ENTRIES_MAX};
-use gridsum_protocol::Operator;
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::lane::{Batch, Body, Head, Scope};
+use gridsum_protocol::{Hash, Operator};
 
 /// Correctly signed batches that follow `base`.
 #[derive(Clone)]
@@ -40,6 +40,13 @@ impl Branch {
     /// One message's worth from `head` backwards.
     pub fn run_before(&self, head: &Head) -> Option<Vec<Batch>> {
         Some(run(self.batches[..=self.position(head)?].iter().rev()))
+    }
+
+    /// The ids of some passes in the batch that follows this many.
+    pub fn ids(&self, after: u32, positions: &[u16]) -> Option<Vec<Hash>> {
+        let (_, batch) = self.batches.get(after.checked_sub(self.base.batches)? as usize)?;
+        let Body::Judged { passes, .. } = &batch.body else { return None };
+        positions.iter().map(|&position| Some(passes.get(usize::from(position))?.id)).collect()
     }
 
     fn position(&self, head: &Head) -> Option<usize> {

@@ -196,6 +196,11 @@ impl Active {
                 let told: Vec<Batch> = match &batches[..] {
                     [batch] if plot.scene(interval).is_news(to, batch) => {
                         let mut body = batch.body.clone();
+                        if let Body::Judged { passes, .. } = &body
+                            && plot.honest().first() == Some(&to)
+                        {
+                            plot.scene(interval).passes.extend(passes);
+                        }
                         if let (Body::Seal(heads), Some(told)) = (&mut body, plot.scene(interval).branch(to))
                         {
                             heads[me.index()] = told.head();
@@ -221,10 +226,10 @@ impl Active {
             return false;
         }
         let Envelope::Round(interval, request) = envelope else { return true };
-        let Some(run) = plot.scenes.get(interval).and_then(|scene| scene.serve(from, request)) else {
+        let Some(reply) = plot.scenes.get(interval).and_then(|scene| scene.serve(from, request)) else {
             return true;
         };
-        let reply = Envelope::Round(*interval, Message::Batches(run));
+        let reply = Envelope::Round(*interval, reply);
         match self.attack.outbound(plot, from, &reply) {
             Fate::Pass => plot.transmit(from, &reply),
             Fate::Swap(other) => plot.lie(from, &other),

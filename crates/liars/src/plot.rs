@@ -144,7 +144,7 @@ impl Plot {
 
     /// Learns what any strategy may need from an honest peer's message.
     pub fn observe(&mut self, from: Operator, envelope: &Envelope) {
-        let (me, is_first) = (self.me, self.rank(from) == 0);
+        let me = self.me;
         match envelope {
             _ if self.is_liar(from) => {}
             Envelope::Round(interval, Message::Status(status)) => {
@@ -154,7 +154,7 @@ impl Plot {
             }
             Envelope::Round(interval, Message::Batches(batches)) => {
                 let scene = self.scene(*interval);
-                batches.iter().filter(|b| b.author == from).for_each(|batch| scene.note(batch, is_first));
+                batches.iter().filter(|b| b.author == from).for_each(|batch| scene.note(batch));
             }
             Envelope::Round(_, Message::Fork(links)) => self.score.heard += u64::from(links[0].author == me),
             _ => {}

@@ -19,7 +19,7 @@ pub(crate) struct Scene {
     pub seals: BTreeMap<Operator, Batch>,
     /// Each lane's head, as the last honest peer to speak follows it.
     pub heads: Vec<Head>,
-    /// What one honest operator has passed.
+    /// What the worker inside has passed, which honest operators will hold too.
     pub passes: Vec<Entry>,
     pub ballots: Ballots,
 }
@@ -74,24 +74,28 @@ impl Scene {
     }
 
     /// Answers a request for batches that the worker inside knows nothing of.
-    pub fn serve(&self, peer: Operator, request: &Message) -> Option<Vec<Batch>> {
+    pub fn serve(&self, peer: Operator, request: &Message) -> Option<Message> {
         let story = self.stories.get(&peer).map(|story| &story.branch);
         let hidden = self.hidden.iter().filter(|(_, audience)| audience.contains(&peer));
         match request {
-            Message::Pull { author, after } if *author == self.me => story?.run_after(*after),
+            Message::Pull { author, after } if *author == self.me => {
+                story?.run_after(*after).map(Message::Batches)
+            }
             Message::Trace { head, .. } => {
-                hidden.map(|(branch, _)| branch).chain(story).find_map(|branch| branch.run_before(head))
+                let mut branches = hidden.map(|(branch, _)| branch).chain(story);
+                branches.find_map(|branch| branch.run_before(head)).map(Message::Batches)
+            }
+            Message::WantIds { after, positions } => {
+                Some(Message::Ids { after: *after, ids: story?.ids(*after, positions)? })
             }
             _ => None,
         }
     }
 
     /// Learns from a batch of an honest operator's.
-    pub fn note(&mut self, batch: &Batch, keep_passes: bool) {
-        match &batch.body {
-            Body::Seal(_) => drop(self.seals.insert(batch.author, batch.clone())),
-            Body::Judged { passes, .. } if keep_passes => self.passes.extend(passes),
-            _ => {}
+    pub fn note(&mut self, batch: &Batch) {
+        if let Body::Seal(_) = batch.body {
+            self.seals.insert(batch.author, batch.clone());
         }
     }
 }

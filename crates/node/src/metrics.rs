@@ -168,6 +168,8 @@ fn named(counters: &Counters) -> impl Iterator<Item = (&'static str, u64)> {
         ("conflict", counters.conflicts),
         ("fork", counters.forks),
         ("pull", counters.pulls),
+        ("id_asked", counters.ids_asked),
+        ("wrong_guess", counters.wrong_guesses),
         ("unreadable", counters.unreadable),
         ("correction", counters.corrections),
     ]

@@ -235,6 +235,8 @@ impl State {
             log::count("round.forks", counters.forks);
             log::count("round.batches_traced", counters.batches_traced);
             log::count("round.pulls", counters.pulls);
+            log::count("round.ids_asked", counters.ids_asked);
+            log::count("round.wrong_guesses", counters.wrong_guesses);
             log::count("round.unreadable", counters.unreadable);
             log::count("round.corrections", counters.corrections);
         }

@@ -4,6 +4,7 @@ mod closing;
 mod counting;
 mod deciding;
 mod fetching;
+mod guessing;
 mod intake;
 mod reporting;
 mod syncing;
@@ -244,6 +245,9 @@ impl Round {
         match (message, &mut self.opening) {
             (Message::Status(status), _) => self.receive_status(from, status),
             (Message::Batches(batches), _) => self.receive_batches(from, batches),
+            (Message::Short(short), _) => self.receive_short(from, short),
+            (Message::WantIds { after, positions }, _) => self.serve_ids(from, after, positions),
+            (Message::Ids { after, ids }, _) => self.receive_ids(from, after, ids),
             (Message::Pull { author, after }, _) => self.serve_pull(from, author, after),
             (Message::Trace { head, after }, _) => self.serve_trace(from, head, after),
             (Message::Fork(links), _) => self.receive_fork(links),

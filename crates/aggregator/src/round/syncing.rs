@@ -1,6 +1,7 @@
 //! Keeping up with the other lanes over links that lose messages, and after a restart.
 
 use super::Round;
+use super::guessing::Waiting;
 use crate::fetcher::Fetcher;
 use crate::message::{Message, RUN_BATCHES_MAX, Status};
 use crate::opening::Opening;
@@ -19,6 +20,7 @@ const LEAD_ENTRIES_MAX: u32 = 1 << 18;
 pub(super) struct Counterpart {
     pub fetcher: Fetcher,
     pub supplier: Supplier,
+    pub waiting: Waiting,
     /// The last proposal that it sent, in case the engine asks about it.
     pub proposal: Option<(gridsum_protocol::Hash, Proposal)>,
     /// The first status that it sent to this run: what a restarted worker has to catch up with.
@@ -108,17 +110,22 @@ impl Round {
         let Some((status, _)) = peer.latest.as_ref().filter(|_| self.now >= peer.next_pull) else { return };
         let behind = |author: &Operator| {
             self.may_follow(*author)
+                && self.should_pull(from, *author)
                 && self.lanes.lane(*author).head().batches < status.heads[author.index()].batches
         };
-        for author in [self.me, from].into_iter().filter(behind).collect::<Vec<_>>() {
-            self.counters.pulls += 1;
-            self.peers[from.index()].next_pull = self.now + self.tuning.retry_ms;
-            self.send(from, Message::Pull { author, after: self.lanes.lane(author).head().batches });
+        for author in self.threshold.operators().filter(behind).collect::<Vec<_>>() {
+            self.request_lane(from, author);
         }
     }
 
+    pub(super) fn request_lane(&mut self, from: Operator, author: Operator) {
+        self.counters.pulls += 1;
+        self.peers[from.index()].next_pull = self.now + self.tuning.retry_ms;
+        self.send(from, Message::Pull { author, after: self.lanes.lane(author).head().batches });
+    }
+
     /// Once recovered, an operator extends its own lane only by writing to it.
-    fn may_follow(&self, author: Operator) -> bool {
+    pub(super) fn may_follow(&self, author: Operator) -> bool {
         if author == self.me {
             !self.recovered
         } else {
@@ -145,10 +152,15 @@ impl Round {
         let before = self.lanes.lane(from).head();
         let mine_before = self.lanes.lane(self.me).head();
         for batch in batches.into_iter().take(RUN_BATCHES_MAX) {
-            if !self.lanes.is_well_formed(&batch) || !self.receive_batch(batch) {
+            if !self.lanes.is_well_formed(&batch) {
+                break;
+            }
+            self.keep_if_early(from, &batch);
+            if !self.receive_batch(batch) {
                 break;
             }
         }
+        self.threshold.operators().for_each(|author| self.follow_waiting(author));
         if self.lanes.lane(from).head() != before || self.lanes.lane(self.me).head() != mine_before {
             self.peers[from.index()].next_pull = 0;
             self.pull(from);
@@ -156,7 +168,7 @@ impl Round {
     }
 
     /// Returns false if the batch was of use but not signed.
-    fn receive_batch(&mut self, batch: Batch) -> bool {
+    pub(super) fn receive_batch(&mut self, batch: Batch) -> bool {
         let (head, lane) = (batch.head(&self.scope), self.lanes.lane(batch.author));
         let extends = lane.head() == batch.previous && self.may_follow(batch.author);
         let rival = lane.head_after(head.batches).filter(|followed| *followed != head && !lane.convicted);

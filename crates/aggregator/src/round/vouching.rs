@@ -1,11 +1,11 @@
 //! Judging reports, writing the judgements into this operator's lane, and following the other lanes.
 
 use super::Round;
-use crate::Record;
 use crate::chunk::Place;
 use crate::job::{Located, Task};
 use crate::message::Message;
 use crate::table::{Judgement, Key};
+use crate::{Action, Record};
 use gridsum_crypto::check::Outlook;
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head, Slot};
@@ -98,7 +98,12 @@ impl Round {
         let previous = self.lanes.lane(self.me).head();
         let (batch, head) = Batch::sign(&self.scope, self.me, previous, body, &self.seat.secrets.signing);
         self.follow(head, batch.clone());
-        self.broadcast(Message::Batches(vec![batch]));
+        // Once the door is shut, a request for ids would delay the totals.
+        if self.door.is_shut() {
+            self.broadcast(Message::Batches(vec![batch]));
+        } else {
+            self.actions.push_back(Action::Announce(self.seat.counterparts().collect(), batch));
+        }
     }
 
     /// Follows a verified batch that extends its lane.

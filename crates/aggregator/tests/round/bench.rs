@@ -196,6 +196,10 @@ impl Bench {
         round.handle(CLOSE_MS + self.now, event);
         loop {
             while let Some(action) = round.poll_action() {
+                let action = match action {
+                    Action::Announce(peers, batch) => Action::Send(peers, Message::announcing(&batch)),
+                    other => other,
+                };
                 match action {
                     Action::Spool(id, chunk) => drop(node.spool.insert(id, chunk)),
                     Action::Record(record) => node.ledger.push(record),
@@ -214,6 +218,7 @@ impl Bench {
                     Action::Approve(_) => node.approved = true,
                     Action::Publish(totals) => node.totals = Some(totals),
                     Action::Accuse(evidence) => node.evidence.push(evidence),
+                    Action::Announce(..) => unreachable!("it was worded above"),
                     Action::CheckCertificate(_) | Action::StopEngine | Action::Counted(_) => {}
                 }
             }

@@ -85,6 +85,15 @@ impl Attack for Equivocate {
         }
         match envelope {
             Envelope::Engine(..) => Fate::Drop,
+            // Half of the peers get their story in short, in case a fork can hide there.
+            Envelope::Round(interval, Message::Batches(batches)) if plot.rank(to) % 2 == 1 => {
+                match &batches[..] {
+                    [batch] if batch.author == plot.me => {
+                        Fate::Swap(Envelope::Round(*interval, Message::announcing(batch)))
+                    }
+                    _ => Fate::Pass,
+                }
+            }
             Envelope::Round(interval, Message::Status(status)) if plot.rng.random_ratio(1, 4) => {
                 let mut status = status.clone();
                 let slandered = plot.rng.random_range(0..status.heads.len());

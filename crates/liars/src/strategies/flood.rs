@@ -4,10 +4,11 @@
 use super::{Attack, Fate};
 use crate::plot::Plot;
 use bytes::Bytes;
+use gridsum_aggregator::ShortBatch;
 use gridsum_aggregator::message::{MESSAGE_BYTES_MAX, Message, Status};
 use gridsum_node::net::{ArchiveMessage, EngineChannel, Envelope};
 use gridsum_protocol::keys::{Endorsement, Signature};
-use gridsum_protocol::lane::{Batch, Body, Head, Proposal};
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Head, Proposal, Slot};
 use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::totals::{Publication, SignedSummary, Statement, Summary};
 use gridsum_protocol::{Hash, Interval, Operator, OperatorSet};
@@ -64,7 +65,7 @@ fn small(plot: &mut Plot, interval: Interval) -> Option<Envelope> {
         (extreme(), Head { batches: extreme(), entries: extreme(), digest: Hash::default() });
     let (anyone, everyone) = (Operator(plot.rng.random_range(0..20)), OperatorSet(u16::MAX));
     let heads = vec![head; plot.seat.threshold().size()];
-    let message = match plot.rng.random_range(0..12) {
+    let message = match plot.rng.random_range(0..15) {
         0 => Message::Status(Status { heads, decided: true, sums: everyone, endorsements: everyone }),
         1 => Message::Pull { author: anyone, after: number },
         2 => Message::Trace { head, after: number },
@@ -87,6 +88,9 @@ fn small(plot: &mut Plot, interval: Interval) -> Option<Envelope> {
             let channels = [EngineChannel::Votes, EngineChannel::Certificates, EngineChannel::Repair];
             return Some(Envelope::Engine(interval, *channels.choose(&mut plot.rng)?, noise(plot, 100)));
         }
+        11 => Message::Short(unsigned_short(plot, interval)?),
+        12 => Message::WantIds { after: number, positions: (0..plot.rng.random_range(0..100)).collect() },
+        13 => Message::Ids { after: number, ids: vec![Hash::default(); plot.rng.random_range(0..3)] },
         _ => return Some(Envelope::Archive(ArchiveMessage::WantList { interval, after: number })),
     };
     Some(Envelope::Round(interval, message))
@@ -134,6 +138,16 @@ fn oversigned(plot: &Plot, interval: Interval, signatures: usize) -> Publication
 
 fn unsigned(author: Operator, previous: Head, body: Body) -> Batch {
     Batch { author, previous, body, signature: Signature([1; 64]) }
+}
+
+/// Phantoms at or just beyond the tip of the lane, where a receiver works on them and keeps them waiting.
+fn unsigned_short(plot: &mut Plot, interval: Interval) -> Option<ShortBatch> {
+    let me = plot.me;
+    let mut previous = *plot.scene(interval).heads.get(me.index())?;
+    previous.batches += plot.rng.random_range(0..4);
+    let count = plot.rng.random_range(0..=plot.meters().min(BATCH_ENTRIES_MAX));
+    let passes = (0..count as Slot).map(|slot| plot.phantom(slot, 0)).collect();
+    ShortBatch::new(&unsigned(me, previous, Body::Judged { passes, fails: Vec::new() }))
 }
 
 fn noise(plot: &mut Plot, length: usize) -> Bytes {

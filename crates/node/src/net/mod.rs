@@ -12,6 +12,7 @@ use bytes::Bytes;
 use gridsum_aggregator::message::{MESSAGE_BYTES_MAX, Message};
 use gridsum_protocol::amendment::Amendment;
 use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::lane::Batch;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Interval, wire};
 use std::sync::Arc;
@@ -136,7 +137,17 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn send(&self, to: impl IntoIterator<Item = PublicKey>, envelope: &Envelope) {
-        let to: Vec<_> = to.into_iter().filter(|peer| self.tap.outbound(peer, envelope)).collect();
+        self.send_as(to, envelope, envelope);
+    }
+
+    /// The tap is shown the whole batch, since it could do nothing with the short form.
+    pub fn announce(&self, to: impl IntoIterator<Item = PublicKey>, interval: Interval, batch: Batch) {
+        let short = Envelope::Round(interval, Message::announcing(&batch));
+        self.send_as(to, &Envelope::Round(interval, Message::Batches(vec![batch])), &short);
+    }
+
+    fn send_as(&self, to: impl IntoIterator<Item = PublicKey>, meaning: &Envelope, envelope: &Envelope) {
+        let to: Vec<_> = to.into_iter().filter(|peer| self.tap.outbound(peer, meaning)).collect();
         if to.is_empty() {
             return;
         }

@@ -10,6 +10,7 @@ use gridsum_aggregator::{Action, Peer, Seat, Ticket};
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::evidence::Culprit;
+use gridsum_protocol::keys::PublicKey;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -90,14 +91,10 @@ impl<E: Runtime> Writer<E> {
     }
 
     async fn perform(&mut self, action: Action) {
-        let archive = &self.worker.archive;
+        let (archive, outbox) = (&self.worker.archive, &self.worker.outbox);
         match action {
-            Action::Send(to, message) => {
-                let key = |peer: Peer| Some(self.seat.committee.worker(peer.operator, peer.slice)?.link_key);
-                self.worker
-                    .outbox
-                    .send(to.into_iter().filter_map(key), &Envelope::Round(self.interval, message));
-            }
+            Action::Send(to, message) => outbox.send(self.keys(to), &Envelope::Round(self.interval, message)),
+            Action::Announce(to, batch) => outbox.announce(self.keys(to), self.interval, batch),
             Action::Answer(ticket, answers) => self.answer(ticket, answers),
             Action::StartEngine => self.command(Command::Start).await,
             Action::Propose(digest) => self.command(Command::Propose(digest)).await,
@@ -117,6 +114,11 @@ impl<E: Runtime> Writer<E> {
             }
             Action::Spool(..) | Action::Record(_) => {}
         }
+    }
+
+    fn keys(&self, peers: Vec<Peer>) -> impl Iterator<Item = PublicKey> {
+        let key = |peer: Peer| Some(self.seat.committee.worker(peer.operator, peer.slice)?.link_key);
+        peers.into_iter().filter_map(key)
     }
 
     fn answer(&mut self, ticket: Ticket, answers: Vec<(u16, Answer)>) {

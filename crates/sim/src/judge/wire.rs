@@ -16,7 +16,8 @@ use gridsum_aggregator::Record;
 use gridsum_aggregator::message::Message;
 use gridsum_crypto::Share;
 use gridsum_node::net::Envelope;
-use gridsum_protocol::lane::Batch;
+use gridsum_protocol::keys::Signature;
+use gridsum_protocol::lane::Head;
 use gridsum_protocol::totals::Summary;
 use gridsum_protocol::{Hash, Interval, Operator, Slice};
 use parking_lot::Mutex;
@@ -35,8 +36,8 @@ pub(super) struct Wire {
     inspected: BTreeSet<(usize, Interval)>,
     decisions: BTreeMap<(Interval, Slice), Hash>,
     summaries: BTreeMap<Interval, Summary>,
-    /// What each honest host has signed at each place in its lane.
-    batches: BTreeMap<(usize, Interval, u32), Batch>,
+    /// Each honest host's signature at each place in its lane. It is the same only for the same batch.
+    batches: BTreeMap<(usize, Interval, u32), Signature>,
 }
 
 impl Judge {
@@ -80,16 +81,21 @@ impl Judge {
             }
             Message::Batches(batches) if self.plan.role(operator) == Role::Honest => {
                 for batch in batches.iter().filter(|batch| batch.author == operator) {
-                    let place = (from, interval, batch.previous.batches);
-                    if self.wire.lock().batches.entry(place).or_insert_with(|| batch.clone()) != batch {
-                        self.fail(
-                            Rule::Evidence,
-                            format!("honest host {from} forked its lane in interval {interval}"),
-                        );
-                    }
+                    self.require_one_branch(from, interval, batch.previous, batch.signature);
                 }
             }
+            Message::Short(short) if self.plan.role(operator) == Role::Honest => {
+                self.require_one_branch(from, interval, short.previous, short.signature);
+            }
             _ => {}
+        }
+    }
+
+    fn require_one_branch(&self, host: usize, interval: Interval, previous: Head, signature: Signature) {
+        if *self.wire.lock().batches.entry((host, interval, previous.batches)).or_insert(signature)
+            != signature
+        {
+            self.fail(Rule::Evidence, format!("honest host {host} forked its lane in interval {interval}"));
         }
     }
 
