@@ -13,7 +13,7 @@ was still being read after the cutoff had passed.
 | at the cutoff | overload turns on-time readings into late ones |
 | a fixed time later | every total waits that long, and no fixed time is enough |
 | when requests that began before the cutoff have ended | one idle request holds up the totals |
-| **at the first 200 ms in which few new, signed reports came** | 0.2 s when quiet; only real traffic holds it, for at most 20 s |
+| **at the first 200 ms in which few new, signed reports came** | 0.2 s when quiet; only real traffic holds it, for at most 20 s ([since lengthened](full-links.md)) |
 
 An upload also says when it was first sent. That is not trusted to let anything in, but it lets an honest late meter be told
 `late` exactly. The price is in the [threat model](../docs/threat-model.md): a dishonest one can be counted while the door is open.
