@@ -7,7 +7,7 @@
 mod line;
 mod overtime;
 
-pub(crate) use overtime::Overtime;
+pub(crate) use overtime::{Backlog, Overtime};
 
 use crate::Source;
 use crate::waiters::Sender;
@@ -161,9 +161,9 @@ impl Door {
         }
     }
 
-    /// Whether these and the `due` reports that are still to be judged make up a job or more.
-    pub fn has_backlog(&self, due: usize) -> bool {
-        self.trusted.len + self.checking + due >= JOB_REPORTS
+    /// Arrivals that are sure to be checked, as a suspect's are not.
+    pub fn unchecked(&self) -> usize {
+        self.trusted.len + self.checking
     }
 
     pub fn is_crowded(&self) -> bool {

@@ -3,6 +3,7 @@
 //! Reports sent just before the cutoff are still on their way at it, and for many seconds if links are full.
 //! Only a meter's first signed report holds the door, and it takes many, so neither junk nor a few meters can.
 
+use super::JOB_REPORTS;
 use crate::Tuning;
 use gridsum_protocol::UnixMs;
 
@@ -23,6 +24,17 @@ pub(crate) struct Overtime {
     cutoff: Option<Mark>,
     /// How long reports have lately taken to come.
     lag_ms: f64,
+    /// Until when uploads count as being kept waiting.
+    queued_until: UnixMs,
+    /// How many signature checks since the cutoff brought nothing new.
+    wasted: usize,
+}
+
+/// The reports that a round has yet to work on.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Backlog {
+    pub unchecked: usize,
+    pub unjudged: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -33,14 +45,22 @@ struct Mark {
 
 impl Overtime {
     pub fn new(meters: usize) -> Self {
-        Self { meters, heard: 0, busy: Mark::default(), cutoff: None, lag_ms: 0.0 }
+        Self {
+            meters,
+            heard: 0,
+            busy: Mark::default(),
+            cutoff: None,
+            lag_ms: 0.0,
+            queued_until: 0,
+            wasted: 0,
+        }
     }
 
     /// Notes a meter's first signed report. One from a peer counts too: this node's own links may be starved.
     pub fn note_meter(&mut self, now: UnixMs) {
         self.heard += 1;
         if self.heard >= self.busy.heard + self.one_in(CROWD_SHARE) {
-            self.note_queue(now);
+            self.busy = Mark { at: now, heard: self.heard };
         }
     }
 
@@ -51,8 +71,14 @@ impl Overtime {
     }
 
     /// Notes that uploads are being kept waiting, so that their absence is no lull.
-    pub fn note_queue(&mut self, now: UnixMs) {
+    pub fn note_queue(&mut self, now: UnixMs, tuning: &Tuning) {
         self.busy = Mark { at: now, heard: self.heard };
+        self.queued_until = now + tuning.lull_ms;
+    }
+
+    /// Notes signature checks that brought nothing new.
+    pub fn note_waste(&mut self, checks: usize) {
+        self.wasted += if self.cutoff.is_some() { checks } else { 0 };
     }
 
     /// Whether reports are still pouring in, and are more than this far behind their senders.
@@ -61,16 +87,22 @@ impl Overtime {
     }
 
     /// Whether to shut the door, now that the cutoff is `overtime_ms` ago.
-    ///
-    /// A backlog holds the door at no cost, since the lane could not end yet anyway.
-    pub fn is_over(&mut self, now: UnixMs, overtime_ms: u64, backlog: bool, tuning: &Tuning) -> bool {
+    pub fn is_over(&mut self, now: UnixMs, overtime_ms: u64, backlog: Backlog, tuning: &Tuning) -> bool {
         let cutoff = *self.cutoff.get_or_insert(Mark { at: now, heard: self.heard });
+        let latecomers = self.heard - cutoff.heard;
+        // Readings wait behind the node's own work, however long that takes. A flood of junk has no such excuse.
+        if (backlog.unchecked >= JOB_REPORTS || now < self.queued_until)
+            && self.wasted <= latecomers + JOB_REPORTS
+        {
+            return false;
+        }
+        // Any other backlog holds the door at no cost, since the lane could not end yet anyway.
+        let idle = backlog.unchecked + backlog.unjudged < JOB_REPORTS;
         let quiet_since = cutoff.at.max(self.busy.at + self.stall_ms());
-        // Without a limit, hacked meters could hold up the totals for ever. With a fixed one, a slow node would
-        // call on-time readings late.
-        let earned_ms = tuning.earned_overtime_ms as f64 * self.share(self.heard - cutoff.heard);
-        (!backlog && now >= quiet_since + tuning.lull_ms)
-            || overtime_ms >= tuning.overtime_ms + earned_ms as u64
+        // Without a limit, hacked meters could hold up the totals for ever. With a fixed one, a full link would
+        // make on-time readings late.
+        let earned_ms = (tuning.earned_overtime_ms as f64 * self.share(latecomers)) as u64;
+        (idle && now >= quiet_since + tuning.lull_ms) || overtime_ms >= tuning.overtime_ms + earned_ms
     }
 
     /// A full link delivers in fits and starts. The further behind it is, and the more meters are missing, the
@@ -105,7 +137,7 @@ mod tests {
                 overtime.note_lag(lag_ms);
                 overtime.note_meter(now);
             }
-            now >= CUTOFF_MS && overtime.is_over(now, now - CUTOFF_MS, false, &Tuning::default())
+            now >= CUTOFF_MS && overtime.is_over(now, now - CUTOFF_MS, Backlog::default(), &Tuning::default())
         });
         shut.expect("there is a limit") - CUTOFF_MS
     }
@@ -123,6 +155,22 @@ mod tests {
             _ => (0, 0),
         };
         assert!((44_000..50_000).contains(&shuts_after_ms(coming)));
+    }
+
+    #[test]
+    fn a_starved_node_keeps_the_door_open_for_its_own_queue_unless_that_is_junk() {
+        let (mut overtime, tuning) = (Overtime::new(100_000), Tuning::default());
+        let crowd = Backlog { unchecked: 32_768, unjudged: 0 };
+        assert!(!overtime.is_over(0, 0, crowd, &tuning));
+        assert!(!overtime.is_over(500_000, 500_000, crowd, &tuning));
+        overtime.note_queue(500_000, &tuning);
+        assert!(!overtime.is_over(500_020, 500_020, Backlog::default(), &tuning), "as with a slow disk");
+
+        (0..1_000).for_each(|_| overtime.note_meter(500_020));
+        overtime.note_waste(3_048);
+        assert!(!overtime.is_over(500_040, 500_040, crowd, &tuning));
+        overtime.note_waste(1);
+        assert!(overtime.is_over(500_060, 500_060, crowd, &tuning));
     }
 
     #[test]

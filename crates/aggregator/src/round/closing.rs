@@ -1,6 +1,7 @@
 //! From the cutoff to the seal.
 
 use super::Round;
+use crate::door::Backlog;
 use crate::lanes::Lane;
 use gridsum_protocol::lane::Body;
 
@@ -11,9 +12,10 @@ impl Round {
         if self.lanes.those(Lane::has_ended).len() >= 2 * self.threshold.faults() {
             self.others_ended_at.get_or_insert(self.now);
         }
+        let backlog = Backlog { unchecked: self.door.unchecked(), unjudged: self.due };
         let by_clock = self.wall.and_then(|wall| wall.checked_sub(cutoff));
         if let Some(overtime_ms) = by_clock.max(self.others_ended_at.map(|since| self.now - since))
-            && self.overtime.is_over(self.now, overtime_ms, self.door.has_backlog(self.due), &self.tuning)
+            && self.overtime.is_over(self.now, overtime_ms, backlog, &self.tuning)
         {
             self.door.shut();
         }

@@ -79,7 +79,9 @@ impl Round {
             }
         }
         self.spool(fresh, true);
-        self.door_yields = 2 * (self.counters.admitted - admitted) < taken;
+        let wasted = taken - (self.counters.admitted - admitted);
+        self.overtime.note_waste(wasted as usize);
+        self.door_yields = 2 * wasted > taken;
         if suspects {
             for arrival in self.door.end_sample(self.now, self.counters.admitted == admitted) {
                 self.waiters.answer(arrival.sender, Answer::Notice(Notice::Busy));

@@ -162,7 +162,7 @@ impl Round {
         match event {
             // An upload changes nothing until its signatures are checked, and there may be millions.
             Event::Upload(ticket, source, upload) => return self.receive_upload(ticket, source, upload),
-            Event::Queue => return self.overtime.note_queue(self.now),
+            Event::Queue => return self.overtime.note_queue(self.now, &self.tuning),
             Event::Tick => self.tick(),
             Event::Message(from, message) => self.receive(from, message),
             Event::Done(done) => self.finish(done),
