@@ -21,6 +21,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The round's thread](the-round-thread.md), and the work after the decision.
 - [Short lanes](short-lanes.md): passes that travel without their ids.
 - [Overload](overload.md): slow the senders, and refuse nobody.
+- [Serving peers](serving-peers.md): make them wait for what they cost.
 - [Full links](full-links.md): a pause is not the end.
 - [Sending](sending.md) two million reports to seven operators.
 

@@ -22,7 +22,7 @@ were sent in the last 250 ms, which the checker excuses.
 ## What each step taught
 
 1. **We were sure that the 20 s was the danger.** It was never reached. TCP on a full link stalls for seconds, and the first stall after
-   the cutoff looked like a lull. Before this we had tried to overload a committee with two cores, and it lost nothing: reading is cheap.
+   the cutoff looked like a lull. Before this we had tried to overload a committee with two cores, and it missed the deadline in one run of two, but lost nothing.
 2. Uploads say when they were sent, so a node knows how far behind its link is. With the doors open, the run then **collapsed**. Each
    node fetched from its peers what was still on its way from the meters. A reply that took over 2 s was thrown away and asked for again, so
    a node sent 200 MB where 12 would do. And gateways hung up on nodes whose pings were queued behind their own uploads, and sent it all twice.
@@ -32,6 +32,12 @@ were sent in the last 250 ms, which the checker excuses.
    as good a sign that the burst goes on.
 
 A body may also take 90 s to arrive now, where it had 30. That limit stopped no attacker, who can simply stall again.
+
+## A fifth step
+
+[The campaign](fault-campaign.md) then lost two readings, on a machine with ten times more work than cores. Time was earned only when a signature had been
+checked, and the checks themselves were starved, so the limit shut the door on uploads that were waiting inside the node. Since `2f48d36` the limit does
+not apply while the node's own work keeps uploads waiting, unless most of what it has checked since the cutoff was junk.
 
 ## Options not taken
 

@@ -46,6 +46,23 @@ behind, against 2 ms, and the median ack did not move. We did not find out wheth
 200,000, beside heavy other work, it was worse in 13, and a reading took 40 to 58 bytes. The noise was as large as the effect.
 The likely cause is that a request for ids, and its reply, each wait for a sync of the disk.
 
+## On separate machines, and the choice
+
+Two million meters on seven 8-core machines, 30 to 80 ms apart. The two builds took turns, on the same readings. Every run passed `gridsum check`.
+
+| whole / short | bytes to peers | CPU, µs | ack p99, s | cutoff to total, s |
+|---|---|---|---|---|
+| 10 s burst | 218 / 35 | 45 / 43 | 9.8 / 7.4 | 0.68 / 0.64 |
+| again | 218 / 35 | 42 / 42 | 6.1 / 8.8 | 0.64 / 0.62 |
+| again | 218 / 35 | 43 / 45 | 6.8 / 10.8 | 0.63 / 0.66 |
+| spread over 50 s | 219 / 36 | 51 / 51 | 0.40 / 0.34 | 0.76 / 0.65 |
+| two killed | 218 / 35 | 48 / 47 | 11.9 / 10.2 | 1.24 / 1.23 |
+| last 5 s, 1% hostile, two killed (not back to back) | 218 / 37 | 59 / 51 | 16.2 / 13.4 | 15.6 / 12.6 |
+
+Acks were quicker in four pairs of six, so we cannot say that they changed; three later runs of the burst gave 4.6 to 5.5 s. **We kept short lanes:** an
+operator sends 7 GB a day in place of 42, and the hardest case was no slower and took at most 1.6 GiB where it had taken 2.1. The price is 300 lines, none
+of which is trusted. Whole batches are in the history up to `b453814`.
+
 ## Wrong guesses
 
 - **That only the author need be asked.** If it dies, its last batches stay unfollowed wherever they had gaps. Two runs with killed nodes had
@@ -59,4 +76,4 @@ It can keep 9 MB waiting at each peer, and delay its own lane. It can also name 
 real one, each has the right tag once in 2,048 at two million meters, and the wrong guess costs a pull. Guesses never enter the table, and
 forks are found from statuses, as before.
 
-Batches written after the door shuts go whole, so a burst in the last seconds saves little.
+Batches written after the door shuts go whole. We expected a burst in the last seconds to save little for that reason, but a backlog holds the door open.
