@@ -93,6 +93,11 @@ impl Job {
         self.task.located().iter().map(|located| located.place.chunk()).collect()
     }
 
+    /// Whether reports wait for it that are not yet on disk, and that a crash would therefore lose.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.task, Task::Admit { suspects: false, .. })
+    }
+
     /// Does the work. A chunk that could not be read is simply left out: its reports will be fetched again.
     pub fn run(self, chunks: &BTreeMap<ChunkId, Chunk>) -> Done {
         let Self { seat, interval, task, mut rng } = self;

@@ -212,7 +212,7 @@ impl<E: Runtime> Driver<E> {
                 (self.worker.clone(), self.spool.clone(), self.handle.events.clone());
             self.context.child("job").spawn(async move |_| {
                 let chunks = spool.read(job.chunks()).await;
-                let done = worker.cores.run(move || job.run(&chunks)).await;
+                let done = worker.cores.run(job.is_urgent(), move || job.run(&chunks)).await;
                 let _ = events.send(Event::Done(done)).await;
             });
         }

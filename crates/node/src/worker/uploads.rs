@@ -59,7 +59,7 @@ impl<E: Runtime> Worker<E> {
         };
         let answer = move |report| verdict(report).map_or_else(Answer::Notice, Answer::Verdict);
         let answers = move || (0..=u16::MAX).zip(reports.into_iter().map(answer)).collect();
-        if is_quick { answers() } else { self.cores.run(answers).await }
+        if is_quick { answers() } else { self.cores.run(false, answers).await }
     }
 
     /// Why there is neither a round nor a list for an interval.
