@@ -80,6 +80,26 @@ Four changes were also checked, by someone who wrote none of them.
   started at once. But it counts jobs and not replies, and does not try a fifth request or a second peer. The limit is for each open
   interval. Under this load the campaign cannot show the gain.
 
+## Two million meters again
+
+Another outsider played [eight runs on separate machines](../docs/promises.md#on-separate-machines), six at 2f48d36 and two at d605101.
+No promise was broken. A judge written for the purpose also sorted every unsaved reading by its behaviour and the time it was sent.
+
+**One run before them was set up wrongly.** Its script let each machine work out time zero for itself. The answers spanned 152 ms, so the seven
+committee files differed, and no node accepted another's batches. The script now hands out one time, and the workload, seed and faults are
+unchanged. Nothing was acked, which is right. But the nodes reported themselves ready and their peers up, and logged no reason.
+
+**Two kinds of `late` looked wrong.**
+
+- Under `all`, 35, 39 and 25 readings were `late`, some sent 13 s before the cutoff. Each was from a meter that signed two. The likely cause
+  is that a meter says `late` when its three rejections disagree, and liars can make them. No promise covers such a meter, but `conflict` is
+  the true reason, and the checker's `true-reason` lets either pass.
+- In one burst in the last 5 s, about 600 readings that were due before the cutoff left 5 to 7 ms after it, because the fleet lagged.
+  No honest reading that left by the cutoff was refused.
+
+**A power cut to all seven across the cutoff costs more than it did:** 25.0 and 27.3 s, against 15.8 s at 2a8c273. In the first, nodes were back
+8 s after the cutoff, kept their doors open until 20 s, and then counted for 4 s.
+
 ## Wrong guesses
 
 - We expected a committee that loses one worker at each of six operators to go on, since no slice had lost more than two. Readings are
