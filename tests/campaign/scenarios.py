@@ -15,6 +15,11 @@ class Scenario:
     name: str
     faults: list[dict]
     intervals: int = 3
+    habit: str = "usual"
+
+    @property
+    def town(self):
+        return f"{self.habit}-{self.intervals}"
 
     @property
     def needs_workers(self):
@@ -27,6 +32,11 @@ def peak(interval):
 
 def cutoff(interval):
     return interval * INTERVAL_S + CUTOFF_S
+
+
+def around_cutoffs(kind, nodes, at_s, until_s):
+    """In each of three intervals, with times that count from its cutoff."""
+    return [fault(kind, nodes, cutoff(interval) + at_s, cutoff(interval) + until_s) for interval in range(3)]
 
 
 def fault(kind, nodes, at_s, until_s=None, **rest):
@@ -89,4 +99,28 @@ SCENARIOS = [
     ),
     Scenario("wipe-one-worker", thrice("wipe", [4], worker=0) + thrice("rollback", [6], worker=1)),
     Scenario("kill-one-slice", thrice("kill", ALL, worker=1)),
+    # Invented reports spoil guesses, and two honest nodes need longer to supply an id than a peer will wait.
+    Scenario("rush-phantom-slow", lie("phantom") + [fault("slow", [1, 2], 0, delay_ms=300)], habit="rush"),
+    # A node that wakes with reports still unread must not take its own sleep for a lull.
+    Scenario("rush-censor-pause", lie("censor") + around_cutoffs("pause", [1, 2, 3], 0.01, 2), habit="rush"),
+    # Honest nodes' fetches are paced, and compete with the liars'.
+    Scenario("patchy-probe", lie("probe"), habit="patchy"),
+    # Two nodes die with passes sent for reports that only they hold: in the burst, at its end, and then for good.
+    Scenario(
+        "patchy-holders-killed",
+        [
+            fault("kill", [1, 2], cutoff(0) - 1, cutoff(0) + 3),
+            fault("kill", [1, 2], cutoff(1) - 0.3, cutoff(1) + 3),
+            fault("kill", [1, 2], cutoff(2) + 0.05),
+        ],
+        habit="patchy",
+    ),
+    # No total can come without node 1, which returns empty in the next burst and must fetch two intervals.
+    Scenario(
+        "patchy-wiped-needed",
+        [fault("wipe", [1], cutoff(0) - 1, cutoff(1) - 1.5), fault("kill", LEADERS, cutoff(0) - 0.2)],
+        habit="patchy",
+    ),
+    # Lanes fork while their batches travel short, and the only holder of many reports is cut off from its peers.
+    Scenario("patchy-equivocate-cut", lie("equivocate") + around_cutoffs("partition", [1], -1, 2), habit="patchy"),
 ]

@@ -1,4 +1,4 @@
-"""The town that every scenario of the campaign is played in. It shares no code with `gridsum scenario`."""
+"""The towns that the campaign is played in. They share no code with `gridsum scenario`."""
 
 import csv
 import random
@@ -12,13 +12,20 @@ CLASSES = {"household": 1 << 15, "industrial": 1 << 31}
 EDGES = {"Forty-nine": 49, "Fifty": 50, "Hamlet": 1}
 # Its meters misbehave like any others, so it is published in some intervals and refused in others.
 BORDERLINE = 51
+# In the towns `rush` and `patchy`, everyone who is on time sends between these two moments.
+RUSH_MS = (CUTOFF_S * 1000 - 2000, CUTOFF_S * 1000 - 400)
 
 
-def write(folder: Path, meters: int, intervals: int) -> None:
+def write(folder: Path, meters: int, intervals: int, habit: str) -> None:
     """Writes meters.csv and readings.csv. The same arguments always give the same files."""
     rng = random.Random(meters)
     town = enrol(rng, meters)
     rows = [row for interval in range(intervals) for meter in town for row in readings(rng, meter, interval)]
+    if habit != "usual":
+        rows = [rushed(rng, row) for row in rows]
+    if habit == "patchy":
+        exact = {number for number, district, _ in town if district in EDGES}
+        rows = [row if row[0] in exact else patchy(rng, row) for row in rows]
     table(folder / "meters.csv", "meter,district,class", town)
     table(folder / "readings.csv", "meter,interval,wh,send_ms,behaviour", rows)
 
@@ -74,6 +81,19 @@ def readings(rng, meter, interval):
             [],
         ]
     )
+
+
+def rushed(rng, row):
+    number, interval, wh, send_ms, behaviour = row
+    return number, interval, wh, rng.randrange(*RUSH_MS) if send_ms < CUTOFF_S * 1000 else send_ms, behaviour
+
+
+def patchy(rng, row):
+    """Half of the good meters die mid-send, so that peers must fetch their reports and cannot guess their ids."""
+    if row[-1] != "ok" or rng.random() < 0.5:
+        return row
+    reached = rng.choice(["1", "12", "123", "".join(sorted(rng.sample("12357", 3)))])
+    return *row[:-1], f"partial:{reached}"
 
 
 def table(path, header, rows):
