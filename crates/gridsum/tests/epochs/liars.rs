@@ -17,13 +17,13 @@ fn the_roster_and_the_committee_change_under_liars_and_kills() {
     upheaval("filibuster", 240, "--interval 4s --cutoff 4s --notice 3");
 }
 
-/// `STRATEGY=probe METERS=30000 cargo test -p gridsum --test epochs -- --ignored --nocapture`
+/// `STRATEGY=probe METERS=36000 cargo test -p gridsum --test epochs -- --ignored --nocapture`
 #[test]
 #[ignore = "needs some 16 cores"]
 fn the_same_with_any_strategy_at_any_size() {
     let setting = |name, default: &str| std::env::var(name).unwrap_or(default.into());
-    let size = setting("METERS", "30000").parse().unwrap();
-    let late = upheaval(&setting("STRATEGY", "all"), size, "--interval 15s --cutoff 10s --notice 3");
+    let size = setting("METERS", "36000").parse().unwrap();
+    let late = upheaval(&setting("STRATEGY", "all"), size, "--interval 10s --cutoff 8s --notice 3");
     assert_eq!(late, 0, "this machine cannot make so many reports in time");
 }
 
