@@ -16,6 +16,8 @@ class Scenario:
     faults: list[dict]
     intervals: int = 3
     habit: str = "usual"
+    # Intervals, each with the time by which its totals must be out.
+    due_s: tuple[tuple[int, float], ...] = ()
 
     @property
     def town(self):
@@ -115,11 +117,17 @@ SCENARIOS = [
         ],
         habit="patchy",
     ),
-    # No total can come without node 1, which returns empty in the next burst and must fetch two intervals.
+    # Node 1 returns empty in the next burst, and the last two totals need it. The first may have to wait for node 4,
+    # since node 1 passed reports that only its lost disk held.
     Scenario(
         "patchy-wiped-needed",
-        [fault("wipe", [1], cutoff(0) - 1, cutoff(1) - 1.5), fault("kill", LEADERS, cutoff(0) - 0.2)],
+        [
+            fault("wipe", [1], cutoff(0) - 1, cutoff(1) - 1.5),
+            fault("kill", [4], cutoff(0) - 0.2, 90),
+            fault("kill", [6], cutoff(0) - 0.2),
+        ],
         habit="patchy",
+        due_s=((1, 90), (2, 90)),
     ),
     # Lanes fork while their batches travel short, and the only holder of many reports is cut off from its peers.
     Scenario("patchy-equivocate-cut", lie("equivocate") + around_cutoffs("partition", [1], -1, 2), habit="patchy"),
