@@ -5,7 +5,8 @@ written none of them listed the promises from the documents, wrote new scenarios
 The results are in [Promises](../docs/promises.md).
 
 **Result.** No promise was broken, in 103 runs with 50,000 meters and 8 with two million, nor in [the repeat](#the-repeat). One attack slowed the large committee
-badly, one scenario was wrong, and two older tests were looser than they should be.
+badly, one scenario was wrong, and two older tests were looser than they should be. [Later passes](#three-more-passes), under more load, did lose
+readings, though never a saved one.
 
 ## Choices
 
@@ -99,6 +100,51 @@ unchanged. Nothing was acked, which is right. But the nodes reported themselves 
 
 **A power cut to all seven across the cutoff costs more than it did:** 25.0 and 27.3 s, against 15.8 s at 2a8c273. In the first, nodes were back
 8 s after the cutoff, kept their doors open until 20 s, and then counted for 4 s.
+
+## Three more passes
+
+The door, fetching and batches then changed, so outsiders played the campaign again after each fix, eight runs at a time on 32 cores.
+Six scenarios were added after the first pass. In the three passes, of 32 million saved readings none was missing from a published list.
+
+| commit | beside it | totals with no faults, at worst | passed | failed |
+|---|---|--:|--:|---|
+| e07d672 | the simulator and other work | 76.7 s | 64 of 65 | `eight-undecided` lost 2 readings |
+| 2f48d36 | the same | 57.7 s | 71 of 77 | `ack-and-drop-kill-three` and `equivocate-kill-five` lost 2 and 5; two late strikes; `patchy-wiped-needed` twice |
+| d605101 | a build, and three small runs | 1.9 s | 75 of 77 | one late strike; `patchy-wiped-needed` once |
+
+**The third pass was the easiest,** so it says little about the fixes. The load average hides that: it passed 340 in each.
+
+**The door shut on the node's own queue** in the first pass. [2f48d36 mends that](full-links.md#a-fifth-step), and the scenario has passed four times since. We
+also tried it on both commits with all seven nodes on one core. That showed nothing about the door, as both ran out of time. But the fix may have a price there:
+it saved 71,072 readings and published no interval, with 1.2 GB a node, against 239,174, one interval and 0.7 GB before.
+
+**Starved nodes were killed before reports reached their disks** in the second. The meters had died after one send, 1 to 2.4 s earlier. We blamed
+the signature checks, which ran at low priority, and d605101 gives them threads of their own. **No run shows that this helps.** The four scenarios
+that had failed passed at a load of 55 to 130, where acks took 8 s. We then played both commits side by side, with 64 busy loops, the simulator
+and the test suite. Acks took 100 s, three times as long as in the second pass, and some nodes were still recovering from one kill at the next.
+
+| on-time readings lost, none of them saved | 2f48d36 | d605101 |
+|---|--:|--:|
+| `ack-and-drop-kill-three` | 22 | 21 |
+| `equivocate-kill-five` | 121 | 121 |
+| `kill-five-wipe-two` | 121 | 121 |
+
+121 is every reading at risk, so the last two rows cannot tell the commits apart. The load between those two was not tried. No node can keep what it has had no
+time to write, and [the threat model](../docs/threat-model.md#where-the-promises-end) says so; the checker still counts it as a failure.
+
+**The lab strikes late** on a starved machine, by 2.1 to 3.1 s in the passes and up to 9 s in that last trial. One thread takes snapshots, kills and reaps
+in turn. Those runs broke no promise for it, but they count as failed, and the lab is not mended.
+
+**`patchy-wiped-needed` asked for too much, and found an edge.** Node 1 is wiped in the burst and two others die for good. All five that were left waited
+for node 1's lane, and the interval, with 24,000 saved readings, was never published. Node 1 had passed reports that only it held. With 2,000
+meters the stall repeats; it goes if a second node gets those reports; and it ends 2 s after a sixth node returns, with every saved reading listed.
+Sealing on four lanes would let liars drop readings. A wiped node is one of the two faults, so nothing was owed, but the documents did say that five who can talk are enough.
+They no longer do. In the replacement the same faults strike, node 4 returns at 90 s, and both judges demand all that they did. The later two totals must
+be out before it returns, so they still depend on node 1. Both runs passed. With one worker the stall comes only sometimes.
+
+**`scripts/full-links` failed at 45 Mbit/s** at d605101, on a nearly idle machine: 142 on-time readings were left out. Nearly all were sent at two instants, so probably
+in two stalled uploads. The doors shut 54 to 75 s after the cutoff with the link still full. That fits the limit and not a lull, though the log does not say
+which. Totals took 90 s, where they [had taken 79](full-links.md). This rate lies at the limit's edge, and one run cannot say whether a later change or chance tipped it. It is not fixed.
 
 ## Wrong guesses
 
