@@ -79,4 +79,4 @@ loopback were too quick to show this; stand-ins with a delay of 300 ms did. Now 
 
 No saved reading was lost or counted twice in [the large runs](../docs/promises.md#changes-under-liars). Their first round passed too
 easily: on a busy machine the test fell behind in making reports, and in three runs of ten it sent whole intervals late and excused
-them. The large run now excuses none, and has intervals of 15 s instead of 10.
+them. The large run now excuses none. Its intervals went from 10 s to 15 with that, which made it easier, so they are now 10 s again.

@@ -119,20 +119,21 @@ also tried it on both commits with all seven nodes on one core. That showed noth
 it saved 71,072 readings and published no interval, with 1.2 GB a node, against 239,174, one interval and 0.7 GB before.
 
 **Starved nodes were killed before reports reached their disks** in the second. The meters had died after one send, 1 to 2.4 s earlier. We blamed
-the signature checks, which ran at low priority, and d605101 gives them threads of their own. **No run shows that this helps.** The four scenarios
-that had failed passed at a load of 55 to 130, where acks took 8 s. We then played both commits side by side, with 64 busy loops, the simulator
-and the test suite. Acks took 100 s, three times as long as in the second pass, and some nodes were still recovering from one kill at the next.
+the signature checks, which ran at low priority, and d605101 gives them threads of their own. **That helps, but does not close the gap.** The four scenarios
+that had failed passed at a load of 55 to 130, which is too light to tell. So both commits were played side by side, once beside the simulator and
+the test suite, and once with 64 busy loops as well. In the second pass the slowest 1% of acks had taken 27 to 38 s.
 
-| on-time readings lost, none of them saved | 2f48d36 | d605101 |
+| on-time readings lost, none of them saved: 2f48d36, d605101 | acks take 39 to 47 s | acks take 93 to 110 s |
 |---|--:|--:|
-| `ack-and-drop-kill-three` | 22 | 21 |
-| `equivocate-kill-five` | 121 | 121 |
-| `kill-five-wipe-two` | 121 | 121 |
+| `ack-and-drop-kill-three` | 8, **0** | 22, 21 |
+| `equivocate-kill-five` | 43, **0** | 121, 121 |
+| `kill-five-wipe-two` | 85, 104 | 121, 121 |
 
-121 is every reading at risk, so the last two rows cannot tell the commits apart. The load between those two was not tried. No node can keep what it has had no
-time to write, and [the threat model](../docs/threat-model.md#where-the-promises-end) says so; the checker still counts it as a failure.
+Each figure is one run, and 121 is every reading at risk. `rollback-beside-liar` lost none. In `kill-five-wipe-two` nodes spent up to 5 s recovering from one kill before
+the next, but why the fix does nothing there was not found. No node can keep what it has had no time to write, and
+[the threat model](../docs/threat-model.md#where-the-promises-end) says so; the checker still counts it as a failure.
 
-**The lab strikes late** on a starved machine, by 2.1 to 3.1 s in the passes and up to 9 s in that last trial. One thread takes snapshots, kills and reaps
+**The lab strikes late** on a starved machine, by 2.1 to 3.1 s in the passes and up to 9 s beside the busy loops. One thread takes snapshots, kills and reaps
 in turn. Those runs broke no promise for it, but they count as failed, and the lab is not mended.
 
 **`patchy-wiped-needed` asked for too much, and found an edge.** Node 1 is wiped in the burst and two others die for good. All five that were left waited
