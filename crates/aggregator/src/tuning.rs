@@ -20,7 +20,8 @@ pub struct Tuning {
     pub lull_ms: u64,
     /// Without a lull, the door shuts this long after the cutoff...
     pub overtime_ms: u64,
-    /// ...and a part of this later: the share of all meters that it has let in since the cutoff.
+    /// ...and a part of this later: the share of all meters that it has let in since the cutoff. Past a half,
+    /// each meter counts five times.
     pub earned_overtime_ms: u64,
     /// How long to wait, once five lanes are settled, for the lanes of other peers that show signs of life.
     pub grace_ms: u64,

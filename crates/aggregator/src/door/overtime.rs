@@ -101,7 +101,7 @@ impl Overtime {
         let quiet_since = cutoff.at.max(self.busy.at + self.stall_ms());
         // Without a limit, hacked meters could hold up the totals for ever. With a fixed one, a full link would
         // make on-time readings late.
-        let earned_ms = (tuning.earned_overtime_ms as f64 * self.share(latecomers)) as u64;
+        let earned_ms = (tuning.earned_overtime_ms as f64 * earnings(self.share(latecomers))) as u64;
         (idle && now >= quiet_since + tuning.lull_ms) || overtime_ms >= tuning.overtime_ms + earned_ms
     }
 
@@ -119,6 +119,11 @@ impl Overtime {
     fn share(&self, meters: usize) -> f64 {
         meters as f64 / self.meters.max(1) as f64
     }
+}
+
+/// Past half of all meters the deadline is lost anyway, and only the readings are left to save.
+fn earnings(share: f64) -> f64 {
+    share + 4.0 * (share - 0.5).max(0.0)
 }
 
 #[cfg(test)]
@@ -155,6 +160,12 @@ mod tests {
             _ => (0, 0),
         };
         assert!((44_000..50_000).contains(&shuts_after_ms(coming)));
+    }
+
+    #[test]
+    fn a_link_that_needs_ninety_seconds_for_the_burst_delivers_everything() {
+        let ms = shuts_after_ms(|now| (if now >= CUTOFF_MS { 22 } else { 0 }, u64::MAX));
+        assert!((91_000..97_000).contains(&ms), "{ms}");
     }
 
     #[test]
