@@ -39,6 +39,12 @@ A body may also take 90 s to arrive now, where it had 30. That limit stopped no 
 checked, and the checks themselves were starved, so the limit shut the door on uploads that were waiting inside the node. Since `2f48d36` the limit does
 not apply while the node's own work keeps uploads waiting, unless most of what it has checked since the cutoff was junk.
 
+## A sixth
+
+At `d605101` the script failed at 45 Mbit/s, with 142 readings left out. The limit could never pass 80 s, and that run needed about 90; the earlier passes, at 78
+and 79 s, had been luck. Doubling the earned time would have let a quarter of all meters break the deadline, where it now takes half. So only the meters beyond half
+earn more, five times as much. By then the deadline is lost anyway.
+
 ## Options not taken
 
 - **Hold the door for unfinished requests.** It is the most direct sign, but one idle request would hold up every interval.

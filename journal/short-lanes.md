@@ -59,7 +59,7 @@ Two million meters on seven 8-core machines, 30 to 80 ms apart. The two builds t
 | two killed | 218 / 35 | 48 / 47 | 11.9 / 10.2 | 1.24 / 1.23 |
 | last 5 s, 1% hostile, two killed (not back to back) | 218 / 37 | 59 / 51 | 16.2 / 13.4 | 15.6 / 12.6 |
 
-Acks were quicker in four pairs of six, so we cannot say that they changed; three later runs of the burst gave 4.6 to 5.5 s. **We kept short lanes:** an
+Acks were quicker in four pairs of six, so we cannot say that they changed; five later runs of the burst gave 4.6 to 12.4 s. **We kept short lanes:** an
 operator sends 7 GB a day in place of 42, and the hardest case was no slower and took at most 1.6 GiB where it had taken 2.1. The price is 300 lines, none
 of which is trusted. Whole batches are in the history up to `b453814`.
 

@@ -1,7 +1,7 @@
 # Where things stand
 
-The code is that of `93c2aa3`. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
-On it, the 65 runs of the fault campaign and 100,000 seeds of [the simulator](../docs/simulator.md#results) pass.
+The code is that of `5e01d5d`. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
+The runs on separate machines are from the last few commits before it.
 
 ## What was found and fixed
 
@@ -17,44 +17,52 @@ No test or review found a wrong total or a leaked reading. These could lose a re
 | An on-time reading dropped, totals lost in a blackout, a live ledger pruned, timeouts that leapt, a meter left waiting, too few reports served. | [the simulator](simulator.md) |
 | A full disk was [taken for damage](disks.md), and the ledger cut. | reading the store |
 | A wholly new committee that started late stalled for good. | [a review](second-review.md) |
-| Three ways for old keys to stay on disk. | [the cryptography review](cryptography-review.md) |
+| Six ways for keys to stay on disk, or be left readable. | [two cryptography reviews](cryptography-review.md) |
+| On a full link [four readings in five were called late](full-links.md), and then fetching collapsed. | a throttled network |
+| A starved node shut its door on uploads in its own queue, and was slow to get reports to disk. | [the campaign](fault-campaign.md#three-more-passes) |
+| Two liars could [delay the totals by 10 s](serving-peers.md) by asking for reports. | two million meters |
+| Liars could stop all totals while two committees were proposed, or keep a roster change out. | [the `filibuster` liar](amendments.md) |
+| The page stayed on its last total after a handover to new addresses. | a review |
 
 ## Where the design changed
 
 A report's id covers its signature; fails go in the lane; a forked lane is followed no further; acks are signed by the upload's groups
-([lanes](lanes.md)). The door shuts at a lull and not at the cutoff ([overload](overload.md)). There is one instance of the engine for each
+([lanes](lanes.md)). The door shuts at a lull and not at the cutoff ([overload](overload.md), [full links](full-links.md)).
+Passes travel without their ids ([short lanes](short-lanes.md)). There is one instance of the engine for each
 interval ([agreement](agreement.md)). The curve arithmetic, prover and verifier are our own, held to the libraries by tests ([verifier](verifier.md)).
 
 ## Targets missed
 
+Every "must" is met with two million meters on separate machines, whose processors had AVX-512 IFMA.
+
 | target | wanted | got |
 |---|---|---|
-| **must:** cutoff to last total, the worst two liars | 10 s | 11.0 s with `probe`, before a fix that has not been measured at that size |
-| **must:** CPU for a reading, without AVX-512 IFMA, at light load | 3.5 units | 4.7 at 50,000 meters, 3.5 at 200,000; 2.5 at a million |
-| aim: the same time, with the next worst liars | 3 s | 3.3 s with `all` |
-| aim: fifth ack in the 10 s burst, p99 | 10 s | 10.8 s |
-| aim: CPU with hostile meters | 1.1x | 1.12x, and 1.2x for the cryptography with a full 1% bad |
-| aim: peak memory | 2 GiB | 2.1 GiB on one node of seven |
+| CPU for a reading, without IFMA, at light load | 3.5 units | 4.1 at 50,000 meters; 2.8 at 200,000 and 2.3 at a million |
+| aim: cutoff to last total, the worst two liars | 3 s | 3.2 and 5.7 s with `all` |
+| aim: fifth ack in the 10 s burst, p99 | 10 s | 5.5 s median, but 12.4 s in one run of five |
+| aim: CPU with hostile meters | 1.1x | 1.12x, and 1.3x for the cryptography with a full 1% bad |
+| aim: peak memory over six intervals | 2 GiB | 2.1 GiB on one node of seven, on earlier code |
 | aim: bytes of a meter's upload | 600 | 701 |
-| aim: bytes sent to peers, a reading | 40 | 218 |
 
 ## Not run
 
 The machines for these could not be had.
 
 - Two million meters spread over 1,000 machines.
-- Eight million on 4 workers, and twenty million on 10. [Scaling](../docs/scaling.md) has a small run on one machine, and a projection.
-- The runs on separate machines again, on the final code. The last was at `e515c1d`. The burst in the last five seconds was run
-  before two later changes to the door.
+- Workers on machines of their own. [Eight million on 4 workers](../docs/scaling.md#measured) ran with each operator's workers on one machine. Twenty million is a projection.
 
 ## Still open
 
-- **`probe` at two million meters, with everyone sending in the last five seconds.** The door stays open for at most 20 s, so a backlog like
-  the one seen might turn on-time readings late. It passes at 200,000. This is the first thing to run.
+- **A reading that has no ack can be lost** if its meter has died and every honest node that it reached crashes before writing it. On a starved machine that
+  window is seconds long, and three scenarios of the campaign [then fail](fault-campaign.md#three-more-passes). A fix helped two of them, and we do not know why not the third.
+- **A wiped node beside two dead ones** can hold up an interval until one of those returns.
+- The lab strikes faults late on a starved machine, which fails runs that broke no promise.
+- After a power cut to all seven across the cutoff, totals take 25 to 27 s. It was 16 s before the door became more patient.
+- Nodes whose committee files differ call themselves ready, and do not say why nothing is acked.
+- Under liars, a meter that signed two readings may be told `late` where the reason is `conflict`.
 - A few readings inside a flood of forgeries from the same sender can be refused; a meter that retries gets through.
-- Changes of roster and committee have not been tried with liars or at scale, and the simulator covers only the roster's.
-- Anonymous uploads are on by default, and a dozen addresses can take all connections. Meters cannot show a token to a gateway.
+- Anonymous uploads are on by default. By our reading of the code, four addresses can fill the memory set aside for them. Meters cannot show a token to a gateway.
+- Changes of roster and committee have run only on one machine, with 35,000 meters, and never across a partition. The simulator covers only the roster's.
 - The Docker files were never built, and the dashboard never opened in Grafana. No physical meter was attached.
-- No test searches logs and metrics for keys or readings.
 - Two stalling leaders cost 1.6 s of timeouts. Shorter ones would gain perhaps 0.6 s, and fail more views on slow links; not tried.
-- There has been no outside audit, and the project now has 1,600 lines of curve arithmetic that need one.
+- There has been no outside audit, and our own curve arithmetic and verifier need one.

@@ -30,16 +30,21 @@ Every operator must run the same number of workers, which we accept.
 
 ## Measured
 
-**Not on separate machines yet.** The run that matters, 8 million meters on 4 workers for each operator, needs 39 machines, which
-could not be had. What was measured is one 32-core machine (AVX2 engine, `6574ae2`), with 75,000 meters for each worker, timed
-alternately three times on new data. Every run passed `gridsum check`.
+Eight million meters on 4 workers for each operator, all sending within 10 s, with a cutoff of 60 s. **The 28 machines that this calls for could not be
+had, so each operator's four workers shared one 8-core machine,** 30 to 80 ms from the others. That is a quarter of the cores and of the bandwidth, which
+is why acks were slow. It also means that the links inside an operator were loopback. Each figure is one run, and every run passed `gridsum check`.
+They are from `d605101`, but for one worker with two killed (`e07d672`). The one-worker runs with no faults had a shorter cutoff; their time after it is added to 60 s.
 
-| median / worst | 1 worker, 75,000 meters | 4 workers, 300,000 meters |
+| | 1 worker, 2 million meters | 4 workers, 8 million meters |
 |---|--:|--:|
-| CPU for a reading, over all of an operator's workers | 193 / 196 µs | 195 / 200 µs |
-| cutoff to last total | 0.31 / 0.32 s | 0.43 / 0.52 s |
-| bytes that an operator sends, a reading | 236 | 240 |
-| memory, for each worker | 215 MB | 222 MB |
+| CPU for a reading, over all of an operator's workers | 43 and 45 µs | 47 µs: **1.06 times** |
+| ... with two operators killed at the peak | 44 µs | 51 µs: 1.15 times |
+| close to last total | 60.7 s | 62.6 s |
+| ... with two operators killed at the peak | 61.2 s | **66.5 s**, of 120 allowed |
+| send to fifth ack, p99 | 8 and 12 s | 51 s; 56 s with two killed |
+| bytes that an operator sends, a reading | 35 | 39 |
+| memory, for each worker | 1.3 to 1.4 GiB | 1.6 to 2.0 GiB |
 
-So splitting costs 1.01 times the CPU at this size. Acks were slow with four workers (7 s, against 0.2), as 28 processes then
-need more than the 32 cores. The [fault campaign](../docs/promises.md#the-campaign) and the simulator both pass with 1 and with 3 workers.
+An earlier, smaller trial on one machine (`6574ae2`, 75,000 meters for each worker, three alternate runs) gave 193 µs with one worker and 195 with four.
+
+We had projected five million meters as the limit of one machine. That was too low: eight million met the deadline with 53 s to spare.
