@@ -123,7 +123,7 @@ SCENARIOS = [
         "patchy-wiped-needed",
         [
             fault("wipe", [1], cutoff(0) - 1, cutoff(1) - 1.5),
-            fault("kill", [4], cutoff(0) - 0.2, 90),
+            fault("kill", LEADERS, cutoff(0) - 0.2, 90),
             fault("kill", [6], cutoff(0) - 0.2),
         ],
         habit="patchy",
