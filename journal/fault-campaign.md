@@ -111,6 +111,7 @@ Six scenarios were added after the first pass. In the three passes, of 32 millio
 | e07d672 | the simulator and other work | 76.7 s | 64 of 65 | `eight-undecided` lost 2 readings |
 | 2f48d36 | the same | 57.7 s | 71 of 77 | `ack-and-drop-kill-three` and `equivocate-kill-five` lost 2 and 5; two late strikes; `patchy-wiped-needed` twice |
 | d605101 | a build, and three small runs | 1.9 s | 75 of 77 | one late strike; `patchy-wiped-needed` once |
+| 5e01d5d, [a fourth](#the-last-pass) | `scripts/full-links` | 2.3 s | 76 of 77 | `rush-phantom-slow` published nothing |
 
 **The third pass was the easiest,** so it says little about the fixes. The load average hides that: it passed 340 in each.
 
@@ -142,10 +143,28 @@ meters the stall repeats; it goes if a second node gets those reports; and it en
 Sealing on four lanes would let liars drop readings. A wiped node is one of the two faults, so nothing was owed, but the documents did say that five who can talk are enough.
 They no longer do. In the replacement the same faults strike, node 4 returns at 90 s, and both judges demand all that they did. The later two totals must
 be out before it returns, so they still depend on node 1. Both runs passed. With one worker the stall comes only sometimes.
+Someone who did not write the replacement checked it, and asked for one change. It had killed nodes 4 and 6 in two steps, and now they die together, as in the
+original. Both runs of that form passed at 5e01d5d, and in both the first total waited for node 4.
 
 **`scripts/full-links` failed at 45 Mbit/s** at d605101, on a nearly idle machine: 142 on-time readings were left out. Nearly all were sent at two instants, so probably
 in two stalled uploads. The doors shut 54 to 75 s after the cutoff with the link still full. That fits the limit and not a lull, though the log does not say
-which. Totals took 90 s, where they [had taken 79](full-links.md). This rate lies at the limit's edge, and one run cannot say whether a later change or chance tipped it. It is not fixed.
+which. Totals took 90 s, where they [had taken 79](full-links.md). This rate lies at the limit's edge, and one run cannot say whether a later change or chance tipped it. 5e01d5d [gives the door more time](full-links.md#a-sixth).
+
+## The last pass
+
+The campaign and `scripts/full-links` were each played once at 5e01d5d, side by side, at a load that passed 300. Each failed once, and neither was run again.
+
+**Two liars stopped the totals** in `rush-phantom-slow` with one worker. That is within the two faults, so P6 is broken, and so is the checker's `final-answer`.
+In all three intervals nodes 1 and 3 shut their doors within 8 s of the cutoff, and then stayed in `Settling` until the run ended, two minutes later. They entered it
+with 2,600 to 16,200 reports certified, and the other five sealed with about 48,600. Most readings were saved by nodes 2, 4, 5, 6 and 7, so with both liars' acks.
+The nine empty intervals that followed were all finished. The scenario had passed its four earlier runs, and passed here with three workers.
+
+**The cause was not found.** The doors shut long before their limit, which is all that 5e01d5d changed, so the fault is probably older. Liar 6 sent 1.3 GB, and nodes 1 to 3 each
+received about 700 MB where the others got under 250. Our guess is that 1 and 3 stopped following honest lanes, in the code for short batches, pulls and forks.
+
+**The fix to the door did not make 45 Mbit/s pass.** No living meter's on-time reading was called late, where 137 had been. But totals came 129 s after the close, and
+2 readings of meters that died mid-send were left out, probably because they were still on the link when the doors shut. Half of the acks took 82 s, against 50 s at d605101
+on an idle machine, so the two runs do not compare well. At 200 and 70 Mbit/s it passed, with totals 13 and 34 s after the cutoff.
 
 ## Wrong guesses
 
