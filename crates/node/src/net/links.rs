@@ -54,7 +54,9 @@ impl Links {
             bypass_ip_check: true,
             dial_frequency: Duration::from_millis(50),
             dial_timeout: Duration::from_secs(3),
-            peer_connection_cooldown: Duration::from_millis(500),
+            // A peer that is being dialled cannot dial in, and the next dial comes one or two of these later. If a
+            // handshake outlasts that, two peers turn each other away for ever.
+            peer_connection_cooldown: Duration::from_millis(1000),
             ping_frequency: Duration::from_secs(1),
             block_duration: Duration::from_secs(5),
             allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(128)),
