@@ -159,8 +159,14 @@ In all three intervals nodes 1 and 3 shut their doors within 8 s of the cutoff, 
 with 2,600 to 16,200 reports certified, and the other five sealed with about 48,600. Most readings were saved by nodes 2, 4, 5, 6 and 7, so with both liars' acks.
 The nine empty intervals that followed were all finished. The scenario had passed its four earlier runs, and passed here with three workers.
 
-**The cause was not found.** The doors shut long before their limit, which is all that 5e01d5d changed, so the fault is probably older. Liar 6 sent 1.3 GB, and nodes 1 to 3 each
+**The cause was not found at first.** The doors shut long before their limit, which is all that 5e01d5d changed, so the fault is probably older. Liar 6 sent 1.3 GB, and nodes 1 to 3 each
 received about 700 MB where the others got under 250. Our guess is that 1 and 3 stopped following honest lanes, in the code for short batches, pulls and forks.
+
+**A better guess is that nodes 1 and 3 had no link.** They stuck at the same counts in every interval, as each would if it lacked only the other's lane. The
+network library turns away a peer that it is itself dialling, and we redialled within 0.5 to 1 s. Where a failed handshake takes longer, both ends are always dialling.
+The record cannot prove that this happened, but the bug is real: a node that was restarted behind 300 ms each way had no link at all 16 s later, three times
+of three. With the pause doubled (b9be252) it had three links in two runs, and enough in the third. **That is a relief and not a cure:** links with more than about
+half a second each way should still hang, and a restart may now take a second longer, which was not measured. The cure is for only one of each pair to dial.
 
 **The fix to the door did not make 45 Mbit/s pass.** No living meter's on-time reading was called late, where 137 had been. But totals came 129 s after the close, and
 2 readings of meters that died mid-send were left out, probably because they were still on the link when the doors shut. Half of the acks took 82 s, against 50 s at d605101

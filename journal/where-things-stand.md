@@ -1,6 +1,6 @@
 # Where things stand
 
-The code is that of `5e01d5d`. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
+The code is that of `b9be252`. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
 The runs on separate machines are from the last few commits before it.
 
 ## What was found and fixed
@@ -53,7 +53,8 @@ The machines for these could not be had.
 
 ## Still open
 
-- **Two liars stopped all totals** in one of the campaign's 77 runs, which breaks P6. [The cause is not known](fault-campaign.md#the-last-pass). This is the first thing to fix.
+- **Two liars stopped all totals** in one of the campaign's 77 runs, which breaks P6. [The likely cause](fault-campaign.md#the-last-pass) is that
+  peers on a slow link dial each other at once, and turn each other away. `b9be252` makes that less likely, but does not cure it. This is the first thing to fix.
 - **`scripts/full-links` fails at 45 Mbit/s:** totals came 9 s past the deadline, and 2 unsaved readings were left out.
 - **A reading that has no ack can be lost** if its meter has died and every honest node that it reached crashes before writing it. On a starved machine that
   window is seconds long, and three scenarios of the campaign [then fail](fault-campaign.md#three-more-passes). A fix helped two of them, and we do not know why not the third.
