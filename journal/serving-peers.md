@@ -27,7 +27,7 @@ Two million meters on separate machines, 1% hostile, one run each. The first row
 |---|--:|--:|--:|--:|
 | one job at a time (`c1b2cd5`) | 33.7 s | 4.0 GiB | | 23.8 s |
 | paced while busy (`aa7ee8e`) | 17.0 s | 2.6 GiB | 3.3 s | 15.6 s |
-| and during the vote, with [short lanes](short-lanes.md) (`f29fe3c`) | 17.2 s | 1.5 GiB or more | 1.6 s | 12.6 s |
+| and during the vote, with [short lanes](short-lanes.md) (just before `e07d672`) | 17.2 s | 1.5 GiB or more | 1.6 s | 12.6 s |
 
 With the first version a node counted as idle once it had judged everything, and the vote took 2.5 s with liars at full speed beside it. A vote
 needs no reports, so it now counts as busy. A wiped node is ready in 27 s, against 34 s before.
