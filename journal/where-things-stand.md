@@ -54,7 +54,7 @@ The machines for these could not be had.
 ## Still open
 
 - **Two liars stopped all totals** in one of the campaign's 77 runs, which breaks P6. [The likely cause](fault-campaign.md#the-last-pass) is that
-  peers on a slow link dial each other at once, and turn each other away. `b9be252` makes that less likely, but does not cure it. This is the first thing to fix.
+  peers on a slow link dial each other at once, and turn each other away. `b9be252` was meant to ease that, but the scenario failed again with it, by 4.5 s. This is the first thing to fix.
 - **`scripts/full-links` fails at 45 Mbit/s:** totals came 9 s past the deadline, and 2 unsaved readings were left out.
 - **A reading that has no ack can be lost** if its meter has died and every honest node that it reached crashes before writing it. On a starved machine that
   window is seconds long, and three scenarios of the campaign [then fail](fault-campaign.md#three-more-passes). A fix helped two of them, and we do not know why not the third.
