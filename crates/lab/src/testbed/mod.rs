@@ -1,10 +1,13 @@
 //! A committee of real processes on this machine, and the faults that strike it.
 
+mod keeper;
 mod ports;
 mod process;
 mod proxy;
+mod sampler;
 mod snapshot;
 mod supervisor;
+mod switch;
 mod tether;
 mod traffic;
 
@@ -180,15 +183,7 @@ impl Testbed {
         }
         fs::write(setting.folder.join("committee.toml"), committee.to_toml())?;
 
-        let clock = Clock { zero };
-        let supervisor = Supervisor {
-            processes,
-            slices,
-            clock,
-            active: announce,
-            faults: Vec::new(),
-            sampled_ms: clock.now(),
-        };
+        let supervisor = Supervisor::new(processes, slices, Clock { zero }, announce)?;
         let (orders, inbox) = mpsc::channel();
         let supervisor =
             std::thread::Builder::new().name("supervisor".into()).spawn(move || supervisor.run(&inbox))?;

@@ -1,17 +1,18 @@
 //! One worker's process, through all its restarts, and what it has used.
 
 use super::snapshot::{self, Snapshot};
+use super::switch::Switch;
 use super::tether;
 use super::traffic::Connections;
 use crate::folder::NodeFolder;
 use crate::record::Usage;
 use anyhow::{Context, Result, bail};
 use gridsum_protocol::{Operator, Slice};
-use rustix::process::{Pid, Signal, kill_process};
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const LOG_LINES_SHOWN: usize = 30;
@@ -20,19 +21,21 @@ pub(super) struct Process {
     pub operator: Operator,
     pub slice: Slice,
     pub folder: NodeFolder,
+    pub switch: Arc<Switch>,
     program: PathBuf,
     /// Whether it runs as a lab node, which can skew and lie.
     tapped: bool,
     log: PathBuf,
     life: Option<Life>,
     usage: Usage,
+    /// Whether there has been a sample since time zero. Until then only the peaks count.
+    counting: bool,
     discarded: usize,
 }
 
 /// One run of the program, and its counters at the last sample.
 struct Life {
     child: Child,
-    paused: bool,
     cpu_s: f64,
     connections: HashMap<u64, [u64; 2]>,
 }
@@ -50,55 +53,46 @@ impl Process {
             operator,
             slice,
             folder,
+            switch: Arc::default(),
             program,
             tapped,
             log,
             life: None,
             usage: Usage::default(),
+            counting: false,
             discarded: 0,
         }
     }
 
-    /// Starts it, or wakes it, unless it is running.
-    pub fn run(&mut self) -> Result<()> {
-        if self.life.is_some() {
-            return self.set_paused(false);
+    /// Starts it, unless another kill has struck since this was asked for.
+    pub fn start(&mut self) -> Result<()> {
+        if !self.switch.is_on() {
+            return Ok(());
         }
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = tether::command(&self.program);
         command.arg(if self.tapped { "lab-node" } else { "node" }).arg("--config").arg(self.folder.config());
         let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
         let child = child.with_context(|| format!("cannot start {}", self.program.display()))?;
-        self.life = Some(Life { child, paused: false, cpu_s: 0.0, connections: HashMap::new() });
-        Ok(())
+        let life = self.life.insert(Life { child, cpu_s: 0.0, connections: HashMap::new() });
+        self.switch.attach(&life.child)
     }
 
-    pub fn set_paused(&mut self, paused: bool) -> Result<()> {
-        if let Some(life) = self.life.as_mut().filter(|life| life.paused != paused) {
-            kill_process(Pid::from_child(&life.child), if paused { Signal::STOP } else { Signal::CONT })?;
-            life.paused = paused;
-        }
-        Ok(())
-    }
-
-    /// Sends SIGKILL. What it used since the last sample is not counted.
-    pub fn kill(&mut self) {
-        if let Some(life) = &mut self.life {
-            // This fails only if it is gone already.
-            let _ = life.child.kill();
-        }
-    }
-
-    /// Waits until a killed process has let go of its ports and files.
+    /// Makes sure that it is dead, and waits until it has let go of its ports and files.
     pub fn reap(&mut self) {
-        if let Some(mut life) = self.life.take() {
-            let _ = life.child.wait();
-        }
+        self.switch.detach();
+        let Some(life) = &mut self.life else { return };
+        // This fails only if it is gone already.
+        let _ = life.child.kill();
+        // Its CPU time can still be read, though its memory and connections cannot.
+        self.sample(&Connections::default(), self.counting);
+        let _ = self.life.take().map(|mut life| life.child.wait());
     }
 
     /// Fails, with the end of its log, if it has exited although nobody killed it.
     pub fn check(&mut self) -> Result<()> {
-        let Some(Ok(Some(status))) = self.life.as_mut().map(|life| life.child.try_wait()) else {
+        let Some(status) = self.life.as_mut().and_then(|life| self.switch.unexpected_exit(&mut life.child))
+        else {
             return Ok(());
         };
         self.life = None;
@@ -106,20 +100,17 @@ impl Process {
         bail!("aggregator {operator}, worker {slice}, exited by itself ({status}). {}", tail(&self.log))
     }
 
-    /// Copies the data folder, with every thread held still for the moment that this takes.
-    pub fn snapshot(&mut self, name: &str) -> Result<Snapshot> {
-        let was_paused = self.life.as_ref().is_some_and(|life| life.paused);
-        self.set_paused(true)?;
+    /// Copies the data folder, once every thread has obeyed the switch's hold.
+    pub fn snapshot(&self, name: &str) -> Result<Snapshot> {
         let patience = Instant::now() + Duration::from_secs(5);
         while self.life.as_ref().is_some_and(|life| !life.is_still()) && Instant::now() < patience {
             std::thread::sleep(Duration::from_millis(1));
         }
         let snapshot = Snapshot::take(&self.folder.data(), self.folder.path().join(name));
-        self.set_paused(was_paused)?;
         snapshot.with_context(|| format!("cannot copy {}", self.folder.data().display()))
     }
 
-    /// Takes the data folder away. Deleting gigabytes would hold up the next fault, so that is done aside.
+    /// Takes the data folder away. Deleting gigabytes would hold up the restart, so that is done aside.
     pub fn discard_data(&mut self) -> Result<()> {
         self.discarded += 1;
         let bin = self.folder.path().join(format!("discarded-{}", self.discarded));
@@ -130,8 +121,9 @@ impl Process {
         Ok(())
     }
 
-    /// Adds what was used since the last sample. Before time zero, only the peaks are `counted`.
-    pub fn sample(&mut self, connections: &Connections, counted: bool) {
+    /// Adds what was used since the last sample, if that was `after_zero` too.
+    pub fn sample(&mut self, connections: &Connections, after_zero: bool) {
+        let counted = std::mem::replace(&mut self.counting, after_zero);
         self.usage.disk_bytes = self.usage.disk_bytes.max(snapshot::size(&self.folder.data()));
         let Some(life) = &mut self.life else { return };
         self.usage.peak_rss_mb = self.usage.peak_rss_mb.max(life.peak_rss_mb().unwrap_or_default());
@@ -156,7 +148,6 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.kill();
         self.reap();
     }
 }

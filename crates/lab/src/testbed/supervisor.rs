@@ -1,11 +1,12 @@
-//! The thread that owns the processes, and strikes each fault on time.
+//! The thread that strikes each fault on time.
 //!
 //! Faults overlap, so none is undone directly. At every change the supervisor works out what state each
-//! process should be in under all the faults in force, and puts it there.
+//! process should be in under all the faults in force, and puts it there. It only sends signals: whatever can be
+//! slow on a starved machine is left to the keepers and the sampler.
 
+use super::keeper::Keeper;
 use super::process::Process;
-use super::snapshot::Snapshot;
-use super::traffic::Connections;
+use super::sampler::Sampler;
 use crate::clock::{Clock, Ms, seconds};
 use crate::record::{Struck, Usage};
 use crate::scenario::{Fault, FaultKind};
@@ -15,7 +16,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 use tokio::sync::watch;
 
-const SAMPLE_MS: Ms = 250;
+const CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 /// What a testbed's nodes used, and what was done to them.
 #[derive(Clone, Debug)]
@@ -27,20 +28,19 @@ pub struct Accounts {
 }
 
 pub(super) struct Supervisor {
-    pub processes: Vec<Process>,
-    pub slices: Slice,
-    pub clock: Clock,
+    keepers: Vec<Keeper>,
+    sampler: Sampler,
+    slices: Slice,
+    clock: Clock,
     /// The faults in force, for the proxies.
-    pub active: watch::Sender<Vec<Fault>>,
-    pub faults: Vec<Tracked>,
-    pub sampled_ms: Ms,
+    active: watch::Sender<Vec<Fault>>,
+    faults: Vec<Tracked>,
 }
 
 /// A fault and its progress.
-pub(super) struct Tracked {
+struct Tracked {
     fault: Fault,
-    /// One for each process that it hits, once they are taken.
-    snapshots: Option<Vec<Snapshot>>,
+    has_snapshots: bool,
     struck_ms: Option<Ms>,
     ended_ms: Option<Ms>,
 }
@@ -48,7 +48,7 @@ pub(super) struct Tracked {
 impl Tracked {
     fn next_ms(&self) -> Option<Ms> {
         match (self.fault.kind, self.struck_ms, self.ended_ms) {
-            (FaultKind::Rollback(snapshot_ms), None, _) if self.snapshots.is_none() => Some(snapshot_ms),
+            (FaultKind::Rollback(snapshot_ms), None, _) if !self.has_snapshots => Some(snapshot_ms),
             (_, None, _) => Some(self.fault.at_ms),
             (_, Some(_), None) => self.fault.until_ms,
             (_, Some(_), Some(_)) => None,
@@ -57,17 +57,25 @@ impl Tracked {
 }
 
 impl Supervisor {
+    pub fn new(
+        processes: Vec<Process>,
+        slices: Slice,
+        clock: Clock,
+        active: watch::Sender<Vec<Fault>>,
+    ) -> Result<Self> {
+        let keepers: Vec<_> = processes.into_iter().map(Keeper::new).collect::<Result<_>>()?;
+        let sampler = Sampler::start(clock, keepers.iter().map(|keeper| keeper.process.clone()).collect())?;
+        Ok(Self { keepers, sampler, slices, clock, active, faults: Vec::new() })
+    }
+
     /// Runs until `orders`, which brings further faults, is closed. Every process dies with it.
     pub fn run(mut self, orders: &Receiver<Vec<Fault>>) -> Result<Accounts> {
         loop {
-            self.processes.iter_mut().try_for_each(Process::check)?;
+            self.keepers.iter_mut().try_for_each(Keeper::check)?;
             self.advance()?;
-            // One sample falls on time zero, to tell set-up from work.
-            let sample_ms = (self.sampled_ms.div_euclid(SAMPLE_MS) + 1) * SAMPLE_MS;
-            let next_ms = self.faults.iter().filter_map(Tracked::next_ms).fold(sample_ms, Ms::min);
-            match orders.recv_timeout(self.clock.until(next_ms).min(Duration::from_secs(1))) {
+            let waits = self.faults.iter().filter_map(Tracked::next_ms).map(|ms| self.clock.until(ms));
+            match orders.recv_timeout(waits.fold(CHECK_PERIOD, Duration::min)) {
                 Ok(faults) => self.add(faults)?,
-                Err(RecvTimeoutError::Timeout) if next_ms == sample_ms => self.sample(),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return self.close(),
             }
@@ -75,10 +83,10 @@ impl Supervisor {
     }
 
     fn add(&mut self, faults: Vec<Fault>) -> Result<()> {
-        let track = |fault| Tracked { fault, snapshots: None, struck_ms: None, ended_ms: None };
+        let track = |fault| Tracked { fault, has_snapshots: false, struck_ms: None, ended_ms: None };
         self.faults.extend(faults.into_iter().map(track));
         let all: Vec<_> = self.faults.iter().map(|tracked| tracked.fault).collect();
-        self.processes.iter().try_for_each(|process| process.folder.write_faults(&all))
+        self.keepers.iter().try_for_each(|keeper| keeper.folder.write_faults(&all))
     }
 
     /// Takes every step that is due, the earliest first, and then settles the processes and links.
@@ -93,13 +101,13 @@ impl Supervisor {
         let in_force = self.faults.iter().filter(|t| t.struck_ms.is_some() && t.ended_ms.is_none());
         let active: Vec<_> = in_force.map(|tracked| tracked.fault).collect();
         self.active.send_if_modified(|old| std::mem::replace(old, active.clone()) != active);
-        for process in &mut self.processes {
-            let hits = active.iter().filter(|fault| fault.hits(process.operator, process.slice, self.slices));
+        for keeper in &self.keepers {
+            let hits = active.iter().filter(|fault| fault.hits(keeper.operator, keeper.slice, self.slices));
             let kinds: Vec<_> = hits.map(|fault| fault.kind).collect();
             if kinds.contains(&FaultKind::Pause) {
-                process.set_paused(true)?;
+                keeper.pause()?;
             } else if !kinds.iter().any(|kind| kind.kills()) {
-                process.run()?;
+                keeper.run()?;
             }
         }
         Ok(())
@@ -107,11 +115,8 @@ impl Supervisor {
 
     fn step(&mut self, index: usize) -> Result<()> {
         let Tracked { fault, struck_ms, .. } = self.faults[index];
-        if fault.kind.kills() && struck_ms.is_none() {
-            self.sample();
-        }
-        let hit = |process: &&mut Process| fault.hits(process.operator, process.slice, self.slices);
-        let mut victims: Vec<_> = self.processes.iter_mut().filter(hit).collect();
+        let hit = |keeper: &&Keeper| fault.hits(keeper.operator, keeper.slice, self.slices);
+        let victims: Vec<_> = self.keepers.iter().filter(hit).collect();
         let (tracked, now) = (&mut self.faults[index], self.clock.now());
         let nodes: Vec<_> = fault.nodes.iter().map(|node| node.0).collect();
         if struck_ms.is_some() {
@@ -119,41 +124,36 @@ impl Supervisor {
             tracked.ended_ms = Some(now);
             return Ok(());
         }
-        if matches!(fault.kind, FaultKind::Rollback(_)) && tracked.snapshots.is_none() {
-            let name = format!("snapshot-{index}");
-            tracked.snapshots = Some(victims.iter_mut().map(|v| v.snapshot(&name)).collect::<Result<_>>()?);
-            return Ok(());
+        let rolls_back = matches!(fault.kind, FaultKind::Rollback(_));
+        if rolls_back && !std::mem::replace(&mut tracked.has_snapshots, true) {
+            return victims.iter().try_for_each(|victim| victim.snapshot(index));
+        }
+        if fault.kind.kills() {
+            victims.iter().try_for_each(|victim| victim.kill())?;
+        }
+        let now = self.clock.now();
+        tracked.struck_ms = Some(now);
+        if rolls_back || fault.kind == FaultKind::Wipe {
+            victims.iter().for_each(|victim| victim.wipe());
+        }
+        if rolls_back {
+            victims.iter().for_each(|victim| victim.restore(index));
         }
         tracing::info!("{:.2} s: {} strikes {nodes:?}", seconds(now), fault.kind.name());
-        tracked.struck_ms = Some(now);
-        if fault.kind.kills() {
-            victims.iter_mut().for_each(|victim| victim.kill());
-            victims.iter_mut().for_each(|victim| victim.reap());
-        }
-        if matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback(_)) {
-            victims.iter_mut().try_for_each(|victim| victim.discard_data())?;
-        }
-        for (victim, snapshot) in victims.iter().zip(tracked.snapshots.take().unwrap_or_default()) {
-            snapshot.restore(&victim.folder.data())?;
-        }
         Ok(())
     }
 
-    fn sample(&mut self) {
-        let connections = Connections::sample();
-        let counted = self.sampled_ms >= 0;
-        self.sampled_ms = self.clock.now();
-        self.processes.iter_mut().for_each(|process| process.sample(&connections, counted));
-    }
-
     fn close(mut self) -> Result<Accounts> {
-        self.processes.iter_mut().try_for_each(Process::check)?;
-        self.sample();
-        self.processes.iter_mut().for_each(Process::kill);
-        let operators = self.processes.chunks(self.slices.into());
-        let usage = |workers: &[Process]| workers.iter().fold(Usage::default(), |sum, w| sum + w.usage());
+        self.sampler.finish();
+        self.keepers.iter().try_for_each(|keeper| keeper.process.lock().check())?;
+        self.keepers.iter().try_for_each(Keeper::kill)?;
+        self.keepers.iter_mut().try_for_each(Keeper::finish)?;
+        let operators = self.keepers.chunks(self.slices.into());
+        let usage = |workers: &[Keeper]| {
+            workers.iter().fold(Usage::default(), |sum, worker| sum + worker.process.lock().usage())
+        };
         let score = |index: usize, fault: &Fault| {
-            let scores = self.processes.iter().map(|process| process.folder.score(index));
+            let scores = self.keepers.iter().map(|keeper| keeper.folder.score(index));
             matches!(fault.kind, FaultKind::Lie(_)).then(|| scores.sum::<gridsum_liars::Score>())
         };
         let struck = |(index, Tracked { fault, struck_ms, ended_ms, .. }): (usize, &Tracked)| Struck {
@@ -166,5 +166,69 @@ impl Supervisor {
         };
         let faults = self.faults.iter().enumerate().map(struck).collect();
         Ok(Accounts { aggregators: operators.map(usage).collect(), faults })
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use crate::folder::NodeFolder;
+    use gridsum_protocol::Operator;
+    use std::fs::{self, File};
+    use std::os::unix::fs::PermissionsExt;
+    use std::process::Command;
+    use std::time::Instant;
+
+    fn until<T>(what: &str, ask: impl Fn() -> Option<T>) -> T {
+        let start = Instant::now();
+        loop {
+            if let Some(answer) = ask() {
+                return answer;
+            }
+            assert!(start.elapsed() < Duration::from_secs(60), "gave up waiting until {what}");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    #[test]
+    fn faults_strike_while_a_snapshot_hangs() {
+        let root = tempfile::tempdir().unwrap();
+        let (program, log) = (root.path().join("program"), |node| root.path().join(format!("{node}.log")));
+        let folder = |node| NodeFolder::at(&root.path().join(format!("{node}"))).unwrap();
+        fs::write(&program, "#!/bin/sh\necho $$\nexec sleep 600\n").unwrap();
+        fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
+        (1..=2).for_each(|node| fs::create_dir_all(folder(node).data()).unwrap());
+        // Opening a pipe waits for a writer.
+        let pipe = folder(1).data().join("pipe");
+        assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+
+        let process =
+            |node| Process::new((Operator(node), 0), folder(node), program.clone(), false, log(node));
+        let clock = Clock { zero: gridsum_client::now_ms() };
+        let supervisor = Supervisor::new(vec![process(1), process(2)], 1, clock, watch::Sender::default());
+        let (orders, inbox) = std::sync::mpsc::channel();
+        let supervisor = std::thread::spawn(move || supervisor?.run(&inbox));
+        let pid = |node, life| fs::read_to_string(log(node)).ok()?.lines().nth(life).map(str::to_owned);
+        let pids = [1, 2].map(|node| until("both run", || pid(node, 0)));
+
+        let fault = |kind, node, at_ms, until_ms| Fault {
+            kind,
+            nodes: [Operator(node)].into_iter().collect(),
+            worker: None,
+            at_ms,
+            until_ms,
+        };
+        let faults = [fault(FaultKind::Rollback(0), 1, 1, None), fault(FaultKind::Wipe, 2, 2, Some(3))];
+        orders.send(faults.into()).unwrap();
+        for pid in pids {
+            let stat = || fs::read_to_string(format!("/proc/{pid}/stat"));
+            until("both are dead", || stat().ok().is_none_or(|stat| stat.contains(") Z")).then_some(()));
+        }
+        until("the second is back", || pid(2, 1));
+        assert!(!folder(2).data().exists());
+
+        drop(File::options().write(true).open(pipe).unwrap());
+        let error = supervisor.join().unwrap().unwrap_err().to_string();
+        assert!(error.starts_with("cannot copy"), "{error}");
     }
 }
