@@ -11,7 +11,7 @@ use gridsum_client::courier::{Batching, PendingDelivery};
 use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions, now_ms};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::{OperatorSet, UnixMs};
+use gridsum_protocol::{OperatorSet, Threshold, UnixMs};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -49,7 +49,26 @@ struct Shared {
 struct Fate {
     sent_ms: Option<UnixMs>,
     verdict: Option<(Verdict, UnixMs)>,
+    /// Whether the verdict's reason is only what a sender says when it knows none.
+    lacks_reason: bool,
     ackers: OperatorSet,
+}
+
+impl Fate {
+    /// Takes a reading's first verdict. But a send to only some operators can end on rejections that disagree,
+    /// which reads as `late`, so a later send may still supply the reason.
+    fn note(&mut self, verdict: Option<Verdict>, delivery: &Delivery, threshold: Threshold) {
+        let has_reason =
+            verdict.is_some_and(|verdict| delivery.votes.of(verdict).len() >= threshold.witnesses());
+        let explains = self.lacks_reason && has_reason && verdict != Some(Verdict::Saved);
+        if self.verdict.is_none() || explains {
+            self.verdict = verdict.map(|verdict| (verdict, delivery.finished_ms));
+            self.lacks_reason = !has_reason;
+            if verdict.is_some() || delivery.ackers().len() > self.ackers.len() {
+                self.ackers = delivery.ackers();
+            }
+        }
+    }
 }
 
 impl Sortie {
@@ -198,12 +217,10 @@ impl Shared {
         let heard =
             |verdict: &Verdict| *verdict == Verdict::Saved || !matches!(send.manner, Manner::Dying(_));
         let mut fate = self.fates[send.reading].lock();
-        match (fate.verdict, delivery.outcome.filter(heard)) {
-            (None, verdict) => {
-                fate.verdict = verdict.map(|verdict| (verdict, delivery.finished_ms));
-                if verdict.is_some() || delivery.ackers().len() > fate.ackers.len() {
-                    fate.ackers = delivery.ackers();
-                }
+        let (first, verdict) = (fate.verdict, delivery.outcome.filter(heard));
+        fate.note(verdict, delivery, self.courier.committee().threshold());
+        match (first, verdict) {
+            (None, _) => {
                 self.saved.fetch_add(usize::from(verdict == Some(Verdict::Saved)), Relaxed);
             }
             (Some((first, _)), Some(second)) if (first == Verdict::Saved) != (second == Verdict::Saved) => {
@@ -215,5 +232,35 @@ impl Shared {
         }
         let count = if send.manner == Manner::Persistent { &self.unfinished } else { &self.unheard };
         count.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use Verdict::{Conflict, Late, Saved};
+
+    #[test]
+    fn a_later_send_supplies_a_missing_reason_and_changes_nothing_else() {
+        let threshold = Threshold::new(7).unwrap();
+        let after = |sends: &[&[Verdict]]| {
+            let mut fate = Fate::default();
+            for verdicts in sends {
+                let mut delivery = Delivery::default();
+                threshold
+                    .operators()
+                    .zip(*verdicts)
+                    .for_each(|(by, &verdict)| delivery.votes.add(by, verdict));
+                fate.note(delivery.votes.outcome(threshold), &delivery, threshold);
+            }
+            fate.verdict.map(|(verdict, _)| verdict)
+        };
+        let disputed = &[Late, Conflict, Conflict];
+        assert_eq!(after(&[disputed]), Some(Late));
+        assert_eq!(after(&[disputed, &[Conflict; 3]]), Some(Conflict));
+        assert_eq!(after(&[&[Conflict; 3], disputed]), Some(Conflict));
+        assert_eq!(after(&[&[Late; 3], &[Conflict; 3]]), Some(Late));
+        assert_eq!(after(&[disputed, &[Saved; 5]]), Some(Late));
+        assert_eq!(after(&[&[Saved; 5], &[Conflict; 3]]), Some(Saved));
     }
 }
