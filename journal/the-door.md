@@ -60,7 +60,19 @@ taken only as a connection opens and closes.
 The test has twelve addresses open 300 connections to a server with 160 places. It failed before, and now twenty newcomers are served.
 The table alone is also tried with 1,000 addresses of eight connections among 100 hoarders, in 19,488 places; none of the 8,000 is closed.
 
+## When memory runs short
+
+One caller's unfinished uploads may fill a quarter of a pool, so four addresses could fill the strangers'. A test confirmed it: with twelve
+addresses stalling in 16 MiB, an honest upload got a 503.
+
+Now, once 15 parts in 16 are taken, each upload that grows displaces the one that has been silent the longest, and so on until the sixteenth is
+free again. Only callers that hold more than 1 part in 256 can be displaced, which by default is 3 MiB, or four of a gateway's usual uploads. So a slow meter
+is safe, and filling the pool takes some 250 addresses. The line of uploads that wait for a piece is itself the ranking, so there is no table.
+
+Two others were weighed and not built. A share that shrinks with the free memory needs no eviction, but each address still takes a quarter of what is left, and
+twenty leave too little for one large upload. Displacing the oldest would, in an honest crowd, throw away the uploads that are nearest their end.
+
 ## Still open
 
-Four addresses can fill the strangers' memory with unfinished uploads, which by the limits takes 9 MB/s between them. The same cure would fit: cut off
-the largest holder. Meters have no way yet to show a token to a gateway, so a stranger's forgeries come out of that gateway's quota.
+Addresses that trickle bytes into all their uploads can get a large and slower honest sender's displaced, though never its first 3 MiB.
+Meters have no way yet to show a token to a gateway, so a stranger's forgeries come out of that gateway's quota.

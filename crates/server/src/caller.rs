@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 /// About what an open request costs before it has any body.
 const REQUEST_BYTES: usize = 2048;
@@ -17,6 +17,10 @@ const REQUEST_BYTES: usize = 2048;
 const POOL_SHARES: usize = 4;
 /// Uploads that have arrived may fill one part in this many, before reading pauses.
 const QUEUE_SHARES: usize = 12;
+/// One part in this many is kept free of stalled uploads, so that a newcomer need not wait for them to go.
+const SPARE_SHARES: usize = 16;
+/// A caller whose unfinished uploads fill no more than one part in this many never has one displaced.
+const MODEST_SHARES: usize = 256;
 
 /// Whoever sent a request. The server adds it to the request's extensions.
 #[derive(Clone)]
@@ -91,7 +95,18 @@ impl Account {
         // Keeping the pieces instead would keep the connection's read buffers alive, uncounted.
         let mut bytes = Vec::new();
         let mut body = body.into_data_stream();
-        while let Some(piece) = body.next().await {
+        loop {
+            self.pool.make_room();
+            let piece = tokio::select! {
+                biased;
+                piece = body.next() => piece,
+                () = self.pool.displacement(), if self.is_hoarding() => {
+                    drop(shared);
+                    self.pool.make_room();
+                    return Err(Refusal::Displaced);
+                }
+            };
+            let Some(piece) = piece else { break };
             self.pool.wait_for_queue().await;
             let piece = piece.map_err(|_| Refusal::CutOff)?;
             if bytes.len() + piece.len() > bytes_max {
@@ -105,6 +120,10 @@ impl Account {
         let place = self.pool.queue.acquire_many(bytes.len().min(self.pool.queue_bytes) as u32).await.ok();
         Ok(Received { bytes: bytes.into_boxed_slice().into(), _claim: shared, _place: place })
     }
+
+    fn is_hoarding(&self) -> bool {
+        self.unfinished.used.load(Relaxed) > self.pool.room.size / MODEST_SHARES
+    }
 }
 
 /// The memory that a class of callers shares.
@@ -113,6 +132,8 @@ pub(crate) struct Pool {
     /// Places for uploads that have arrived and wait to be taken, by the byte.
     queue: Semaphore,
     queue_bytes: usize,
+    /// Hoarders' uploads wait on this between pieces, so the first in line has been silent the longest.
+    shortage: Notify,
     patience: Duration,
     counts: Arc<Counts>,
 }
@@ -122,7 +143,35 @@ impl Pool {
         let room = Room::new((limits.upload_memory_mib.get() as usize).saturating_mul(1 << 20));
         let (queue_bytes, patience) =
             (room.size / QUEUE_SHARES, Duration::from_secs(limits.upload_s.get().into()));
-        Arc::new(Self { room, queue: Semaphore::new(queue_bytes), queue_bytes, patience, counts })
+        Arc::new(Self {
+            room,
+            queue: Semaphore::new(queue_bytes),
+            queue_bytes,
+            shortage: Notify::new(),
+            patience,
+            counts,
+        })
+    }
+
+    /// Displaces one upload if the pool is nearly full. That one calls this again as it goes.
+    fn make_room(&self) {
+        if self.is_nearly_full() {
+            self.shortage.notify_one();
+        }
+    }
+
+    /// Completes when the upload that awaits it must give up its memory.
+    async fn displacement(&self) {
+        loop {
+            self.shortage.notified().await;
+            if self.is_nearly_full() {
+                return;
+            }
+        }
+    }
+
+    fn is_nearly_full(&self) -> bool {
+        self.room.used.load(Relaxed) > self.room.size - self.room.size / SPARE_SHARES
     }
 
     /// While the queue is full nothing more is read, so senders slow down and none has to be refused.

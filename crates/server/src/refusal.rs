@@ -24,6 +24,8 @@ pub enum Refusal {
     CutOff,
     #[error("there is no room for this upload; try again shortly")]
     NoRoom,
+    #[error("memory ran short while this upload stalled; try again shortly")]
+    Displaced,
     #[error("too many connections from this address")]
     Connections,
     #[error("connections ran short, and this address had the most")]
@@ -34,7 +36,7 @@ pub enum Refusal {
 
 impl Refusal {
     /// Every kind with its name in metrics, in the order of the variants.
-    pub const ALL: [(Self, &str); 11] = [
+    pub const ALL: [(Self, &str); 12] = [
         (Self::NoToken, "no_token"),
         (Self::BadToken, "bad_token"),
         (Self::ReadOnly, "read_only"),
@@ -43,6 +45,7 @@ impl Refusal {
         (Self::TooSlow, "too_slow"),
         (Self::CutOff, "cut_off"),
         (Self::NoRoom, "no_room"),
+        (Self::Displaced, "displaced"),
         (Self::Connections, "connections"),
         (Self::Evicted, "evicted"),
         (Self::Handshake, "handshake"),
@@ -56,7 +59,7 @@ impl Refusal {
             Self::TooLong => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TooSlow => StatusCode::REQUEST_TIMEOUT,
             Self::CutOff | Self::Handshake => StatusCode::BAD_REQUEST,
-            Self::NoRoom => StatusCode::SERVICE_UNAVAILABLE,
+            Self::NoRoom | Self::Displaced => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 }

@@ -62,11 +62,14 @@ impl Stage {
 
     /// Sends all of a body but its last byte.
     async fn stall(&self, bytes: usize) -> TcpStream {
-        let mut socket = self.connect().await;
-        let head = format!("POST /v1/up HTTP/1.1\r\nhost: a\r\ncontent-length: {}\r\n\r\n", bytes + 1);
-        let _ = socket.write_all(&[head.as_bytes(), &vec![0; bytes]].concat()).await;
-        socket
+        stall_on(self.connect().await, bytes).await
     }
+}
+
+async fn stall_on(mut socket: TcpStream, bytes: usize) -> TcpStream {
+    let head = format!("POST /v1/up HTTP/1.1\r\nhost: a\r\ncontent-length: {}\r\n\r\n", bytes + 1);
+    let _ = socket.write_all(&[head.as_bytes(), &vec![0; bytes]].concat()).await;
+    socket
 }
 
 fn client(reports: u32) -> (Access, String) {
@@ -142,6 +145,27 @@ async fn stalled_bodies_fill_only_their_senders_share() {
     assert_eq!(stage.status(&gateway, BODY_BYTES_MAX).await, 200);
     drop(stalled);
     until(async || stage.status(&Access::default(), BODY_BYTES_MAX).await == 200).await;
+}
+
+#[tokio::test]
+async fn a_dozen_addresses_that_stall_cannot_keep_strangers_out() {
+    let stage = Stage::new("[limits]\nupload_memory_mib = 16\nupload_s = 600");
+    let mut slow_meter = stall_on(stage.connect_from(100).await, 700).await;
+    let mut hoard = Vec::new();
+    for host in (1..=12).cycle().take(240) {
+        hoard.push(stall_on(stage.connect_from(host).await, 100_000).await);
+    }
+    // No more than 164 of them fit.
+    let cut_off = || stage.counts.refusals(Refusal::NoRoom) + stage.counts.refusals(Refusal::Displaced);
+    until(async || cut_off() >= 240 - 164).await;
+    for _ in 0..10 {
+        assert_eq!(stage.status(&Access::default(), BODY_BYTES_MAX).await, 200);
+        hoard.push(stall_on(stage.connect_from(1).await, 100_000).await);
+    }
+    slow_meter.write_all(b"x").await.unwrap();
+    let mut status = [0; 12];
+    slow_meter.read_exact(&mut status).await.unwrap();
+    assert_eq!(&status, b"HTTP/1.1 200", "the longest silent of all holds too little to be displaced");
 }
 
 #[tokio::test]
