@@ -46,7 +46,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Envelope::Engine(0, EngineChannel::Certificates, Bytes::from(vec![1; 300])),
         Envelope::Archive(ArchiveMessage::Totals(node.totals.clone().unwrap())),
         Envelope::Archive(ArchiveMessage::ListPiece { interval: 0, after: 0, entries }),
-        Envelope::Archive(ArchiveMessage::Holdings { below: 1, others: vec![3], now_ms: 5 }),
+        Envelope::Archive(ArchiveMessage::Holdings {
+            below: 1,
+            others: vec![3],
+            now_ms: 5,
+            committee: Default::default(),
+        }),
     ];
     let messages = stage.overheard.iter().map(|message| Envelope::Round(1, message.clone()));
     messages.chain(others).map(|envelope| envelope.encode().to_vec()).collect()

@@ -38,6 +38,7 @@ pub struct Site {
     pub client: CourierConfig,
     pub runtime: Runtime,
     pub folder: TempDir,
+    provisions: Provisions,
     dealers: Vec<Dealer>,
     /// The last interval that the meters have reported for.
     used: Option<Interval>,
@@ -68,8 +69,7 @@ impl Site {
             let node = &nodes[operator.index()];
             (node.peer.address().to_string(), format!("{scheme}://{}", node.public.address()))
         };
-        let script = Script::new(3.0, 1.0, 8, Vec::new()).unwrap();
-        let committee = provisions.committee(&script, now_ms(), addresses).unwrap();
+        let committee = provisions.committee(&script(), now_ms(), addresses).unwrap();
         for (node, operator) in nodes.iter().zip(keys.threshold.operators()) {
             let addresses = Addresses {
                 listen: node.public.address(),
@@ -89,6 +89,7 @@ impl Site {
             client: CourierConfig::default(),
             runtime,
             folder,
+            provisions,
             dealers,
             used: None,
             _turn: turn,
@@ -100,6 +101,15 @@ impl Site {
         let mut site = Self::prepare("http");
         site.start_all();
         site
+    }
+
+    /// A valid committee file with the same members, whose schedule begins a moment later.
+    pub fn other_committee(&self) -> Committee {
+        let addresses = |operator: Operator, _| {
+            let node = &self.nodes[operator.index()];
+            (node.peer.address().to_string(), format!("http://{}", node.public.address()))
+        };
+        self.provisions.committee(&script(), self.committee.schedule().first_close_ms + 1, addresses).unwrap()
     }
 
     pub fn start_all(&mut self) {
@@ -182,6 +192,10 @@ impl Site {
         let sum = burst.saved.iter().sum::<u64>() as i64;
         assert_eq!(publication.districts()[0].wh(), (burst.saved.len() >= 50).then_some(sum));
     }
+}
+
+fn script() -> Script {
+    Script::new(3.0, 1.0, 8, Vec::new()).unwrap()
 }
 
 impl Burst {

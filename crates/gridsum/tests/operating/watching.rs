@@ -1,6 +1,6 @@
 //! What an operator sees: `gridsum status`, the log, and the metrics through a real Prometheus.
 
-use crate::site::{Site, until};
+use crate::site::{Node, Site, until};
 use crate::support::{Guarded, expect, gridsum};
 use gridsum_client::access::Access;
 use gridsum_lab::testbed::Port;
@@ -36,6 +36,31 @@ fn status_names_the_operators_that_a_late_total_waits_for() {
     for line in site.nodes[0].log().lines() {
         assert!(serde_json::from_str::<Value>(line).is_ok_and(|entry| entry["level"].is_string()), "{line}");
     }
+}
+
+#[test]
+fn a_node_with_another_committee_file_says_so_and_is_not_ready() {
+    let mut site = Site::prepare("http");
+    let file = site.nodes[3].folder.path().join("committee.toml");
+    fs::write(&file, site.other_committee().to_toml()).unwrap();
+    site.nodes.iter_mut().for_each(Node::start);
+    until("it says why it is not ready", || {
+        let why = "differs from that of operator 1, operator 2, operator 3;";
+        site.admin(3, "/readyz").filter(|(status, text)| *status == 503 && text.contains(why))
+    });
+    for node in 0..3 {
+        until("the others name it", || site.nodes[node].log().find("differs from that of operator 4;"));
+        site.wait_ready(node);
+    }
+
+    site.nodes[3].kill();
+    fs::write(&file, site.committee.to_toml()).unwrap();
+    fs::remove_dir_all(site.nodes[3].folder.data()).unwrap();
+    site.nodes[0].kill();
+    site.nodes[3].start();
+    let burst = site.burst();
+    site.assert_served(3, &burst);
+    (1..4).for_each(|node| site.wait_ready(node));
 }
 
 #[test]

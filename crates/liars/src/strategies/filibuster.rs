@@ -54,9 +54,13 @@ impl Attack for Filibuster {
                 };
                 Fate::Swap(Envelope::Amendment(AmendmentMessage::Amendment(forged.into())))
             }
-            Envelope::Archive(ArchiveMessage::Holdings { below, now_ms, .. }) => {
-                let boast =
-                    ArchiveMessage::Holdings { below: below + 100, others: Vec::new(), now_ms: *now_ms };
+            Envelope::Archive(ArchiveMessage::Holdings { below, now_ms, committee, .. }) => {
+                let boast = ArchiveMessage::Holdings {
+                    below: below + 100,
+                    others: Vec::new(),
+                    now_ms: *now_ms,
+                    committee: *committee,
+                };
                 Fate::Swap(Envelope::Archive(boast))
             }
             Envelope::Engine(..) | Envelope::Amendment(_) | Envelope::Archive(_) => Fate::Drop,

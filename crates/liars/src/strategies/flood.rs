@@ -113,6 +113,7 @@ fn large(plot: &mut Plot, interval: Interval) -> Vec<Bytes> {
             below: 0,
             others: (0..bytes as u64 / 8).collect(),
             now_ms: 0,
+            committee: plot.seat.committee.fingerprint(),
         }),
         Envelope::Archive(ArchiveMessage::Totals(oversigned(plot, interval, bytes / 65))),
     ];

@@ -76,11 +76,12 @@ impl Attack for Phantom {
             return Fate::Drop;
         }
         match envelope {
-            Envelope::Archive(ArchiveMessage::Holdings { .. }) => {
+            Envelope::Archive(ArchiveMessage::Holdings { committee, .. }) => {
                 let everything = ArchiveMessage::Holdings {
                     below: Interval::MAX,
                     others: vec![Interval::MAX],
                     now_ms: u64::MAX,
+                    committee: *committee,
                 };
                 Fate::Swap(Envelope::Archive(everything))
             }

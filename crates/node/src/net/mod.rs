@@ -88,6 +88,8 @@ pub enum ArchiveMessage {
         others: Vec<Interval>,
         /// The sender's clock, which is only ever shown to operators.
         now_ms: gridsum_protocol::UnixMs,
+        /// The fingerprint of the sender's first committee file, which is likewise only for operators.
+        committee: Hash,
     },
     /// Asks for an interval's totals.
     WantTotals(Interval),

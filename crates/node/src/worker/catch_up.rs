@@ -27,6 +27,8 @@ const HOLDINGS_MAX: usize = 256;
 const PIECE_ENTRIES: usize = 25_000;
 /// How long a worker's own round has to produce the list, before a peer is asked for it.
 const OWN_LIST_MS: u64 = 3_000;
+/// How often the log may say that committee files differ. A liar can make it say so.
+const COMPLAINT_MS: u64 = 60_000;
 
 struct CatchUp<E: Runtime> {
     worker: Arc<Worker<E>>,
@@ -37,6 +39,7 @@ struct CatchUp<E: Runtime> {
     download: Option<Download>,
     /// Counts downloads, so that each tries another peer.
     attempts: usize,
+    complained_ms: Option<UnixMs>,
 }
 
 struct Download {
@@ -52,8 +55,14 @@ pub(super) async fn run<E: Runtime>(
     mut messages: mpsc::Receiver<(PublicKey, ArchiveMessage)>,
 ) {
     let mut held = worker.archive.held();
-    let mut catch_up =
-        CatchUp { worker, asked: BTreeMap::new(), listless: BTreeMap::new(), download: None, attempts: 0 };
+    let mut catch_up = CatchUp {
+        worker,
+        asked: BTreeMap::new(),
+        listless: BTreeMap::new(),
+        download: None,
+        attempts: 0,
+        complained_ms: None,
+    };
     let mut tick = Box::pin(context.sleep(Duration::ZERO));
     loop {
         tokio::select! {
@@ -61,6 +70,7 @@ pub(super) async fn run<E: Runtime>(
             () = &mut tick => {
                 tick.set(context.sleep(PERIOD));
                 catch_up.announce();
+                catch_up.compare_committees();
                 catch_up.ask_for_list().await;
             }
             Some((from, message)) = messages.recv() => catch_up.receive(from, message).await,
@@ -76,19 +86,30 @@ impl<E: Runtime> CatchUp<E> {
             below: held.below,
             others: held.others.into_iter().rev().take(HOLDINGS_MAX).collect(),
             now_ms: self.worker.now(),
+            committee: self.worker.tenure.first,
         };
         self.worker.outbox.send(self.worker.peer_keys(), &Envelope::Archive(holdings));
     }
 
+    fn compare_committees(&mut self) {
+        let (below, now) = (self.worker.archive.held().borrow().below, self.worker.now());
+        if self.complained_ms.is_none_or(|last| now.abs_diff(last) >= COMPLAINT_MS)
+            && let Some(mismatch) = self.worker.committee_mismatch(below)
+        {
+            self.complained_ms = Some(now);
+            tracing::error!("{mismatch}");
+        }
+    }
+
     async fn receive(&mut self, from: PublicKey, message: ArchiveMessage) {
         match message {
-            ArchiveMessage::Holdings { below, others, now_ms } => {
+            ArchiveMessage::Holdings { below, others, now_ms, committee } => {
                 let held = Held { below, others: others.into_iter().take(HOLDINGS_MAX).collect() };
                 self.ask_for_totals(from, &held);
                 self.worker
                     .contacts
                     .lock()
-                    .insert(from, Contact { heard_ms: self.worker.now(), clock_ms: now_ms, held });
+                    .insert(from, Contact { heard_ms: self.worker.now(), clock_ms: now_ms, held, committee });
             }
             ArchiveMessage::WantTotals(interval) => {
                 if let Some(totals) = self.worker.archive.totals(interval).await {

@@ -30,7 +30,7 @@ use driver::RoundHandle;
 use gridsum_aggregator::{Event, Peer, Progress, Tuning};
 use gridsum_protocol::amendment::Amendment;
 use gridsum_protocol::keys::PublicKey;
-use gridsum_protocol::{Interval, UnixMs};
+use gridsum_protocol::{Hash, Interval, UnixMs};
 use parking_lot::{Mutex, RwLock};
 use registrar::{Registrar, Submission};
 use std::collections::BTreeMap;
@@ -94,6 +94,8 @@ pub struct Contact {
     pub clock_ms: UnixMs,
     /// The totals that it claims to have.
     pub held: crate::store::Held,
+    /// The fingerprint of its first committee file.
+    pub committee: Hash,
 }
 
 impl<E: Runtime> Worker<E> {

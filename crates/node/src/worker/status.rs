@@ -5,7 +5,7 @@ use crate::Runtime;
 use gridsum_aggregator::{Peer, Progress};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::status::{OpenInterval, PeerStatus, Status};
-use gridsum_protocol::{Interval, Operator};
+use gridsum_protocol::{Interval, Operator, OperatorSet};
 
 impl<E: Runtime> Worker<E> {
     /// What anyone may know of this worker's state.
@@ -45,13 +45,13 @@ impl<E: Runtime> Worker<E> {
         };
         let threshold = committee.threshold();
         let mut contacts = self.contacts(below);
-        contacts.retain(|(peer, ..)| peer.slice == self.slice());
+        contacts.retain(|(peer, _, contact)| {
+            peer.slice == self.slice() && contact.committee == self.tenure.first
+        });
         if contacts.len() + 1 < threshold.quorum() {
-            return Err(format!(
-                "linked to {} of the {} peers that are needed",
-                contacts.len(),
-                threshold.quorum() - 1
-            ));
+            let (linked, needed) = (contacts.len(), threshold.quorum() - 1);
+            let mismatch = self.committee_mismatch(below).map_or(String::new(), |why| format!("; {why}"));
+            return Err(format!("linked to {linked} of the {needed} peers that are needed{mismatch}"));
         }
         // One interval's lag is only the moment between two workers learning of the same totals.
         if contacts.iter().filter(|(.., contact)| contact.held.below > below + 1).count()
@@ -63,6 +63,22 @@ impl<E: Runtime> Worker<E> {
             return Err(format!("it lacks its keys or its roster for interval {below}; see the log"));
         }
         Ok(())
+    }
+
+    /// Names the neighbours that say they started from another committee file. Their links work, but nothing
+    /// that they sign verifies here.
+    pub(super) fn committee_mismatch(&self, interval: Interval) -> Option<String> {
+        let (mine, contacts) = (self.tenure.first, self.contacts(interval));
+        let others = contacts.iter().filter(|(.., contact)| contact.committee != mine);
+        let others: OperatorSet = others.map(|(peer, ..)| peer.operator).collect();
+        let others: Vec<_> = others.iter().map(|operator| format!("operator {operator}")).collect();
+        (!others.is_empty()).then(|| {
+            format!(
+                "the committee file here ({mine}) differs from that of {}; compare fingerprints, and restart \
+                 whoever is wrong with the file that was published",
+                others.join(", ")
+            )
+        })
     }
 
     /// Exact counts would let anyone who polls time single reports, and so tie an address to a meter.

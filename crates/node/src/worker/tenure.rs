@@ -7,7 +7,7 @@ use gridsum_protocol::committee::{self, Committee};
 use gridsum_protocol::history::History;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::{Interval, Slice};
+use gridsum_protocol::{Hash, Interval, Slice};
 use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -54,6 +54,8 @@ pub(super) struct Tenure {
     pub key: Arc<SigningKey>,
     pub slice: Slice,
     pub schedule: Schedule,
+    /// The fingerprint of the first committee file, which is the same at every worker of every epoch.
+    pub first: Hash,
     pub standing: RwLock<Standing>,
     /// The first interval that is unsettled, or that still has a round.
     pub oldest_live: AtomicU64,
@@ -71,6 +73,7 @@ impl Tenure {
             key: Arc::new(key),
             slice,
             schedule: *first.schedule(),
+            first: first.fingerprint(),
             standing: RwLock::new(Standing { history: Arc::new(History::new(first)), settled: 0 }),
             oldest_live: AtomicU64::new(0),
             approved: RwLock::default(),
