@@ -135,7 +135,7 @@ the next, but why the fix does nothing there was not found. No node can keep wha
 [the threat model](../docs/threat-model.md#where-the-promises-end) says so; the checker still counts it as a failure.
 
 **The lab strikes late** on a starved machine, by 2.1 to 3.1 s in the passes and up to 9 s beside the busy loops. One thread takes snapshots, kills and reaps
-in turn. Those runs broke no promise for it, but they count as failed, and the lab is not mended.
+in turn. Those runs broke no promise for it, but they count as failed. The lab was [mended afterwards](#mended-afterwards).
 
 **`patchy-wiped-needed` asked for too much, and found an edge.** Node 1 is wiped in the burst and two others die for good. All five that were left waited
 for node 1's lane, and the interval, with 24,000 saved readings, was never published. Node 1 had passed reports that only it held. With 2,000
@@ -174,6 +174,23 @@ the first 124.5 s after its close. That would fit a link that formed at last, bu
 **The fix to the door did not make 45 Mbit/s pass.** No living meter's on-time reading was called late, where 137 had been. But totals came 129 s after the close, and
 2 readings of meters that died mid-send were left out, probably because they were still on the link when the doors shut. Half of the acks took 82 s, against 50 s at d605101
 on an idle machine, so the two runs do not compare well. At 200 and 70 Mbit/s it passed, with totals 13 and 34 s after the cutoff.
+
+## Mended afterwards
+
+**`late` for `conflict` came from the lab's record.** With 4,000 meters, three in ten of them hostile, `censor` gave 31 such rows in three intervals. `all`, `ack-and-drop` and
+no liar gave none. In 10 of the 31 the meter's other reading was counted, when every honest node says `conflict`, so a meter that asks all seven cannot
+hear anything else. But a `conflict` meter first sends each reading once, to only three or four nodes. One liar among them is enough for three rejections that disagree, and
+the fleet kept whichever send ended first. It now takes the reason from the later send to all. The same scenario then gave none.
+A meter can still hear `late` when neither reading is counted, since a node that answers from the list alone knows no more than that. Guessing
+`conflict` from fewer than three would let two liars accuse an honest meter.
+
+**The supervisor now only sends signals.** Each process has a thread that starts, reaps, copies and wipes in order, and sampling has another. A restart
+can still be late, but it no longer holds up a strike. The test hangs one node's snapshot on a pipe, and both that node and another must still die.
+With two committees of three workers each on one core, side by side, the old lab struck four faults 17 to 20 s late, and the new one 0.3 s at worst. Neither committee
+had the CPU to publish by its deadline; with all cores the same scenario passed.
+
+**A node names the peers whose committee file differs,** in its log and as its reason for not being ready. The fingerprint rides on the message that peers
+already send twice a second. A message of its own would have suited older builds, but would have changed what every seed of the simulator plays.
 
 ## Wrong guesses
 

@@ -23,6 +23,8 @@ No test or review found a wrong total or a leaked reading. These could lose a re
 | Two liars could [delay the totals by 10 s](serving-peers.md) by asking for reports. | two million meters |
 | Liars could stop all totals while two committees were proposed, or keep a roster change out. | [the `filibuster` liar](amendments.md) |
 | The page stayed on its last total after a handover to new addresses. | a review |
+| Four addresses could [keep all other strangers' uploads out](the-door.md#when-memory-runs-short). | reading the door |
+| Nodes whose committee files differed called themselves ready. The lab struck late when starved, and recorded `late` for `conflict`. | [the campaign](fault-campaign.md#mended-afterwards) |
 
 ## Where the design changed
 
@@ -59,12 +61,9 @@ The machines for these could not be had.
 - **A reading that has no ack can be lost** if its meter has died and every honest node that it reached crashes before writing it. On a starved machine that
   window is seconds long, and three scenarios of the campaign [then fail](fault-campaign.md#three-more-passes). A fix helped two of them, and we do not know why not the third.
 - **A wiped node beside two dead ones** can hold up an interval until one of those returns.
-- The lab strikes faults late on a starved machine, which fails runs that broke no promise.
 - After a power cut to all seven across the cutoff, totals take 25 to 27 s. It was 16 s before the door became more patient.
-- Nodes whose committee files differ call themselves ready, and do not say why nothing is acked.
-- Under liars, a meter that signed two readings may be told `late` where the reason is `conflict`.
 - A few readings inside a flood of forgeries from the same sender can be refused; a meter that retries gets through.
-- Anonymous uploads are on by default. By our reading of the code, four addresses can fill the memory set aside for them. Meters cannot show a token to a gateway.
+- Anonymous uploads are on by default. By the limits, some 250 addresses can fill the memory set aside for them. Meters cannot show a token to a gateway.
 - Changes of roster and committee have run only on one machine, with 35,000 meters, and never across a partition. The simulator covers only the roster's.
 - The Docker files were never built, and the dashboard never opened in Grafana. No physical meter was attached.
 - Two stalling leaders cost 1.6 s of timeouts. Shorter ones would gain perhaps 0.6 s, and fail more views on slow links; not tried.
