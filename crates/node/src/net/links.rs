@@ -1,12 +1,17 @@
 //! Real links: Commonware's authenticated, encrypted connections.
+//!
+//! The library turns away a peer that it is itself dialling, so on a slow link two workers that both keep dialling
+//! never connect. Of each pair, the one with the lower key dials. The other tries only now and then, in case it has
+//! moved or cannot be reached at its address.
 
 use super::Transport;
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_codec::DecodeFixed;
-use commonware_cryptography::{ChaCha20Poly1305, ed25519};
+use commonware_cryptography::{ChaCha20Poly1305, Signer as _, ed25519};
 use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{Address, AddressableManager, Ingress, Receiver as _, Recipients, Sender as _};
+use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers, Ingress, Recipients};
+use commonware_p2p::{Receiver as _, Sender as _};
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{Handle, Quota};
 use commonware_stream::cups::{self, Cups};
@@ -20,9 +25,16 @@ use parking_lot::Mutex;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
 
 /// Handshakes carry the time, against replay. A clock this far off should not cost a node its links.
 const CLOCK_SKEW_MAX: Duration = Duration::from_secs(3600);
+/// A handshake takes two round trips.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long only the lower key dials: time for the other's last dial to fail, and for a whole handshake after that.
+const ONE_DIALS: Duration = DIAL_TIMEOUT.saturating_mul(2);
+/// How long both do: time to get round to every peer.
+const BOTH_DIAL: Duration = Duration::from_secs(2);
 
 /// A worker's connections to its peers.
 pub(crate) struct Links {
@@ -33,6 +45,11 @@ pub(crate) struct Links {
     directory: lookup::Oracle<ed25519::PublicKey>,
     /// Counts the sets of peers that the directory has been given.
     editions: u64,
+    me: ed25519::PublicKey,
+    peers: Vec<(ed25519::PublicKey, Address)>,
+    /// Whether peers with lower keys are being dialled too, and when that changes.
+    dialling_all: bool,
+    next_turn: Instant,
 }
 
 impl Links {
@@ -43,8 +60,10 @@ impl Links {
             std::net::TcpListener::bind(listen)
                 .with_context(|| format!("cannot listen for peers on {listen}; change peer_listen"))?,
         );
+        let signer = private_key(key);
+        let me = signer.public_key();
         let handshake = Sake {
-            signer: private_key(key),
+            signer,
             synchrony_bound: CLOCK_SKEW_MAX,
             max_handshake_age: CLOCK_SKEW_MAX,
             version: sake::Version::V1,
@@ -53,10 +72,8 @@ impl Links {
         let config = lookup::Config {
             bypass_ip_check: true,
             dial_frequency: Duration::from_millis(50),
-            dial_timeout: Duration::from_secs(3),
-            // A peer that is being dialled cannot dial in, and the next dial comes one or two of these later. If a
-            // handshake outlasts that, two peers turn each other away for ever.
-            peer_connection_cooldown: Duration::from_millis(1000),
+            dial_timeout: DIAL_TIMEOUT,
+            peer_connection_cooldown: Duration::from_millis(500),
             ping_frequency: Duration::from_secs(1),
             block_duration: Duration::from_secs(5),
             allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(128)),
@@ -79,10 +96,14 @@ impl Links {
             network: network.start(),
             directory,
             editions: 0,
+            me,
+            peers: Vec::new(),
+            dialling_all: false,
+            next_turn: Instant::now() + ONE_DIALS,
         })
     }
 
-    /// Listens for these peers and dials them, each at its `host:port`. Any other is cut off and kept out.
+    /// Keeps links with these peers, each at its `host:port`. Any other is cut off and kept out.
     pub fn admit<'a>(&mut self, peers: impl Iterator<Item = (&'a PublicKey, &'a String)>) {
         let entry = |(key, address): (_, &String)| {
             let parsed = parse_address(address).or_else(|| {
@@ -91,16 +112,37 @@ impl Links {
             });
             public_key(key).zip(parsed)
         };
-        self.directory.track(self.editions, Map::from_iter_dedup(peers.filter_map(entry)));
-        self.editions += 1;
+        self.peers = peers.filter_map(entry).collect();
+        self.tell_directory();
     }
 
     /// The next message from any peer, or `None` if the network has failed.
     pub async fn receive(&mut self) -> Option<(PublicKey, Bytes)> {
-        tokio::select! {
-            message = self.receiver.recv() => message.ok().map(|(from, bytes)| (link_key(&from), bytes.into())),
-            _ = &mut self.network => None,
+        loop {
+            tokio::select! {
+                message = self.receiver.recv() => {
+                    return message.ok().map(|(from, bytes)| (link_key(&from), bytes.into()));
+                }
+                _ = &mut self.network => return None,
+                () = sleep_until(self.next_turn) => self.take_turn(),
+            }
         }
+    }
+
+    fn take_turn(&mut self) {
+        self.dialling_all = !self.dialling_all;
+        self.next_turn = Instant::now() + if self.dialling_all { BOTH_DIAL } else { ONE_DIALS };
+        self.tell_directory();
+    }
+
+    /// Links that are up stay up, whoever dialled.
+    fn tell_directory(&mut self) {
+        let (dialled, awaited): (Vec<_>, _) =
+            self.peers.iter().cloned().partition(|(key, _)| self.dialling_all || self.me < *key);
+        let peers =
+            AddressableTrackedPeers::new(Map::from_iter_dedup(dialled), Map::from_iter_dedup(awaited));
+        self.directory.track(self.editions, peers);
+        self.editions += 1;
     }
 }
 
@@ -134,4 +176,85 @@ pub(crate) fn public_key(key: &PublicKey) -> Option<ed25519::PublicKey> {
 
 pub(crate) fn link_key(key: &ed25519::PublicKey) -> PublicKey {
     PublicKey(std::array::from_fn(|i| key[i]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::time::{sleep, timeout};
+
+    /// Returns an address that leads to `target`, with this delay each way. With none, it hangs up on callers.
+    async fn road_to(target: SocketAddr, delay: Option<Duration>) -> String {
+        async fn carry(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, delay: Duration) {
+            let mut buffer = vec![0; 1 << 16];
+            loop {
+                let count = from.read(&mut buffer).await.unwrap_or(0);
+                sleep(delay).await;
+                if count == 0 || to.write_all(&buffer[..count]).await.is_err() {
+                    return;
+                }
+            }
+        }
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            while let Ok((near, _)) = listener.accept().await {
+                if let (Some(delay), Ok(far)) = (delay, TcpStream::connect(target).await) {
+                    let ((near_in, near_out), (far_in, far_out)) = (near.into_split(), far.into_split());
+                    tokio::spawn(carry(near_in, far_out, delay));
+                    tokio::spawn(carry(far_in, near_out, delay));
+                }
+            }
+        });
+        address
+    }
+
+    /// Fails unless two workers come to hear each other. The delays are on the way to the lower key, then the higher.
+    fn assert_linked(delays: [Option<Duration>; 2]) {
+        let folder = tempfile::tempdir().unwrap();
+        let runner = runtime::Runner::new(runtime::Config::new().with_storage_directory(folder.path()));
+        runner.start(async |context| {
+            let mut keys = [1, 2].map(|seed| SigningKey::from_seed(&[seed; 32]));
+            keys.sort_by_key(|key| private_key(key).public_key());
+            let free = || std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+            let ports = [free(), free()].map(|listener| listener.local_addr().unwrap());
+            let roads = [road_to(ports[0], delays[0]).await, road_to(ports[1], delays[1]).await];
+            let hear = async |name, me: usize| {
+                let mut links = Links::open(context.child(name), &keys[me], ports[me]).unwrap();
+                let peer = keys[1 - me].public();
+                links.admit([(&peer, &roads[1 - me])].into_iter());
+                loop {
+                    links.transport.send(&[peer], Bytes::from_static(b"hello"), false);
+                    if timeout(Duration::from_millis(200), links.receive())
+                        .await
+                        .is_ok_and(|got| got.is_some())
+                    {
+                        return;
+                    }
+                }
+            };
+            let either = async {
+                tokio::select! {
+                    () = hear("lower", 0) => {}
+                    () = hear("higher", 1) => {}
+                }
+            };
+            timeout(Duration::from_secs(120), either).await.expect("the link never formed");
+        });
+    }
+
+    #[test]
+    fn two_workers_that_start_together_on_a_slow_link_connect() {
+        assert_linked([Some(Duration::from_millis(1100)); 2]);
+    }
+
+    #[test]
+    fn either_may_be_the_one_that_cannot_be_dialled() {
+        assert_linked([None, Some(Duration::ZERO)]);
+        assert_linked([Some(Duration::ZERO), None]);
+    }
 }
