@@ -169,7 +169,7 @@ of three. With the pause doubled (b9be252) it had three links in two runs, and e
 half a second each way should still hang, and a restart may now take a second longer, which was not measured. The cure is for only one of each pair to dial.
 
 **The scenario failed again at b9be252,** this time with three workers, in a whole campaign of which the other 76 runs passed. All three intervals came out together,
-the first 124.5 s after its close. That would fit a link that formed at last, but we did not confirm it.
+the first 124.5 s after its close. That would fit a link that formed at last, but we did not confirm it then. [Dialling](dialling.md) has the cure.
 
 **The fix to the door did not make 45 Mbit/s pass.** No living meter's on-time reading was called late, where 137 had been. But totals came 129 s after the close, and
 2 readings of meters that died mid-send were left out, probably because they were still on the link when the doors shut. Half of the acks took 82 s, against 50 s at d605101
