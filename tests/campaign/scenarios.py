@@ -7,6 +7,7 @@ from workload import CUTOFF_S, INTERVAL_S, PEAK_S
 ALL = [1, 2, 3, 4, 5, 6, 7]
 # With the lab's default keys these lead the first two views of interval 0.
 LEADERS = [4, 6]
+OTHERS = [1, 2, 3, 5, 7]
 STRATEGIES = ["equivocate", "bad-sums", "ack-and-drop", "censor", "phantom", "probe", "stall", "flood", "all"]
 
 
@@ -62,6 +63,11 @@ def thrice(kind, nodes, **rest):
 def split(strategy):
     """Three against four with a liar on each side, from the first peak until after the second cutoff."""
     return lie(strategy) + [fault("partition", [1, 2, 4], peak(0), cutoff(1) + 2)]
+
+
+def far(nodes, delay_ms):
+    """One fault each, so that a link between two of them has twice the delay. Up to 500 ms, none counts as faulty."""
+    return [fault("slow", [node], 0, delay_ms=delay_ms) for node in nodes]
 
 
 # A lane can be forked only while there are passes to put in it, so the last bout begins in the second burst.
@@ -131,4 +137,15 @@ SCENARIOS = [
     ),
     # Lanes fork while their batches travel short, and the only holder of many reports is cut off from its peers.
     Scenario("patchy-equivocate-cut", lie("equivocate") + around_cutoffs("partition", [1], -1, 2), habit="patchy"),
+    # In the last three, the liars leave no honest node to spare, and links must form anew over 600 to 1,000 ms each way.
+    # The third fault ends early, so the later intervals are owed by the deadline.
+    Scenario("far-restart", lie("phantom") + far([1, 2, 3], 300) + [fault("kill", [1, 3], peak(0), peak(0) + 3)]),
+    # A link is given up after 10 s of silence, so both its ends start to dial at the same moment.
+    Scenario(
+        "far-healed",
+        lie("equivocate")
+        + far([1, 2, 3], 400)
+        + [fault("partition", [node], peak(0), cutoff(1) - 2) for node in [1, 3]],
+    ),
+    Scenario("far-all-restart", lie("all") + far(OTHERS, 500) + [fault("kill", OTHERS, peak(0), peak(0) + 3)]),
 ]
