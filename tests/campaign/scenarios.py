@@ -137,7 +137,7 @@ SCENARIOS = [
     ),
     # Lanes fork while their batches travel short, and the only holder of many reports is cut off from its peers.
     Scenario("patchy-equivocate-cut", lie("equivocate") + around_cutoffs("partition", [1], -1, 2), habit="patchy"),
-    # In the last three, the liars leave no honest node to spare, and links must form anew over 600 to 1,000 ms each way.
+    # In `far-*` the liars leave no honest node to spare, and links must form anew over 600 to 1,000 ms each way.
     # The third fault ends early, so the later intervals are owed by the deadline.
     Scenario("far-restart", lie("phantom") + far([1, 2, 3], 300) + [fault("kill", [1, 3], peak(0), peak(0) + 3)]),
     # A link is given up after 10 s of silence, so both its ends start to dial at the same moment.
