@@ -9,6 +9,10 @@ use bytes::Bytes;
 pub const UPLOAD_REPORTS_MAX: usize = 4096;
 /// The longest upload.
 pub const UPLOAD_BYTES_MAX: usize = HEADER_BYTES + UPLOAD_REPORTS_MAX * (2 + REPORT_BYTES_MAX);
+/// How long an upload may take to arrive, at either end. It is the longest that a full link keeps the door open.
+///
+/// An upload that waits behind others on its connection shows no progress of its own, so this is a total.
+pub const UPLOAD_S_MAX: u32 = 200;
 const HEADER_BYTES: usize = 19;
 
 /// `version || interval || sent_ms || count: u16`, then each report behind its length as a `u16`.

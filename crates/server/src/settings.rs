@@ -2,6 +2,7 @@
 
 use crate::TokenHash;
 use anyhow::Context;
+use gridsum_protocol::upload::UPLOAD_S_MAX;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -99,7 +100,7 @@ impl Default for Limits {
             connections_per_address: count(4096),
             streams_per_connection: count(65_536),
             idle_s: count(120),
-            upload_s: count(90),
+            upload_s: count(UPLOAD_S_MAX),
             upload_memory_mib: count(768),
         }
     }

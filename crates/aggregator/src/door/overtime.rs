@@ -11,8 +11,8 @@ use gridsum_protocol::UnixMs;
 const CROWD_SHARE: usize = 2000;
 /// The lag is an average over about the last one in this many meters.
 const LAG_SHARE: usize = 50;
-/// The same, for a small roster.
-const METERS_MIN: usize = 16;
+/// Both take at least this many meters, however small the roster.
+const CROWD_MIN: usize = 16;
 /// Senders state their own times, so this limits what a lie can do.
 const LAG_MS_MAX: u64 = 10_000;
 
@@ -22,6 +22,9 @@ pub(crate) struct Overtime {
     heard: usize,
     busy: Mark,
     cutoff: Option<Mark>,
+    /// How many of them came to the door, and when that alone was last more than a lull.
+    direct: usize,
+    poured_at: UnixMs,
     /// How long reports have lately taken to come.
     lag_ms: f64,
     /// Until when uploads count as being kept waiting.
@@ -50,6 +53,8 @@ impl Overtime {
             heard: 0,
             busy: Mark::default(),
             cutoff: None,
+            direct: 0,
+            poured_at: 0,
             lag_ms: 0.0,
             queued_until: 0,
             wasted: 0,
@@ -64,15 +69,21 @@ impl Overtime {
         }
     }
 
-    /// Notes how long such a report was on its way to the door.
-    pub fn note_lag(&mut self, lag_ms: u64) {
+    /// Notes such a report that came to the door, and how long it was on its way.
+    pub fn note_arrival(&mut self, now: UnixMs, lag_ms: u64) {
         let weight = self.one_in(LAG_SHARE).min(self.heard + 1) as f64;
         self.lag_ms += (lag_ms.min(LAG_MS_MAX) as f64 - self.lag_ms) / weight;
+        self.direct += 1;
+        if self.direct.is_multiple_of(self.one_in(CROWD_SHARE)) {
+            self.poured_at = now;
+        }
+        self.note_meter(now);
     }
 
     /// Notes that uploads are being kept waiting, so that their absence is no lull.
     pub fn note_queue(&mut self, now: UnixMs, tuning: &Tuning) {
         self.busy = Mark { at: now, heard: self.heard };
+        self.poured_at = now;
         self.queued_until = now + tuning.lull_ms;
     }
 
@@ -81,9 +92,13 @@ impl Overtime {
         self.wasted += if self.cutoff.is_some() { checks } else { 0 };
     }
 
-    /// Whether reports are still pouring in, and are more than this far behind their senders.
-    pub fn is_behind(&self, now: UnixMs, by_ms: u64) -> bool {
-        self.lag_ms > by_ms as f64 && now < self.busy.at + by_ms
+    /// How far reports are behind their senders, if that is more than `least_ms` and they are still pouring in.
+    ///
+    /// This ends sooner than a stall does, so that peers are asked for what is missing before the door shuts.
+    pub fn behind_ms(&self, now: UnixMs, least_ms: u64) -> Option<u64> {
+        let lag_ms = self.lag_ms as u64;
+        let pause_ms = self.stall_ms().saturating_sub(lag_ms / 2).max(least_ms);
+        (lag_ms > least_ms && now < self.poured_at + pause_ms).then_some(lag_ms)
     }
 
     /// Whether to shut the door, now that the cutoff is `overtime_ms` ago.
@@ -113,7 +128,7 @@ impl Overtime {
     }
 
     fn one_in(&self, many: usize) -> usize {
-        (self.meters / many).max(METERS_MIN)
+        (self.meters / many).max(CROWD_MIN)
     }
 
     fn share(&self, meters: usize) -> f64 {
@@ -129,6 +144,7 @@ fn earnings(share: f64) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use gridsum_protocol::upload::UPLOAD_S_MAX;
 
     const CUTOFF_MS: u64 = 60_000;
 
@@ -139,8 +155,7 @@ mod tests {
         let shut = (0..).step_by(20).find(|&now| {
             let (count, lag_ms) = coming(now);
             for _ in waiting.by_ref().take(count) {
-                overtime.note_lag(lag_ms);
-                overtime.note_meter(now);
+                overtime.note_arrival(now, lag_ms);
             }
             now >= CUTOFF_MS && overtime.is_over(now, now - CUTOFF_MS, Backlog::default(), &Tuning::default())
         });
@@ -166,6 +181,25 @@ mod tests {
     fn a_link_that_needs_ninety_seconds_for_the_burst_delivers_everything() {
         let ms = shuts_after_ms(|now| (if now >= CUTOFF_MS { 22 } else { 0 }, u64::MAX));
         assert!((91_000..97_000).contains(&ms), "{ms}");
+    }
+
+    #[test]
+    fn a_link_stays_behind_through_a_stall_only_while_many_meters_are_missing() {
+        for (heard, pause_ms) in [(50_000, 5_000), (95_000, 2_000), (99_500, 1_000)] {
+            let mut overtime = Overtime::new(100_000);
+            (0..heard).for_each(|_| overtime.note_arrival(0, LAG_MS_MAX));
+            assert_eq!(overtime.behind_ms(pause_ms - 20, 1_000), Some(LAG_MS_MAX));
+            // Or a node that has to fetch everything would stop after each reply.
+            (0..100).for_each(|_| overtime.note_meter(pause_ms));
+            assert_eq!(overtime.behind_ms(pause_ms + 20, 1_000), None);
+        }
+    }
+
+    #[test]
+    fn uploads_are_given_as_long_as_a_full_link_can_keep_the_door_open() {
+        let Tuning { overtime_ms, earned_overtime_ms, .. } = Tuning::default();
+        let longest_ms = overtime_ms + (earned_overtime_ms as f64 * earnings(1.0)) as u64;
+        assert_eq!(longest_ms, u64::from(UPLOAD_S_MAX) * 1000);
     }
 
     #[test]

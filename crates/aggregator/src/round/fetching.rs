@@ -23,9 +23,14 @@ impl Round {
         peers.iter().for_each(|peer| self.want_from(peer, key));
     }
 
+    /// How far the open door is behind the meters, if it is enough to show that this operator's link is full.
+    pub(super) fn behind_ms(&self) -> Option<u64> {
+        self.overtime.behind_ms(self.now, self.tuning.fetch_delay_ms).filter(|_| !self.door.is_shut())
+    }
+
     pub(super) fn request_reports(&mut self) {
-        // While the door is open the report is probably on its way, and the link is needed for that.
-        if !self.door.is_shut() && self.overtime.is_behind(self.now, self.tuning.fetch_delay_ms) {
+        // The report is probably on its way, and the link is needed for that.
+        if self.behind_ms().is_some() {
             return;
         }
         let patient = !self.door.is_shut() || self.door.len() > FETCH_REPORTS_MAX;

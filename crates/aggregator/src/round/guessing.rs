@@ -94,7 +94,7 @@ impl Round {
     /// a report of a meter that signed two can depend on those last passes for its ack.
     pub(super) fn should_pull(&self, from: Operator, author: Operator) -> bool {
         match self.peers[author.index()].waiting.0.get(&self.lanes.lane(author).head().batches) {
-            Some((_, since)) if self.now < since + self.tuning.retry_ms => false,
+            Some((_, since)) if self.now < since + self.reply_wait_ms() => false,
             Some(_) => author == from || !self.alive().contains(author),
             None => author == from || author == self.me,
         }

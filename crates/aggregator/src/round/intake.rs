@@ -72,8 +72,7 @@ impl Round {
                 self.counters.admitted += 1;
                 self.door.note_fresh(arrival.flow);
                 if !self.table.holds_any(arrival.slot) {
-                    self.overtime.note_lag(arrival.lag_ms);
-                    self.overtime.note_meter(self.now);
+                    self.overtime.note_arrival(self.now, arrival.lag_ms);
                 }
                 fresh.push((key, arrival.report));
             }

@@ -26,7 +26,8 @@ pub(super) struct Counterpart {
     /// The first status that it sent to this run: what a restarted worker has to catch up with.
     first: Option<Status>,
     latest: Option<(Status, UnixMs)>,
-    next_pull: UnixMs,
+    /// When it was last asked for a lane, unless a lane has grown since.
+    pulled_at: Option<UnixMs>,
     next_reminder: UnixMs,
 }
 
@@ -107,7 +108,8 @@ impl Round {
     /// Asks a peer for what this worker has missed of that peer's lane, or forgotten of its own.
     fn pull(&mut self, from: Operator) {
         let peer = &self.peers[from.index()];
-        let Some((status, _)) = peer.latest.as_ref().filter(|_| self.now >= peer.next_pull) else { return };
+        let is_due = peer.pulled_at.is_none_or(|at| self.now >= at + self.reply_wait_ms());
+        let Some((status, _)) = peer.latest.as_ref().filter(|_| is_due) else { return };
         let behind = |author: &Operator| {
             self.may_follow(*author)
                 && self.should_pull(from, *author)
@@ -118,9 +120,14 @@ impl Round {
         }
     }
 
+    /// How long to wait for ids or batches. On a full link they are slow and not lost, and asking again fills it more.
+    pub(super) fn reply_wait_ms(&self) -> u64 {
+        self.behind_ms().unwrap_or(self.tuning.retry_ms)
+    }
+
     pub(super) fn request_lane(&mut self, from: Operator, author: Operator) {
         self.counters.pulls += 1;
-        self.peers[from.index()].next_pull = self.now + self.tuning.retry_ms;
+        self.peers[from.index()].pulled_at = Some(self.now);
         self.send(from, Message::Pull { author, after: self.lanes.lane(author).head().batches });
     }
 
@@ -162,7 +169,7 @@ impl Round {
         }
         self.threshold.operators().for_each(|author| self.follow_waiting(author));
         if self.lanes.lane(from).head() != before || self.lanes.lane(self.me).head() != mine_before {
-            self.peers[from.index()].next_pull = 0;
+            self.peers[from.index()].pulled_at = None;
             self.pull(from);
         }
     }

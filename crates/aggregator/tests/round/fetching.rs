@@ -32,7 +32,28 @@ fn fetched_at(start_ms: u64, end_ms: u64, lag_ms: u64) -> u64 {
 fn nothing_is_fetched_while_the_nodes_own_link_is_behind_and_fetching_then_resumes() {
     let (prompt, behind) = (fetched_at(2_000, 5_000, 0), fetched_at(2_000, 5_000, 2_000));
     assert!((3_000..3_500).contains(&prompt), "{prompt}");
-    assert!((6_000..6_500).contains(&behind), "{behind}");
+    // With 88 of the 200 meters missing, the link may just be stalling for 3.5 s.
+    assert!((8_500..9_000).contains(&behind), "{behind}");
+}
+
+#[test]
+fn a_node_whose_link_is_behind_waits_that_long_before_it_asks_for_a_lane() {
+    const LAG_MS: u64 = 3_000;
+    let mut bench = Bench::new(&[200]);
+    bench.link = |from, to, message| {
+        from <= 2 && to <= 2 && !matches!(message, Message::Pull { .. } | Message::Ids { .. })
+    };
+    let reports: Vec<_> = (0..9 * CROWD).map(|meter| bench.report(meter, 1)).collect();
+    bench.run_until(LAG_MS);
+    bench.send(&reports[..CROWD], &[2]);
+    for crowd in reports[CROWD..].chunks(CROWD) {
+        bench.deliver(crowd, &[1], bench.now - LAG_MS);
+        bench.run_until(bench.now + 500);
+    }
+    assert_eq!(bench.counters(1).pulls, 1);
+    // Once nothing more comes, it asks every half second.
+    bench.run_until(bench.now + 6_000);
+    assert!(bench.counters(1).pulls >= 5);
 }
 
 #[test]

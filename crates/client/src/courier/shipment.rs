@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use gridsum_meter::{Attempt, Backoff, Delivery, Tracker};
 use gridsum_protocol::answer::GROUP_REPORTS;
-use gridsum_protocol::upload::Upload;
+use gridsum_protocol::upload::{UPLOAD_S_MAX, Upload};
 use gridsum_protocol::{Operator, Slice, UnixMs};
 use parking_lot::Mutex;
 use std::pin::pin;
@@ -16,8 +16,9 @@ use std::time::Duration;
 use tokio::sync::{SetOnce, oneshot};
 use tokio::time::{sleep, timeout};
 
-/// A node holds a response open for 60 s at most. Resending to one that is still at work only adds to its load.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(90);
+/// An upload may take long to arrive, and a node then holds its response open for up to 60 s. Resending in that time
+/// only adds to the load. A dead link is noticed much sooner, by its silence.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(UPLOAD_S_MAX as u64 + 60);
 
 pub(super) async fn run(depot: Arc<Depot>, batch: Batch) {
     let (shipment, first_attempts) = Shipment::new(depot, batch);

@@ -9,6 +9,7 @@ use gridsum_client::access::Access;
 use gridsum_client::courier::Batching;
 use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
 use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::upload::UPLOAD_S_MAX;
 use gridsum_protocol::{MeterId, OperatorSet, wire};
 use stage::{ACKS, Role, Stage, report};
 use std::ops::Range;
@@ -136,6 +137,21 @@ async fn a_dying_meter_sends_once_to_its_chosen_few() {
     let delivery = courier.deliver(report(1), SendOptions::once_to(OperatorSet(0b10101))).await;
     assert_eq!((delivery.outcome, delivery.ackers()), (None, OperatorSet(0b10001)));
     assert_eq!([1, 2, 3, 4, 5, 6, 7].map(|operator| stage.seen_by(operator).len()), [1, 0, 1, 0, 1, 0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_not_sent_again_while_the_door_may_still_be_open_for_it() {
+    // The paused clock jumps to the next timer, so this keeps it from running ahead of the sockets.
+    tokio::spawn(async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    });
+    let stage = Stage::new([Role::Slow(Duration::from_secs(UPLOAD_S_MAX.into())); 7], 1).await;
+    let courier = stage.courier(CourierConfig::default());
+    let delivery = courier.deliver(report(1), SendOptions::default());
+    let delivery = tokio::time::timeout(Duration::from_secs(300), delivery).await.unwrap();
+    assert_eq!((delivery.outcome, stage.seen_by(1).len()), (Some(Verdict::Saved), 1));
 }
 
 #[tokio::test]
