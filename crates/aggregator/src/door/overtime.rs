@@ -22,7 +22,7 @@ pub(crate) struct Overtime {
     heard: usize,
     busy: Mark,
     cutoff: Option<Mark>,
-    /// How many of them came to the door, and when that alone was last more than a lull.
+    /// How many reports were timed at the door, and when those alone were last more than a lull.
     direct: usize,
     poured_at: UnixMs,
     /// How long reports have lately taken to come.
@@ -71,13 +71,28 @@ impl Overtime {
 
     /// Notes such a report that came to the door, and how long it was on its way.
     pub fn note_arrival(&mut self, now: UnixMs, lag_ms: u64) {
+        self.note_lag(now, lag_ms);
+        self.note_meter(now);
+    }
+
+    /// Notes a report that came to the door when it was no longer needed.
+    ///
+    /// A node that fetches faster than its own link delivers sees nothing else there, and would never learn that it
+    /// is behind. Anyone can send copies, so they count only while most meters have come through peers.
+    pub fn note_copy(&mut self, now: UnixMs, lag_ms: u64) {
+        if 2 * self.direct < self.heard {
+            self.note_lag(now, lag_ms);
+            self.busy.at = self.busy.at.max(self.poured_at);
+        }
+    }
+
+    fn note_lag(&mut self, now: UnixMs, lag_ms: u64) {
         let weight = self.one_in(LAG_SHARE).min(self.heard + 1) as f64;
         self.lag_ms += (lag_ms.min(LAG_MS_MAX) as f64 - self.lag_ms) / weight;
         self.direct += 1;
         if self.direct.is_multiple_of(self.one_in(CROWD_SHARE)) {
             self.poured_at = now;
         }
-        self.note_meter(now);
     }
 
     /// Notes that uploads are being kept waiting, so that their absence is no lull.
@@ -193,6 +208,17 @@ mod tests {
             (0..100).for_each(|_| overtime.note_meter(pause_ms));
             assert_eq!(overtime.behind_ms(pause_ms + 20, 1_000), None);
         }
+    }
+
+    #[test]
+    fn copies_count_only_while_most_meters_have_come_through_peers() {
+        let (mut overtime, tuning) = (Overtime::new(100_000), Tuning::default());
+        (0..90_000).for_each(|_| overtime.note_arrival(0, 0));
+        (0..10_000).for_each(|_| overtime.note_meter(0));
+        assert!(!overtime.is_over(1_000, 0, Backlog::default(), &tuning));
+        (0..100_000).for_each(|_| overtime.note_copy(1_200, u64::MAX));
+        assert_eq!(overtime.behind_ms(1_200, 1_000), None);
+        assert!(overtime.is_over(1_200, 200, Backlog::default(), &tuning));
     }
 
     #[test]

@@ -32,10 +32,13 @@ impl Round {
                 continue;
             };
             let arrival = Arrival { sender, flow: self.door.flow(source, slot), slot, lag_ms, report };
-            if !on_time || !self.has_use_for(&arrival.entry()) {
+            if !on_time {
                 self.answer_or_wait(&arrival);
-            } else {
+            } else if self.has_use_for(&arrival.entry()) {
                 self.queue(arrival);
+            } else {
+                self.overtime.note_copy(self.now, lag_ms);
+                self.answer_or_wait(&arrival);
             }
         }
     }

@@ -57,6 +57,21 @@ fn a_node_whose_link_is_behind_waits_that_long_before_it_asks_for_a_lane() {
 }
 
 #[test]
+fn a_node_that_fetched_everything_first_learns_from_the_copies_that_its_link_is_behind() {
+    let mut bench = Bench::new(&[200]);
+    bench.link = |from, to, _| from <= 2 && to <= 2;
+    let reports: Vec<_> = (0..4 * CROWD).map(|meter| bench.report(meter, 1)).collect();
+    bench.send(&reports, &[2]);
+    bench.run_until(CUTOFF_MS);
+    assert_eq!(bench.counters(1).fetched, reports.len() as u64);
+    bench.deliver(&reports, &[1], 0);
+    bench.run_until(CUTOFF_MS + 2_000);
+    bench.deliver(&[bench.report(199, 1)], &[1], 0);
+    bench.run_until(CUTOFF_MS + 2_200);
+    assert_eq!(bench.counters(1).admitted, 1, "the door is still open");
+}
+
+#[test]
 fn a_link_whose_replies_all_come_late_is_given_longer() {
     const REPLY_MS: u64 = 5_000;
     let mut bench = Bench::new(&[1]);
