@@ -31,7 +31,7 @@ were sent in the last 250 ms, which the checker excuses.
 4. At 45 Mbit/s, 18% of packets were lost, and some nodes got nothing for over 10 s while others were busy. A report fetched from a peer is
    as good a sign that the burst goes on.
 
-A body may also take 90 s to arrive now, where it had 30. That limit stopped no attacker, who can simply stall again.
+A body was also given 90 s to arrive, where it had 30. That limit stopped no attacker, who can simply stall again.
 
 ## A fifth step
 
@@ -44,6 +44,47 @@ not apply while the node's own work keeps uploads waiting, unless most of what i
 At `d605101` the script failed at 45 Mbit/s, with 142 readings left out. The limit could never pass 80 s, and that run needed about 90; the earlier passes, at 78
 and 79 s, had been luck. Doubling the earned time would have let a quarter of all meters break the deadline, where it now takes half. So only the meters beyond half
 earn more, five times as much. By then the deadline is lost anyway.
+
+## A seventh: where the bytes went
+
+That did not mend the script: totals came after 119 s, for uploads that need 44. Six steps had given the door more time, and none had asked why it needed so much.
+So we counted the link's bytes, and the nodes' by kind of message. The runs were side by side on a busy machine, each in its own namespace.
+
+| MB at 45 Mbit/s | before, three runs | after, six runs |
+|---|--:|--:|
+| **on the link** | 527, 740, 394 | **299 to 303** |
+| uploads | 239, 281, 239 | 239 |
+| reports served to peers | 117, 245, 77 | 2 to 7 |
+| lanes pulled whole | 102, 216, 14 | 0.1 at most |
+| other batches, ids and statuses | 44, 64, 42 | 40 to 41 |
+| **cutoff to last total** | 89 s, 126 s (failed), 69 s | **53 s** |
+
+We had suspected TCP's resends and the gateway's. In the first run TCP resent 939 segments of 350,000, and the gateway resent much only in the run that had
+already collapsed. The waste was the nodes' own, and it fed itself.
+
+- **Fetching resumed after 1 s without uploads,** and a full link stalls for longer. The replies then caused the next stall. A node now sits out up to 5 s while many
+  meters are missing, and still 1 s when few are. Fetched reports do not renew that pause, or a node that has to fetch everything would stop after each reply.
+- **A lane was pulled if its ids took 500 ms,** and again every 500 ms, each time whole and behind the last reply. A node that is behind now waits as long as its reports lag.
+- **A node could miss that it was behind.** In one run at 35 Mbit/s a node fetched nearly every report before its own copy came, so it timed almost none, and shut its
+  door after 26 s. Copies are now timed too, but only while most meters have come through peers, since anyone can send copies.
+- **An upload had 90 s, at both ends, though the door can stay open for 200.** Both limits now come from one constant, which a test ties to the door. A limit on lack of
+  progress would not do: an upload that waits behind others on its connection makes none. The gateway's 20 s for stragglers stays. It begins only when a report has its final answer.
+
+Every run since is below; those at 45 Mbit/s include three of the whole script, and two with everything on one core. The lower rates are not the script's, and show the margin.
+
+| runs that kept every promise, and cutoff to last total | 45 Mbit/s | 35 | 30 |
+|---|--:|--:|--:|
+| the first two changes, with fetched reports renewing the pause | 6 of 6; 53 to 54 s | 4 of 5; 68 to 111 s | 3 of 3; 80 to 102 s |
+| ... not renewing it, and 200 s for uploads | 9 of 9; 52 to 53 s | 5 of 5; 69 to 70 s | 1 of 3; 102 to 117 s |
+| ... and copies timed | **12 of 12; 52 to 57 s** | 5 of 6; 68 to 78 s | 3 of 6; 70 to 122 s |
+
+Five runs in the last row fail the checker anyway, because the starved fleet sent up to 2.3 s late. One is at 45 and one at 35 with every promise kept. The other
+three, one at 35 and two at 30, called 2,000 to 14,000 on-time readings late.
+
+With no limit on the link, 100,000 meters took 0.31 to 0.32 s from cutoff to total in three runs, and 0.31 to 0.64 s before.
+
+**At 35 Mbit/s and below it can still collapse.** TCP shares the link unevenly, so the slowest node reaches the door's limit first. It then fetches all that it lacks at
+full speed, and slows the others until they reach theirs. The samples are too small to rank the three rows there. None of this was measured with two million meters.
 
 ## Options not taken
 
