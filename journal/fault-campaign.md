@@ -185,9 +185,11 @@ A meter can still hear `late` when neither reading is counted, since a node that
 `conflict` from fewer than three would let two liars accuse an honest meter.
 
 **The supervisor now only sends signals.** Each process has a thread that starts, reaps, copies and wipes in order, and sampling has another. A restart
-can still be late, but it no longer holds up a strike. The test hangs one node's snapshot on a pipe, and both that node and another must still die.
+can still be late, but it no longer holds up a strike. The test hangs one node's snapshot on a pipe, and another node must still be struck.
 With two committees of three workers each on one core, side by side, the old lab struck four faults 17 to 20 s late, and the new one 0.3 s at worst. Neither committee
 had the CPU to publish by its deadline; with all cores the same scenario passed.
+Someone else read the change and found it looser in three ways: a node that crashed just before its kill went unnoticed, and a kill could come before the restart or the
+snapshot that it was meant to follow, and still be recorded as on time. Now any death but by our signal fails the run, and such a kill waits, and is recorded late.
 
 **A node names the peers whose committee file differs,** in its log and as its reason for not being ready. The fingerprint rides on the message that peers
 already send twice a second. A message of its own would have suited older builds, but would have changed what every seed of the simulator plays.

@@ -62,7 +62,12 @@ impl Keeper {
         self.switch.set_paused(true)
     }
 
+    /// Waits for a start or a snapshot that is under way. Killing sooner would be a milder fault than was asked
+    /// for, and the record would not show it; a late strike it does show.
     pub fn kill(&self) -> Result<()> {
+        while self.switch.is_behind() && !self.has_stopped() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         self.switch.turn_off().map(|()| self.order(Chore::Reap))
     }
 
@@ -83,7 +88,7 @@ impl Keeper {
 
     /// Fails if a chore has, or if the process has exited by itself.
     pub fn check(&mut self) -> Result<()> {
-        if self.thread.as_ref().is_some_and(JoinHandle::is_finished) { self.finish() } else { Ok(()) }
+        if self.has_stopped() { self.finish() } else { Ok(()) }
     }
 
     /// Waits for the chores that are left, and kills the process.
@@ -91,6 +96,10 @@ impl Keeper {
         self.chores = None;
         let Some(thread) = self.thread.take() else { return Ok(()) };
         thread.join().map_err(|_| anyhow!("a keeper panicked"))?
+    }
+
+    fn has_stopped(&self) -> bool {
+        self.thread.as_ref().is_none_or(JoinHandle::is_finished)
     }
 
     fn order(&self, chore: Chore) {
@@ -115,7 +124,7 @@ fn work(process: &Mutex<Process>, chores: &Receiver<Chore>) -> Result<()> {
         process.check()?;
         match chore {
             Ok(Chore::Start) => process.start()?,
-            Ok(Chore::Reap) => process.reap(),
+            Ok(Chore::Reap) => process.reap()?,
             Ok(Chore::Wipe) => process.discard_data()?,
             Ok(Chore::Snapshot(fault)) => {
                 snapshots.insert(fault, process.snapshot(&format!("snapshot-{fault}"))?);
@@ -126,10 +135,7 @@ fn work(process: &Mutex<Process>, chores: &Receiver<Chore>) -> Result<()> {
                 snapshot.restore(&process.folder.data())?;
             }
             Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => {
-                process.reap();
-                return Ok(());
-            }
+            Err(RecvTimeoutError::Disconnected) => return process.reap(),
         }
     }
 }

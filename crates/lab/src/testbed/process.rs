@@ -6,12 +6,14 @@ use super::tether;
 use super::traffic::Connections;
 use crate::folder::NodeFolder;
 use crate::record::Usage;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow};
 use gridsum_protocol::{Operator, Slice};
+use rustix::process::Signal;
 use std::collections::HashMap;
 use std::fs::{self, File};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Stdio};
+use std::process::{Child, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -78,15 +80,19 @@ impl Process {
         self.switch.attach(&life.child)
     }
 
-    /// Makes sure that it is dead, and waits until it has let go of its ports and files.
-    pub fn reap(&mut self) {
+    /// Makes sure that it is dead, and waits until it has let go of its ports and files. Fails if it had died
+    /// of something else first.
+    pub fn reap(&mut self) -> Result<()> {
         self.switch.detach();
-        let Some(life) = &mut self.life else { return };
+        let Some(life) = &mut self.life else { return Ok(()) };
         // This fails only if it is gone already.
         let _ = life.child.kill();
         // Its CPU time can still be read, though its memory and connections cannot.
         self.sample(&Connections::default(), self.counting);
-        let _ = self.life.take().map(|mut life| life.child.wait());
+        match self.life.take().and_then(|mut life| life.child.wait().ok()) {
+            Some(status) if status.signal() != Some(Signal::KILL.as_raw()) => Err(self.died(status)),
+            _ => Ok(()),
+        }
     }
 
     /// Fails, with the end of its log, if it has exited although nobody killed it.
@@ -96,8 +102,12 @@ impl Process {
             return Ok(());
         };
         self.life = None;
+        Err(self.died(status))
+    }
+
+    fn died(&self, status: ExitStatus) -> anyhow::Error {
         let (operator, slice) = (self.operator, self.slice);
-        bail!("aggregator {operator}, worker {slice}, exited by itself ({status}). {}", tail(&self.log))
+        anyhow!("aggregator {operator}, worker {slice}, exited by itself ({status}). {}", tail(&self.log))
     }
 
     /// Copies the data folder, once every thread has obeyed the switch's hold.
@@ -148,7 +158,7 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.reap();
+        let _ = self.reap();
     }
 }
 

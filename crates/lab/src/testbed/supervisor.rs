@@ -191,7 +191,7 @@ mod tests {
     }
 
     #[test]
-    fn faults_strike_while_a_snapshot_hangs() {
+    fn a_snapshot_that_hangs_holds_up_no_other_fault() {
         let root = tempfile::tempdir().unwrap();
         let (program, log) = (root.path().join("program"), |node| root.path().join(format!("{node}.log")));
         let folder = |node| NodeFolder::at(&root.path().join(format!("{node}"))).unwrap();
@@ -209,7 +209,7 @@ mod tests {
         let (orders, inbox) = std::sync::mpsc::channel();
         let supervisor = std::thread::spawn(move || supervisor?.run(&inbox));
         let pid = |node, life| fs::read_to_string(log(node)).ok()?.lines().nth(life).map(str::to_owned);
-        let pids = [1, 2].map(|node| until("both run", || pid(node, 0)));
+        until("both run", || pid(1, 0).and(pid(2, 0)));
 
         let fault = |kind, node, at_ms, until_ms| Fault {
             kind,
@@ -218,12 +218,9 @@ mod tests {
             at_ms,
             until_ms,
         };
-        let faults = [fault(FaultKind::Rollback(0), 1, 1, None), fault(FaultKind::Wipe, 2, 2, Some(3))];
+        let faults =
+            [fault(FaultKind::Rollback(0), 1, 3_600_000, None), fault(FaultKind::Wipe, 2, 1, Some(2))];
         orders.send(faults.into()).unwrap();
-        for pid in pids {
-            let stat = || fs::read_to_string(format!("/proc/{pid}/stat"));
-            until("both are dead", || stat().ok().is_none_or(|stat| stat.contains(") Z")).then_some(()));
-        }
         until("the second is back", || pid(2, 1));
         assert!(!folder(2).data().exists());
 

@@ -32,6 +32,12 @@ impl Switch {
         self.0.lock().on
     }
 
+    /// Whether a start or a snapshot is still under way.
+    pub fn is_behind(&self) -> bool {
+        let state = self.0.lock();
+        state.on && (state.pid.is_none() || state.holds > 0)
+    }
+
     /// Sends SIGKILL, also to a process that is just being started.
     pub fn turn_off(&self) -> Result<()> {
         self.change(|state| state.on = false)
