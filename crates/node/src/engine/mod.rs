@@ -40,9 +40,9 @@ use tokio::sync::{mpsc, oneshot};
 /// A dead leader costs this long, and a stalling one half as long again. It allows for two syncs and a round
 /// trip.
 pub const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
-/// Simplex never lengthens its timeouts. Once every leader has had a view, links are slower than they allow, so
-/// the instance is restarted with twice as long, up to this many times. The view's number says how often, so all
-/// nodes agree on it, however often they restart.
+/// Simplex never lengthens its timeouts. Once two honest leaders have had a view, links are slower than they
+/// allow, so the instance is restarted with twice as long, up to this many times. The view's number says how often,
+/// so all nodes agree on it, however often they restart.
 const DOUBLINGS_MAX: u32 = 6;
 /// How many of a peer's messages are kept for an instance that has not started yet.
 const EARLY_MESSAGES_MAX: usize = 32;
@@ -68,6 +68,7 @@ pub(crate) struct Engine<E> {
     outbox: Outbox,
     instance: Option<Instance>,
     doublings: u32,
+    views_per_doubling: u64,
     last_failed_view: u64,
     early: BTreeMap<PublicKey, VecDeque<(EngineChannel, Bytes)>>,
     proposing: Option<oneshot::Sender<Digest>>,
@@ -100,6 +101,7 @@ impl<E: Runtime> Engine<E> {
             outbox,
             instance: None,
             doublings: 0,
+            views_per_doubling: seat.committee.threshold().faults() as u64 + 2,
             last_failed_view: 0,
             early,
             proposing: None,
@@ -168,7 +170,7 @@ impl<E: Runtime> Engine<E> {
                     self.last_failed_view = view;
                     tracing::info!(interval = self.scope.interval, view, "a leader failed; trying the next");
                 }
-                let doublings = (view / self.participants.len() as u64).min(DOUBLINGS_MAX.into()) as u32;
+                let doublings = (view / self.views_per_doubling).min(DOUBLINGS_MAX.into()) as u32;
                 if doublings > self.doublings {
                     self.doublings = doublings;
                     self.stop().await;
