@@ -28,8 +28,22 @@ Two million meters, operators 30 to 80 ms apart, the faulty pair leading the fir
 ## What it costs, and what went wrong
 
 - Nodes start the instance at slightly different moments, so early votes are kept for it: 32 from each peer.
-- Simplex never lengthens its timeouts, and 750 ms is too short for some networks. After every leader has failed once, the
-  instance is restarted with twice as long. The simulator found that a restart counted the replayed failures again, so that
+- Simplex never lengthens its timeouts, and 750 ms is too short for some networks. After every fourth view, the
+  instance is restarted with twice as long ([below](#how-soon-to-lengthen-the-timeouts)). The simulator found that a restart counted the replayed failures again, so that
   timeouts leapt to 32 s; see [simulator](simulator.md).
 - There is no chain to carry changes of roster or committee. They ride on a decision, and hold some intervals later; see
   [amendments](amendments.md).
+
+## How soon to lengthen the timeouts
+
+At first they doubled once all seven had led. A reviewer put every honest link at 1 s each way, with two liars (`all`) and 50,000 meters, and the totals
+came 8 s inside the deadline: 40 s had gone in failed views. But four views in a row have two honest leaders, so four failures already say that the links are slow.
+Two runs each, side by side:
+
+| timeouts double every | 1 s each way: failed views | cutoff to total | 300 ms each way |
+|---|--:|--:|--:|
+| 7 views | 16, 16 | 52.4, 53.6 s | 8.6, 9.4 s |
+| **4 views** | 9, 9 | **36.9, 36.9 s** | 8.6, 9.4 s |
+
+Every third view would be sooner still, but after two faulty leaders the restart would then land on the very view that decides. We did not run it. Timeouts taken from measured
+delays would need no failures at all, but a liar's delay is its own choice, and nodes would no longer agree on them.
