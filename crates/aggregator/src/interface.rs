@@ -62,6 +62,8 @@ pub enum Action {
     Propose(Hash),
     /// Reply to [`Event::Examine`].
     Approve(Hash),
+    /// This peer has been caught cheating, so the engine is to refuse its proposals unseen.
+    Depose(Peer),
     /// Have the engine check a peer's certificate, and report [`Event::Decided`] if it holds.
     CheckCertificate(Bytes),
     /// The decision is on disk, so the engine can stop.

@@ -4,7 +4,7 @@ use super::Round;
 use crate::lanes::Lanes;
 use crate::message::Message;
 use crate::reach::{self, Reach};
-use crate::{Action, Decision, Record};
+use crate::{Action, Decision, Peer, Record};
 use bytes::Bytes;
 use gridsum_protocol::lane::{Batch, Head, Proposal};
 use gridsum_protocol::{Hash, Operator, OperatorSet, UnixMs};
@@ -19,6 +19,8 @@ pub(super) struct Vote {
     pub motion: Option<Hash>,
     /// How often this worker has led.
     leads: u64,
+    /// The leaders that the engine has been told to refuse.
+    deposed: OperatorSet,
     /// The seals of the followed lanes and of the proposals.
     reaches: BTreeMap<Head, Reach>,
     /// Proposals on disk, each with the heads of its seals.
@@ -69,6 +71,7 @@ impl Round {
         if !self.recovered || self.vote.decision.is_some() {
             return;
         }
+        self.depose_cheats();
         if !self.vote.started && self.choose_seals().is_some() {
             self.vote.started = true;
             self.actions.push_back(Action::StartEngine);
@@ -81,6 +84,17 @@ impl Round {
         {
             self.vote.examining = None;
             self.actions.push_back(Action::Approve(digest));
+        }
+    }
+
+    /// A leader is given time because it may be honest and slow. One whose own signatures show that it cheats gets
+    /// none. Refusing is always safe, and only liars and operators that lost their disks can have frozen lanes.
+    fn depose_cheats(&mut self) {
+        for operator in self.lanes.those(|lane| lane.frozen).iter() {
+            if operator != self.me && !self.vote.deposed.contains(operator) {
+                self.vote.deposed.insert(operator);
+                self.actions.push_back(Action::Depose(Peer { operator, slice: self.scope.slice }));
+            }
         }
     }
 

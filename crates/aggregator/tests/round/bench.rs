@@ -47,6 +47,7 @@ pub struct Node {
     pub answers: BTreeMap<Hash, Answer>,
     pub totals: Option<Publication>,
     pub evidence: Vec<Evidence>,
+    pub deposed: Vec<u8>,
     voting: bool,
     approved: bool,
 }
@@ -80,6 +81,7 @@ impl Bench {
                 spool,
                 answers,
                 evidence,
+                deposed: Vec::new(),
                 totals: None,
                 voting: false,
                 approved: false,
@@ -216,6 +218,7 @@ impl Bench {
                     Action::StartEngine => node.voting = true,
                     Action::Propose(digest) => self.proposal = Some(digest),
                     Action::Approve(_) => node.approved = true,
+                    Action::Depose(peer) => node.deposed.push(peer.operator.0),
                     Action::Publish(totals) => node.totals = Some(totals),
                     Action::Accuse(evidence) => node.evidence.push(evidence),
                     Action::Announce(..) => unreachable!("it was worded above"),

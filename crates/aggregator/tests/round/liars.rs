@@ -160,6 +160,18 @@ fn a_lane_that_was_cut_off_for_another_offence_is_still_convicted_of_its_fork() 
 }
 
 #[test]
+fn only_an_operator_that_is_caught_cheating_is_deposed() {
+    let mut silent = bench(50);
+    silent.finish();
+    assert!(silent.nodes.iter().all(|node| node.deposed.is_empty()));
+
+    let mut forked = bench(50);
+    (1..=2).for_each(|to| hand(&mut forked, to, [phantoms(&[0], to)]));
+    forked.finish();
+    assert!((1..=6).all(|operator| forked.node(operator).deposed == [LIAR]));
+}
+
+#[test]
 fn forks_at_the_last_moment_stay_short_and_are_fetched_from_their_sealers() {
     let mut bench = bench(600);
     bench.send_own_numbers(0..50);

@@ -1,5 +1,6 @@
 //! The hooks through which Simplex asks what to propose and what to vote for.
 
+use crate::net::links::link_key;
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
@@ -7,20 +8,26 @@ use commonware_consensus::simplex::types::{Activity, Context, Finalization};
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
-use gridsum_protocol::Hash;
+use gridsum_protocol::{Hash, keys};
 use tokio::sync::{mpsc, oneshot};
 
 /// What an instance asks or reports.
 pub(super) enum Signal {
     Lead(oneshot::Sender<Digest>),
-    /// There is no "no": a proposal that is never approved costs its leader the view.
-    Examine(Hash, oneshot::Sender<bool>),
+    Examine(Examination),
     Finalized(Box<Finalization<Scheme, Digest>>),
     /// A quorum has left this view. Restarts and peers repeat these, in any order.
     ViewEnded {
         view: u64,
         failed: bool,
     },
+}
+
+/// A new proposal that awaits an opinion. With none, its leader loses the view when that times out.
+pub(super) struct Examination {
+    pub leader: keys::PublicKey,
+    pub proposal: Hash,
+    pub reply: oneshot::Sender<bool>,
 }
 
 #[derive(Clone)]
@@ -57,7 +64,10 @@ impl Automaton for Application {
         match inherited(&context) {
             // A quorum voted for the parent, so `f + 1` honest operators already hold all that it reaches.
             Some(digest) => drop(reply.send(digest == payload)),
-            None => drop(self.0.send(Signal::Examine(Hash(payload.0), reply)).await),
+            None => {
+                let (leader, proposal) = (link_key(&context.leader), Hash(payload.0));
+                drop(self.0.send(Signal::Examine(Examination { leader, proposal, reply })).await)
+            }
         }
         receiver
     }

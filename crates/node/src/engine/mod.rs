@@ -11,7 +11,7 @@ use crate::Runtime;
 use crate::net::links::{link_key, private_key, public_key};
 use crate::net::{EngineChannel, Outbox};
 use crate::store::{Folder, votes};
-use application::{Application, Signal};
+use application::{Application, Examination, Signal};
 use bytes::Bytes;
 use channels::{Forgiving, Sender};
 use commonware_codec::{Decode, Encode};
@@ -32,7 +32,7 @@ use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::lane::Scope;
 use gridsum_protocol::{Hash, wire};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
@@ -53,6 +53,7 @@ pub(crate) enum Command {
     Start,
     Propose(Hash),
     Approve(Hash),
+    Depose(PublicKey),
     CheckCertificate(Bytes),
     Stop,
     Message(PublicKey, EngineChannel, Bytes),
@@ -72,7 +73,8 @@ pub(crate) struct Engine<E> {
     last_failed_view: u64,
     early: BTreeMap<PublicKey, VecDeque<(EngineChannel, Bytes)>>,
     proposing: Option<oneshot::Sender<Digest>>,
-    examining: Option<(Hash, oneshot::Sender<bool>)>,
+    examining: Option<Examination>,
+    deposed: BTreeSet<PublicKey>,
 }
 
 struct Instance {
@@ -106,6 +108,7 @@ impl<E: Runtime> Engine<E> {
             early,
             proposing: None,
             examining: None,
+            deposed: BTreeSet::new(),
         }
     }
 
@@ -145,7 +148,11 @@ impl<E: Runtime> Engine<E> {
             Command::Start if self.instance.is_none() => self.start(),
             Command::Propose(digest) => self.proposing.take()?.send(Digest(digest.0)).ok()?,
             Command::Approve(digest) => {
-                self.examining.take_if(|(asked, _)| *asked == digest)?.1.send(true).ok()?
+                self.examining.take_if(|asked| asked.proposal == digest)?.reply.send(true).ok()?
+            }
+            Command::Depose(leader) => {
+                self.deposed.insert(leader);
+                self.refuse_if_deposed();
             }
             Command::CheckCertificate(certificate) => return self.check(certificate),
             Command::Message(from, channel, bytes) => self.deliver(from, channel, bytes),
@@ -160,9 +167,10 @@ impl<E: Runtime> Engine<E> {
                 self.proposing = Some(reply);
                 Some(Event::Lead)
             }
-            Signal::Examine(digest, reply) => {
-                self.examining = Some((digest, reply));
-                Some(Event::Examine(digest))
+            Signal::Examine(examination) => {
+                self.examining = Some(examination);
+                self.refuse_if_deposed();
+                self.examining.as_ref().map(|asked| Event::Examine(asked.proposal))
             }
             Signal::Finalized(finalization) => Some(decided(&finalization)),
             Signal::ViewEnded { view, failed } => {
@@ -180,6 +188,13 @@ impl<E: Runtime> Engine<E> {
                 }
                 None
             }
+        }
+    }
+
+    /// Simplex answers a refusal by voting to end the view at once.
+    fn refuse_if_deposed(&mut self) {
+        if let Some(asked) = self.examining.take_if(|asked| self.deposed.contains(&asked.leader)) {
+            let _ = asked.reply.send(false);
         }
     }
 

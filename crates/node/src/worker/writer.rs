@@ -99,6 +99,11 @@ impl<E: Runtime> Writer<E> {
             Action::StartEngine => self.command(Command::Start).await,
             Action::Propose(digest) => self.command(Command::Propose(digest)).await,
             Action::Approve(digest) => self.command(Command::Approve(digest)).await,
+            Action::Depose(peer) => {
+                if let Some(key) = self.key(peer) {
+                    self.command(Command::Depose(key)).await
+                }
+            }
             Action::CheckCertificate(certificate) => {
                 self.command(Command::CheckCertificate(certificate)).await
             }
@@ -117,8 +122,11 @@ impl<E: Runtime> Writer<E> {
     }
 
     fn keys(&self, peers: Vec<Peer>) -> impl Iterator<Item = PublicKey> {
-        let key = |peer: Peer| Some(self.seat.committee.worker(peer.operator, peer.slice)?.link_key);
-        peers.into_iter().filter_map(key)
+        peers.into_iter().filter_map(|peer| self.key(peer))
+    }
+
+    fn key(&self, peer: Peer) -> Option<PublicKey> {
+        Some(self.seat.committee.worker(peer.operator, peer.slice)?.link_key)
     }
 
     fn answer(&mut self, ticket: Ticket, answers: Vec<(u16, Answer)>) {
