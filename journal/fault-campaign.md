@@ -6,7 +6,7 @@ The results are in [Promises](../docs/promises.md).
 
 **Result.** No promise was broken, in 103 runs with 50,000 meters and 8 with two million, nor in [the repeat](#the-repeat). One attack slowed the large committee
 badly, one scenario was wrong, and two older tests were looser than they should be. [Later passes](#three-more-passes), under more load, did lose
-readings, though never a saved one.
+readings, though never a saved one, and twice missed the deadline. [The final code](#the-final-code) passed every run.
 
 ## Choices
 
@@ -15,7 +15,7 @@ and 50, readings at both ends of each class, meters 0 and 2^64 - 1, forgeries th
 meters that die after reaching exactly three honest nodes, or only the two liars.
 
 **One town for all scenarios, and three strikes in a run.** Proofs take milliseconds each, so they are made once. A node that is
-struck again has to recover from a recovery. The 31 runs with one worker took 8.6 minutes, three at a time on a busy machine.
+struck again has to recover from a recovery. At 393e84b all 65 runs passed, with totals after 0.7 s with no faults, and at most 3.7 s with two nodes faulty. The 31 runs with one worker took 8.6 minutes, three at a time on a busy machine.
 All 65, six at a time on 32 overloaded cores, took 10.4 minutes with the proofs already made.
 
 **A second judge of 70 lines,** for sums and lists only. It never disagreed with `gridsum check`. It did object to each of four
@@ -154,7 +154,8 @@ which. Totals took 90 s, where they [had taken 79](full-links.md). This rate lie
 
 The campaign and `scripts/full-links` were each played once at 5e01d5d, side by side, at a load that passed 300. Each failed once, and neither was run again.
 
-**Two liars stopped the totals** in `rush-phantom-slow` with one worker. That is within the two faults, so P6 is broken, and so is the checker's `final-answer`.
+**Two liars stopped the totals** in `rush-phantom-slow` with one worker. That is within the two faults, so P6 is broken, and so is the checker's `final-answer`:
+144,285 saved readings got no total, and 1,881 others no answer.
 In all three intervals nodes 1 and 3 shut their doors within 8 s of the cutoff, and then stayed in `Settling` until the run ended, two minutes later. They entered it
 with 2,600 to 16,200 reports certified, and the other five sealed with about 48,600. Most readings were saved by nodes 2, 4, 5, 6 and 7, so with both liars' acks.
 The nine empty intervals that followed were all finished. The scenario had passed its four earlier runs, and passed here with three workers.
@@ -193,6 +194,26 @@ snapshot that it was meant to follow, and still be recorded as on time. Now any 
 
 **A node names the peers whose committee file differs,** in its log and as its reason for not being ready. The fingerprint rides on the message that peers
 already send twice a second. A message of its own would have suited older builds, but would have changed what every seed of the simulator plays.
+
+## The final code
+
+Another outsider listed the promises again, added three scenarios, and played everything once at 9368f83. **All 83 runs passed, and so did `scripts/full-links`,** which
+ran afterwards and not beside them. [Promises](../docs/promises.md#the-campaign) has the figures. The load was about 210, and totals with no faults took 1.2 s at worst, so like the
+third pass this was an easy one. It does not show that starved nodes have stopped losing unsaved readings.
+
+**The campaign had found the bug in [dialling](dialling.md) by luck,** since no scenario made a slow link form anew while it was needed. The three `far-*` scenarios do. With one worker, a build
+from before the cure published nothing in any of them. At c7a3ef0 all six runs passed.
+
+**They also showed that timeouts grew too slowly.** Over links of a second each way, a decision took up to 16 failed views. In an extra run with a cutoff of 60 s, the totals came 111.8 s
+after the close. With [timeouts that double sooner](agreement.md#how-soon-to-lengthen-the-timeouts), the same run took 94.3 s.
+
+**Four changes to tests were checked.**
+
+- **30cf602,** the supervisor that only signals, was [looser](#mended-afterwards), and **0b0fbcf** mends it. A node that was made to crash 50 ms before its kill failed the run
+  in one try of three between the two, and in six of six after. The older lab caught two of three, so it had a gap too. In the final pass every fault struck within 24 ms, and the
+  nodes' logs show all 441 restarts that were due.
+- **49d39f0** is as strict. It replaces only a rejection that had no reason, by one that three nodes gave and the checker still judges. A report that is both saved and rejected still fails the run.
+- **`nothing_is_fetched_while…`** now expects fetching to resume 2.5 s later. Its window is still 500 ms wide, and lies where the new rule puts it.
 
 ## Wrong guesses
 
