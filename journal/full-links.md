@@ -83,8 +83,20 @@ three, one at 35 and two at 30, called 2,000 to 14,000 on-time readings late.
 
 With no limit on the link, 100,000 meters took 0.31 to 0.32 s from cutoff to total in three runs, and 0.31 to 0.64 s before.
 
-**At 35 Mbit/s and below it can still collapse.** TCP shares the link unevenly, so the slowest node reaches the door's limit first. It then fetches all that it lacks at
-full speed, and slows the others until they reach theirs. The samples are too small to rank the three rows there. None of this was measured with two million meters.
+## An eighth: the slowest node
+
+At 35 Mbit/s and below it could still collapse. TCP shares the link unevenly, so the slowest node earned least and reached the door's limit first. It then fetched all that it
+lacked at full speed, and slowed the others until they reached theirs. Now a node earns time for the meters that three operators have passed, if those are more than it has
+heard from itself. One of the three is honest, so liars cannot invent them, and the limit still follows the share of all meters that really came late.
+
+| runs that kept every promise; on-time readings called late in the others | 35 Mbit/s | 30 | 25 | 20 | 15 |
+|---|--:|--:|--:|--:|--:|
+| before (`9368f83`) | not run | 1 of 4; none | 0 of 4; 8,745 to 17,002 | not run | not run |
+| after | 2 of 2 | **4 of 4** | **3 of 4**; none | 0 of 2; 24,000 | 0 of 2; 35,000 |
+
+The failure at 25 missed only the deadline, after two nodes shut their doors at 48 s. At 20 Mbit/s the link carries 1% of the meters a second, which is
+[the stated edge](../docs/threat-model.md#where-the-promises-end): any slower, and meters earn time more slowly than it passes. Moving that edge would let fewer hacked meters
+break the deadline. None of this was measured with two million meters.
 
 ## Options not taken
 

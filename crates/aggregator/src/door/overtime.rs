@@ -22,6 +22,8 @@ pub(crate) struct Overtime {
     heard: usize,
     busy: Mark,
     cutoff: Option<Mark>,
+    /// How many meters an honest operator is known to have heard from.
+    witnessed: usize,
     /// How many reports were timed at the door, and when those alone were last more than a lull.
     direct: usize,
     poured_at: UnixMs,
@@ -53,6 +55,7 @@ impl Overtime {
             heard: 0,
             busy: Mark::default(),
             cutoff: None,
+            witnessed: 0,
             direct: 0,
             poured_at: 0,
             lag_ms: 0.0,
@@ -73,6 +76,12 @@ impl Overtime {
     pub fn note_arrival(&mut self, now: UnixMs, lag_ms: u64) {
         self.note_lag(now, lag_ms);
         self.note_meter(now);
+    }
+
+    /// Notes a meter's first report with `f + 1` passes. A full link is shared unevenly, and the node that gets least
+    /// must not be the first to give up: it would then fetch all that it lacks, and starve the others.
+    pub fn note_witnessed(&mut self) {
+        self.witnessed += 1;
     }
 
     /// Notes a report that came to the door when it was no longer needed.
@@ -131,7 +140,8 @@ impl Overtime {
         let quiet_since = cutoff.at.max(self.busy.at + self.stall_ms());
         // Without a limit, hacked meters could hold up the totals for ever. With a fixed one, a full link would
         // make on-time readings late.
-        let earned_ms = (tuning.earned_overtime_ms as f64 * earnings(self.share(latecomers))) as u64;
+        let late_share = self.share(self.heard.max(self.witnessed) - cutoff.heard);
+        let earned_ms = (tuning.earned_overtime_ms as f64 * earnings(late_share)) as u64;
         (idle && now >= quiet_since + tuning.lull_ms) || overtime_ms >= tuning.overtime_ms + earned_ms
     }
 
@@ -196,6 +206,18 @@ mod tests {
     fn a_link_that_needs_ninety_seconds_for_the_burst_delivers_everything() {
         let ms = shuts_after_ms(|now| (if now >= CUTOFF_MS { 22 } else { 0 }, u64::MAX));
         assert!((91_000..97_000).contains(&ms), "{ms}");
+    }
+
+    #[test]
+    fn a_node_with_the_least_of_a_full_link_earns_the_time_that_its_peers_do() {
+        for (witnessed, limit_ms) in [(0, 26_000), (40_000, 44_000)] {
+            let (mut overtime, tuning) = (Overtime::new(100_000), Tuning::default());
+            assert!(!overtime.is_over(0, 0, Backlog::default(), &tuning));
+            (0..10_000).for_each(|_| overtime.note_arrival(limit_ms, LAG_MS_MAX));
+            (0..witnessed).for_each(|_| overtime.note_witnessed());
+            assert!(!overtime.is_over(limit_ms, limit_ms - 20, Backlog::default(), &tuning));
+            assert!(overtime.is_over(limit_ms, limit_ms, Backlog::default(), &tuning));
+        }
     }
 
     #[test]
