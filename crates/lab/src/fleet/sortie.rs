@@ -162,6 +162,9 @@ impl Drop for Sortie {
 
 impl Shared {
     fn dispatch(self: &Arc<Self>, runtime: &Handle) {
+        // Real meters do not wait for an aggregator's cores. Without the right to this, the thread competes as an equal.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::nice(-20);
         let mut rest = &self.fleet.sends[..];
         while let Some(next) = rest.first().filter(|next| self.wait_until(next.at_ms)) {
             // The real time, not the planned one: a fleet that falls behind says so.
