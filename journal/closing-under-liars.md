@@ -1,7 +1,7 @@
 # Closing under liars
 
 **Problem.** With two million meters to a worker and two `all` liars, the last total came 3.2, 4.1 and 5.7 s after the cutoff. The aim is 3 s.
-`stall` alone costs 2.4 s. We took a quarter of a second off each leader that has been caught. **The aim is not shown to be met.**
+`stall` alone costs 2.4 s. We took a quarter of a second off each leader that has been caught. [Three later runs](#with-two-million-meters) met the aim, narrowly.
 
 ## Where the time goes
 
@@ -62,4 +62,9 @@ run passed `gridsum check`. `all` changes strategy by the clock, so it was playe
 The gain in a caught leader's view is clear. **In the totals under `all` it is within the spread**: someone was convicted before the cutoff in only 4 of the 21 old runs, and 8 of the new.
 The worst run on each side had the earliest cutoff and a late start, perhaps because the other runs still kept the machine busy.
 
-A caught leader that says nothing still costs 500 ms, and liars that take care not to be caught cost what they did. None of this was run with two million meters.
+A caught leader that says nothing still costs 500 ms, and liars that take care not to be caught cost what they did.
+
+## With two million meters
+
+On separate machines, at `6c1604e`, `all` took 2.9, 2.8 and 2.3 s. The old code was not run beside it, so this does not measure the change. The late start is
+still there: in the first run the five started the engine at 524, 565, 614, 954 and 1,087 ms, and the last two had traced 83 and 80 batches where the others had 10 to 41.

@@ -44,3 +44,18 @@ With no gateway, each node gets 40,000 requests a second. This **collapsed twice
 
 With one shared clock the run passed: the slowest 1% of acks in 1.1 s, totals 0.63 s after the cutoff, 115 µs of CPU a reading,
 1.4 GB. Unbatched, a node of this size can take about 50,000 reports a second, so that load needs the whole minute.
+
+## What the door's own threads cost
+
+Since `d605101` signatures are checked in a pool of their own, at normal priority, so that a starved node gets reports to disk sooner
+([why](fault-campaign.md#three-more-passes)). The two slowest runs for acks had both been on it, so we timed it against one pool: two million meters on
+separate machines, alternately, at `6c1604e`.
+
+| three runs each | one pool | two pools |
+|---|--:|--:|
+| send to fifth ack, p99, s | 5.3, 6.2, 8.1 | 9.5, 9.4, 8.1 |
+| CPU for a reading, µs | 40.4, 38.8, 41.7 | 41.5, 40.3, 42.1 |
+| cutoff to last total, s | 0.59, 0.60, 0.62 | 0.62, 0.58, 0.63 |
+
+So it probably costs two seconds of the slowest acks and 2% of the CPU, since admitting goes before judging. We kept it: a slower ack costs a meter only
+time, and a report that is not yet on disk can be lost.
