@@ -6,7 +6,7 @@ The results are in [Promises](../docs/promises.md).
 
 **Result.** No promise was broken, in 103 runs with 50,000 meters and 8 with two million, nor in [the repeat](#the-repeat). One attack slowed the large committee
 badly, one scenario was wrong, and two older tests were looser than they should be. [Later passes](#three-more-passes), under more load, did lose
-readings, though never a saved one, and twice missed the deadline. [The final code](#the-final-code) passed every run.
+readings, though never a saved one, and twice missed the deadline. [9368f83](#every-run-passes) passed every run, but [a new scenario](#after-the-last-change-to-the-door) made its successor miss the deadline.
 
 ## Choices
 
@@ -83,8 +83,17 @@ Four changes were also checked, by someone who wrote none of them.
 
 ## Two million meters again
 
-Another outsider played [eight runs on separate machines](../docs/promises.md#on-separate-machines), six at 2f48d36 and two at d605101.
+Another outsider played eight runs on separate machines, six at 2f48d36 and two at d605101.
 No promise was broken. A judge written for the purpose also sorted every unsaved reading by its behaviour and the time it was sent.
+
+| faults; no saved reading was lost | cutoff to last total |
+|---|--:|
+| power cuts to one node, and to both first leaders | 1.9 s |
+| power cuts to all seven | 25.0 and 27.3 s |
+| `equivocate`, and split three against four | 22.5 s |
+| `all`, with the burst in the first 10 s; in the last 5 s | 5.7 s; 13.9 and 19.7 s |
+| every link capped at 400 Mbit/s, no liars, the burst in the last 5 s | 41.6 s |
+| a machine destroyed and replaced (an earlier run, at 2a8c273) | 0.8 s |
 
 **One run before them was set up wrongly.** Its script let each machine work out time zero for itself. The answers spanned 152 ms, so the seven
 committee files differed, and no node accepted another's batches. The script now hands out one time, and the workload, seed and faults are
@@ -195,10 +204,10 @@ snapshot that it was meant to follow, and still be recorded as on time. Now any 
 **A node names the peers whose committee file differs,** in its log and as its reason for not being ready. The fingerprint rides on the message that peers
 already send twice a second. A message of its own would have suited older builds, but would have changed what every seed of the simulator plays.
 
-## The final code
+## Every run passes
 
 Another outsider listed the promises again, added three scenarios, and played everything once at 9368f83. **All 83 runs passed, and so did `scripts/full-links`,** which
-ran afterwards and not beside them. [Promises](../docs/promises.md#the-campaign) has the figures. The load was about 210, and totals with no faults took 1.2 s at worst, so like the
+ran afterwards and not beside them. The load was about 210, and totals with no faults took 1.2 s at worst, so like the
 third pass this was an easy one. It does not show that starved nodes have stopped losing unsaved readings.
 
 **The campaign had found the bug in [dialling](dialling.md) by luck,** since no scenario made a slow link form anew while it was needed. The three `far-*` scenarios do. With one worker, a build
@@ -214,6 +223,30 @@ after the close. With [timeouts that double sooner](agreement.md#how-soon-to-len
   nodes' logs show all 441 restarts that were due.
 - **49d39f0** is as strict. It replaces only a rejection that had no reason, by one that three nodes gave and the checker still judges. A report that is both saved and rejected still fails the run.
 - **`nothing_is_fetched_while…`** now expects fetching to resume 2.5 s later. Its window is still 500 ms wide, and lies where the new rule puts it.
+
+## After the last change to the door
+
+At 6c1604e another outsider listed the promises, added five lesser ones, and played everything once. [Promises](../docs/promises.md#the-campaign) has the figures.
+`scripts/full-links` passed, and so did four runs of two million meters under power cuts, a split and a lost disk. Two runs failed, and neither was played again.
+
+**The fleet sent late** in `patchy-equivocate-cut` with three workers, so the campaign ended at 82 of 83. At a load of 210, readings due at 7.58 s left at 8.03 s, after the cutoff.
+Every honest, living meter whose reading left in time had it saved. The timetable is one thread, which competed with the nodes of eight runs; 30acd61 lets it go first.
+
+**Liars beside narrow links missed the deadline** with two million meters. Each had been tried at that size, but not both at once. The scenario was chosen to try the door's
+new rule: two `phantom` liars, so that every honest node is needed, and one of those with half the others' bandwidth. In the three quarters of the record that survive, no reading was called late.
+
+| | the node with 300 Mbit/s | the four with 600 |
+|---|--:|--:|
+| door shut, after the cutoff | 51.0 s | 30 to 32 s |
+| sealed | 53.1 s | about 51.2 s |
+| began to decide | 65.0 s | 56.2 s |
+| received from peers | 1,006 MB | 678 to 800 MB |
+| lanes pulled; ids asked for | 578; 1.5 million | 538 to 655; 0.8 to 1.0 million |
+
+Totals came at 66.8 s, where 60 are allowed. The uploads are 1,400 MB, so peers added half as much again or more. Both liars' lanes had forked, and the slow node traced 2,004
+batches. Our guess is that it spent those 12 s fetching what the liars' seals reach; that was not confirmed. Nor do we know whether earlier commits do better.
+
+One of the fleet's four machines was lost before it handed in its record. Its meters are on the list in the same proportion as the others, 99.5%, so it had probably finished sending.
 
 ## Wrong guesses
 
