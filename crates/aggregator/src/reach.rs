@@ -4,7 +4,6 @@ use crate::lanes::Lanes;
 use crate::message::{Message, RUN_BATCHES_MAX, RUN_ENTRIES_MAX};
 use gridsum_protocol::lane::{Batch, Body, Head};
 use gridsum_protocol::{Operator, OperatorSet, Threshold, UnixMs};
-use std::collections::BTreeMap;
 
 /// A seal, and what is still missing of what it reaches.
 pub(crate) struct Reach {
@@ -56,11 +55,8 @@ impl Reach {
         });
     }
 
-    /// The requests that are due. The sealer is asked, since it may be the only one with a forked branch.
+    /// The requests that are due. The sealer is always asked, since it may be the only one with a forked branch.
     /// Once it falls short, so is each other peer in turn, for as long as full replies come.
-    ///
-    /// Seals mostly reach the same batches, and every reply fills the link. So `sealers` notes who has just been
-    /// asked for what: among `f + 1` of them one is honest, and more add nothing.
     pub fn requests(
         &mut self,
         now: UnixMs,
@@ -68,7 +64,6 @@ impl Reach {
         me: Operator,
         threshold: Threshold,
         lanes: &Lanes,
-        sealers: &mut BTreeMap<Head, OperatorSet>,
     ) -> Vec<(Operator, Message)> {
         let next = |operator: Operator| Operator(operator.0 % threshold.size() as u8 + 1);
         let mut requests = Vec::new();
@@ -89,12 +84,8 @@ impl Reach {
             gap.asked = Some((gap.head, now));
             let followed = lanes.lane(gap.author).head().batches;
             let after = if gap.head.batches > followed { followed } else { 0 };
-            let (sealer, asked) = (self.seal.author, sealers.entry(gap.head).or_default());
-            let mut sources: OperatorSet = [gap.source].into_iter().filter(|&to| to != sealer).collect();
-            if sealer != me && !asked.contains(sealer) && asked.len() < threshold.witnesses() {
-                asked.insert(sealer);
-                sources.insert(sealer);
-            }
+            let sources: OperatorSet =
+                [self.seal.author, gap.source].into_iter().filter(|&to| to != me).collect();
             requests.extend(sources.iter().map(|source| (source, Message::Trace { head: gap.head, after })));
         }
         requests

@@ -62,10 +62,9 @@ impl Round {
         }
         self.obtain_proposal();
         self.vote.advance_reaches(&self.lanes);
-        let (now, retry_ms, mut sealers) = (self.now, self.tuning.retry_ms, BTreeMap::new());
-        let requests = |reach: &mut Reach| {
-            reach.requests(now, retry_ms, self.me, self.threshold, &self.lanes, &mut sealers)
-        };
+        let (now, retry_ms) = (self.now, self.tuning.retry_ms);
+        let requests =
+            |reach: &mut Reach| reach.requests(now, retry_ms, self.me, self.threshold, &self.lanes);
         for (peer, request) in self.vote.reaches.values_mut().flat_map(requests).collect::<Vec<_>>() {
             self.send(peer, request);
         }

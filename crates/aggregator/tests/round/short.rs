@@ -134,13 +134,13 @@ fn a_fork_told_in_short_is_convicted() {
 
 #[test]
 fn a_liar_can_keep_only_so_many_batches_and_entries_waiting() {
-    for (size, kept) in [(10, 1024), (8192, 128)] {
+    for (size, kept) in [(10, 128), (8192, 32)] {
         let mut bench = with_liar(50);
         let (mut batch, _) = phantoms(&mut bench, Head::default(), 1);
         batch.body =
             Body::Judged { passes: vec![Entry { slot: 0, id: Hash([1; 32]) }; size], fails: Vec::new() };
         let mut short = ShortBatch::new(&batch).expect("it is long enough");
-        for after in 0..1100 {
+        for after in 0..200 {
             short.previous.batches = after;
             say(&mut bench, 1, Message::Short(short.clone()));
         }
