@@ -230,7 +230,9 @@ At 6c1604e another outsider listed the promises, added five lesser ones, and pla
 `scripts/full-links` passed, and so did four runs of two million meters under power cuts, a split and a lost disk. Two runs failed, and neither was played again.
 
 **The fleet sent late** in `patchy-equivocate-cut` with three workers, so the campaign ended at 82 of 83. At a load of 210, readings due at 7.58 s left at 8.03 s, after the cutoff.
-Every honest, living meter whose reading left in time had it saved. The timetable is one thread, which competed with the nodes of eight runs; 30acd61 lets it go first.
+Every honest, living meter whose reading left in time had it saved. The timetable is one thread, which competed with the nodes of eight runs; 30acd61 lets it go first, where the system allows.
+Side by side, eight runs each, the worst lag fell from 188 to 1,487 ms to 22 to 210 ms. Another outsider found the test as strict as before, and played the campaign: 83 of 83. One run still lagged 592 ms,
+away from a cutoff, so it can happen again.
 
 **Liars beside narrow links missed the deadline** with two million meters. Each had been tried at that size, but not both at once. The scenario was chosen to try the door's
 new rule: two `phantom` liars, so that every honest node is needed, and one of those with half the others' bandwidth. In the three quarters of the record that survive, no reading was called late.
@@ -244,7 +246,7 @@ new rule: two `phantom` liars, so that every honest node is needed, and one of t
 | lanes pulled; ids asked for | 578; 1.5 million | 538 to 655; 0.8 to 1.0 million |
 
 Totals came at 66.8 s, where 60 are allowed. The uploads are 1,400 MB, so peers added half as much again or more. Both liars' lanes had forked, and the slow node traced 2,004
-batches. Our guess is that it spent those 12 s fetching what the liars' seals reach; that was not confirmed. Nor do we know whether earlier commits do better.
+batches. Our guess is that it spent those 12 s fetching what the liars' seals reach; that was not confirmed. Nor do we know whether earlier commits do better. [Narrow links](narrow-links.md) takes it further.
 
 One of the fleet's four machines was lost before it handed in its record. Its meters are on the list in the same proportion as the others, 99.5%, so it had probably finished sending.
 

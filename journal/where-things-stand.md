@@ -1,7 +1,7 @@
 # Where things stand
 
-The code is that of `b9be252`. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
-The runs on separate machines are from the last few commits before it.
+The code is that of `30acd61`. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
+Most runs on separate machines are of `6c1604e`, which differs only in the lab.
 
 ## What was found and fixed
 
@@ -23,6 +23,9 @@ No test or review found a wrong total or a leaked reading. These could lose a re
 | Two liars could [delay the totals by 10 s](serving-peers.md) by asking for reports. | two million meters |
 | Liars could stop all totals while two committees were proposed, or keep a roster change out. | [the `filibuster` liar](amendments.md) |
 | The page stayed on its last total after a handover to new addresses. | a review |
+| Two honest nodes on a slow link could [refuse each other for ever](dialling.md), which beside two liars stopped all totals. | the campaign |
+| On a full link, nodes [wasted up to two thirds of it](full-links.md#a-seventh-where-the-bytes-went) on each other, and [the slowest gave up first](full-links.md#an-eighth-the-slowest-node). | a throttled network |
+| On very slow links, agreement [spent 40 s in failed views](agreement.md#how-soon-to-lengthen-the-timeouts). | a review |
 | Four addresses could [keep all other strangers' uploads out](the-door.md#when-memory-runs-short). | reading the door |
 | Nodes whose committee files differed called themselves ready. The lab struck late when starved, and recorded `late` for `conflict`. | [the campaign](fault-campaign.md#mended-afterwards) |
 
@@ -40,24 +43,25 @@ Every "must" is met with two million meters on separate machines, whose processo
 | target | wanted | got |
 |---|---|---|
 | CPU for a reading, without IFMA, at light load | 3.5 units | 4.1 at 50,000 meters; 2.8 at 200,000 and 2.3 at a million |
-| aim: cutoff to last total, the worst two liars | 3 s | 3.2 and 5.7 s with `all` |
-| aim: fifth ack in the 10 s burst, p99 | 10 s | 5.5 s median, but 12.4 s in one run of five |
-| aim: CPU with hostile meters | 1.1x | 1.12x, and 1.3x for the cryptography with a full 1% bad |
-| aim: peak memory over six intervals | 2 GiB | 2.1 GiB on one node of seven, on earlier code |
+| aim: cutoff to last total, the worst two liars | 3 s | met with one worker, at 2.3 to 2.9 s, though earlier code took up to 5.7; 4.1 s with four workers |
+| aim: fifth ack in the 10 s burst, p99 | 10 s | met in four runs, but 11 to 12 s in two with other fleets, and up to 18 s with two faulty |
+| aim: CPU with hostile meters | 1.1x | 1.16x, and 1.3x for the cryptography with a full 1% bad |
+| aim: peak memory | 2 GiB | 2.1 GiB on one node of seven, in a few runs |
 | aim: bytes of a meter's upload | 600 | 701 |
 
 ## Not run
 
 The machines for these could not be had.
 
-- Two million meters spread over 1,000 machines.
-- Workers on machines of their own. [Eight million on 4 workers](../docs/scaling.md#measured) ran with each operator's workers on one machine. Twenty million is a projection.
+- Two million meters spread over 1,000 machines. They did run as 320 gateways on four.
+- Twenty million meters, which is a projection from [eight million on 28 machines](../docs/scaling.md#measured).
 
 ## Still open
 
-- **Two liars stopped all totals** in one of the campaign's 77 runs, which breaks P6. [The likely cause](fault-campaign.md#the-last-pass) is that
-  peers on a slow link dial each other at once, and turn each other away. `b9be252` was meant to ease that, but the scenario failed again with it, by 4.5 s. This is the first thing to fix.
-- **`scripts/full-links` fails at 45 Mbit/s:** totals came 9 s past the deadline, and 2 unsaved readings were left out.
+- **Two liars beside a narrow link break P6.** With two million meters in the last 5 s and one honest operator at 300 Mbit/s, totals came 6.8 s past the deadline.
+  [Three changes did not mend it](narrow-links.md). This is the first thing to fix.
+- A link that carries less than 1% of the meters a second [makes on-time readings late](full-links.md#an-eighth-the-slowest-node), and one a little faster can miss the deadline.
+- The door's rule has gained a clause for each failure, and is the hardest part of the node to follow.
 - **A reading that has no ack can be lost** if its meter has died and every honest node that it reached crashes before writing it. On a starved machine that
   window is seconds long, and three scenarios of the campaign [then fail](fault-campaign.md#three-more-passes). A fix helped two of them, and we do not know why not the third.
 - **A wiped node beside two dead ones** can hold up an interval until one of those returns.
