@@ -68,7 +68,7 @@ pub enum Action {
     CheckCertificate(Bytes),
     /// The decision is on disk, so the engine can stop.
     StopEngine,
-    /// Keep this worker's part of the inclusion list.
+    /// Keep and serve this worker's part of the inclusion list. This comes before its operator signs the totals.
     Counted(Counted),
     /// Keep and serve the totals.
     Publish(Publication),

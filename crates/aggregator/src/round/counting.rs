@@ -27,8 +27,6 @@ pub(super) struct Count {
     queue: Vec<Key>,
     /// The tally, and when to send it to the lead worker again.
     tally: Option<(Tally, UnixMs)>,
-    /// Whether the list has been handed over for keeping.
-    filed: bool,
 }
 
 impl Count {
@@ -44,22 +42,13 @@ impl Count {
 }
 
 impl Round {
-    /// The work that can wait for a tick: drafting the list before the decision, and filing it afterwards.
-    pub(super) fn tend_list(&mut self) {
+    /// Drafts a little more of the list, if there is nothing better to do.
+    pub(super) fn draft_list(&mut self) {
         let cutoff = self.seat.committee.schedule().cutoff(self.scope.interval);
         let near = self.wall.is_some_and(|wall| wall + DRAFT_LEAD_MS >= cutoff);
-        match &mut self.count {
-            None if near && self.door.len() + self.due == 0 && !self.vote.started => {
-                self.draft.step(&self.seat.roll, &mut self.table, |table, key| {
-                    table[key].is_certified(self.threshold)
-                });
-            }
-            Some(count) if count.is_complete() && !count.filed => {
-                count.filed = true;
-                let list = count.list.clone();
-                self.actions.push_back(Action::Counted(Counted { list, listed: self.listed_places() }));
-            }
-            _ => {}
+        if near && self.count.is_none() && self.door.len() + self.due == 0 && !self.vote.started {
+            self.draft
+                .step(&self.seat.roll, &mut self.table, |table, key| table[key].is_certified(self.threshold));
         }
     }
 
@@ -104,8 +93,7 @@ impl Round {
         let certified = |key: Key| passers[key.0 as usize].len() >= self.threshold.quorum();
         let (list, shifts) = self.draft.finish(&self.seat.roll, &mut self.table, certified);
         let (list, amendment, queue) = (Arc::new(list), proposal.amendment, Vec::new());
-        self.count =
-            Some(Count { list, amendment, sums, shifts, mismatched: 0, queue, tally: None, filed: false });
+        self.count = Some(Count { list, amendment, sums, shifts, mismatched: 0, queue, tally: None });
         for key in self.mismatches() {
             self.want_from_all(passers[key.0 as usize], key);
         }
@@ -167,8 +155,11 @@ impl Round {
         }
     }
 
+    /// The list is filed first, so whoever sees the totals can at once fetch it from any honest signer.
     fn complete_tally(&mut self) {
+        let listed = self.listed_places();
         let Some(count) = &mut self.count else { return };
+        self.actions.push_back(Action::Counted(Counted { list: count.list.clone(), listed }));
         let districts = count.list.districts().iter().zip(&count.shifts).zip(&count.sums);
         let district = |(((part, _), shift), sum): ((&(_, _), &i64), &Sum)| DistrictTally {
             part: *part,

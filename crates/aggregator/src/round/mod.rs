@@ -220,7 +220,7 @@ impl Round {
         self.request_reports();
         self.threshold.operators().for_each(|peer| self.serve_next(peer));
         self.send_status();
-        self.tend_list();
+        self.draft_list();
         if std::mem::take(&mut self.review_due) {
             self.review_all();
         }

@@ -50,6 +50,7 @@ pub struct Node {
     pub deposed: Vec<u8>,
     voting: bool,
     approved: bool,
+    has_list: bool,
 }
 
 impl Bench {
@@ -85,6 +86,7 @@ impl Bench {
                 totals: None,
                 voting: false,
                 approved: false,
+                has_list: false,
             }
         };
         let nodes = rehearsal.operators.into_iter().map(node).collect();
@@ -206,6 +208,8 @@ impl Bench {
                     Action::Spool(id, chunk) => drop(node.spool.insert(id, chunk)),
                     Action::Record(record) => node.ledger.push(record),
                     Action::Send(peers, message) => {
+                        let signs = matches!(message, Message::Endorsed(..));
+                        assert!(node.has_list || !signs, "whoever signs the totals must serve their list");
                         let reached =
                             peers.into_iter().filter(|to| (self.link)(operator, to.operator.0, &message));
                         self.in_flight.extend(reached.map(|to| (node.seat.me, to, message.clone())));
@@ -222,7 +226,8 @@ impl Bench {
                     Action::Publish(totals) => node.totals = Some(totals),
                     Action::Accuse(evidence) => node.evidence.push(evidence),
                     Action::Announce(..) => unreachable!("it was worded above"),
-                    Action::CheckCertificate(_) | Action::StopEngine | Action::Counted(_) => {}
+                    Action::Counted(_) => node.has_list = true,
+                    Action::CheckCertificate(_) | Action::StopEngine => {}
                 }
             }
             let Some(job) = round.poll_job(CLOSE_MS + self.now) else { return };
