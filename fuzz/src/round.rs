@@ -48,6 +48,7 @@ enum Lie {
     Repeat([u8; 3]),
     Status {
         heads: [u8; 7],
+        meters: u32,
         decided: bool,
         heard: u16,
     },
@@ -58,6 +59,7 @@ enum Lie {
     Trace {
         head: u8,
         after: u8,
+        skip: u8,
     },
     Fork(u8, u8),
     Fetch([u8; 2]),
@@ -198,12 +200,12 @@ impl Play {
             Lie::Repeat(numbers) => {
                 Message::Batches(numbers.iter().filter_map(|&n| pick(&batches, n)).collect())
             }
-            Lie::Status { heads: numbers, decided, heard } => {
+            Lie::Status { heads: numbers, meters, decided, heard } => {
                 let heard = OperatorSet(heard);
-                Message::Status(Status { heads: heads(numbers), decided, sums: heard, endorsements: heard })
+                Message::Status(Status { heads: heads(numbers), meters, decided, sums: heard, endorsements: heard })
             }
             Lie::Pull { author, after } => Message::Pull { author: Operator(author), after: after.into() },
-            Lie::Trace { head: number, after } => Message::Trace { head: head(number), after: after.into() },
+            Lie::Trace { head: number, after, skip } => Message::Trace { head: head(number), after: after.into(), skip },
             Lie::Fork(a, b) => Message::Fork(Box::new(
                 [pick(&batches, a)?, pick(&batches, b)?].map(|batch| batch.link(&scope)),
             )),

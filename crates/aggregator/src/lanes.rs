@@ -1,6 +1,6 @@
 //! The batches that a round holds: one followed branch of each lane, and whatever else seals reach.
 
-use crate::message::{RUN_BATCHES_MAX, RUN_ENTRIES_MAX};
+use crate::message::{RUN_BATCHES_MAX, RUN_ENTRIES_MAX, TRACE_PAGES_MAX, page};
 use crate::table::{Key, Table};
 use gridsum_protocol::keys::Signature;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head};
@@ -209,12 +209,24 @@ impl Lanes {
     /// One message's worth of a followed branch, oldest first.
     pub fn run_after(&self, author: Operator, after: u32, table: &Table) -> Vec<Batch> {
         let heads = self.lane(author).followed.iter().skip(after as usize);
-        run(heads.filter_map(|head| self.batches.get(head)), table)
+        let mut entries = 0;
+        let has_room = |batch: &Batch| {
+            let room = entries < RUN_ENTRIES_MAX;
+            entries += batch.body.entries();
+            room
+        };
+        let batches = heads.filter_map(|head| self.batches.get(head)).map(|batch| batch.restore(table));
+        batches.take(RUN_BATCHES_MAX).take_while(has_room).collect()
     }
 
-    /// One message's worth of any branch, newest first.
-    pub fn run_before(&self, head: Head, after: u32, table: &Table) -> Vec<Batch> {
-        run(self.branch(head).take_while(|(head, _)| head.batches > after).map(|(_, batch)| batch), table)
+    /// A page of any branch, newest first: the answer to a [`crate::message::Message::Trace`].
+    pub fn page_before(&self, head: Head, after: u32, skip: u8, table: &Table) -> Vec<Batch> {
+        let Some(wanted) = page(&head).checked_sub(skip.into()).filter(|_| skip < TRACE_PAGES_MAX) else {
+            return Vec::new();
+        };
+        let older = self.branch(head).skip_while(|(head, _)| page(head) > wanted);
+        let on_page = older.take_while(|(head, _)| page(head) == wanted && head.batches > after);
+        on_page.map(|(_, batch)| batch.restore(table)).collect()
     }
 
     fn branch(&self, head: Head) -> impl Iterator<Item = (Head, &Kept)> {
@@ -239,14 +251,4 @@ impl Kept {
             _ => &[],
         }
     }
-}
-
-fn run<'a>(batches: impl Iterator<Item = &'a Kept>, table: &Table) -> Vec<Batch> {
-    let mut entries = 0;
-    let has_room = |batch: &&Kept| {
-        let room = entries < RUN_ENTRIES_MAX;
-        entries += batch.body.as_ref().map_or(batch.passes.len() + batch.fails.len(), Body::entries);
-        room
-    };
-    batches.take(RUN_BATCHES_MAX).take_while(has_room).map(|batch| batch.restore(table)).collect()
 }

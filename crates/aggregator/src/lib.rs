@@ -48,6 +48,7 @@ mod tally;
 mod tuning;
 mod verdict;
 mod waiters;
+mod waiting;
 
 pub use chunk::{Chunk, ChunkId};
 pub use interface::{Action, Counted, Decision, Event, Peer, Record, Source, Ticket};

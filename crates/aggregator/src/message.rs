@@ -17,6 +17,8 @@ pub const MESSAGE_BYTES_MAX: usize = 2 << 20;
 pub const RUN_BATCHES_MAX: usize = 128;
 /// A run of batches stops growing once it has this many entries.
 pub const RUN_ENTRIES_MAX: usize = 2 * BATCH_ENTRIES_MAX;
+/// The most pages of a branch that are asked of one peer at a time: 5 MB.
+pub const TRACE_PAGES_MAX: u8 = 8;
 /// The most reports in one request.
 pub const FETCH_REPORTS_MAX: usize = 512;
 /// The most such requests that may be open between two workers, each way.
@@ -36,12 +38,14 @@ pub enum Message {
         /// How many batches the sender has.
         after: u32,
     },
-    /// Asks for the branch that ends in a given head, newest batch first.
+    /// Asks for one [`page`] of the branch that ends in a given head, newest batch first.
     Trace {
         /// The head.
         head: Head,
         /// How many of the branch's first batches to leave out.
         after: u32,
+        /// How many pages before the head's own.
+        skip: u8,
     },
     /// Proof that a lane has forked, so that nobody follows it further.
     Fork(Box<[Link; 2]>),
@@ -121,11 +125,21 @@ impl Message {
     }
 }
 
-/// Where a worker stands. Nothing is believed because of it: it only prompts requests and resends.
+/// Which page of its branch the batch with this head is on. A page fits in one message.
+///
+/// The head alone says how many pages there are, so several can be asked for before the first has come.
+pub fn page(head: &Head) -> u64 {
+    let batch_weight = (RUN_ENTRIES_MAX / RUN_BATCHES_MAX) as u64;
+    (u64::from(head.entries) + u64::from(head.batches) * batch_weight) / RUN_ENTRIES_MAX as u64
+}
+
+/// Where a worker stands. Nothing is believed because of it: it only prompts requests, resends and patience.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Status {
     /// The head of each lane as the sender follows it.
     pub heads: Vec<Head>,
+    /// How many meters it has heard from.
+    pub meters: u32,
     /// Whether it has the decision.
     pub decided: bool,
     /// The operators whose sums it has.

@@ -50,8 +50,10 @@ impl ShortBatch {
     }
 
     /// Puts back as many ids as can be worked out. Returns `None` if the sizes are impossible.
-    pub(crate) fn guess(self, author: Operator, table: &Table) -> Option<Guess> {
-        let Self { previous, slot_mask, passes: shortened, mut parities, fails, signature } = self;
+    ///
+    /// A report that is not held may be a liar's invention, and is considered only if it has `passes_min` passes.
+    pub(crate) fn guess(&self, author: Operator, table: &Table, passes_min: usize) -> Option<Guess> {
+        let Self { previous, slot_mask, passes: shortened, mut parities, fails, signature } = self.clone();
         let grid = Grid::new(shortened.len());
         if shortened.len() + fails.len() > BATCH_ENTRIES_MAX || parities.len() != grid.len() {
             return None;
@@ -60,8 +62,8 @@ impl ShortBatch {
         let (mut passes, mut gaps) = (Vec::with_capacity(shortened.len()), Vec::new());
         for (position, pass) in shortened.into_iter().enumerate() {
             let slot = pass & slot_mask;
-            let fitting = table.of(slot).filter(|it| shorten(&it.entry(), slot_mask, &signature) == pass);
-            // What is not held may be a liar's invention.
+            let credible = table.of(slot).filter(|it| it.is_held() || it.passes.len() >= passes_min);
+            let fitting = credible.filter(|it| shorten(&it.entry(), slot_mask, &signature) == pass);
             let id = fitting.max_by_key(|candidate| candidate.is_held()).map(|candidate| candidate.id);
             match id {
                 Some(id) => grid.toggle(&mut parities, position, id),
@@ -185,7 +187,7 @@ mod tests {
     }
 
     fn guess(batch: &Batch, table: &Table) -> Guess {
-        ShortBatch::new(batch).unwrap().guess(batch.author, table).unwrap()
+        ShortBatch::new(batch).unwrap().guess(batch.author, table, 0).unwrap()
     }
 
     #[test]
@@ -223,9 +225,9 @@ mod tests {
     fn impossible_sizes_are_refused() {
         let (table, mut short) = (Table::new(METERS), ShortBatch::new(&batch(100)).unwrap());
         short.parities.pop();
-        assert!(short.guess(Operator(1), &table).is_none());
+        assert!(short.guess(Operator(1), &table, 0).is_none());
         let short = ShortBatch::new(&batch(BATCH_ENTRIES_MAX as u32)).unwrap();
-        assert!(short.guess(Operator(1), &table).is_none());
+        assert!(short.guess(Operator(1), &table, 0).is_none());
     }
 
     #[test]
@@ -239,7 +241,7 @@ mod tests {
                 bytes[position] = rng.random();
             }
             let short = wire::decode::<ShortBatch>(&bytes).ok();
-            if let Some(mut guess) = short.and_then(|short| short.guess(Operator(1), &table)) {
+            if let Some(mut guess) = short.and_then(|short| short.guess(Operator(1), &table, 0)) {
                 guess.fill(vec![Hash::default(); rng.random_range(0..400)]);
             }
         }

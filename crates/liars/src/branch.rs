@@ -1,6 +1,6 @@
 //! A lane of the liar's own making.
 
-use gridsum_aggregator::message::{RUN_BATCHES_MAX, RUN_ENTRIES_MAX};
+use gridsum_aggregator::message::{RUN_BATCHES_MAX, RUN_ENTRIES_MAX, page};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::lane::{Batch, Body, Head, Scope};
 use gridsum_protocol::{Hash, Operator};
@@ -37,9 +37,11 @@ impl Branch {
         Some(run(self.batches.get(after.checked_sub(self.base.batches)? as usize..)?.iter()))
     }
 
-    /// One message's worth from `head` backwards.
-    pub fn run_before(&self, head: &Head) -> Option<Vec<Batch>> {
-        Some(run(self.batches[..=self.position(head)?].iter().rev()))
+    /// The page that is `skip` before that of `head`, newest first.
+    pub fn page_before(&self, head: &Head, skip: u8) -> Option<Vec<Batch>> {
+        let wanted = page(head).checked_sub(skip.into())?;
+        let older = self.batches[..=self.position(head)?].iter().rev();
+        Some(older.filter(|(head, _)| page(head) == wanted).map(|(_, batch)| batch.clone()).collect())
     }
 
     /// The ids of some passes in the batch that follows this many.

@@ -81,9 +81,9 @@ impl Scene {
             Message::Pull { author, after } if *author == self.me => {
                 story?.run_after(*after).map(Message::Batches)
             }
-            Message::Trace { head, .. } => {
+            Message::Trace { head, skip, .. } => {
                 let mut branches = hidden.map(|(branch, _)| branch).chain(story);
-                branches.find_map(|branch| branch.run_before(head)).map(Message::Batches)
+                branches.find_map(|branch| branch.page_before(head, *skip)).map(Message::Batches)
             }
             Message::WantIds { after, positions } => {
                 Some(Message::Ids { after: *after, ids: story?.ids(*after, positions)? })

@@ -64,6 +64,11 @@ impl Overtime {
         }
     }
 
+    /// How many meters have been heard from.
+    pub fn heard(&self) -> usize {
+        self.heard
+    }
+
     /// Notes a meter's first signed report. One from a peer counts too: this node's own links may be starved.
     pub fn note_meter(&mut self, now: UnixMs) {
         self.heard += 1;
@@ -78,10 +83,10 @@ impl Overtime {
         self.note_meter(now);
     }
 
-    /// Notes a meter's first report with `f + 1` passes. A full link is shared unevenly, and the node that gets least
-    /// must not be the first to give up: it would then fetch all that it lacks, and starve the others.
-    pub fn note_witnessed(&mut self) {
-        self.witnessed += 1;
+    /// Notes how far an honest peer has got. A full link is shared unevenly, and the node that gets least must not be
+    /// the first to give up: it would then fetch all that it lacks, and starve the others.
+    pub fn note_witnessed(&mut self, meters: usize) {
+        self.witnessed = self.witnessed.max(meters);
     }
 
     /// Notes a report that came to the door when it was no longer needed.
@@ -214,7 +219,7 @@ mod tests {
             let (mut overtime, tuning) = (Overtime::new(100_000), Tuning::default());
             assert!(!overtime.is_over(0, 0, Backlog::default(), &tuning));
             (0..10_000).for_each(|_| overtime.note_arrival(limit_ms, LAG_MS_MAX));
-            (0..witnessed).for_each(|_| overtime.note_witnessed());
+            overtime.note_witnessed(witnessed);
             assert!(!overtime.is_over(limit_ms, limit_ms - 20, Backlog::default(), &tuning));
             assert!(overtime.is_over(limit_ms, limit_ms, Backlog::default(), &tuning));
         }

@@ -63,8 +63,7 @@ impl Round {
 
     pub(super) fn advance_count(&mut self) {
         if self.count.is_none() {
-            let decided =
-                self.vote.decision.as_ref().and_then(|decision| self.vote.resolved(&decision.proposal));
+            let decided = self.vote.decision.as_ref().and_then(|decision| self.resolved(&decision.proposal));
             let Some(proposal) = decided.cloned() else { return };
             let Some(sums) = self.sheets.gather() else { return };
             self.draw_up_list(&proposal, sums);

@@ -1,10 +1,8 @@
 //! What the engine needs from a round: proposals to make, and opinions on those of others.
 
 use super::Round;
-use crate::lanes::Lanes;
 use crate::message::Message;
-use crate::reach::{self, Reach};
-use crate::{Action, Decision, Peer, Record};
+use crate::{Action, Decision, Peer, Record, reach};
 use bytes::Bytes;
 use gridsum_protocol::lane::{Batch, Head, Proposal};
 use gridsum_protocol::{Hash, Operator, OperatorSet, UnixMs};
@@ -21,8 +19,6 @@ pub(super) struct Vote {
     leads: u64,
     /// The leaders that the engine has been told to refuse.
     deposed: OperatorSet,
-    /// The seals of the followed lanes and of the proposals.
-    reaches: BTreeMap<Head, Reach>,
     /// Proposals on disk, each with the heads of its seals.
     proposals: BTreeMap<Hash, (Proposal, Vec<Head>)>,
     /// The proposal on which the engine awaits an opinion. It asks about one at a time.
@@ -30,42 +26,20 @@ pub(super) struct Vote {
     next_request: UnixMs,
 }
 
-impl Vote {
-    /// Whether some seal waits for this batch.
-    pub fn lacks(&self, author: Operator, head: &Head) -> bool {
-        self.reaches.values().any(|reach| reach.lacks(author, head))
-    }
-
-    pub fn advance_reaches(&mut self, lanes: &Lanes) {
-        self.reaches.values_mut().for_each(|reach| reach.advance(lanes));
-    }
-
-    /// A proposal, if it and every batch that it reaches are at hand.
-    pub fn resolved(&self, digest: &Hash) -> Option<&Proposal> {
-        let (proposal, seals) = self.proposals.get(digest)?;
-        seals.iter().all(|seal| self.reaches.get(seal).is_some_and(Reach::is_resolved)).then_some(proposal)
-    }
-}
-
 impl Round {
-    /// Starts fetching what a seal reaches. That begins as soon as it arrives, since liars can make it large.
-    pub(super) fn resolve(&mut self, head: Head, seal: &Batch) {
-        self.vote
-            .reaches
-            .entry(head)
-            .or_insert_with(|| Reach::new(seal.clone(), self.threshold, &self.lanes));
+    /// A proposal, if it and every batch that it reaches are at hand.
+    pub(super) fn resolved(&self, digest: &Hash) -> Option<&Proposal> {
+        let (proposal, seals) = self.vote.proposals.get(digest)?;
+        seals.iter().all(|seal| self.reaches.is_resolved(seal)).then_some(proposal)
     }
 
     pub(super) fn advance_vote(&mut self) {
-        if self.count.is_some() || (self.vote.reaches.is_empty() && self.wanted().is_none()) {
+        if self.count.is_some() || (self.reaches.is_empty() && self.wanted().is_none()) {
             return;
         }
         self.obtain_proposal();
-        self.vote.advance_reaches(&self.lanes);
-        let (now, retry_ms) = (self.now, self.tuning.retry_ms);
-        let requests =
-            |reach: &mut Reach| reach.requests(now, retry_ms, self.me, self.threshold, &self.lanes);
-        for (peer, request) in self.vote.reaches.values_mut().flat_map(requests).collect::<Vec<_>>() {
+        self.reaches.advance(&self.lanes);
+        for (peer, request) in self.reaches.requests(self.now, self.tuning.retry_ms, &self.lanes) {
             self.send(peer, request);
         }
         if !self.recovered || self.vote.decision.is_some() {
@@ -80,7 +54,7 @@ impl Round {
             proposal.amendment.is_none_or(|amendment| self.vote.amendments.contains(&amendment))
         };
         if let Some(digest) =
-            self.vote.examining.filter(|digest| self.vote.resolved(digest).is_some_and(acceptable))
+            self.vote.examining.filter(|digest| self.resolved(digest).is_some_and(acceptable))
         {
             self.vote.examining = None;
             self.actions.push_back(Action::Approve(digest));
@@ -115,7 +89,7 @@ impl Round {
 
     /// A quorum of resolved seals, preferring those that will cost the voters no fetching.
     fn choose_seals(&self) -> Option<Vec<Batch>> {
-        let mut resolved: Vec<_> = self.vote.reaches.values().filter(|reach| reach.is_resolved()).collect();
+        let mut resolved: Vec<_> = self.reaches.resolved().collect();
         if resolved.len() < self.threshold.quorum() {
             return None;
         }
@@ -184,7 +158,7 @@ impl Round {
 
     pub(super) fn keep_proposal(&mut self, proposal: Proposal) {
         let heads: Vec<_> = proposal.seals.iter().map(|seal| seal.head(&self.scope)).collect();
-        heads.iter().zip(&proposal.seals).for_each(|(head, seal)| self.resolve(*head, seal));
+        heads.iter().zip(&proposal.seals).for_each(|(head, seal)| self.reaches.add(*head, seal, &self.lanes));
         self.vote.proposals.insert(proposal.digest(&self.scope), (proposal, heads));
     }
 

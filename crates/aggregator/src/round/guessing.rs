@@ -4,53 +4,30 @@
 
 use super::Round;
 use crate::lanes::Kept;
-use crate::message::{Message, RUN_BATCHES_MAX};
+use crate::message::Message;
 use crate::short::{Guess, ShortBatch};
-use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch};
-use gridsum_protocol::{Hash, Operator, UnixMs};
-use std::collections::BTreeMap;
+use crate::waiting::{Delay, Unread};
+use gridsum_protocol::lane::Batch;
+use gridsum_protocol::{Hash, Operator};
 
-/// What one peer may have waiting: 9 MB, or two seconds of a lane at full speed.
-const WAITING_ENTRIES_MAX: usize = 1 << 18;
-
-/// A peer's batches that wait for ids, or for an earlier batch, by how many precede them in its lane.
-#[derive(Default)]
-pub(super) struct Waiting(BTreeMap<u32, (Guess, UnixMs)>);
+/// While the link is behind, a peer is asked for one id for every so many meters heard from. That adds a hundredth
+/// to the bytes of the uploads.
+const METERS_PER_ID: usize = 4;
 
 impl Round {
-    /// Every batch is asked about as it comes, so a lane that has gaps throughout is one round trip late, no more.
     pub(super) fn receive_short(&mut self, from: Operator, short: ShortBatch) {
-        let after = short.previous.batches;
-        if !self.has_room(from, after) {
-            return;
-        }
-        let Some(guess) = short.guess(from, &self.table) else { return };
-        if !guess.gaps.is_empty() {
-            self.counters.ids_asked += guess.gaps.len() as u64;
-            self.send(from, Message::WantIds { after, positions: guess.gaps.clone() });
-        }
-        self.peers[from.index()].waiting.0.insert(after, (guess, self.now));
-        self.follow_waiting(from);
-    }
-
-    /// Keeps a whole batch that has overtaken short ones. It may be the end or the seal, which must not need a pull.
-    pub(super) fn keep_if_early(&mut self, from: Operator, batch: &Batch) {
-        let after = batch.previous.batches;
-        let is_early = self.peers[from.index()].waiting.0.range(..after).next().is_some()
-            && after > self.lanes.lane(from).head().batches;
-        if batch.author == from && is_early && self.has_room(from, after) {
-            let guess = Guess { batch: batch.clone(), gaps: Vec::new() };
-            self.peers[from.index()].waiting.0.insert(after, (guess, self.now));
+        if !self.lanes.lane(from).frozen {
+            self.peers[from.index()].waiting.add(Unread::Short(short));
+            self.follow_waiting(from);
         }
     }
 
-    fn has_room(&self, from: Operator, after: u32) -> bool {
-        let waiting = &self.peers[from.index()].waiting.0;
-        let entries: usize = waiting.values().map(|(guess, _)| guess.batch.body.entries()).sum();
-        let lead = after.checked_sub(self.lanes.lane(from).head().batches);
-        lead.is_some_and(|lead| (lead as usize) < RUN_BATCHES_MAX)
-            && entries + BATCH_ENTRIES_MAX <= WAITING_ENTRIES_MAX
-            && self.may_follow(from)
+    /// Keeps a whole batch that cannot be followed yet. It may be the end or the seal, which must not need a pull.
+    pub(super) fn keep_if_early(&mut self, from: Operator, batch: Batch) {
+        let lane = self.lanes.lane(from);
+        if batch.author == from && !lane.frozen && batch.previous.batches >= lane.head().batches {
+            self.peers[from.index()].waiting.add(Unread::Whole(batch));
+        }
     }
 
     pub(super) fn serve_ids(&mut self, to: Operator, after: u32, positions: Vec<u16>) {
@@ -63,29 +40,63 @@ impl Round {
     }
 
     pub(super) fn receive_ids(&mut self, from: Operator, after: u32, ids: Vec<Hash>) {
-        if let Some((guess, _)) = self.peers[from.index()].waiting.0.get_mut(&after) {
+        if let Some(guess) = self.peers[from.index()].waiting.guess_mut(after) {
             guess.fill(ids);
             self.follow_waiting(from);
         }
     }
 
-    /// Hands on the batches whose turn has come, to be checked like any others.
+    /// Hands on the batches whose turn has come, to be checked like any others, and reads further ones.
     pub(super) fn follow_waiting(&mut self, from: Operator) {
-        while let Some(first) = self.peers[from.index()].waiting.0.first_entry() {
-            let next = self.lanes.lane(from).head().batches;
-            if *first.key() < next {
-                first.remove();
-                continue;
-            }
-            if *first.key() > next || !first.get().0.gaps.is_empty() {
-                return;
-            }
-            let (Guess { batch, .. }, _) = first.remove();
-            if !self.lanes.is_well_formed(&batch) || !self.receive_batch(batch) {
-                self.counters.wrong_guesses += 1;
-                return self.request_lane(from, from);
+        while self.may_follow(from) {
+            let followed = self.lanes.lane(from).head().batches;
+            match self.peers[from.index()].waiting.take(self.now, followed) {
+                Some(batch) => self.follow_guess(&batch),
+                None if self.read_next(from, followed) => {}
+                None => return,
             }
         }
+    }
+
+    fn follow_guess(&mut self, batch: &Batch) {
+        if !self.lanes.is_well_formed(batch) || !self.receive_batch(batch) {
+            self.counters.wrong_guesses += 1;
+            self.request_lane(batch.author, batch.author);
+        }
+    }
+
+    /// Every batch is asked about as it comes, so a lane that has gaps throughout is one round trip late, no more.
+    ///
+    /// But on a full link the missing ids are those of reports that are on their way, and asking delays them. There
+    /// a batch is put off until enough of its reports have come. Returns whether one was read.
+    fn read_next(&mut self, from: Operator, followed: u32) -> bool {
+        let is_behind = self.behind_ms().is_some();
+        let peer = &self.peers[from.index()];
+        let guess = match peer.waiting.next_unread(followed) {
+            Some(Unread::Whole(batch)) => Some(Guess { batch: batch.clone(), gaps: Vec::new() }),
+            Some(Unread::Short(short)) if !is_behind || self.now >= peer.next_guess => {
+                self.guess(from, short)
+            }
+            _ => return false,
+        };
+        let peer = &mut self.peers[from.index()];
+        if let Some(Guess { batch, gaps }) = guess.as_ref().filter(|guess| !guess.gaps.is_empty()) {
+            if is_behind && peer.ids_spent + gaps.len() > self.overtime.heard() / METERS_PER_ID {
+                peer.next_guess = self.now + self.tuning.status_ms;
+                return false;
+            }
+            peer.ids_spent += if is_behind { gaps.len() } else { 0 };
+            self.counters.ids_asked += gaps.len() as u64;
+            self.send(from, Message::WantIds { after: batch.previous.batches, positions: gaps.clone() });
+        }
+        self.peers[from.index()].waiting.mark_read(self.now, guess);
+        true
+    }
+
+    /// A wrong guess costs a pull. One is a sign of inventions, and those never get an honest operator's pass.
+    fn guess(&self, author: Operator, short: &ShortBatch) -> Option<Guess> {
+        let passes_min = if self.counters.wrong_guesses > 0 { self.threshold.witnesses() } else { 0 };
+        short.guess(author, &self.table, passes_min)
     }
 
     /// Whether to pull a lane from a peer that has more of it.
@@ -93,10 +104,11 @@ impl Round {
     /// Not while ids are on their way. If the author has died without giving them, any peer will do:
     /// a report of a meter that signed two can depend on those last passes for its ack.
     pub(super) fn should_pull(&self, from: Operator, author: Operator) -> bool {
-        match self.peers[author.index()].waiting.0.get(&self.lanes.lane(author).head().batches) {
-            Some((_, since)) if self.now < since + self.reply_wait_ms() => false,
-            Some(_) => author == from || !self.alive().contains(author),
-            None => author == from || author == self.me,
+        match self.peers[author.index()].waiting.delay(self.lanes.lane(author).head().batches) {
+            Delay::Unread => false,
+            Delay::Asked(since) if self.now < since + self.reply_wait_ms() => false,
+            Delay::Asked(_) => author == from || !self.alive().contains(author),
+            Delay::Missing => author == from || author == self.me,
         }
     }
 }

@@ -17,6 +17,7 @@ use crate::job::{Outcome, Task};
 use crate::lanes::Lanes;
 use crate::message::Message;
 use crate::opening::Opening;
+use crate::reach::Reaches;
 use crate::table::Table;
 use crate::tally::Sheets;
 use crate::waiters::Waiters;
@@ -78,6 +79,7 @@ pub struct Round {
     others_ended_at: Option<UnixMs>,
     /// When a quorum of lanes was first found settled.
     settled_at: Option<UnixMs>,
+    reaches: Reaches,
     vote: deciding::Vote,
     draft: Draft,
     count: Option<counting::Count>,
@@ -130,6 +132,7 @@ impl Round {
             others_ended_at: None,
             settled_at: None,
             vote: deciding::Vote::default(),
+            reaches: Reaches::new(me, threshold),
             draft: Draft::new(&seat.roll),
             count: None,
             opening: (seat.me.slice == 0).then(|| Opening::new(seat.clone(), interval)),
@@ -215,6 +218,7 @@ impl Round {
 
     fn tick(&mut self) {
         self.flush_judgements();
+        self.threshold.operators().for_each(|peer| self.follow_waiting(peer));
         self.lanes.settle(&self.table);
         self.watch_door();
         self.request_reports();
@@ -249,7 +253,7 @@ impl Round {
             (Message::WantIds { after, positions }, _) => self.serve_ids(from, after, positions),
             (Message::Ids { after, ids }, _) => self.receive_ids(from, after, ids),
             (Message::Pull { author, after }, _) => self.serve_pull(from, author, after),
-            (Message::Trace { head, after }, _) => self.serve_trace(from, head, after),
+            (Message::Trace { head, after, skip }, _) => self.serve_trace(from, head, after, skip),
             (Message::Fork(links), _) => self.receive_fork(links),
             (Message::Fetch { request, entries }, _) => self.serve_fetch(from, request, entries),
             (Message::Reports { request, reports }, _) => self.receive_reports(from, request, reports),

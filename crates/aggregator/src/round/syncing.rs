@@ -1,11 +1,11 @@
 //! Keeping up with the other lanes over links that lose messages, and after a restart.
 
 use super::Round;
-use super::guessing::Waiting;
 use crate::fetcher::Fetcher;
 use crate::message::{Message, RUN_BATCHES_MAX, Status};
 use crate::opening::Opening;
 use crate::supplier::Supplier;
+use crate::waiting::Waiting;
 use crate::{Action, Record};
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::{Batch, Head, Link, Proposal};
@@ -21,6 +21,9 @@ pub(super) struct Counterpart {
     pub fetcher: Fetcher,
     pub supplier: Supplier,
     pub waiting: Waiting,
+    /// How many ids it has been asked for while the link was behind, and when to see if more can be afforded.
+    pub ids_spent: usize,
+    pub next_guess: UnixMs,
     /// The last proposal that it sent, in case the engine asks about it.
     pub proposal: Option<(gridsum_protocol::Hash, Proposal)>,
     /// The first status that it sent to this run: what a restarted worker has to catch up with.
@@ -38,8 +41,8 @@ impl Round {
         }
         self.next_status = self.now + self.tuning.status_ms;
         let (sums, endorsements) = self.opening.as_ref().map(Opening::heard).unwrap_or_default();
-        let status =
-            Status { heads: self.lanes.heads(), decided: self.vote.decision.is_some(), sums, endorsements };
+        let (heads, meters) = (self.lanes.heads(), self.overtime.heard() as u32);
+        let status = Status { heads, meters, decided: self.vote.decision.is_some(), sums, endorsements };
         self.broadcast(Message::Status(status));
     }
 
@@ -85,6 +88,14 @@ impl Round {
         self.threshold.operators().filter(alive).chain([self.me]).collect()
     }
 
+    /// How many meters some honest peer has heard from, at least.
+    pub(super) fn meters_witnessed(&self) -> usize {
+        let mut claims: Vec<_> =
+            self.peers.iter().filter_map(|peer| Some(peer.latest.as_ref()?.0.meters)).collect();
+        claims.sort_unstable();
+        claims.iter().rev().nth(self.threshold.faults()).map_or(0, |&meters| meters as usize)
+    }
+
     /// What a peer's status shows that it has missed; and requests for batches that would prove a fork.
     fn reminders(&self, status: &Status) -> Vec<Message> {
         let decision = self.vote.decision.as_ref().filter(|_| !status.decided);
@@ -99,7 +110,7 @@ impl Round {
                 && !lane.convicted
                 && lane.head_after(head.batches).is_some_and(|followed| followed != *head)
             {
-                messages.push(Message::Trace { head: *head, after: head.batches.saturating_sub(1) });
+                messages.push(Message::Trace { head: *head, after: head.batches.saturating_sub(1), skip: 0 });
             }
         }
         messages
@@ -159,13 +170,10 @@ impl Round {
         let before = self.lanes.lane(from).head();
         let mine_before = self.lanes.lane(self.me).head();
         for batch in batches.into_iter().take(RUN_BATCHES_MAX) {
-            if !self.lanes.is_well_formed(&batch) {
+            if !self.lanes.is_well_formed(&batch) || !self.receive_batch(&batch) {
                 break;
             }
-            self.keep_if_early(from, &batch);
-            if !self.receive_batch(batch) {
-                break;
-            }
+            self.keep_if_early(from, batch);
         }
         self.threshold.operators().for_each(|author| self.follow_waiting(author));
         if self.lanes.lane(from).head() != before || self.lanes.lane(self.me).head() != mine_before {
@@ -175,11 +183,11 @@ impl Round {
     }
 
     /// Returns false if the batch was of use but not signed.
-    pub(super) fn receive_batch(&mut self, batch: Batch) -> bool {
+    pub(super) fn receive_batch(&mut self, batch: &Batch) -> bool {
         let (head, lane) = (batch.head(&self.scope), self.lanes.lane(batch.author));
         let extends = lane.head() == batch.previous && self.may_follow(batch.author);
         let rival = lane.head_after(head.batches).filter(|followed| *followed != head && !lane.convicted);
-        let reached = self.vote.lacks(batch.author, &head);
+        let reached = self.reaches.lacks(batch.author, &head);
         if !extends && rival.is_none() && !reached {
             return true;
         }
@@ -190,13 +198,13 @@ impl Round {
             self.convict(Box::new([rival.restore(&self.table).link(&self.scope), batch.link(&self.scope)]));
         }
         if extends {
-            self.follow(head, batch);
+            self.follow(head, batch.clone());
         } else if reached {
             self.counters.batches_traced += 1;
-            self.lanes.keep(head, &batch);
-            self.record(Record::Reached(batch));
+            self.lanes.keep(head, batch);
+            self.record(Record::Reached(batch.clone()));
         }
-        self.vote.advance_reaches(&self.lanes);
+        self.reaches.advance(&self.lanes);
         true
     }
 
@@ -222,8 +230,8 @@ impl Round {
         }
     }
 
-    pub(super) fn serve_trace(&mut self, to: Operator, head: Head, after: u32) {
-        self.send_batches(to, self.lanes.run_before(head, after, &self.table));
+    pub(super) fn serve_trace(&mut self, to: Operator, head: Head, after: u32, skip: u8) {
+        self.send_batches(to, self.lanes.page_before(head, after, skip, &self.table));
     }
 
     fn send_batches(&mut self, to: Operator, batches: Vec<Batch>) {

@@ -125,7 +125,8 @@ impl Round {
         passes.into_iter().for_each(|key| self.count_pass(author, key));
         fails.into_iter().for_each(|key| self.count_fail(author, key));
         if first_seal {
-            self.resolve(head, batch);
+            // Fetching what a seal reaches begins as soon as it arrives, since liars can make that large.
+            self.reaches.add(head, batch, &self.lanes);
         }
     }
 
@@ -142,13 +143,11 @@ impl Round {
         self.fail_if_passed(key);
         let candidate = &self.table[key];
         let passes = candidate.passes.len();
-        if passes == self.threshold.witnesses() {
-            if candidate.is_held() && candidate.judgement == Judgement::None {
-                self.agenda.push(self.now, key, &self.table);
-            }
-            if self.table.of(slot).filter(|other| other.passes.len() >= passes).count() == 1 {
-                self.overtime.note_witnessed();
-            }
+        if passes == self.threshold.witnesses()
+            && candidate.is_held()
+            && candidate.judgement == Judgement::None
+        {
+            self.agenda.push(self.now, key, &self.table);
         }
         if passes == self.threshold.quorum() {
             self.counters.certified += 1;

@@ -58,7 +58,7 @@ fn request(plot: &mut Plot, interval: Interval, turn: u32) -> Option<Envelope> {
     let message = match turn {
         0 => {
             let (heads, nobody) = (plot.scene(interval).heads.clone(), OperatorSet::default());
-            Message::Status(Status { heads, decided: true, sums: nobody, endorsements: nobody })
+            Message::Status(Status { heads, meters: 0, decided: true, sums: nobody, endorsements: nobody })
         }
         1 => Message::Proposal(unagreed(plot, interval)),
         2 => {
@@ -74,7 +74,11 @@ fn request(plot: &mut Plot, interval: Interval, turn: u32) -> Option<Envelope> {
         }
         4 => Message::Tally(wire::decode(&[0; 4]).ok()?),
         5 => Message::Pull { author: *plot.honest().choose(&mut plot.rng)?, after: 0 },
-        6 => Message::Trace { head: *plot.scene(interval).heads.clone().choose(&mut plot.rng)?, after: 0 },
+        6 => Message::Trace {
+            head: *plot.scene(interval).heads.clone().choose(&mut plot.rng)?,
+            after: 0,
+            skip: 0,
+        },
         _ => {
             let interval = plot.rng.random_range(0..=interval);
             return Some(Envelope::Archive(ArchiveMessage::WantList { interval, after: 0 }));
