@@ -33,6 +33,7 @@ async fn lie(machine: Machine, liar: Arc<Liar>, orders: Orders) {
         Strategy::Stall => "lies.stall",
         Strategy::Flood => "lies.flood",
         Strategy::Filibuster => "lies.filibuster",
+        Strategy::Shun => "lies.shun",
         Strategy::All => "lies.all",
     };
     // A flood at full rate would cost more than all the other seeds together.

@@ -63,6 +63,11 @@ fn flood() {
 }
 
 #[test]
+fn shun() {
+    withstands("shun", 2);
+}
+
+#[test]
 fn all() {
     withstands("all", 1);
 }

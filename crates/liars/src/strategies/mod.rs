@@ -9,6 +9,7 @@ mod filibuster;
 mod flood;
 mod phantom;
 mod probe;
+mod shun;
 mod stall;
 
 use crate::plot::Plot;
@@ -41,6 +42,8 @@ pub enum Strategy {
     Flood,
     /// Lies about amendments: backs all, votes for none, serves forgeries and proposes others.
     Filibuster,
+    /// Shows the longest possible lane to all honest operators but one.
+    Shun,
     /// Switches among [`Self::PURE`] at random.
     All,
 }
@@ -69,6 +72,7 @@ impl Strategy {
             Self::Stall => Box::new(stall::Stall),
             Self::Flood => Box::<flood::Flood>::default(),
             Self::Filibuster => Box::<filibuster::Filibuster>::default(),
+            Self::Shun => Box::<shun::Shun>::default(),
             Self::All => Box::<all::All>::default(),
         }
     }
