@@ -115,3 +115,30 @@ impl Unread {
         OVERHEAD_BYTES + body
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_protocol::Operator;
+    use gridsum_protocol::keys::Signature;
+    use gridsum_protocol::lane::{Body, Head};
+
+    fn whole(after: u32, entries: usize) -> Unread {
+        let passes = vec![Entry { slot: 0, id: Default::default() }; entries];
+        let (previous, signature) = (Head { batches: after, ..Head::default() }, Signature([0; 64]));
+        let body = Body::Judged { passes, fails: Vec::new() };
+        Unread::Whole(Batch { author: Operator(1), previous, body, signature })
+    }
+
+    #[test]
+    fn unread_batches_have_a_limit_and_give_their_room_back() {
+        for (entries, kept) in [(0, 32_768), (BATCH_ENTRIES_MAX, 56)] {
+            let mut waiting = Waiting::default();
+            (1..2 * kept)
+                .for_each(|after| [after, 1].into_iter().for_each(|it| waiting.add(whole(it, entries))));
+            assert_eq!(waiting.unread.len(), kept as usize);
+            assert!(waiting.take(0, u32::MAX).is_none());
+            assert_eq!((waiting.unread.len(), waiting.unread_bytes), (0, 0));
+        }
+    }
+}

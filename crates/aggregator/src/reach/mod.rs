@@ -1,6 +1,7 @@
 //! Resolving seals: getting hold of every batch that they reach.
 
 mod trail;
+mod turns;
 
 use crate::lanes::Lanes;
 use crate::message::Message;

@@ -1,56 +1,30 @@
 //! Fetching one branch, newest batch first, since only the head is vouched for.
-//!
-//! A liar's branch can run to hundreds of pages. Asking everyone would fill a narrow link with copies, and asking
-//! one peer would let a liar set the pace. So sources take turns, and a turn is renewed only for one that keeps up
-//! with the best that has been seen.
 
-use crate::message::{Message, TRACE_PAGES_MAX, page};
+use super::turns::Turns;
+use crate::message::{Message, page};
 use gridsum_protocol::lane::Head;
-use gridsum_protocol::{Operator, OperatorSet, Threshold, UnixMs};
+use gridsum_protocol::{Operator, Threshold, UnixMs};
 use std::collections::BTreeSet;
-
-/// A few batches can straddle two pages, and should take one round trip.
-const PAGES_MIN: u64 = 2;
 
 /// The missing part of a branch that seals reach.
 pub(super) struct Trail {
     pub author: Operator,
     /// The newest missing batch.
     pub head: Head,
-    /// The seals that wait for it, and their authors. Those have it, unless they lie.
+    /// The seals that wait for it.
     pub seals: BTreeSet<Head>,
-    holders: OperatorSet,
-    /// Whose turn it is: a holder, and another peer too while all holders may be liars.
-    holder: Operator,
-    other: Option<Operator>,
-    /// When the turn began, and on which page.
-    turn: Option<(UnixMs, u64)>,
-    /// How often the turn has been passed on among these holders.
-    handovers: usize,
-    /// The most pages that a turn has lately brought.
-    best: u64,
+    turns: Turns,
     /// The oldest page that the present sources have been asked for, and the `after` that went with it.
     asked: Option<(u64, u32)>,
 }
 
 impl Trail {
     pub fn new(author: Operator, head: Head, seal: Head, sealer: Operator) -> Self {
-        Self {
-            author,
-            head,
-            seals: [seal].into(),
-            holders: [sealer].into_iter().collect(),
-            holder: sealer,
-            other: None,
-            turn: None,
-            handovers: 0,
-            best: 0,
-            asked: None,
-        }
+        Self { author, head, seals: [seal].into(), turns: Turns::new(sealer), asked: None }
     }
 
     pub fn is_new(&self) -> bool {
-        self.turn.is_none()
+        self.asked.is_none()
     }
 
     /// Joins a trail that has come to the same batch, and returns whether it had. The one that has asked further leads.
@@ -62,65 +36,107 @@ impl Trail {
             std::mem::swap(self, other);
         }
         self.seals.append(&mut other.seals);
-        self.handovers = if other.holders.0 & !self.holders.0 == 0 { self.handovers } else { 0 };
-        self.holders.0 |= other.holders.0;
+        self.turns.add_holders(&other.turns);
         true
     }
 
-    /// Ends the turn if its time is up, and decides who has the next.
+    /// Turns to other sources, if it is time to.
     pub fn review(&mut self, now: UnixMs, turn_ms: u64, me: Operator, threshold: Threshold) {
-        let fresh = (now, page(&self.head));
-        if now < self.turn.get_or_insert(fresh).0 + turn_ms {
-            return;
+        if self.turns.hand_over(now, turn_ms, page(&self.head), me, threshold) {
+            self.asked = None;
         }
-        let gain = self.gain();
-        self.turn = Some(fresh);
-        // Old records fade, or a link that had slowed down would change its source for ever.
-        self.best = gain.max(self.best * 7 / 8);
-        // The best means something only once an honest source has surely had a turn.
-        let is_vouched = self.holders.len() >= threshold.witnesses();
-        let trials = if is_vouched { threshold.faults() } else { threshold.size() - 1 };
-        if self.handovers >= trials && 2 * gain > self.best {
-            return;
-        }
-        let peers = || threshold.operators().filter(|&peer| peer != me);
-        let holders = peers().filter(|&peer| self.holders.contains(peer));
-        self.holder = next(holders, self.holder).unwrap_or(self.holder);
-        let others = peers().filter(|&peer| !is_vouched && !self.holders.contains(peer));
-        self.other = next(others, self.other.unwrap_or(self.holder));
-        self.handovers += 1;
-        self.asked = None;
     }
 
-    /// Keeps some pages on their way: the more, the faster they have been coming.
+    /// The requests that keep enough pages on their way.
     pub fn requests(&mut self, me: Operator, followed: Head) -> Vec<(Operator, Message)> {
         let (head, newest) = (self.head, page(&self.head));
         let base = if head.batches > followed.batches { followed } else { Head::default() };
-        let window = (PAGES_MIN + self.best.max(self.gain()) / 2).min(TRACE_PAGES_MAX.into());
-        let oldest = newest.saturating_sub(window - 1).max(page(&base).min(newest));
+        let oldest = (newest + 1).saturating_sub(self.turns.window(newest)).max(page(&base).min(newest));
         // A fork shows only when the trail gets to the followed length, and then its page is needed in full.
-        let asked = self.asked.filter(|&(_, after)| after <= base.batches);
-        let end = asked.map_or(u64::MAX, |(page, _)| page).min(newest + 1);
+        self.asked.take_if(|(_, after)| *after > base.batches);
+        let end = self.oldest_asked().min(newest + 1);
         if oldest >= end {
             return Vec::new();
         }
         self.asked = Some((oldest, base.batches));
         let request = |page| Message::Trace { head, after: base.batches, skip: (newest - page) as u8 };
-        let sources = [self.holder].into_iter().chain(self.other).filter(|&source| source != me);
+        let sources = self.turns.sources().filter(|&source| source != me);
         sources.flat_map(|source| (oldest..end).rev().map(move |page| (source, request(page)))).collect()
     }
 
     fn oldest_asked(&self) -> u64 {
         self.asked.map_or(u64::MAX, |(page, _)| page)
     }
-
-    /// How many pages this turn has brought.
-    fn gain(&self) -> u64 {
-        self.turn.map_or(0, |(_, first)| first.saturating_sub(page(&self.head)))
-    }
 }
 
-/// Who comes after `last`, going round.
-fn next(operators: impl Iterator<Item = Operator>, last: Operator) -> Option<Operator> {
-    operators.min_by_key(|&operator| (operator <= last, operator))
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::RUN_ENTRIES_MAX;
+
+    /// As many as a lane of two million meters can have.
+    const PAGES: u32 = 244;
+    const ROUND_TRIP_MS: u64 = 80;
+    const NEVER: u64 = 1 << 40;
+
+    fn head_on(page: u32) -> Head {
+        Head { batches: page, entries: page * (RUN_ENTRIES_MAX as u32 - 128), ..Head::default() }
+    }
+
+    /// Operator 1 traces a branch. Its link takes `link_ms` for a page, and each peer takes `peer_ms`.
+    /// Returns how long that took, and how many pages crossed the link.
+    fn trace(holders: &[u8], link_ms: u64, peer_ms: impl Fn(u8) -> u64) -> (u64, u32) {
+        let (me, threshold) = (Operator(1), Threshold::new(7).unwrap());
+        let start = |holder| Trail::new(Operator(7), head_on(PAGES), Head::default(), Operator(holder));
+        let mut trail = start(holders[0]);
+        holders[1..].iter().for_each(|&holder| assert!(trail.absorb(&mut start(holder))));
+        let (mut peers_free, mut link_free, mut crossed) = ([0; 7], 0, 0);
+        let (mut sent, mut crossing) = (Vec::new(), Vec::new());
+        let is_done = |&now: &u64| {
+            for (_, page) in sent.extract_if(.., |(due, _)| *due <= now) {
+                link_free = now.max(link_free) + link_ms;
+                crossing.push((link_free, page));
+            }
+            for (_, page) in crossing.extract_if(.., |(due, _)| *due <= now) {
+                crossed += 1;
+                trail.head = if page == trail.head.batches { head_on(page - 1) } else { trail.head };
+            }
+            trail.review(now, 500, me, threshold);
+            for (peer, request) in trail.requests(me, head_on(0)) {
+                let Message::Trace { head, skip, .. } = request else { continue };
+                let free = &mut peers_free[peer.index()];
+                *free = (now + ROUND_TRIP_MS).max(*free) + peer_ms(peer.0);
+                sent.extend((head.batches > skip.into()).then(|| (*free, head.batches - u32::from(skip))));
+            }
+            trail.head.batches == 0
+        };
+        ((0..600_000).find(is_done).expect("the trail ends"), crossed)
+    }
+
+    #[test]
+    fn a_branch_that_four_have_sealed_crosses_the_link_about_once_and_keeps_it_busy() {
+        for link_ms in [16, 60, 150, 1_000] {
+            let (ms, pages) = trace(&[2, 3, 4, 5], link_ms, |_| 0);
+            assert!(pages <= PAGES * 5 / 4 && ms <= u64::from(PAGES) * link_ms * 3 / 2, "{ms} {pages}");
+        }
+    }
+
+    #[test]
+    fn liars_that_dawdle_at_any_pace_cannot_triple_the_time() {
+        let (honest_ms, _) = trace(&[2, 3, 4], 4, |_| 0);
+        for pace_ms in (10..60).chain([100, 400, NEVER]) {
+            for liars in [[2, 3], [2, 4], [3, 4]] {
+                let (ms, _) = trace(&[2, 3, 4], 4, |peer| if liars.contains(&peer) { pace_ms } else { 0 });
+                assert!(ms <= 3 * honest_ms, "{ms} against {honest_ms}, at {pace_ms} from {liars:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_branch_that_its_sealer_withholds_comes_from_whoever_has_it() {
+        for source in 2..=6 {
+            let (ms, _) = trace(&[7], 4, |peer| if peer == source { 0 } else { NEVER });
+            assert!(ms <= 8_000, "{ms} from {source}");
+        }
+    }
 }

@@ -196,6 +196,24 @@ fn a_long_lane_that_everyone_follows_is_followed_to_its_end() {
 }
 
 #[test]
+fn a_long_lane_that_one_operator_was_denied_reaches_it_about_once() {
+    let mut bench = bench(1200);
+    bench.send_own_numbers(0..50);
+    (2..=6).for_each(|to| hand(&mut bench, to, (0..1200).map(|slot| phantoms(&[slot], 0))));
+    let mut copies = 0;
+    while bench.node(1).totals.is_none() {
+        assert!(bench.now < CUTOFF_MS + 1_000);
+        bench.run_until(bench.now + 1);
+        for (_, _, message) in bench.in_flight.iter().filter(|(_, to, _)| to.operator.0 == 1) {
+            let Message::Batches(batches) = message else { continue };
+            copies += batches.iter().filter(|batch| batch.author.0 == LIAR).count();
+        }
+    }
+    // Each of the five sealers is asked for the first two pages.
+    assert!((1200..=1200 + 4 * 256).contains(&copies), "{copies}");
+}
+
+#[test]
 fn an_operator_that_followed_no_lane_draws_up_the_list_from_traced_batches() {
     let mut bench = Bench::new(&[50]);
     bench.link = |_, to, _| to != 7;

@@ -57,6 +57,51 @@ fn an_operator_that_lacks_every_report_asks_for_ids_and_pulls_nothing() {
 }
 
 #[test]
+fn an_operator_whose_link_is_behind_waits_for_the_reports_and_asks_for_few_ids() {
+    let mut bench = Bench::new(&[400]);
+    let reports: Vec<_> = (0..400).map(|meter| bench.report(meter, 1)).collect();
+    bench.run_until(2_000);
+    bench.deliver(&reports[..20], &[7], 0);
+    for crowd in reports.chunks(100) {
+        bench.send(crowd, &[1, 2, 3, 4, 5, 6]);
+        bench.run_until(bench.now + 100);
+    }
+    for crowd in reports[20..].chunks(20) {
+        bench.deliver(crowd, &[7], 0);
+        bench.run_until(bench.now + 60);
+    }
+    bench.run_until(bench.now + 300);
+    let counters = bench.counters(7);
+    assert!(counters.ids_asked <= 6 * 400 / 4 && counters.pulls == 0, "{counters:?}");
+    assert!(reports.iter().all(|report| bench.verdicts(report, Verdict::Saved) == 7));
+}
+
+#[test]
+fn after_one_wrong_guess_a_report_that_is_not_held_needs_three_passes() {
+    let mut bench = with_liar(50);
+    let (batch, head) = phantoms(&mut bench, Head::default(), 1);
+    let echo = bench.node(6).seat.clone();
+    let asked_on_echo = |bench: &mut Bench, to: u8| {
+        let (copy, _) = Batch::sign(
+            &echo.scope(0),
+            Operator(6),
+            Head::default(),
+            batch.body.clone(),
+            &echo.secrets.signing,
+        );
+        let before = bench.counters(to).ids_asked;
+        bench.tell(to, Event::Message(echo.me, Message::announcing(&copy)));
+        bench.counters(to).ids_asked - before
+    };
+    (1..=2).for_each(|to| say(&mut bench, to, Message::Batches(vec![batch.clone()])));
+    let (mut unsigned, _) = phantoms(&mut bench, head, 1);
+    unsigned.signature = batch.signature;
+    say(&mut bench, 2, Message::announcing(&unsigned));
+    say(&mut bench, 2, Message::Ids { after: 1, ids: vec![Hash([1; 32]); 10] });
+    assert_eq!((asked_on_echo(&mut bench, 1), asked_on_echo(&mut bench, 2)), (0, 10));
+}
+
+#[test]
 fn if_the_ids_never_come_the_lane_is_pulled() {
     let mut bench = Bench::new(&[70]);
     bench.link = |_, _, message| !matches!(message, Message::Ids { .. });
