@@ -86,7 +86,12 @@ impl Lanes {
         };
         // One pass and one fail for each meter, the end and the seal.
         let fits = batch.previous.entries as usize + entries <= 2 * self.meters + 2;
-        body && fits && self.threshold.has(batch.author) && (1..=BATCH_ENTRIES_MAX).contains(&entries)
+        // Every batch has an entry. A count that had saturated would put thousands of batches on one page.
+        let is_counted = batch.previous.batches <= batch.previous.entries;
+        body && fits
+            && is_counted
+            && self.threshold.has(batch.author)
+            && (1..=BATCH_ENTRIES_MAX).contains(&entries)
     }
 
     fn are_distinct_meters(&self, entries: &[Entry]) -> bool {

@@ -22,6 +22,8 @@ pub(crate) struct Reach {
     pub seal: Batch,
     /// Whether it reaches batches that this operator does not follow, which its peers may have to fetch.
     pub strays: bool,
+    /// Whether it leads from one lane into another. Only a liar's does, and it can never be resolved.
+    is_void: bool,
 }
 
 impl Reaches {
@@ -38,23 +40,24 @@ impl Reaches {
         if self.seals.contains_key(&name) {
             return;
         }
-        self.seals.insert(name, Reach { seal: seal.clone(), strays: false });
+        self.seals.insert(name, Reach { seal: seal.clone(), strays: false, is_void: false });
         let trail = |(author, head): (Operator, &Head)| Trail::new(author, *head, name, seal.author);
         self.trails.extend(self.threshold.operators().zip(heads(seal)).map(trail));
         self.advance(lanes);
     }
 
     pub fn is_resolved(&self, name: &Head) -> bool {
-        self.seals.contains_key(name) && !self.trails.iter().any(|trail| trail.seals.contains(name))
+        self.seals.get(name).is_some_and(|reach| !reach.is_void)
+            && !self.trails.iter().any(|trail| trail.seals.contains(name))
     }
 
     pub fn resolved(&self) -> impl Iterator<Item = &Reach> {
         self.seals.iter().filter(|(name, _)| self.is_resolved(name)).map(|(_, reach)| reach)
     }
 
-    /// Whether some seal waits for this batch.
-    pub fn lacks(&self, author: Operator, head: &Head) -> bool {
-        self.trails.iter().any(|trail| trail.author == author && trail.head == *head)
+    /// Whether some seal waits for this batch. It may turn out to be of another lane, and so make the seal void.
+    pub fn lacks(&self, head: &Head) -> bool {
+        self.trails.iter().any(|trail| trail.head == *head)
     }
 
     /// Walks each trail back through the batches at hand, until it meets the followed branch.
@@ -67,10 +70,15 @@ impl Reaches {
             {
                 trail.head = batch.previous;
             }
-            for name in trail.seals.iter().filter(|_| trail.head != start) {
-                self.seals.entry(*name).and_modify(|reach| reach.strays = true);
+            // Honest peers have such a batch, and would send its page every turn, to no avail.
+            let is_void = lanes.get(&trail.head).is_some_and(|batch| batch.author != trail.author);
+            for name in &trail.seals {
+                self.seals.entry(*name).and_modify(|reach| {
+                    reach.strays |= trail.head != start;
+                    reach.is_void |= is_void;
+                });
             }
-            !is_followed(&trail.head)
+            !is_void && !is_followed(&trail.head)
         });
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Turns {
     /// How often the turn has been passed on among these holders, and whether any page has come since.
     handovers: usize,
     has_moved: bool,
+    /// How many turns in a row have brought nothing.
+    barren: usize,
     /// How much longer than the first a turn now is.
     extra_ms: u64,
     /// The most pages that a turn has lately brought.
@@ -39,6 +41,7 @@ impl Turns {
             start: None,
             handovers: 0,
             has_moved: false,
+            barren: 0,
             extra_ms: 0,
             best: 0,
         }
@@ -47,7 +50,8 @@ impl Turns {
     pub fn add_holders(&mut self, other: &Self) {
         if other.holders.iter().any(|holder| !self.holders.contains(holder)) {
             self.holders.0 |= other.holders.0;
-            self.handovers = 0;
+            // Liars that sealed early may have stretched the turns, to sit them out now.
+            (self.handovers, self.extra_ms) = (0, 0);
         }
     }
 
@@ -76,6 +80,7 @@ impl Turns {
         self.start = Some((now, page));
         self.best = self.best.max(gain);
         self.has_moved |= gain > 0;
+        self.barren = if gain == 0 { self.barren + 1 } else { 0 };
         // The best means something only once an honest source has surely had a turn.
         let is_vouched = self.holders.len() >= threshold.witnesses();
         let is_tried = self.handovers >= if is_vouched { threshold.faults() } else { threshold.size() - 1 };
@@ -92,7 +97,9 @@ impl Turns {
         let peers = || threshold.operators().filter(|&peer| peer != me);
         let holders = peers().filter(|&peer| self.holders.contains(peer));
         self.holder = next(holders, self.holder).unwrap_or(self.holder);
-        let others = peers().filter(|&peer| !is_vouched && !self.holders.contains(peer));
+        // Even an honest holder may have lost its disk since it sealed.
+        let is_doubted = !is_vouched || self.barren > threshold.size();
+        let others = peers().filter(|&peer| is_doubted && !self.holders.contains(peer));
         self.other = next(others, self.other.unwrap_or(self.holder));
         true
     }
@@ -105,4 +112,28 @@ impl Turns {
 /// Who comes after `last`, going round.
 fn next(operators: impl Iterator<Item = Operator>, last: Operator) -> Option<Operator> {
     operators.min_by_key(|&operator| (operator <= last, operator))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_liar_that_seals_early_cannot_save_up_a_long_turn() {
+        let (me, threshold, liar) = (Operator(1), Threshold::new(7).unwrap(), Operator(7));
+        let (mut turns, mut page) = (Turns::new(liar), 244);
+        // It gives a few pages, ever fewer, until the turn is long.
+        let mut gifts = [20].into_iter().chain([1; 10]);
+        let has_long_turn = |&now: &u64| {
+            if turns.hand_over(now, 500, page, me, threshold) && turns.handovers >= threshold.size() {
+                let Some(pages) = gifts.next() else { return true };
+                page -= pages;
+            }
+            false
+        };
+        let sealed_at = (0..60_000).find(has_long_turn).expect("that takes less than a minute");
+        (2..=5).for_each(|honest| turns.add_holders(&Turns::new(Operator(honest))));
+        let wait_ms = (0..).find(|ms| turns.hand_over(sealed_at + ms, 500, page, me, threshold));
+        assert_eq!(wait_ms, Some(500));
+    }
 }

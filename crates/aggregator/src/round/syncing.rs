@@ -187,7 +187,7 @@ impl Round {
         let (head, lane) = (batch.head(&self.scope), self.lanes.lane(batch.author));
         let extends = lane.head() == batch.previous && self.may_follow(batch.author);
         let rival = lane.head_after(head.batches).filter(|followed| *followed != head && !lane.convicted);
-        let reached = self.reaches.lacks(batch.author, &head);
+        let reached = self.reaches.lacks(&head);
         if !extends && rival.is_none() && !reached {
             return true;
         }

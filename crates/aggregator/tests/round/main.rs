@@ -4,6 +4,7 @@ mod bench;
 mod door;
 mod fetching;
 mod liars;
+mod seals;
 mod short;
 
 use bench::{ALL, Bench, CUTOFF_MS};

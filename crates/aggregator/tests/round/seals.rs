@@ -1,0 +1,136 @@
+//! What a liar can do with the heads in its seal. Operator 7 is the liar, and its round is switched off.
+
+use crate::bench::{Bench, CUTOFF_MS};
+use gridsum_aggregator::Event;
+use gridsum_aggregator::message::{Message, RUN_BATCHES_MAX};
+use gridsum_protocol::lane::{Batch, Body, Entry, Head};
+use gridsum_protocol::{Hash, Operator};
+
+const LIAR: u8 = 7;
+
+fn bench(meters: usize) -> Bench {
+    let mut bench = Bench::new(&[meters]);
+    bench.node(LIAR).round = None;
+    bench
+}
+
+fn phantom(slot: u32) -> Body {
+    Body::Judged { passes: Vec::new(), fails: vec![Entry { slot, id: Hash([1; 32]) }] }
+}
+
+fn sign(bench: &mut Bench, author: u8, previous: Head, body: Body) -> (Batch, Head) {
+    let seat = &bench.node(author).seat;
+    Batch::sign(&seat.scope(0), Operator(author), previous, body, &seat.secrets.signing)
+}
+
+fn say(bench: &mut Bench, from: u8, to: u8, message: Message) {
+    let from = bench.node(from).seat.me;
+    bench.tell(to, Event::Message(from, message));
+}
+
+/// Gives operator 1 a seal as the first batch of a liar's lane.
+fn seal(bench: &mut Bench, liar: u8, heads: Vec<Head>) {
+    let (seal, _) = sign(bench, liar, Head::default(), Body::Seal(heads));
+    say(bench, liar, 1, Message::Batches(vec![seal]));
+}
+
+/// The lanes as operator 2 follows them.
+fn heads_of_2(bench: &mut Bench) -> Vec<Head> {
+    loop {
+        bench.run_until(bench.now + 1);
+        for (from, _, message) in &bench.in_flight {
+            if let (Operator(2), Message::Status(status)) = (from.operator, message) {
+                return status.heads.clone();
+            }
+        }
+    }
+}
+
+/// How many whole batches honest operators send to operator 1 until then.
+fn batches_to_1(bench: &mut Bench, until: u64) -> usize {
+    let mut sent = 0;
+    while bench.now < until {
+        bench.run_until(bench.now + 1);
+        for (_, to, message) in &bench.in_flight {
+            if let (Operator(1), Message::Batches(batches)) = (to.operator, message) {
+                sent += batches.len();
+            }
+        }
+    }
+    sent
+}
+
+#[test]
+fn a_seal_that_puts_a_head_in_the_wrong_lane_does_not_keep_honest_peers_sending_it() {
+    for is_known in [true, false] {
+        let mut bench = bench(50);
+        let (batch, head) = sign(&mut bench, LIAR, Head::default(), phantom(0));
+        let told = if is_known { 1..=6 } else { 2..=6 };
+        told.for_each(|to| say(&mut bench, LIAR, to, Message::Batches(vec![batch.clone()])));
+        bench.node(6).round = None;
+        seal(&mut bench, 6, vec![head; 7]);
+        bench.run_until(1_500);
+        assert_eq!(batches_to_1(&mut bench, CUTOFF_MS - 100), 0, "known: {is_known}");
+        bench.finish();
+    }
+}
+
+#[test]
+fn a_page_fits_in_a_message_even_if_its_batches_all_claim_the_last_place_in_their_lane() {
+    let mut bench = bench(600);
+    let (mut branch, mut head) = (Vec::new(), Head { batches: u32::MAX, entries: 1_024, ..Head::default() });
+    for slot in 0..150 {
+        let batch;
+        (batch, head) = sign(&mut bench, LIAR, head, phantom(slot));
+        branch.push(batch);
+    }
+    seal(&mut bench, LIAR, [vec![Head::default(); 6], vec![head]].concat());
+    branch.into_iter().rev().for_each(|batch| say(&mut bench, LIAR, 1, Message::Batches(vec![batch])));
+    say(&mut bench, LIAR, 1, Message::Trace { head, after: 0, skip: 0 });
+    for (_, _, message) in &bench.in_flight {
+        if let Message::Batches(page) = message {
+            assert!(page.len() <= RUN_BATCHES_MAX, "{} batches", page.len());
+        }
+    }
+}
+
+#[test]
+fn a_seal_does_not_bring_the_batches_that_were_put_off_over_a_full_link() {
+    let mut bench = bench(400);
+    let reports: Vec<_> = (0..400).map(|meter| bench.report(meter, 1)).collect();
+    bench.run_until(2_000);
+    bench.deliver(&reports[..32], &[1], 0);
+    bench.run_until(2_100);
+    bench.send(&reports, &[2, 3, 4, 5, 6]);
+    bench.run_until(2_500);
+    let heads = heads_of_2(&mut bench);
+    seal(&mut bench, LIAR, heads);
+    bench.run_until(3_500);
+    let counters = bench.counters(1);
+    assert_eq!((counters.ids_asked, counters.batches_traced), (0, 0));
+    assert_eq!(bench.finish().statements[0].wh(), Some(400));
+}
+
+#[test]
+fn a_wiped_operator_gets_what_its_own_seal_reaches_though_the_other_sealers_lie() {
+    let mut bench = bench(50);
+    bench.node(6).round = None;
+    bench.send_own_numbers(0..50);
+    // Only operator 1 follows these batches, and the others trace them from there.
+    let (first, head) = sign(&mut bench, LIAR, Head::default(), phantom(0));
+    let (second, head) = sign(&mut bench, LIAR, head, phantom(1));
+    say(&mut bench, LIAR, 1, Message::Batches(vec![first, second]));
+    bench.link = |from, _, message| !(from == 1 && matches!(message, Message::Endorsed(..)));
+    bench.run_until(CUTOFF_MS + 2_000);
+    assert!(bench.node(2).totals.is_none());
+
+    let node = bench.node(1);
+    (node.ledger, node.spool, node.totals) = Default::default();
+    bench.restart(1);
+    bench.link = |_, _, _| true;
+    let heads = [vec![Head::default(); 6], vec![head]].concat();
+    seal(&mut bench, 6, heads.clone());
+    seal(&mut bench, LIAR, heads);
+    bench.run_until(bench.now + 30_000);
+    bench.finish();
+}
