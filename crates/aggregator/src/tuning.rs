@@ -27,6 +27,14 @@ pub struct Tuning {
     pub grace_ms: u64,
 }
 
+impl Tuning {
+    /// How many batches of a lane are followed, this long after its interval opened: a quarter more than one for
+    /// each tick, and some for the close.
+    pub fn batches_max(&self, age_ms: u64) -> u32 {
+        (1024 + age_ms / self.tick_ms.max(1) * 5 / 4).try_into().unwrap_or(u32::MAX)
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {

@@ -12,7 +12,7 @@ impl Round {
         if self.lanes.those(Lane::has_ended).len() >= 2 * self.threshold.faults() {
             self.others_ended_at.get_or_insert(self.now);
         }
-        self.overtime.note_witnessed(self.meters_witnessed());
+        self.overtime.note_witnessed(self.witnessed(|status| status.meters) as usize);
         let backlog = Backlog { unchecked: self.door.unchecked(), unjudged: self.due };
         let by_clock = self.wall.and_then(|wall| wall.checked_sub(cutoff));
         if let Some(overtime_ms) = by_clock.max(self.others_ended_at.map(|since| self.now - since))
@@ -31,7 +31,7 @@ impl Round {
             return;
         }
         // Every message now lies on the way to the totals, so none waits for a tick.
-        if self.due == 0 {
+        if self.due == 0 && (self.may_hurry() || !ended.contains(self.me)) {
             self.flush_judgements();
         }
         if !ended.contains(self.me) {

@@ -6,6 +6,7 @@ mod deciding;
 mod fetching;
 mod guessing;
 mod intake;
+mod pacing;
 mod reporting;
 mod syncing;
 mod vouching;

@@ -11,10 +11,6 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::{Batch, Head, Link, Proposal};
 use gridsum_protocol::{Operator, OperatorSet, UnixMs};
 
-/// How far a lane is followed beyond what peers have reported: each is seconds of an honest lane's growth.
-const LEAD_BATCHES_MAX: u32 = 128;
-const LEAD_ENTRIES_MAX: u32 = 1 << 18;
-
 /// What is known of the same slice's worker at another operator.
 #[derive(Default)]
 pub(super) struct Counterpart {
@@ -88,12 +84,16 @@ impl Round {
         self.threshold.operators().filter(alive).chain([self.me]).collect()
     }
 
-    /// How many meters some honest peer has heard from, at least.
-    pub(super) fn meters_witnessed(&self) -> usize {
-        let mut claims: Vec<_> =
-            self.peers.iter().filter_map(|peer| Some(peer.latest.as_ref()?.0.meters)).collect();
+    /// What each peer last said.
+    pub(super) fn statuses(&self) -> impl Iterator<Item = &Status> {
+        self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0))
+    }
+
+    /// The most that `f + 1` peers claim. Some honest one has got that far.
+    pub(super) fn witnessed(&self, claim: impl Fn(&Status) -> u32) -> u32 {
+        let mut claims: Vec<_> = self.statuses().map(claim).collect();
         claims.sort_unstable();
-        claims.iter().rev().nth(self.threshold.faults()).map_or(0, |&meters| meters as usize)
+        claims.into_iter().nth_back(self.threshold.faults()).unwrap_or(0)
     }
 
     /// What a peer's status shows that it has missed; and requests for batches that would prove a fork.
@@ -142,30 +142,6 @@ impl Round {
         self.send(from, Message::Pull { author, after: self.lanes.lane(author).head().batches });
     }
 
-    /// Once recovered, an operator extends its own lane only by writing to it.
-    pub(super) fn may_follow(&self, author: Operator) -> bool {
-        if author == self.me {
-            !self.recovered
-        } else {
-            !self.lanes.lane(author).frozen && !self.runs_ahead(author)
-        }
-    }
-
-    /// Whether this operator has followed a lane much further than any honest peer is known to have.
-    ///
-    /// Otherwise a liar could hand each operator a huge branch of its own just before the seals, and all of them
-    /// would have to fetch all of those. The statuses that let a lane go on are the ones that expose a fork.
-    fn runs_ahead(&self, author: Operator) -> bool {
-        let mine = self.lanes.lane(author).head();
-        let is_near = |theirs: &Head| {
-            mine.batches.saturating_sub(theirs.batches) < LEAD_BATCHES_MAX
-                && mine.entries.saturating_sub(theirs.entries) < LEAD_ENTRIES_MAX
-        };
-        let theirs =
-            self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0.heads[author.index()]));
-        !is_near(&Head::default()) && theirs.filter(|head| is_near(head)).count() < self.threshold.witnesses()
-    }
-
     pub(super) fn receive_batches(&mut self, from: Operator, batches: Vec<Batch>) {
         let before = self.lanes.lane(from).head();
         let mine_before = self.lanes.lane(self.me).head();
@@ -187,7 +163,7 @@ impl Round {
         let (head, lane) = (batch.head(&self.scope), self.lanes.lane(batch.author));
         let extends = lane.head() == batch.previous && self.may_follow(batch.author);
         let rival = lane.head_after(head.batches).filter(|followed| *followed != head && !lane.convicted);
-        let reached = self.reaches.lacks(&head);
+        let reached = self.reaches.lacks(&head) && self.may_trace(batch.author, &head);
         if !extends && rival.is_none() && !reached {
             return true;
         }

@@ -196,6 +196,36 @@ fn a_long_lane_that_everyone_follows_is_followed_to_its_end() {
 }
 
 #[test]
+fn a_lane_of_tiny_batches_is_followed_no_faster_than_an_honest_one_grows() {
+    let mut bench = bench(2000);
+    (1..=6).for_each(|to| hand(&mut bench, to, (0..2000).map(|slot| phantoms(&[slot], 0))));
+    // The interval opened 5 s before the bench's time zero.
+    for (now, batches) in [(2_000, 1461), (3_000, 1524)] {
+        bench.run_until(now);
+        assert!((1..=6).all(|operator| followed(&mut bench, operator) == batches));
+    }
+}
+
+#[test]
+fn a_liars_seal_cannot_bring_in_more_batches_than_an_honest_one_could() {
+    for (length, traced) in [(1800, 1), (1900, 0)] {
+        let mut bench = bench(2000);
+        let (seat, mut head, mut last) = (bench.node(6).seat.clone(), Head::default(), Vec::new());
+        for slot in 0..length {
+            let batch;
+            (batch, head) =
+                Batch::sign(&seat.scope(0), Operator(6), head, phantoms(&[slot], 0), &seat.secrets.signing);
+            last = vec![batch];
+        }
+        let mut heads = vec![Head::default(); 7];
+        heads[5] = head;
+        hand(&mut bench, 1, [Body::Seal(heads)]);
+        bench.tell(1, Event::Message(seat.me, Message::Batches(last)));
+        assert_eq!(bench.counters(1).batches_traced, traced);
+    }
+}
+
+#[test]
 fn a_long_lane_that_one_operator_was_denied_reaches_it_about_once() {
     let mut bench = bench(1200);
     bench.send_own_numbers(0..50);
