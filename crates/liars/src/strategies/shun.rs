@@ -87,10 +87,17 @@ impl Attack for Shun {
 /// Sends the next batches. They are as small as they can be if every entry is to be out in time.
 fn grow(plot: &mut Plot, interval: Interval, followed: u32) {
     let (seat, head, entries_max) = (plot.seat.clone(), lane(plot, interval).head(), 2 * plot.meters());
-    let ticks = seat.committee.schedule().cutoff(interval).saturating_sub(plot.now + SPARE_MS) / TICK_MS + 1;
-    let rest = head.entries as usize..entries_max;
-    let size = rest.len().div_ceil(ticks as usize * BATCHES_PER_TICK).clamp(1, BATCH_ENTRIES_MAX);
-    let room = RUN_BATCHES_MAX.saturating_sub(head.batches.saturating_sub(followed) as usize);
+    let (schedule, rest) = (seat.committee.schedule(), head.entries as usize..entries_max);
+    let room_by = |time: UnixMs| {
+        let age_ms = time.saturating_sub(schedule.opening(interval));
+        Tuning::default().batches_max(age_ms).saturating_sub(head.batches) as usize
+    };
+    let end = schedule.cutoff(interval).saturating_sub(SPARE_MS);
+    let ticks = end.saturating_sub(plot.now) / TICK_MS + 1;
+    let batches = room_by(end).clamp(1, ticks as usize * BATCHES_PER_TICK);
+    let size = rest.len().div_ceil(batches).clamp(1, BATCH_ENTRIES_MAX);
+    let lead = head.batches.saturating_sub(followed) as usize;
+    let room = RUN_BATCHES_MAX.saturating_sub(lead).min(room_by(plot.now));
     for start in rest.step_by(size).take(room.min(BATCHES_PER_TICK)) {
         let body = inventions(plot, start..entries_max.min(start + size));
         lane(plot, interval).push(&seat.scope(interval), body, &seat.secrets.signing);
