@@ -17,7 +17,7 @@
 //! 3. **Closing** (`round/closing.rs`). After the cutoff the door shuts and the lane *ends*. Once five lanes
 //!    have ended and every pass in them is settled, the operator *seals*: it signs the head of each lane.
 //! 4. **Deciding** (`round/deciding.rs`). The engine agrees on five seals. An operator votes only when it has
-//!    every batch that they reach.
+//!    every batch that they reach (`reach/`). Limits on how fast a lane may grow keep that small (`round/pacing.rs`).
 //! 5. **Counting** (`round/counting.rs`). The list is every report with five passers in those batches. The
 //!    running sums are corrected to cover exactly the list.
 //! 6. **Opening** (`opening/`). Operators exchange their sums over sets of 50 or more, and sign the totals.
