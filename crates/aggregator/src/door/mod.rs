@@ -4,6 +4,7 @@
 //! queue in flows that take turns, and a party that pours in forgeries has only samples of its queue checked. That
 //! party may be an honest gateway, so it is not refused for what it sent before, only for what a sample shows.
 
+mod inflow;
 mod line;
 mod overtime;
 

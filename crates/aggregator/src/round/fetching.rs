@@ -25,7 +25,7 @@ impl Round {
 
     /// How far the open door is behind the meters, if it is enough to show that this operator's link is full.
     pub(super) fn behind_ms(&self) -> Option<u64> {
-        self.overtime.behind_ms(self.now, self.tuning.fetch_delay_ms).filter(|_| !self.door.is_shut())
+        self.overtime.inflow.behind_ms(self.now, self.tuning.fetch_delay_ms).filter(|_| !self.door.is_shut())
     }
 
     pub(super) fn request_reports(&mut self) {
@@ -80,7 +80,7 @@ impl Round {
         // A lane can mention two reports of one meter.
         let meters: BTreeSet<_> = fresh.keys().map(|&key| self.table[key].slot).collect();
         for _ in meters.into_iter().filter(|&slot| !self.table.holds_any(slot)) {
-            self.overtime.note_meter(self.now);
+            self.overtime.inflow.note_meter(self.now);
         }
         // The door passes over what is held already, so a copy that may yet come on time must be judged as one.
         let on_time = !self.door.is_shut() || self.door.len() > 0;

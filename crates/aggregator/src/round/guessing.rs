@@ -81,7 +81,7 @@ impl Round {
         };
         let peer = &mut self.peers[from.index()];
         if let Some(Guess { batch, gaps }) = guess.as_ref().filter(|guess| !guess.gaps.is_empty()) {
-            if is_behind && peer.ids_spent + gaps.len() > self.overtime.heard() / METERS_PER_ID {
+            if is_behind && peer.ids_spent + gaps.len() > self.overtime.inflow.heard() / METERS_PER_ID {
                 peer.next_guess = self.now + self.tuning.status_ms;
                 return false;
             }

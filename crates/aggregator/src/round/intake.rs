@@ -37,7 +37,7 @@ impl Round {
             } else if self.has_use_for(&arrival.entry()) {
                 self.queue(arrival);
             } else {
-                self.overtime.note_copy(self.now, lag_ms);
+                self.overtime.inflow.note_copy(self.now, lag_ms);
                 self.answer_or_wait(&arrival);
             }
         }
@@ -75,7 +75,7 @@ impl Round {
                 self.counters.admitted += 1;
                 self.door.note_fresh(arrival.flow);
                 if !self.table.holds_any(arrival.slot) {
-                    self.overtime.note_arrival(self.now, arrival.lag_ms);
+                    self.overtime.inflow.note_arrival(self.now, arrival.lag_ms);
                 }
                 fresh.push((key, arrival.report));
             }

@@ -37,7 +37,7 @@ impl Round {
         }
         self.next_status = self.now + self.tuning.status_ms;
         let (sums, endorsements) = self.opening.as_ref().map(Opening::heard).unwrap_or_default();
-        let (heads, meters) = (self.lanes.heads(), self.overtime.heard() as u32);
+        let (heads, meters) = (self.lanes.heads(), self.overtime.inflow.heard() as u32);
         let status = Status { heads, meters, decided: self.vote.decision.is_some(), sums, endorsements };
         self.broadcast(Message::Status(status));
     }
