@@ -48,6 +48,8 @@ pub struct Node {
     pub totals: Option<Publication>,
     pub evidence: Vec<Evidence>,
     pub deposed: Vec<u8>,
+    /// How far its clock is behind.
+    pub slow_ms: u64,
     voting: bool,
     approved: bool,
     has_list: bool,
@@ -83,6 +85,7 @@ impl Bench {
                 answers,
                 evidence,
                 deposed: Vec::new(),
+                slow_ms: 0,
                 totals: None,
                 voting: false,
                 approved: false,
@@ -197,7 +200,8 @@ impl Bench {
     pub fn tell(&mut self, operator: u8, event: Event) {
         let node = &mut self.nodes[Operator(operator).index()];
         let Some(round) = &mut node.round else { return };
-        round.handle(CLOSE_MS + self.now, event);
+        let wall = CLOSE_MS + self.now - node.slow_ms;
+        round.handle(wall, event);
         loop {
             while let Some(action) = round.poll_action() {
                 let action = match action {
@@ -230,8 +234,8 @@ impl Bench {
                     Action::CheckCertificate(_) | Action::StopEngine => {}
                 }
             }
-            let Some(job) = round.poll_job(CLOSE_MS + self.now) else { return };
-            round.handle(CLOSE_MS + self.now, Event::Done(job.run(&node.spool)));
+            let Some(job) = round.poll_job(wall) else { return };
+            round.handle(wall, Event::Done(job.run(&node.spool)));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::bench::{Bench, CUTOFF_MS};
 use gridsum_aggregator::Event;
-use gridsum_aggregator::message::{Message, RUN_BATCHES_MAX};
+use gridsum_aggregator::message::{Message, RUN_BATCHES_MAX, Status};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::{Hash, Operator};
 
@@ -133,4 +133,27 @@ fn a_wiped_operator_gets_what_its_own_seal_reaches_though_the_other_sealers_lie(
     seal(&mut bench, LIAR, heads);
     bench.run_until(bench.now + 30_000);
     bench.finish();
+}
+
+#[test]
+fn a_slow_clock_does_not_keep_an_operator_from_tracing_what_honest_seals_reach() {
+    let mut bench = bench(1600);
+    bench.node(6).round = None;
+    bench.node(1).slow_ms = 600_000;
+    bench.send_own_numbers(0..50);
+    // Too few follow the lane for their statuses to vouch for its length.
+    let mut head = Head::default();
+    for slot in 0..1600 {
+        let batch;
+        (batch, head) = sign(&mut bench, LIAR, head, phantom(slot));
+        (2..=3).for_each(|to| say(&mut bench, LIAR, to, Message::Batches(vec![batch.clone()])));
+    }
+    let (sums, endorsements) = Default::default();
+    let status = Status { heads: vec![head; 7], meters: 0, decided: false, sums, endorsements };
+    for (from, to) in [(6, 2), (6, 3), (LIAR, 2), (LIAR, 3)] {
+        say(&mut bench, from, to, Message::Status(status.clone()));
+    }
+    bench.run_until(CUTOFF_MS + 2_000);
+    bench.finish();
+    assert!(bench.counters(1).batches_traced > 1536);
 }
