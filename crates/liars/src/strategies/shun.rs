@@ -90,7 +90,9 @@ fn grow(plot: &mut Plot, interval: Interval, followed: u32) {
     let (schedule, rest) = (seat.committee.schedule(), head.entries as usize..entries_max);
     let room_by = |time: UnixMs| {
         let age_ms = time.saturating_sub(schedule.opening(interval));
-        Tuning::default().batches_max(age_ms).saturating_sub(head.batches) as usize
+        // Every other interval tests whether followers keep to their limit, by ignoring it.
+        let most = if interval.is_multiple_of(2) { Tuning::default().batches_max(age_ms) } else { u32::MAX };
+        most.saturating_sub(head.batches) as usize
     };
     let end = schedule.cutoff(interval).saturating_sub(SPARE_MS);
     let ticks = end.saturating_sub(plot.now) / TICK_MS + 1;
