@@ -23,9 +23,10 @@ use gridsum_protocol::committee::WORKERS_MAX;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
 use parking_lot::Mutex;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, Sleep, sleep};
 
 /// Handshakes carry the time, against replay. A clock this far off should not cost a node its links.
 const CLOCK_SKEW_MAX: Duration = Duration::from_secs(3600);
@@ -49,7 +50,7 @@ pub(crate) struct Links {
     peers: Vec<(ed25519::PublicKey, Address)>,
     /// Whether peers with lower keys are being dialled too, and when that changes.
     dialling_all: bool,
-    next_turn: Instant,
+    next_turn: Pin<Box<Sleep>>,
 }
 
 impl Links {
@@ -99,7 +100,7 @@ impl Links {
             me,
             peers: Vec::new(),
             dialling_all: false,
-            next_turn: Instant::now() + ONE_DIALS,
+            next_turn: Box::pin(sleep(ONE_DIALS)),
         })
     }
 
@@ -124,14 +125,15 @@ impl Links {
                     return message.ok().map(|(from, bytes)| (link_key(&from), bytes.into()));
                 }
                 _ = &mut self.network => return None,
-                () = sleep_until(self.next_turn) => self.take_turn(),
+                () = &mut self.next_turn => self.take_turn(),
             }
         }
     }
 
     fn take_turn(&mut self) {
         self.dialling_all = !self.dialling_all;
-        self.next_turn = Instant::now() + if self.dialling_all { BOTH_DIAL } else { ONE_DIALS };
+        let turn = if self.dialling_all { BOTH_DIAL } else { ONE_DIALS };
+        self.next_turn.as_mut().reset(Instant::now() + turn);
         self.tell_directory();
     }
 
@@ -184,8 +186,16 @@ mod tests {
     use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-    use tokio::net::{TcpListener, TcpStream};
-    use tokio::time::{sleep, timeout};
+    use tokio::net::{TcpListener, TcpSocket, TcpStream};
+    use tokio::time::timeout;
+
+    /// While this is held the kernel gives its port to nobody, but a listener that names the port can have it.
+    fn reserve_port() -> TcpSocket {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind((Ipv4Addr::UNSPECIFIED, 0).into()).unwrap();
+        socket
+    }
 
     /// Returns an address that leads to `target`, with this delay each way. With none, it hangs up on callers.
     async fn road_to(target: SocketAddr, delay: Option<Duration>) -> String {
@@ -220,8 +230,10 @@ mod tests {
         runner.start(async |context| {
             let mut keys = [1, 2].map(|seed| SigningKey::from_seed(&[seed; 32]));
             keys.sort_by_key(|key| private_key(key).public_key());
-            let free = || std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-            let ports = [free(), free()].map(|listener| listener.local_addr().unwrap());
+            let reserved = [reserve_port(), reserve_port()];
+            let address =
+                |socket: &TcpSocket| (Ipv4Addr::LOCALHOST, socket.local_addr().unwrap().port()).into();
+            let ports = reserved.each_ref().map(address);
             let roads = [road_to(ports[0], delays[0]).await, road_to(ports[1], delays[1]).await];
             let hear = async |name, me: usize| {
                 let mut links = Links::open(context.child(name), &keys[me], ports[me]).unwrap();
