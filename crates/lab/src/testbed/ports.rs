@@ -2,7 +2,8 @@
 
 use anyhow::{Result, bail};
 use rand::RngExt;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use tokio::net::TcpSocket;
 
 const PORT_MIN: u16 = 10_000;
 
@@ -42,8 +43,10 @@ impl Port {
     }
 }
 
+/// This binds, but does not listen. A child that another thread is starting holds a copy of every socket for a
+/// moment, and a copy that listened would keep the port from the process that it is meant for.
 fn is_free(address: SocketAddr) -> bool {
-    TcpListener::bind(address).is_ok()
+    TcpSocket::new_v4().and_then(|socket| socket.set_reuseaddr(true).and(socket.bind(address))).is_ok()
 }
 
 fn ephemeral_range() -> Option<std::ops::RangeInclusive<u16>> {
