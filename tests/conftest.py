@@ -27,13 +27,18 @@ class Committee:
     page: str
 
     def publication(self, interval):
-        """Waits until the first operator serves an interval's totals."""
+        """The first operator's totals of an interval, once all serve them: a client takes "latest" from any five."""
         deadline = time.monotonic() + PATIENCE_S
-        while True:
-            response = requests.get(f"{self.urls[0]}/v1/intervals/{interval}?wait_ms=30000", timeout=60)
-            if response.status_code != 404 or time.monotonic() > deadline:
-                response.raise_for_status()
-                return response.json()
+
+        def served_by(url):
+            while True:
+                response = requests.get(f"{url}/v1/intervals/{interval}?wait_ms=30000", timeout=60)
+                if response.status_code != 404 or time.monotonic() > deadline:
+                    response.raise_for_status()
+                    return response.json()
+
+        publications = [served_by(url) for url in self.urls]
+        return publications[0]
 
 
 @pytest.fixture(scope="session")
