@@ -19,6 +19,8 @@ class Scenario:
     habit: str = "usual"
     # Intervals, each with the time by which its totals must be out.
     due_s: tuple[tuple[int, float], ...] = ()
+    # Rules of `gridsum check` that must have had something to judge.
+    aims_at: tuple[str, ...] = ()
 
     @property
     def town(self):
@@ -148,4 +150,6 @@ SCENARIOS = [
         + [fault("partition", [node], peak(0), cutoff(1) - 2) for node in [1, 3]],
     ),
     Scenario("far-all-restart", lie("all") + far(OTHERS, 500) + [fault("kill", OTHERS, peak(0), peak(0) + 3)]),
+    # The small districts count 49 meters between them, so the system's total must leave them out.
+    Scenario("sparse-all", lie("all"), habit="sparse", aims_at=("no-subtraction",)),
 ]

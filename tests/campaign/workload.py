@@ -12,6 +12,9 @@ CLASSES = {"household": 1 << 15, "industrial": 1 << 31}
 EDGES = {"Forty-nine": 49, "Fifty": 50, "Hamlet": 1}
 # Its meters misbehave like any others, so it is published in some intervals and refused in others.
 BORDERLINE = 51
+# The only small districts of the town `sparse`, with the meters that each has enrolled and those that can be counted.
+# Together they enrol more than the minimum, and count one too few.
+SPARSE = {"Shuttered": (60, 30), "Eighteen": (18, 18), "Hamlet": (1, 1)}
 # In the towns `rush` and `patchy`, everyone who is on time sends between these two moments.
 RUSH_MS = (CUTOFF_S * 1000 - 2000, CUTOFF_S * 1000 - 400)
 
@@ -19,9 +22,14 @@ RUSH_MS = (CUTOFF_S * 1000 - 2000, CUTOFF_S * 1000 - 400)
 def write(folder: Path, meters: int, intervals: int, habit: str) -> None:
     """Writes meters.csv and readings.csv. The same arguments always give the same files."""
     rng = random.Random(meters)
-    town = enrol(rng, meters)
+    if habit == "sparse":
+        town = enrol(rng, meters, {name: enrolled for name, (enrolled, _) in SPARSE.items()}, others=8)
+    else:
+        town = enrol(rng, meters, {**EDGES, "Borderline": BORDERLINE}, others=60)
     rows = [row for interval in range(intervals) for meter in town for row in readings(rng, meter, interval)]
-    if habit != "usual":
+    if habit == "sparse":
+        rows = thinned(rng, town, rows)
+    if habit in ("rush", "patchy"):
         rows = [rushed(rng, row) for row in rows]
     if habit == "patchy":
         exact = {number for number, district, _ in town if district in EDGES}
@@ -30,10 +38,11 @@ def write(folder: Path, meters: int, intervals: int, habit: str) -> None:
     table(folder / "readings.csv", "meter,interval,wh,send_ms,behaviour", rows)
 
 
-def enrol(rng, count):
-    districts = [name for name, size in {**EDGES, "Borderline": BORDERLINE}.items() for _ in range(size)]
-    names = [f"District {rank}" for rank in range(1, 61)]
-    districts += rng.choices(names, [rank**-1.4 for rank in range(1, 61)], k=count - len(districts))
+def enrol(rng, count, sizes, others):
+    districts = [name for name, size in sizes.items() for _ in range(size)]
+    ranks = range(1, others + 1)
+    names = [f"District {rank}" for rank in ranks]
+    districts += rng.choices(names, [rank**-1.4 for rank in ranks], k=count - len(districts))
     numbers = [0, (1 << 64) - 1] + [rng.getrandbits(64) for _ in range(count - 2)]
     classes = rng.choices(list(CLASSES), [99, 1], k=count)
     return list(zip(numbers, districts, classes, strict=True))
@@ -57,7 +66,7 @@ def readings(rng, meter, interval):
     def some(most):
         return "".join(sorted(rng.sample("1234567", rng.randint(1, most))))
 
-    if district in EDGES or rng.random() < 0.95:
+    if district in EDGES or district in SPARSE or rng.random() < 0.95:
         return [row("ok")]
     # Each of these is a quarter of a percent of the town.
     return rng.choice(
@@ -94,6 +103,19 @@ def patchy(rng, row):
         return row
     reached = rng.choice(["1", "12", "123", "".join(sorted(rng.sample("12357", 3)))])
     return *row[:-1], f"partial:{reached}"
+
+
+def thinned(rng, town, rows):
+    """The spare meters of the small districts send what must not count. Any one of them would fill the pool."""
+    spare = set()
+    for name, (_, counted) in SPARSE.items():
+        spare.update([number for number, district, _ in town if district == name][counted:])
+
+    def spoilt(number, interval, wh, send_ms, _):
+        wh, behaviour = rng.choice([(wh, "forged"), (wh, "bad-share:12357"), (1 << 62, "out-of-range")])
+        return number, interval, wh, send_ms, behaviour
+
+    return [spoilt(*row) if row[0] in spare else row for row in rows]
 
 
 def table(path, header, rows):
