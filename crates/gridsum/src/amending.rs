@@ -13,6 +13,8 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 const POLL_PAUSE: Duration = Duration::from_millis(500);
+/// How long the other operators are given to adopt what one of them has.
+const SPREAD_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Amending {
@@ -68,6 +70,12 @@ impl Amending {
             }
             tokio::time::sleep(POLL_PAUSE).await;
             history = reader.follow().await.complete(history.clone()).await.unwrap_or(history);
+        }
+        // Otherwise the utility's next command might ask only those who are a moment behind.
+        let last = history.adoptions().len().saturating_sub(1);
+        let spread = async { reader.follow().await.await_spread(last).await };
+        if tokio::time::timeout(SPREAD_PATIENCE, spread).await.is_err() {
+            eprintln!("Few operators have the change so far, so `gridsum history` may not show it yet.");
         }
         let has_ours = |amendments: &[_]| {
             amendments.iter().any(|a: &std::sync::Arc<Amendment>| a.digest() == place.previous)

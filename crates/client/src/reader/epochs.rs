@@ -13,6 +13,9 @@ use gridsum_protocol::roster::{METERS_MAX, Roster};
 use gridsum_protocol::{Interval, wire};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::sleep;
+
+const POLL_PAUSE: Duration = Duration::from_millis(100);
 
 impl Reader {
     /// The committees that totals are verified against.
@@ -58,6 +61,18 @@ impl Reader {
         }
     }
 
+    /// Waits until a quorum serve the adoption with this index. Then `f + 1` honest operators have it, so
+    /// [`Self::complete`] cannot stop short of it. With more than `f` faulty, this may never return.
+    pub async fn await_spread(&self, index: usize) {
+        let served = |source: Source| async move {
+            while source.open_adoption(index).await.is_err() {
+                sleep(POLL_PAUSE).await;
+            }
+        };
+        let running: FuturesUnordered<_> = self.sources(0).map(served).collect();
+        running.take(self.committee.threshold().quorum()).count().await;
+    }
+
     /// The roster that the history starts from.
     pub async fn first_roster(&self) -> Result<Roster, Unanswered> {
         let digest = self.committee.terms().first_roster;
@@ -92,13 +107,16 @@ impl Reader {
 impl Source {
     async fn extend(&self, mut history: History) -> Result<History, ReadError> {
         self.blame(async {
-            let request = self.get(&format!("adoptions/{}", history.adoptions().len()))?;
-            let body =
-                Body::open(request, Duration::ZERO, (RUN_AMENDMENTS_MAX + 1) * AMENDMENT_BYTES_MAX).await?;
+            let body = self.open_adoption(history.adoptions().len()).await?;
             let adoption = wire::decode_versioned(&body.all().await?).map_err(Failure::wrong)?;
             history.extend(adoption).map(|()| history).map_err(Failure::wrong)
         })
         .await
+    }
+
+    async fn open_adoption(&self, index: usize) -> Result<Body, Failure> {
+        let request = self.get(&format!("adoptions/{index}"))?;
+        Body::open(request, Duration::ZERO, (RUN_AMENDMENTS_MAX + 1) * AMENDMENT_BYTES_MAX).await
     }
 
     async fn submit(&self, amendment: bytes::Bytes) -> Result<(), ReadError> {

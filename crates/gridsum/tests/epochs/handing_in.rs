@@ -1,5 +1,6 @@
-//! The utility hands a change of several pieces to operators that are slow, or lie.
+//! The utility hands a change to operators that are slow, or lie, and sees it adopted.
 
+use crate::deployment::PATIENCE;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use gridsum_client::access::Access;
@@ -23,15 +24,39 @@ async fn liars_cannot_make_the_utility_give_up_halfway_through_a_change() {
         urls.push(url);
         held.push(pieces);
     }
-    let address = |operator: Operator, _| (String::new(), urls[operator.index()].clone());
-    let rehearsal = Rehearsal::new(Threshold::new(7).unwrap(), 1, Hash::default(), address, &mut rand::rng());
-    let reader = Reader::new(Arc::new(rehearsal.sign().unwrap()), &Access::default()).unwrap();
+    let (rehearsal, reader) = committee_at(&urls);
     let piece = |sequence| {
         let change = Change::Roster(RosterChange { remove: vec![sequence], enrol: Vec::new() });
         Amendment::sign(Place { sequence, previous: Hash::default() }, change, &rehearsal.utility)
     };
     reader.submit(&Vec::from_iter((0..PIECES).map(piece))).await.unwrap();
     assert!(held.iter().filter(|pieces| pieces.load(Relaxed) == PIECES).count() >= 3);
+}
+
+/// Two liars and one honest operator are ahead of the rest, of whom two never catch up.
+#[tokio::test]
+async fn the_utility_waits_until_no_quorum_can_deny_an_adoption() {
+    let (mut urls, served) = (Vec::new(), Arc::new(AtomicU64::new(0)));
+    for denials in [0, 0, 0, 2, 4, u64::MAX, u64::MAX] {
+        let (asked, served) = (Arc::new(AtomicU64::new(0)), served.clone());
+        let answer = async move || {
+            if asked.fetch_add(1, Relaxed) < denials {
+                return StatusCode::NOT_FOUND;
+            }
+            served.fetch_add(1, Relaxed);
+            StatusCode::OK
+        };
+        urls.push(serve(axum::Router::new().route("/v1/adoptions/3", axum::routing::get(answer))).await);
+    }
+    tokio::time::timeout(PATIENCE, committee_at(&urls).1.await_spread(3)).await.unwrap();
+    assert_eq!(served.load(Relaxed), 5);
+}
+
+fn committee_at(urls: &[String]) -> (Rehearsal, Reader) {
+    let address = |operator: Operator, _| (String::new(), urls[operator.index()].clone());
+    let rehearsal = Rehearsal::new(Threshold::new(7).unwrap(), 1, Hash::default(), address, &mut rand::rng());
+    let reader = Reader::new(Arc::new(rehearsal.sign().unwrap()), &Access::default()).unwrap();
+    (rehearsal, reader)
 }
 
 /// Takes up to `most` pieces, in order, each after a delay. Returns its URL, and how many it has.
@@ -47,9 +72,13 @@ async fn operator(delay: Duration, most: u64) -> (String, Arc<AtomicU64>) {
         next.store(sequence + 1, Relaxed);
         StatusCode::ACCEPTED
     };
-    let router = axum::Router::new().route("/v1/amendments", axum::routing::post(take));
+    (serve(axum::Router::new().route("/v1/amendments", axum::routing::post(take))).await, held)
+}
+
+/// Returns its URL.
+async fn serve(router: axum::Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
-    (url, held)
+    url
 }
