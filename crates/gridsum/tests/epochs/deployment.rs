@@ -40,7 +40,7 @@ pub struct Deployment {
 }
 
 impl Deployment {
-    /// Operators 1 to 4, with one worker each. The ceremony's folder is `epoch0`.
+    /// Operators 1 to 4, with one worker each, all ready. The ceremony's folder is `epoch0`.
     pub fn start() -> Self {
         Self::start_with(&[1, 2, 3, 4])
     }
@@ -49,6 +49,7 @@ impl Deployment {
         let meters = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
         let mut it = Self::found(operators, meters, "--interval 2s --cutoff 2s --notice 6");
         operators.iter().for_each(|&operator| it.start_node((operator, 0)));
+        eventually("the nodes", || operators.iter().all(|&operator| it.is_ready((operator, 0))));
         it
     }
 

@@ -20,7 +20,6 @@ fn refusal(delivery: &Delivery) -> Option<Notice> {
 fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
     let mut it = Deployment::start();
     let committee = it.committee("epoch0");
-    eventually("the nodes", || (1..=4).all(|operator| it.is_ready((operator, 0))));
 
     // A change that is unsigned, signed by another, or signed for another deployment.
     let utility = read_secrets(&it.path("utility.key")).unwrap().signing;
@@ -47,6 +46,14 @@ fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
     it.start_node((11, 0));
     assert_eq!(it.publication(stolen_since).signed.summary.amendment, None);
 
+    // This is held now, since once the change is adopted its first cutoff will not wait.
+    let elsewhere = it.ceremony(
+        "elsewhere",
+        &[21, 22, 23, 24],
+        1,
+        "--meters meters.csv --first-close 2027-01-01T00:00:00Z",
+    );
+
     // Meter 1 is removed, 2 gets a new key, 3 moves, 4 changes class and 100 joins.
     it.write("remove.csv", "meter\n1\n".into());
     it.write(
@@ -68,12 +75,6 @@ fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
     let meters = own_keys([1, 2, 4, 200, 3, 100]).chain([(2, 202)]).chain(own_keys(6..=METERS));
     let mut sent = reports(&committee, from, meters);
     // Meter 5's report from another committee's epoch 0, and from another interval with only the number changed.
-    let elsewhere = it.ceremony(
-        "elsewhere",
-        &[21, 22, 23, 24],
-        1,
-        "--meters meters.csv --first-close 2027-01-01T00:00:00Z",
-    );
     let old = reports(&committee, from - 1, own_keys([5])).remove(0);
     let mut relabelled = old.bytes().to_vec();
     relabelled[13..21].copy_from_slice(&from.to_le_bytes());

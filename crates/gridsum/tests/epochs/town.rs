@@ -66,13 +66,15 @@ impl Town {
         let first_roster = self.ask(async |reader| reader.first_roster().await.ok());
         let start = self.first.schedule().last_opened(now_ms()).map_or(0, |last| last + 1);
         std::thread::scope(|scope| {
-            let mut intervals = Vec::new();
+            let (mut intervals, mut unread) = (Vec::new(), 0);
             for interval in (start..).take_while(|interval| *interval < self.end.load(Relaxed)) {
-                // An interval's terms are certain once the one that is the notice before it is published.
-                let adopted =
-                    interval.checked_sub(notice).and_then(|k| self.totals(k).signed.summary.amendment);
-                while adopted.is_some_and(|last| history.amendments().all(|a| a.digest() != last)) {
-                    history = self.ask(async |reader| reader.complete(history.clone()).await.ok());
+                // An interval's terms are certain once all that are the notice or more before it are published.
+                while unread + notice <= interval {
+                    let adopted = self.totals(unread).signed.summary.amendment;
+                    while adopted.is_some_and(|last| history.amendments().all(|a| a.digest() != last)) {
+                        history = self.ask(async |reader| reader.complete(history.clone()).await.ok());
+                    }
+                    unread += 1;
                 }
                 let committee = history.charter().committee_at(interval).clone();
                 let homes = self.homes(&history.roster_at(first_roster.clone(), interval));

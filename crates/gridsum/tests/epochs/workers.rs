@@ -1,6 +1,7 @@
 //! The number of workers changes at a boundary.
 
 use crate::deployment::{Deployment, METERS, eventually, own_keys, reports};
+use gridsum_client::{Delivery, now_ms};
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
@@ -41,8 +42,12 @@ fn workers_are_added_and_dropped_with_no_reading_lost_or_counted_twice() {
 /// Every meter reports in the last interval of one committee and in the first of the next. Returns an old receipt.
 pub fn cross(it: &Deployment, boundary: Interval, committees: [&Arc<Committee>; 2]) -> Receipt {
     let side = |interval, committee: &Arc<Committee>| {
-        let deliveries = it.deliver(committee, reports(committee, interval, own_keys(1..=METERS)));
-        assert!(deliveries.iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));
+        let reports = reports(committee, interval, own_keys(1..=METERS));
+        let spare_ms = committee.schedule().cutoff(interval).cast_signed() - now_ms().cast_signed();
+        let deliveries = it.deliver(committee, reports);
+        for Delivery { outcome, .. } in &deliveries {
+            assert_eq!(*outcome, Some(Verdict::Saved), "interval {interval}, with {spare_ms} ms to spare");
+        }
         let totals = it.publication(interval);
         totals.verify(committee).unwrap();
         let district = &totals.districts()[0];

@@ -139,7 +139,14 @@ fn data_from_a_newer_program_is_refused_and_left_alone() {
     let mut site = Site::running();
     let data = site.nodes[0].folder.data();
     let totals = data.join("store/totals");
-    until("totals are on disk", || totals.join(format!("{:016x}", 1)).exists().then_some(()));
+    // A sound file: the storage library's page, a checksum, then the version and the rest.
+    let sound = |interval: u64| {
+        let bytes = fs::read(totals.join(format!("{interval:016x}"))).ok()?;
+        let (checksum, value) = bytes.get(4096..)?.split_first_chunk::<32>()?;
+        (blake3::hash(value) == *checksum).then_some(bytes)
+    };
+    // Intervals can be published in any order.
+    let mut bytes = until("totals are on disk", || sound(1).and(sound(0)));
     kill_process(site.nodes[0].pid(), Signal::TERM).unwrap();
     assert!(site.nodes[0].child.take().unwrap().0.wait().unwrap().success(), "SIGTERM is a clean stop");
 
@@ -154,8 +161,6 @@ fn data_from_a_newer_program_is_refused_and_left_alone() {
     refused("format 2");
     fs::write(data.join("FORMAT"), label).unwrap();
 
-    // A sound file: the storage library's page, a checksum, then the version and the rest.
-    let mut bytes = fs::read(totals.join(format!("{:016x}", 0))).unwrap();
     let (checksum, value) = bytes[4096..].split_at_mut(32);
     value[0] = 2;
     checksum.copy_from_slice(blake3::hash(value).as_bytes());
