@@ -10,7 +10,7 @@ mod channels;
 use crate::Runtime;
 use crate::net::links::{link_key, private_key, public_key};
 use crate::net::{EngineChannel, Outbox};
-use crate::store::{Folder, votes};
+use crate::store::{Folder, StoreError, votes};
 use application::{Application, Examination, Signal};
 use bytes::Bytes;
 use channels::{Forgiving, Sender};
@@ -84,8 +84,10 @@ struct Instance {
 }
 
 /// The instance stopped by itself, which it does when it cannot use its journal.
+///
+/// Any write may be the first to find a disk full, so all of them tell the operator the same.
 #[derive(Debug, thiserror::Error)]
-#[error("the engine stopped; is the disk full?")]
+#[error("the engine stopped: {}", StoreError::Failed("the record of votes".into()))]
 pub(crate) struct Stopped;
 
 impl<E: Runtime> Engine<E> {
