@@ -61,7 +61,7 @@ impl Amending {
         let schedule = *reader.committee().schedule();
         let wait_ms =
             self.wait.map_or(schedule.interval_ms.saturating_mul(3) + 60_000, |s| u64::from(s) * 1000);
-        let (start, mut history) = (Instant::now(), history);
+        let (start, mut history, mut asked) = (Instant::now(), history, reader.clone());
         while history.next_place().sequence < place.sequence {
             if start.elapsed() >= Duration::from_millis(wait_ms) {
                 bail!(
@@ -69,12 +69,17 @@ impl Amending {
                 );
             }
             tokio::time::sleep(POLL_PAUSE).await;
-            history = reader.follow().await.complete(history.clone()).await.unwrap_or(history);
+            // A handover may have passed meanwhile, to a committee that is not running yet.
+            for committee in [reader.follow().await, reader.clone()] {
+                if let Ok(longer) = committee.complete(history.clone()).await {
+                    (history, asked) = (longer, committee);
+                    break;
+                }
+            }
         }
         // Otherwise the utility's next command might ask only those who are a moment behind.
         let last = history.adoptions().len().saturating_sub(1);
-        let spread = async { reader.follow().await.await_spread(last).await };
-        if tokio::time::timeout(SPREAD_PATIENCE, spread).await.is_err() {
+        if tokio::time::timeout(SPREAD_PATIENCE, asked.await_spread(last)).await.is_err() {
             eprintln!("Few operators have the change so far, so `gridsum history` may not show it yet.");
         }
         let has_ours = |amendments: &[_]| {

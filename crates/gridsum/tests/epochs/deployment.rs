@@ -217,7 +217,7 @@ impl Deployment {
         names.filter(|name| name.starts_with(start)).collect()
     }
 
-    fn command(&self, arguments: &str) -> Command {
+    pub fn command(&self, arguments: &str) -> Command {
         let mut command = support::gridsum(arguments);
         command.current_dir(self.folder.path()).env("GRIDSUM_COMMITTEE", "epoch0/committee.toml");
         command

@@ -1,8 +1,12 @@
 //! Amendments while nodes are down.
 
 use crate::deployment::{Deployment, eventually, own_keys, reports, row};
+use crate::support::Guarded;
 use crate::workers::cross;
 use gridsum_protocol::answer::Verdict;
+use rustix::process::{Pid, Signal, kill_process};
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 #[test]
 fn the_roster_and_the_committee_change_with_two_of_seven_down_at_every_step() {
@@ -47,6 +51,24 @@ fn a_wholly_new_committee_can_start_after_the_old_one_has_retired() {
     eventually("the old keys to be erased", || (1..=4).all(|operator| is_erased(&it, operator)));
     (11..=14).for_each(|operator| it.start_node((operator, 0)));
     it.publication(from).verify(&new).unwrap();
+}
+
+#[test]
+fn a_utility_that_looks_only_after_the_handover_learns_of_it_from_the_old_committee() {
+    let mut it = Deployment::start();
+    let new = it.ceremony("epoch1", &[11, 12, 13, 14], 1, "--after epoch0");
+    let mut propose = it.command("epoch propose epoch1/committee.toml --utility-key utility.key --wait 180");
+    let mut utility = Guarded(propose.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(utility.0.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("Handed in")));
+    kill_process(Pid::from_child(&utility.0), Signal::STOP).unwrap();
+    for operator in 1..=4 {
+        let approve = format!("epoch approve epoch1/committee.toml --dir op{operator}");
+        it.run(0, &format!("{approve} --fingerprint {}", new.fingerprint()));
+    }
+    eventually("the old keys to be erased", || is_erased(&it, 1));
+    kill_process(Pid::from_child(&utility.0), Signal::CONT).unwrap();
+    assert!(utility.0.wait().unwrap().success(), "{:?}", said.last());
 }
 
 #[test]
