@@ -42,6 +42,7 @@ eventually() {
 start() { "$GRIDSUM" "${@:2}" <&0 &>>"logs/$1.log" & running[$1]=$!; }
 stop() { kill "${running[$1]}" && wait "${running[$1]}" && unset "running[$1]"; }
 start_node() { start "operator$1" node --config "operator$1/node.toml" --log error,gridsum=info; }
+is_up() { curl -fsS --cacert authorities.pem "$(url "$1")/healthz"; }
 is_ready() { curl -fsS --cacert authorities.pem "$(url "$1")/readyz"; }
 
 # A ceremony among the given operators. The folder $1 stands for whatever they send files through.
@@ -131,6 +132,7 @@ done
 say "Operator 8 replaces operator 7, and every coalition key is renewed"
 ceremony epoch1 "1 2 3 4 5 6 8" --after epoch0
 secure 8 epoch1 && start_node 8
+eventually is_up 8
 new_epoch=$(gridsum epoch propose epoch1/committee.toml "${as_utility[@]}" | field holds_from)
 eventually is_ready 8
 gridsum history

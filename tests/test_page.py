@@ -211,6 +211,8 @@ def test_totals_stay_exact_while_a_visitor_crashes_two_aggregators_and_makes_the
         await_next_interval(page)
         expect(page.locator(".system .facts")).to_contain_text("exact")
 
+        # The lying lasts only three intervals, which must not be spent on starting up.
+        expect(page.locator(".aggregators")).to_contain_text("7 of 7 up")
         page.get_by_role("button", name="Make them lie").click()
         victims = page.locator("[data-operator='6'], [data-operator='7']")
         expect(victims.get_by_text("Caught lying")).not_to_have_count(0)
