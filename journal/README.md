@@ -41,7 +41,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The lab](lab.md) and [the checker](checker.md).
 - [Liars](liars.md): six attacks that worked.
 - [The simulator](simulator.md): six bugs that it found.
-- [The fault campaign](fault-campaign.md).
+- [The fault campaign](fault-campaign.md), and [rare failures of the tests](rare-failures.md).
 - [Secrets in logs](secrets-in-logs.md): a search, and eight planted leaks.
 - Reviews by others than the authors: [cryptography](cryptography-review.md), [amendments and late changes](second-review.md),
   [a second implementation](second-implementation.md), and [a newcomer](newcomer.md).

@@ -1,0 +1,31 @@
+# Rare failures of the tests
+
+The suite once failed on a race of a few milliseconds, which several runs before it had not shown. So we looked for more.
+
+| how the suites of real processes and sockets ran, on 16 cores | runs | failed |
+|---|--:|--:|
+| several at once, some pinned to two cores | 63 | 0 |
+| two suites on the same two cores, or nodes frozen at random for 20 to 400 ms; with the first mends too | 95 | 18 |
+| a mix of both, with all the mends | 67 | 6 |
+
+Repeating the tests found nothing. Starving them, and reading them, did.
+
+## In the system
+
+- **An amendment returned once one operator had it,** but a reader stops when five say that there is nothing newer. So the
+  utility's next command could miss it. Found by reading. The command now waits up to 10 s for five to serve it.
+- **`epoch propose` said "not adopted" of a handover that had happened,** if it first looked after the boundary and the new
+  committee was not running. It now falls back on the old one.
+- **A full disk was explained in two ways,** depending on which write failed first.
+- **The lab tried a port by listening on it,** and a child that another thread was starting could inherit the listener. In a
+  trial the port was then still taken 774 times in 200,000, for up to 11 ms. Binding without listening gave none.
+
+The tests themselves assumed that a node answers as soon as it is started, that intervals are published in order, and that
+the committee is never more than its notice behind.
+
+## What remains
+
+A node that starts has its storage library sync the whole filesystem, so it waits for whatever else is being written there.
+`scripts/test` therefore flushes the build first. The tests of epochs give a change 12 to 15 s of notice, and fail if the committee
+stalls for longer. Their times were left as they are. Five of the last six failures came in one spell of three minutes in which
+the machine's disk was saturated; one of them was a total 2 s past its deadline. In the sixth a paused node ran, most likely woken by our own freezing.
