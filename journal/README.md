@@ -24,7 +24,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Serving peers](serving-peers.md): make them wait for what they cost.
 - [Closing under liars](closing-under-liars.md): where the seconds go, and no patience for a leader that was caught.
 - [Full links](full-links.md): a pause is not the end.
-- [Liars beside narrow links](narrow-links.md): a missed deadline, and three things that did not mend it.
+- [Liars beside narrow links](narrow-links.md): a missed deadline, three things that did not mend it, and counting before guessing.
+- [Long lanes](long-lanes.md): liars that show theirs to all but one.
 - [Sending](sending.md) two million reports to seven operators.
 
 ## Running and using it

@@ -72,7 +72,7 @@ of which is trusted. Whole batches are in the history up to `b453814`.
 
 ## What a liar can do
 
-It can keep 9 MB waiting at each peer, and delay its own lane. It can also name two invented reports for each meter. Where a receiver lacks the
+It can keep 9 MB waiting at each peer (25 [since](narrow-links.md)), and delay its own lane. It can also name two invented reports for each meter. Where a receiver lacks the
 real one, each has the right tag once in 2,048 at two million meters, and the wrong guess costs a pull. Guesses never enter the table, and
 forks are found from statuses, as before.
 
