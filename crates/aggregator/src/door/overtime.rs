@@ -15,7 +15,7 @@ pub(crate) struct Overtime {
     pub inflow: Inflow,
     /// When the cutoff was, and how many meters had been heard from by then.
     cutoff: Option<(UnixMs, usize)>,
-    /// How many meters an honest peer has heard from.
+    /// How many meters honest peers are known to have heard from.
     witnessed: usize,
     /// Until when uploads count as being kept waiting.
     queued_until: UnixMs,
@@ -35,7 +35,7 @@ impl Overtime {
         Self { inflow: Inflow::new(meters), cutoff: None, witnessed: 0, queued_until: 0, wasted: 0 }
     }
 
-    /// Notes how far an honest peer has got. A full link is shared unevenly, and the node that gets least must not be
+    /// Notes how far honest peers have got. A full link is shared unevenly, and the node that gets least must not be
     /// the first to give up: it would then fetch all that it lacks, and starve the others.
     pub fn note_witnessed(&mut self, meters: usize) {
         self.witnessed = self.witnessed.max(meters);

@@ -12,7 +12,8 @@ impl Round {
         if self.lanes.those(Lane::has_ended).len() >= 2 * self.threshold.faults() {
             self.others_ended_at.get_or_insert(self.now);
         }
-        self.overtime.note_witnessed(self.witnessed(|status| status.meters) as usize);
+        // Passes add up across peers that have different meters, but are seen late while lanes are put off.
+        self.overtime.note_witnessed(self.meters_passed.max(self.witnessed(|status| status.meters) as usize));
         let backlog = Backlog { unchecked: self.door.unchecked(), unjudged: self.due };
         let by_clock = self.wall.and_then(|wall| wall.checked_sub(cutoff));
         if let Some(overtime_ms) = by_clock.max(self.others_ended_at.map(|since| self.now - since))

@@ -76,6 +76,8 @@ pub struct Round {
     recovered: bool,
     next_status: UnixMs,
 
+    /// How many meters have a report with `f + 1` passes.
+    meters_passed: usize,
     /// When enough other lanes had ended to show that the cutoff has passed.
     others_ended_at: Option<UnixMs>,
     /// When a quorum of lanes was first found settled.
@@ -130,6 +132,7 @@ impl Round {
             services: VecDeque::new(),
             recovered: !restarted,
             next_status: 0,
+            meters_passed: 0,
             others_ended_at: None,
             settled_at: None,
             vote: deciding::Vote::default(),

@@ -143,11 +143,12 @@ impl Round {
         self.fail_if_passed(key);
         let candidate = &self.table[key];
         let passes = candidate.passes.len();
-        if passes == self.threshold.witnesses()
-            && candidate.is_held()
-            && candidate.judgement == Judgement::None
-        {
-            self.agenda.push(self.now, key, &self.table);
+        if passes == self.threshold.witnesses() {
+            if candidate.is_held() && candidate.judgement == Judgement::None {
+                self.agenda.push(self.now, key, &self.table);
+            }
+            let is_first = self.table.of(slot).filter(|other| other.passes.len() >= passes).count() == 1;
+            self.meters_passed += usize::from(is_first);
         }
         if passes == self.threshold.quorum() {
             self.counters.certified += 1;
