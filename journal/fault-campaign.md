@@ -6,7 +6,7 @@ The results are in [Promises](../docs/promises.md).
 
 **Result.** No promise was broken, in 103 runs with 50,000 meters and 8 with two million, nor in [the repeat](#the-repeat). One attack slowed the large committee
 badly, one scenario was wrong, and two older tests were looser than they should be. [Later passes](#three-more-passes), under more load, did lose
-readings, though never a saved one, and twice missed the deadline. [9368f83](#every-run-passes) passed every run, but [a new scenario](#after-the-last-change-to-the-door) made its successor miss the deadline.
+readings, though never a saved one, and twice missed the deadline. [9368f83](#every-run-passes) passed every run, but [a new scenario](#after-the-last-change-to-the-door) made its successor miss the deadline. [054bbf5](#after-narrow-links-were-mended) meets it, narrowly.
 
 ## Choices
 
@@ -226,7 +226,7 @@ after the close. With [timeouts that double sooner](agreement.md#how-soon-to-len
 
 ## After the last change to the door
 
-At 6c1604e another outsider listed the promises, added five lesser ones, and played everything once. [Promises](../docs/promises.md#the-campaign) has the figures.
+At 6c1604e another outsider listed the promises, added five lesser ones, and played everything once.
 `scripts/full-links` passed, and so did four runs of two million meters under power cuts, a split and a lost disk. Two runs failed, and neither was played again.
 
 **The fleet sent late** in `patchy-equivocate-cut` with three workers, so the campaign ended at 82 of 83. At a load of 210, readings due at 7.58 s left at 8.03 s, after the cutoff.
@@ -249,6 +249,26 @@ Totals came at 66.8 s, where 60 are allowed. The uploads are 1,400 MB, so peers 
 batches. Our guess is that it spent those 12 s fetching what the liars' seals reach; that was not confirmed. Nor do we know whether earlier commits do better. [Narrow links](narrow-links.md) takes it further.
 
 One of the fleet's four machines was lost before it handed in its record. Its meters are on the list in the same proportion as the others, 99.5%, so it had probably finished sending.
+
+## After narrow links were mended
+
+At 054bbf5 another outsider listed the promises, added three lesser ones, and played the campaign, `scripts/full-links` and 14 runs of two million meters. **Nothing failed.**
+[Promises](../docs/promises.md#on-separate-machines) has the figures. The run that had missed the deadline was played three times, a number fixed beforehand: 54.9, 54.4 and 57.8 s, where 60 are allowed.
+Six other strategies then met the same links, once each, in case the cure fitted only `phantom`. They took 43.5 to 53.8 s. In none of these nine runs did the narrow node seal within 42 s,
+so most of the time is the link's.
+
+In two of them 88 and 29 honest readings were late, rightly: the fleet lagged, and they left 3 and 11 ms after the cutoff. In the campaign, `far-all-restart` with three workers took 65.6 s
+for its first interval, against 52.0 s before. All seven are faulty in that interval, so no deadline is owed. One run cannot say whether that is chance.
+
+**The changed tests were checked,** by reading, except for the seeds.
+
+- **cbdeaad** only holds its ports longer. **87bd241** is stricter: all seven must serve the totals, in the time that one had.
+- **6146821** and **2f802f6** drop no assertion and widen no limit. The town now reads every interval's totals, and the disk test checks two checksums. Their waits do give up
+  something that was only ever tried by accident: a change that is proposed while nodes are still starting.
+- **9631b6b** alone was looser, since a liar that obeys the limit on batches does not test it. With **d95ffaf,** odd intervals play the original exactly. So `shun` is as strict in
+  any run of two intervals or more, as in the tests and the campaign. A run of one interval plays only the new form.
+- **The weakenings** are as strict. The two new seeds must break the same rules, and the moved edit plants the same fault. All three were caught, in a weakened build from shortly before the final
+  commit. With nothing planted, that build and the final one pass those seeds with the same counts.
 
 ## Wrong guesses
 
