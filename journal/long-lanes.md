@@ -9,7 +9,11 @@ may hold a single one, and each costs a signature check. A peer's messages may t
 
 | two million meters on separate machines, cutoff 60 s, links not capped | batches traced | cutoff to last total |
 |---|--:|--:|
-SHUN
+| before (`000a98b`, with the strategy added) | 76,990 | 33.8 s |
+| eight pages at a time, from one peer (`2ff59f4`) | 82,686 | 18.0 s |
+| and a bound on the batches (`9631b6b`, `d95ffaf`) | about 10,000 | **6.9 and 7.2 s** |
+
+In the last row the liars fill the batches that they are allowed, so the bytes are the same in all three.
 
 ## Bounding the batches
 
@@ -34,7 +38,7 @@ while it brings two thirds of the best that any has. A model of the link, which 
 | Turns too short for the link only added copies. | 21 copies of each page at 40 Mbit/s, with one sealer | lengthening the turns: 2.3 copies; with four sealers 1.03 |
 | A larger window starts faster, but each handover wastes it. | 3 copies at 30 Mbit/s | half a turn's worth, and no more |
 
-The reviewer then found six more, each now with a test (`07085b8`, `e3526f2`). Four were ours and new.
+The reviewer then found six more, each now with a test (`07085b8`, `e3526f2`). Most came in with these changes.
 
 - A liar that sealed early could stretch the turns to 15 s, and sit one out when the honest seals came.
 - A branch with three sealers was asked of nobody else, though the one honest sealer may have lost its disk.

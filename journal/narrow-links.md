@@ -38,12 +38,17 @@ The liars' lanes are 288 MB, and must be had, since honest seals reach them.
 ## What we chose
 
 - **Put off a short batch until its reports have come.** While the link is behind, a peer is asked for one id for every four meters heard from. The rest of its lane waits unread,
-  which for two million meters is 10 MB. The door used to earn time from peers' passes, which the node now sees late; so each status says how many meters its sender has heard from.
+  which for two million meters is 10 MB. The door earns time from peers' passes, which the node now sees late; so each status also says how many meters its sender has heard from.
 - **Be wary after one wrong guess,** the one trial that did what it should.
 - **Trace each branch from one peer, up to eight pages at a time.** Before, every sealer was asked for the same page, and the next could be asked for only when it came.
   That moved 5 MB/s of new batches over a link of 37. [Long lanes](long-lanes.md) has how the peer is chosen.
 
-RESULTS
+| two million meters, the two builds taking turns on the same readings | before | after (`8129d33`) |
+|---|--:|--:|
+| cutoff to last total | 61.7 and 71.1 s: failed | **53.0 and 52.4 s** |
+| send to fifth ack, median | 27 and 33 s | 20 and 21 s |
+
+Of the 53 s, about 41 are bytes, 5 the door's wait for a lull, and 4 to 6 the trace. [The promises](../docs/promises.md#on-separate-machines) has the runs of the final code.
 
 ## Options that we did not build
 
@@ -54,4 +59,8 @@ RESULTS
 
 ## What it costs
 
-A node that is behind sees its peers' passes later, so it may check proofs that it could have skipped. And a peer can keep 25 MB waiting, where it was 9.
+A peer can keep 25 MB waiting, where it was 9. A node that is behind sees its peers' passes later, so it may check proofs that it could have skipped; but the narrow node
+checked 1.6 and 1.7 million, against 1.8 before. With no faults and no caps, three pairs of runs showed no cost: 47 µs for a reading, against 48 ([performance](../docs/performance.md)).
+
+At 25 Mbit/s, [the very edge](full-links.md#an-eighth-the-slowest-node) of `scripts/full-links`, on-time readings were called late in 1 run of 7 before. With the statuses' counts in place
+of the passes it was 3 of 8, and with both 1 of 4. Those runs cannot tell the three apart. We kept both, as that never shuts the door sooner than either.
