@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 const PROBLEM_BYTES_MAX: usize = 1024;
@@ -27,6 +28,9 @@ const PROBLEM_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Requests fail at once for this long after a failed connect, so a dead server costs next to nothing.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+/// The most requests that a server has not yet begun to answer. `h2` sends every waiting request's head before any
+/// body, so without a limit a sender that falls behind fills the server with heads, and is then refused.
+const UNANSWERED_MAX: usize = 4096;
 
 /// The way to one endpoint of one server.
 pub(crate) struct Link {
@@ -34,6 +38,7 @@ pub(crate) struct Link {
     token: Option<HeaderValue>,
     connections: Vec<Mutex<Option<Dial>>>,
     turn: AtomicUsize,
+    unanswered: Semaphore,
 }
 
 /// A connection that is open, is being opened, or failed to open at some moment.
@@ -57,11 +62,13 @@ impl Link {
             token: access.authorization()?,
             connections: (0..connections.max(1)).map(|_| Mutex::default()).collect(),
             turn: AtomicUsize::new(0),
+            unanswered: Semaphore::new(UNANSWERED_MAX),
         })
     }
 
     /// Posts `body`, and returns once the server has begun a successful response.
     pub async fn post(&self, body: Bytes) -> Result<Response, LinkError> {
+        let _place = self.unanswered.acquire().await;
         let connection = self.dial().await.map_err(|(_, error)| error)?;
         let response = connection.send(self.request(body.len()), body).await?;
         let (status, response) = (response.status(), Response(response.into_body()));
@@ -138,4 +145,37 @@ impl Response {
 /// Roughly what a request costs in memory.
 pub(crate) fn request_cost(body: &Bytes) -> usize {
     body.len() + 4096
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::future::join_all;
+    use tokio::net::TcpListener;
+
+    #[tokio::test]
+    async fn requests_beyond_the_limit_wait_here_until_earlier_ones_are_answered() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        // It answers only when no more come.
+        let server = tokio::spawn(async move {
+            let mut connection = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+            let (mut held, mut most) = (Vec::new(), 0);
+            loop {
+                match timeout(Duration::from_millis(300), connection.accept()).await {
+                    Ok(Some(Ok(request))) => held.push(request),
+                    Ok(_) => return most,
+                    Err(_) => held
+                        .drain(..)
+                        .for_each(|(_, mut reply)| drop(reply.send_response(http::Response::new(()), true))),
+                }
+                most = most.max(held.len());
+            }
+        });
+        let link = Link::new(&url, &Access::default(), 1, Arc::default()).unwrap();
+        let posts = (0..UNANSWERED_MAX + 100).map(|_| link.post(Bytes::new()));
+        assert!(join_all(posts).await.iter().all(Result::is_ok));
+        drop(link);
+        assert!(server.await.unwrap() <= UNANSWERED_MAX);
+    }
 }
