@@ -270,6 +270,12 @@ for its first interval, against 52.0 s before. All seven are faulty in that inte
 - **The weakenings** are as strict. The two new seeds must break the same rules, and the moved edit plants the same fault. All three were caught, in a weakened build from shortly before the final
   commit. With nothing planted, that build and the final one pass those seeds with the same counts.
 
+## After the limit on unanswered requests
+
+At d47ba84 another outsider played the campaign, `scripts/full-links` and [five of those 14 runs](../docs/promises.md#on-separate-machines), once each. **Nothing failed,** and the five times were within 1.2 s of the
+first ones before. In the `phantom` run 189 honest readings were late, rightly: they left 7 ms after the cutoff. The five runs used gateways, so they show that the limit
+does no harm there, and not that it helps two million meters that send directly.
+
 ## Wrong guesses
 
 - We expected a committee that loses one worker at each of six operators to go on, since no slice had lost more than two. Readings are
