@@ -48,7 +48,8 @@ The liars' lanes are 288 MB, and must be had, since honest seals reach them.
 | cutoff to last total | 61.7 and 71.1 s: failed | **53.0 and 52.4 s** |
 | send to fifth ack, median | 27 and 33 s | 20 and 21 s |
 
-Of the 53 s, about 41 are bytes, 5 the door's wait for a lull, and 4 to 6 the trace. [The promises](../docs/promises.md#on-separate-machines) has the runs of the final code.
+Of the 53 s, about 41 are bytes, 5 the door's wait for a lull, and 4 to 6 the trace. An outsider's three runs of `054bbf5` took 54.4 to 57.8 s,
+so the margin is thin ([the promises](../docs/promises.md#on-separate-machines)). We do not know whether the later fixes cost that time, or the machines.
 
 ## Options that we did not build
 

@@ -61,6 +61,26 @@ an operator, with the allowance set to 64 MB:
 A flooding operator is bounded by the protocol: each report is owed exactly one frame, so a second frame for it, a frame for
 none or a bad signature ends that response, and the operator is asked again after the usual backoff.
 
+## A sender that falls behind
+
+We repeated the run of 14 million unbatched requests, expecting only to refresh a figure, and it failed. All the late readings came from one of the four sending machines. It
+needed three quarters of its cores, and in the next run we saw its host take a third of them away.
+
+Falling behind then made it slower. `h2` sends the head of every waiting request before any body, so the nodes held that sender's heads until its share of memory ran out, and refused
+the rest, which it sent again. A link now keeps at most 4,096 requests that the server has not begun to answer, and the others wait in order.
+
+| one run each | that sender's processor | refusals at each node | on-time readings called late |
+|---|---|--:|--:|
+| `054bbf5` | not watched | 160,000 to 630,000 | 143,409 |
+| `30acd61`, to see if the fault was new | 30% stolen | 240,000 to 370,000 | 240,828 |
+| with the limit | 4 to 18% stolen | none | none |
+| `054bbf5` | held to three cores | DI5 |
+| with the limit | held to three cores | none | 204,370 |
+
+**So the limit ends the refusals, but does not save a sender that is far too slow,** and the one run that passed had an easier host. On three cores it was 40 s behind when the
+doors shut, 6 s after the cutoff at the latest. One node had sent its peers 950 MB, so we think that one link ran ahead, and that the other six nodes, fed through a peer, saw a lull. We did not confirm it.
+No saved reading was lost, and every such meter was told that it was late. A gateway batches, at a thirty-fourth of the CPU, and real unbatched meters each send one report.
+
 ## When a meter gives up on a gateway
 
 A fixed wait of a few seconds is the obvious rule, and it is dangerous here. In a burst a healthy committee may take

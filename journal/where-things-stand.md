@@ -1,7 +1,7 @@
 # Where things stand
 
-The code is that of `30acd61`. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
-Most runs on separate machines are of `6c1604e`, which differs only in the lab.
+The code is that of `d47ba84`. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
+Most runs on separate machines are of `d95ffaf` or `054bbf5`, a few small fixes earlier.
 
 ## What was found and fixed
 
@@ -28,12 +28,16 @@ No test or review found a wrong total or a leaked reading. These could lose a re
 | On very slow links, agreement [spent 40 s in failed views](agreement.md#how-soon-to-lengthen-the-timeouts). | a review |
 | Four addresses could [keep all other strangers' uploads out](the-door.md#when-memory-runs-short). | reading the door |
 | Nodes whose committee files differed called themselves ready. The lab struck late when starved, and recorded `late` for `conflict`. | [the campaign](fault-campaign.md#mended-afterwards) |
+| Two liars beside a narrow link [missed the deadline](narrow-links.md), as honest peers sent the same lanes again and again. | two million meters |
+| Two liars could delay the totals by half a minute, with [long lanes shown to all but one](long-lanes.md). Their seals could waste a link in other ways too. | a review, and the `shun` liar |
+| Totals could be seen a moment before their list, and a change before most operators had it. | [rare failures of the tests](rare-failures.md) |
+| A sender of unbatched reports that fell behind [was then refused too](sending.md#a-sender-that-falls-behind). | 14 million requests |
 
 ## Where the design changed
 
 A report's id covers its signature; fails go in the lane; a forked lane is followed no further; acks are signed by the upload's groups
 ([lanes](lanes.md)). The door shuts at a lull and not at the cutoff ([overload](overload.md), [full links](full-links.md)).
-Passes travel without their ids ([short lanes](short-lanes.md)). There is one instance of the engine for each
+Passes travel without their ids ([short lanes](short-lanes.md)), and a lane may grow only so fast ([long lanes](long-lanes.md)). There is one instance of the engine for each
 interval ([agreement](agreement.md)). The curve arithmetic, prover and verifier are our own, held to the libraries by tests ([verifier](verifier.md)).
 
 ## Targets missed
@@ -43,10 +47,11 @@ Every "must" is met with two million meters on separate machines, whose processo
 | target | wanted | got |
 |---|---|---|
 | CPU for a reading, without IFMA, at light load | 3.5 units | 4.1 at 50,000 meters; 2.8 at 200,000 and 2.3 at a million |
-| aim: cutoff to last total, the worst two liars | 3 s | met with one worker, at 2.3 to 2.9 s, though earlier code took up to 5.7; 4.1 s with four workers |
-| aim: fifth ack in the 10 s burst, p99 | 10 s | met in four runs, but 11 to 12 s in two with other fleets, and up to 18 s with two faulty |
-| aim: CPU with hostile meters | 1.1x | 1.16x, and 1.3x for the cryptography with a full 1% bad |
-| aim: peak memory | 2 GiB | 2.1 GiB on one node of seven, in a few runs |
+| aim: cutoff to last total, the worst two liars | 3 s | 7.2 s under `shun`; 1.6 to 2.5 s under the others tried, and 4.1 s with four workers |
+| aim: fifth ack in the 10 s burst, p99 | 10 s | 7.8 to 10.0 s, and up to 20 s with two faulty |
+| aim: the same spread over 50 s | 0.5 s | 0.80 s; 0.34 s on other machines |
+| aim: CPU with hostile meters | 1.1x | 1.11 to 1.16x, and 1.3x for the cryptography with a full 1% bad |
+| aim: peak memory | 2 GiB | up to 2.5 GiB under `shun` and `phantom` |
 | aim: bytes of a meter's upload | 600 | 701 |
 
 ## Not run
@@ -58,10 +63,11 @@ The machines for these could not be had.
 
 ## Still open
 
-- **Two liars beside a narrow link break P6.** With two million meters in the last 5 s and one honest operator at 300 Mbit/s, totals came 6.8 s past the deadline.
-  [Three changes did not mend it](narrow-links.md). This is the first thing to fix.
+- **Two liars beside a narrow link leave little of the deadline.** With two million meters in the last 5 s and one honest operator at 300 Mbit/s, [as little as 2.2 s](narrow-links.md).
+- **A sender that is half a minute behind** can have [on-time readings called late](sending.md#a-sender-that-falls-behind), though it is still delivering.
 - A link that carries less than 1% of the meters a second [makes on-time readings late](full-links.md#an-eighth-the-slowest-node), and one a little faster can miss the deadline.
-- The door's rule has gained a clause for each failure, and is the hardest part of the node to follow.
+- The door's rule has gained a clause for each failure. It now reads as three rules over one measure of the inflow, but its constants come from trials.
+- A node that starts waits for its whole filesystem to sync, so the tests can fail [beside heavy writing](rare-failures.md#what-remains).
 - **A reading that has no ack can be lost** if its meter has died and every honest node that it reached crashes before writing it. On a starved machine that
   window is seconds long, and three scenarios of the campaign [then fail](fault-campaign.md#three-more-passes). A fix helped two of them, and we do not know why not the third.
 - **A wiped node beside two dead ones** can hold up an interval until one of those returns.
@@ -70,5 +76,5 @@ The machines for these could not be had.
 - Anonymous uploads are on by default. By the limits, some 250 addresses can fill the memory set aside for them. Meters cannot show a token to a gateway.
 - Changes of roster and committee have run only on one machine, with 35,000 meters, and never across a partition. The simulator covers only the roster's.
 - The Docker files were never built, and the dashboard never opened in Grafana. No physical meter was attached.
-- Two stalling leaders cost 1.6 s of timeouts. Shorter ones would gain perhaps 0.6 s, and fail more views on slow links; not tried.
+- Two stalling leaders cost 1.8 s of timeouts. Shorter ones would gain perhaps 0.6 s, and fail more views on slow links; not tried.
 - There has been no outside audit, and our own curve arithmetic and verifier need one.
