@@ -74,7 +74,7 @@ the rest, which it sent again. A link now keeps at most 4,096 requests that the 
 | `054bbf5` | not watched | 160,000 to 630,000 | 143,409 |
 | `30acd61`, to see if the fault was new | 30% stolen | 240,000 to 370,000 | 240,828 |
 | with the limit | 4 to 18% stolen | none | none |
-| `054bbf5` | held to three cores | DI5 |
+| `054bbf5` | held to three cores | not read | 253,090 |
 | with the limit | held to three cores | none | 204,370 |
 
 **So the limit ends the refusals, but does not save a sender that is far too slow,** and the one run that passed had an easier host. On three cores it was 40 s behind when the
