@@ -13,7 +13,7 @@ may hold a single one, and each costs a signature check. A peer's messages may t
 | eight pages at a time, from one peer (`2ff59f4`) | 82,686 | 18.0 s |
 | and a bound on the batches (`9631b6b`, `d95ffaf`) | about 10,000 | **6.9 and 7.2 s** |
 
-In the last row the liars fill the batches that they are allowed, so the bytes are the same in all three.
+In the last row the liars fill the batches that they are allowed, so the bytes are about the same in all three.
 
 ## Bounding the batches
 
