@@ -1,6 +1,6 @@
 # Where things stand
 
-The code is that of `d47ba84`. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
+The code is that of `d47ba84`, but for one refactoring, after which 1,500 simulator seeds gave the same counts. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
 Most runs on separate machines are of `d95ffaf` or `054bbf5`, a few small fixes earlier.
 
 ## What was found and fixed

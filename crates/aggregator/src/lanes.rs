@@ -1,6 +1,6 @@
 //! The batches that a round holds: one followed branch of each lane, and whatever else seals reach.
 
-use crate::message::{RUN_BATCHES_MAX, RUN_ENTRIES_MAX, TRACE_PAGES_MAX, page};
+use crate::message::{TRACE_PAGES_MAX, page, run};
 use crate::table::{Key, Table};
 use gridsum_protocol::keys::Signature;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head};
@@ -214,14 +214,7 @@ impl Lanes {
     /// One message's worth of a followed branch, oldest first.
     pub fn run_after(&self, author: Operator, after: u32, table: &Table) -> Vec<Batch> {
         let heads = self.lane(author).followed.iter().skip(after as usize);
-        let mut entries = 0;
-        let has_room = |batch: &Batch| {
-            let room = entries < RUN_ENTRIES_MAX;
-            entries += batch.body.entries();
-            room
-        };
-        let batches = heads.filter_map(|head| self.batches.get(head)).map(|batch| batch.restore(table));
-        batches.take(RUN_BATCHES_MAX).take_while(has_room).collect()
+        run(heads.filter_map(|head| self.batches.get(head)).map(|batch| batch.restore(table)))
     }
 
     /// A page of any branch, newest first: the answer to a [`crate::message::Message::Trace`].

@@ -125,6 +125,17 @@ impl Message {
     }
 }
 
+/// As many of these batches, from the first, as go in one message.
+pub fn run(batches: impl Iterator<Item = Batch>) -> Vec<Batch> {
+    let mut entries = 0;
+    let has_room = |batch: &Batch| {
+        let room = entries < RUN_ENTRIES_MAX;
+        entries += batch.body.entries();
+        room
+    };
+    batches.take(RUN_BATCHES_MAX).take_while(has_room).collect()
+}
+
 /// Which page of its branch the batch with this head is on. A page fits in one message.
 ///
 /// The head alone says how many pages there are, so several can be asked for before the first has come.

@@ -1,6 +1,6 @@
 //! A lane of the liar's own making.
 
-use gridsum_aggregator::message::{RUN_BATCHES_MAX, RUN_ENTRIES_MAX, page};
+use gridsum_aggregator::message::{page, run};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::lane::{Batch, Body, Head, Scope};
 use gridsum_protocol::{Hash, Operator};
@@ -34,7 +34,8 @@ impl Branch {
 
     /// One message's worth after this many batches, oldest first.
     pub fn run_after(&self, after: u32) -> Option<Vec<Batch>> {
-        Some(run(self.batches.get(after.checked_sub(self.base.batches)? as usize..)?.iter()))
+        let later = self.batches.get(after.checked_sub(self.base.batches)? as usize..)?;
+        Some(run(later.iter().map(|(_, batch)| batch.clone())))
     }
 
     /// The page that is `skip` before that of `head`, newest first.
@@ -55,14 +56,4 @@ impl Branch {
         let index = head.batches.checked_sub(self.base.batches + 1)? as usize;
         (self.batches.get(index)?.0 == *head).then_some(index)
     }
-}
-
-fn run<'a>(batches: impl Iterator<Item = &'a (Head, Batch)>) -> Vec<Batch> {
-    let mut entries = 0;
-    let has_room = |batch: &&Batch| {
-        let room = entries < RUN_ENTRIES_MAX;
-        entries += batch.body.entries();
-        room
-    };
-    batches.map(|(_, batch)| batch).take(RUN_BATCHES_MAX).take_while(has_room).cloned().collect()
 }

@@ -3,6 +3,7 @@
 use super::Round;
 use crate::door::Backlog;
 use crate::lanes::Lane;
+use gridsum_protocol::UnixMs;
 use gridsum_protocol::lane::Body;
 
 impl Round {
@@ -15,12 +16,17 @@ impl Round {
         // Passes add up across peers that have different meters, but are seen late while lanes are put off.
         self.overtime.note_witnessed(self.meters_passed.max(self.witnessed(|status| status.meters) as usize));
         let backlog = Backlog { unchecked: self.door.unchecked(), unjudged: self.due };
-        let by_clock = self.wall.and_then(|wall| wall.checked_sub(cutoff));
-        if let Some(overtime_ms) = by_clock.max(self.others_ended_at.map(|since| self.now - since))
+        if let Some(overtime_ms) = self.schedule_time().and_then(|time| time.checked_sub(cutoff))
             && self.overtime.is_over(self.now, overtime_ms, backlog, &self.tuning)
         {
             self.door.shut();
         }
+    }
+
+    /// The wall clock, unless the ends of other lanes show that it is slow.
+    pub(super) fn schedule_time(&self) -> Option<UnixMs> {
+        let cutoff = self.seat.committee.schedule().cutoff(self.scope.interval);
+        self.wall.max(self.others_ended_at.map(|since| cutoff.saturating_add(self.now - since)))
     }
 
     pub(super) fn advance_close(&mut self) {

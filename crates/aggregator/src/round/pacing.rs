@@ -57,11 +57,7 @@ impl Round {
     }
 
     fn batches_by_now(&self) -> u32 {
-        let (schedule, interval) = (self.seat.committee.schedule(), self.scope.interval);
-        // The ends of other lanes show that the cutoff has passed, however slow this clock is.
-        let by_peers =
-            self.others_ended_at.map(|since| schedule.cutoff(interval).saturating_add(self.now - since));
-        let time = self.wall.max(by_peers).unwrap_or_default();
-        self.tuning.batches_max(time.saturating_sub(schedule.opening(interval)))
+        let opening = self.seat.committee.schedule().opening(self.scope.interval);
+        self.tuning.batches_max(self.schedule_time().unwrap_or_default().saturating_sub(opening))
     }
 }

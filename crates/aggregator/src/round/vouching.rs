@@ -125,7 +125,7 @@ impl Round {
         passes.into_iter().for_each(|key| self.count_pass(author, key));
         fails.into_iter().for_each(|key| self.count_fail(author, key));
         if first_seal {
-            // Fetching what a seal reaches begins as soon as it arrives, since liars can make that large.
+            // What a seal reaches is traced before any proposal names it, since liars can make that large.
             self.reaches.add(head, batch, &self.lanes);
         }
     }
