@@ -47,6 +47,7 @@ Every "must" is met with two million meters on separate machines, whose processo
 | target | wanted | got |
 |---|---|---|
 | CPU for a reading, without IFMA, at light load | 3.5 units | 4.1 at 50,000 meters; 2.8 at 200,000 and 2.3 at a million |
+| the same with IFMA, seven nodes on one machine | 3.5 units | 3.15 to 4.03 at 50,000 meters, in four runs of this and earlier code; 1.75 at 200,000 |
 | aim: cutoff to last total, the worst two liars | 3 s | 7.2 s under `shun`; 1.6 to 2.5 s under the others tried, and 4.1 s with four workers |
 | aim: fifth ack in the 10 s burst, p99 | 10 s | 7.8 to 10.0 s, and up to 20 s with two faulty |
 | aim: the same spread over 50 s | 0.5 s | 0.80 s; 0.34 s on other machines |
