@@ -1,7 +1,8 @@
-"""A second, small judge of a record, in case `gridsum check` itself is wrong. Its author is not the checker's."""
+"""A second, small judge of a record, in case `gridsum check` itself is wrong. The two share no code."""
 
 import csv
 import json
+import re
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -31,7 +32,8 @@ def broken(scenario: Path, record: Path) -> Counter:
     found["listed but never sent"] = len(listed)
 
     intervals = {int(interval) for _, interval, _ in honest}
-    due = {(k, name): total for k in intervals for name, total in totals(lists, k, set(district_of.values())).items()}
+    sizes, percent = Counter(district_of.values()), coverage_min_percent(scenario)
+    due = {(k, name): total for k in intervals for name, total in totals(lists, k, sizes, percent).items()}
     served = [json.loads(line) for line in (record / "totals.jsonl").read_text().splitlines()]
     found["wrong total"] = sum(total["wh"] != due[total["interval"], total["district"]] for total in served)
     found["too few signers"] = sum(len(set(total["signers"])) < 5 for total in served)
@@ -49,9 +51,15 @@ def honest_readings(scenario):
             yield row["meter"], row["interval"], arguments[-1]
 
 
-def totals(lists, interval, districts):
+def coverage_min_percent(scenario):
+    stated = re.search(r"^\s*coverage_min_percent\s*=\s*(\d+)", (scenario / "scenario.toml").read_text(), re.MULTILINE)
+    return int(stated[1]) if stated else 0
+
+
+def totals(lists, interval, sizes, percent):
     """What each district's total must be, and under None the system's. A refusal is None."""
-    values = {name: lists[interval, name] for name in districts}
+    covered = {name for name, size in sizes.items() if 100 * len(lists[interval, name]) >= percent * size}
+    values = {name: lists[interval, name] if name in covered else [] for name in sizes}
     large = [wh for each in values.values() if len(each) >= METERS_MIN for wh in each]
     pool = [wh for each in values.values() if len(each) < METERS_MIN for wh in each]
     values[None] = large + (pool if len(pool) >= METERS_MIN else [])

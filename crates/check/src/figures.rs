@@ -48,6 +48,35 @@ pub struct IntervalFigures {
     pub listed: u64,
     /// From the cutoff until an observer had every total, if it ever did.
     pub cutoff_to_last_total_ms: Option<f64>,
+    /// How sharp the cutoff was.
+    #[serde(flatten)]
+    pub punctuality: Punctuality,
+}
+
+/// The readings that ended on the wrong side of the cutoff, whether or not a fault or a slow link excuses them.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Punctuality {
+    /// Valid readings sent 3 s or more before the cutoff, each the only one that its meter signed. That of a
+    /// dying meter is left out unless it went to three honest nodes.
+    pub early: u64,
+    /// Those of them that are on no list.
+    pub early_not_counted: u64,
+    /// Listed readings that were first sent after the cutoff.
+    pub late_counted: u64,
+    /// How long after the cutoff the last of those was sent.
+    pub latest_counted_ms: Option<f64>,
+}
+
+impl Punctuality {
+    pub(crate) fn add_early(&mut self, listed: bool) {
+        self.early += 1;
+        self.early_not_counted += u64::from(!listed);
+    }
+
+    pub(crate) fn add_late_counted(&mut self, after_cutoff_ms: f64) {
+        self.late_counted += 1;
+        self.latest_counted_ms = Some(self.latest_counted_ms.unwrap_or(0.0).max(after_cutoff_ms));
+    }
 }
 
 impl Figures {
@@ -72,7 +101,13 @@ impl Figures {
 }
 
 impl IntervalFigures {
-    pub(crate) fn new(scenario: &Scenario, owed: &Owed, totals: &Totals, sums: &[Sum]) -> Self {
+    pub(crate) fn new(
+        scenario: &Scenario,
+        owed: &Owed,
+        totals: &Totals,
+        sums: &[Sum],
+        punctuality: Punctuality,
+    ) -> Self {
         Self {
             interval: owed.interval,
             faulty: owed.faulty.iter().collect(),
@@ -81,6 +116,7 @@ impl IntervalFigures {
             safety_promised: owed.untrusted.count() <= 2,
             listed: sums.iter().map(|sum| sum.meters).sum(),
             cutoff_to_last_total_ms: totals.last_seen_ms(scenario).map(|ms| ms - scenario.cutoff_ms),
+            punctuality,
         }
     }
 }
@@ -106,6 +142,16 @@ impl fmt::Display for Figures {
                 if figures.safety_promised { "" } else { " (over two lied or lost a disk: no promise)" };
             writeln!(f, "{interval:>8} {listed:>10} {last:>21}  {owed:<11}  {faulty:?}{note}")?;
         }
-        Ok(())
+        let sum = |count: fn(&Punctuality) -> u64| -> u64 {
+            self.intervals.iter().map(|figures| count(&figures.punctuality)).sum()
+        };
+        let (lost, early) = (sum(|each| each.early_not_counted), sum(|each| each.early));
+        writeln!(f, "\nsent 3 s or more before the cutoff and not counted: {lost} of {early}")?;
+        write!(f, "sent after the cutoff and counted: {}", sum(|each| each.late_counted))?;
+        let latest = self.intervals.iter().filter_map(|figures| figures.punctuality.latest_counted_ms);
+        match latest.reduce(f64::max) {
+            Some(ms) => writeln!(f, ", the latest {ms:.0} ms after it"),
+            None => writeln!(f),
+        }
     }
 }

@@ -16,7 +16,7 @@ mod table;
 mod totals;
 mod verdict;
 
-pub use figures::{Figures, IntervalFigures, Percentiles};
+pub use figures::{Figures, IntervalFigures, Percentiles, Punctuality};
 pub use rule::Rule;
 pub use verdict::{Finding, Verdict};
 
@@ -38,6 +38,8 @@ const METERS_MIN: u64 = 50;
 pub struct Options {
     /// Outside tools applied the scenario's faults, so the record cannot confirm them.
     pub external_faults: bool,
+    /// The links were too slow on purpose, so sending early proves nothing about arriving on time.
+    pub slow_links: bool,
 }
 
 /// Judges the record of one run. An error means that a file could not be read, never that a promise broke.
@@ -50,9 +52,9 @@ pub fn check(scenario_dir: &Path, record_dir: &Path, options: Options) -> anyhow
     for interval in 0..scenario.intervals {
         let owed = Owed::new(&scenario, interval);
         let totals = Totals::new(&record, &owed);
-        let sums = readings::judge(&scenario, &record, &owed, &totals, &mut findings);
+        let (sums, punctuality) = readings::judge(&scenario, &record, &owed, &totals, &mut findings);
         totals.judge(&scenario, &sums, &mut findings);
-        intervals.push(IntervalFigures::new(&scenario, &owed, &totals, &sums));
+        intervals.push(IntervalFigures::new(&scenario, &owed, &totals, &sums, punctuality));
     }
     for stray in &record.strays.examples {
         findings.judge(Rule::NoStrays, false, || stray.clone());

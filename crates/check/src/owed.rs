@@ -8,7 +8,14 @@ use std::ops::BitOr;
 /// Totals are due this long after the close.
 pub const DEADLINE_MS: f64 = 120_000.0;
 
-/// A record shows when a reading left, not when it arrived. This close to the cutoff, either answer is right.
+/// What that deadline leaves after production's cutoff. A scenario's earlier cutoff buys no more.
+pub const CLOSING_MS: f64 = 60_000.0;
+
+/// A record shows when a reading left, not when it arrived. On adequate links, one sent this long before the
+/// cutoff must be counted.
+pub const MARGIN_MS: f64 = 3_000.0;
+
+/// One trip on an idle link, together with the error between the clocks of two machines.
 pub const TRANSIT_MS: f64 = 250.0;
 
 /// Delays and clock errors up to these are an ordinary network, and excuse nothing.
@@ -32,12 +39,16 @@ pub struct Owed<'a> {
     pub faulty: Nodes,
     /// Totals are owed by the deadline.
     pub deadline: bool,
+    /// Totals are owed within [`CLOSING_MS`] of the cutoff.
+    pub closing: bool,
     /// Five healthy nodes are connected when the run ends, so every total and every answer is owed by then.
     pub completion: bool,
     /// The nodes that may go back on their word: liars, and those that lost their disk.
     pub untrusted: Nodes,
     /// For each node, the last send that surely reaches it before it stops taking readings.
     last_send_ms: [f64; 7],
+    /// The cutoff by the fastest clock. Before it, nothing can be known to be late.
+    pub first_cutoff_ms: f64,
     /// Nothing sent after this can be counted. A liar can pass readings right up to the decision.
     pub countable_until_ms: f64,
     /// Nodes that are down from this time after the close to the end of the run.
@@ -57,12 +68,15 @@ impl<'a> Owed<'a> {
 
         let faulty = during(0.0, DEADLINE_MS).faulty(forgetful(DEADLINE_MS));
         let deadline = faulty.count() <= 2 && scenario.cutoff_ms < DEADLINE_MS;
+        let closed_by_ms = scenario.cutoff_ms + CLOSING_MS;
+        let closing = during(0.0, closed_by_ms).faulty(forgetful(closed_by_ms)).count() <= 2;
         let decided_by_ms = if deadline { DEADLINE_MS } else { f64::MAX };
         let completion = during(f64::MAX, f64::MAX).faulty(forgetful(decided_by_ms)).count() <= 2;
 
         let undecided = during(0.0, decided_by_ms);
         let liars = undecided.struck(|kind| kind == Kind::Lie);
         let behind_ms = Nodes::ALL.iter().map(|node| undecided.behind_ms(node)).fold(0.0, f64::max);
+        let ahead_ms = Nodes::ALL.iter().map(|node| undecided.ahead_ms(node)).fold(0.0, f64::max);
         let lateness_ms = if liars.count() > 0 { f64::INFINITY } else { behind_ms + TRANSIT_MS };
 
         let gone = (scenario.faults.iter())
@@ -75,15 +89,17 @@ impl<'a> Owed<'a> {
             close_ms,
             faulty,
             deadline,
+            closing,
             completion,
             untrusted: liars | forgetful(decided_by_ms),
             last_send_ms: during(0.0, scenario.cutoff_ms).last_send_ms(scenario.cutoff_ms),
+            first_cutoff_ms: scenario.cutoff_ms - ahead_ms,
             countable_until_ms: scenario.cutoff_ms + lateness_ms,
             gone: gone.collect(),
         }
     }
 
-    /// The honest nodes that a reading first sent at `sent_ms` surely reached on time.
+    /// The honest nodes that a reading first sent at `sent_ms` surely reached on time, on adequate links.
     pub fn reached(&self, reading: &Reading, sent_ms: f64) -> Nodes {
         let cutoff_ms = self.scenario.cutoff_ms;
         let needed_from_ms = if reading.retries { sent_ms.max(cutoff_ms - RETRY_MS) } else { sent_ms };
@@ -157,7 +173,9 @@ impl Window<'_> {
             if self.behind_ms(node) > ORDINARY_SKEW_MS {
                 return f64::MIN;
             }
-            own_end_ms(node).min(ends_ms[3]) - TRANSIT_MS - TRIPS_TO_DELIVER * self.delay_ms(node)
+            // The margin is there to absorb delay and skew, so they excuse only what goes beyond it.
+            let journey_ms = TRANSIT_MS + TRIPS_TO_DELIVER * self.delay_ms(node);
+            (own_end_ms(node).min(ends_ms[3]) - journey_ms).min(cutoff_ms - MARGIN_MS)
         })
     }
 

@@ -1,21 +1,26 @@
 //! The rules about single readings: what the scenario sent, what the meter heard, and what was listed.
 
 use crate::QUORUM;
-use crate::owed::{Owed, TRANSIT_MS};
+use crate::figures::Punctuality;
+use crate::owed::{MARGIN_MS, Owed, TRANSIT_MS};
 use crate::record::{Answer, Listing, Outcome, Record};
 use crate::rule::Rule;
 use crate::scenario::{Nature, Reading, Scenario};
 use crate::totals::{Sum, Totals};
 use crate::verdict::Findings;
 
-/// Judges one interval's readings, and returns what each district's list adds up to in the scenario.
+/// The honest nodes that a reading must reach to be safe from liars.
+const WITNESSES: usize = 3;
+
+/// Judges one interval's readings. Returns what each district's list adds up to in the scenario, and how
+/// sharp the cutoff was.
 pub fn judge(
     scenario: &Scenario,
     record: &Record,
     owed: &Owed,
     totals: &Totals,
     findings: &mut Findings,
-) -> Vec<Sum> {
+) -> (Vec<Sum>, Punctuality) {
     let districts = &scenario.roster.districts;
     let mut judge = Judge {
         scenario,
@@ -24,6 +29,7 @@ pub fn judge(
         has_list: districts.iter().map(|name| totals.first_seen_ms(Some(name)).is_some()).collect(),
         countable_until_ms: owed.countable_until_ms.min(totals.decided_by_ms() + TRANSIT_MS),
         sums: vec![Sum::default(); districts.len()],
+        punctuality: Punctuality::default(),
     };
     let mut readings = &scenario.readings[owed.interval][..];
     let mut answers = &record.answers[owed.interval][..];
@@ -34,7 +40,7 @@ pub fn judge(
             answers.first().map(|row| row.meter),
             listings.first().map(|row| row.meter),
         ];
-        let Some(meter) = next.into_iter().flatten().min() else { return judge.sums };
+        let Some(meter) = next.into_iter().flatten().min() else { return (judge.sums, judge.punctuality) };
         judge.meter(
             meter,
             take_while(&mut readings, |row| row.meter == meter),
@@ -52,6 +58,7 @@ struct Judge<'a> {
     has_list: Vec<bool>,
     countable_until_ms: f64,
     sums: Vec<Sum>,
+    punctuality: Punctuality,
 }
 
 /// Everything known about one reading.
@@ -107,15 +114,29 @@ impl Judge<'_> {
         let cutoff_ms = self.scenario.cutoff_ms;
         let (saved, valid) = (outcome == Outcome::Saved, reading.nature == Nature::Valid);
         let late = sent_ms > self.countable_until_ms;
-        let on_time = valid && signed_once && owed.reached(reading, sent_ms).count() >= 3;
+        let countable = valid && signed_once;
+        let in_good_time = |sent_ms| countable && owed.reached(reading, sent_ms).count() >= WITNESSES;
+        let must_arrive = |sent_ms| self.scenario.links_are_adequate && in_good_time(sent_ms);
+        // An honest node's ack proves arrival, however late the send or slow the link.
+        let witnesses = answer.ackers.filter(|node| !owed.untrusted.contains(node)).count();
+        let on_time = must_arrive(sent_ms) || (countable && witnesses >= WITNESSES);
         let answer_owed = reading.retries && owed.completion;
+        let uncounted = has_list && !listed;
+
+        if sent_ms <= cutoff_ms - MARGIN_MS && ((countable && reading.retries) || in_good_time(sent_ms)) {
+            self.punctuality.add_early(listed);
+        } else if sent_ms > cutoff_ms && listed {
+            self.punctuality.add_late_counted(sent_ms - cutoff_ms);
+        }
+        // A fleet that falls behind must not turn a reading that is owed a place into one that is not.
+        let held_back = (send_ms <= cutoff_ms - TRANSIT_MS && sent_ms > cutoff_ms)
+            || (uncounted && !on_time && must_arrive(send_ms));
 
         let mut rule = |rule, applies: bool, holds: bool| {
             if applies {
                 self.findings.judge(rule, holds, || case.describe(owed.interval));
             }
         };
-        let held_back = send_ms <= cutoff_ms - TRANSIT_MS && sent_ms > cutoff_ms;
         rule(Rule::SentOnSchedule, true, sent_ms >= send_ms - TRANSIT_MS && !held_back);
         rule(Rule::DownIsSilent, true, !answer.ackers.iter().any(|node| owed.is_gone(node, sent_ms)));
         rule(Rule::SavedIsFiveAcks, true, saved == (answer.ackers.count() >= QUORUM));
@@ -123,12 +144,13 @@ impl Judge<'_> {
         rule(Rule::OnTimeIsSaved, on_time && answer_owed, saved);
         rule(Rule::RejectedNotCounted, outcome.is_rejection(), !listed);
         rule(Rule::LateNotCounted, late, !listed && !saved);
-        rule(Rule::LateIsTold, late && answer_owed && valid && signed_once, outcome == Outcome::Late);
+        rule(Rule::LateIsTold, late && answer_owed && countable, outcome == Outcome::Late);
+        rule(Rule::UncountedIsTold, uncounted && answer_owed && countable, outcome == Outcome::Late);
         rule(Rule::FinalAnswer, answer_owed, outcome != Outcome::None);
         let reason_is_true = match outcome {
             Outcome::Invalid => !valid,
             Outcome::Conflict => !signed_once,
-            _ => !on_time,
+            _ => !on_time && f64::from(answer.outcome_ms) >= owed.first_cutoff_ms - TRANSIT_MS,
         };
         rule(Rule::TrueReason, outcome.is_rejection() && reading.nature != Nature::Forged, reason_is_true);
         rule(Rule::InvalidNotCounted, !valid, !listed && !saved);

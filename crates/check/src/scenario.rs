@@ -12,9 +12,12 @@ pub struct Scenario {
     pub interval_ms: f64,
     pub cutoff_ms: f64,
     pub intervals: usize,
+    pub coverage_min_percent: u8,
     pub faults: Vec<Fault>,
     /// Whether the faults' times are known well enough to say what a node cannot have done.
     pub faults_are_timed: bool,
+    /// Whether the links are meant to deliver in time whatever is sent in time.
+    pub links_are_adequate: bool,
     pub roster: Roster,
     /// For each interval, the distinct readings by meter, then value, then the genuine one first.
     pub readings: Vec<Vec<Reading>>,
@@ -26,6 +29,8 @@ struct Settings {
     cutoff_s: f64,
     intervals: u16,
     #[serde(default)]
+    coverage_min_percent: u8,
+    #[serde(default)]
     fault: Vec<Fault>,
 }
 
@@ -34,14 +39,21 @@ impl Scenario {
         let path = dir.join("scenario.toml");
         let settings: Settings =
             toml::from_str(&read_text(&path)?).with_context(|| format!("in {}", path.display()))?;
+        ensure!(
+            settings.coverage_min_percent <= 100,
+            "in {}: coverage_min_percent is over 100",
+            path.display()
+        );
         let roster = Roster::read(&dir.join("meters.csv"))?;
         let intervals = usize::from(settings.intervals);
         Ok(Self {
             interval_ms: settings.interval_s * 1000.0,
             cutoff_ms: settings.cutoff_s * 1000.0,
             intervals,
+            coverage_min_percent: settings.coverage_min_percent,
             faults: settings.fault,
             faults_are_timed: !options.external_faults,
+            links_are_adequate: !options.slow_links,
             readings: read_readings(&dir.join("readings.csv"), &roster, intervals)?,
             roster,
         })
@@ -51,6 +63,8 @@ impl Scenario {
 #[derive(Default)]
 pub struct Roster {
     pub districts: Vec<String>,
+    /// The meters enrolled in each district. In a scenario all of them are vouched.
+    pub sizes: Vec<u64>,
     pub district_numbers: HashMap<String, u32>,
     pub meters: HashMap<u64, Meter>,
 }
@@ -72,8 +86,10 @@ impl Roster {
             };
             let district = *roster.district_numbers.entry(name.to_owned()).or_insert_with(|| {
                 roster.districts.push(name.to_owned());
+                roster.sizes.push(0);
                 roster.districts.len() as u32 - 1
             });
+            roster.sizes[district as usize] += 1;
             let earlier = roster.meters.insert(number(meter)?, Meter { district, industrial });
             ensure!(earlier.is_none(), "meter {meter} is enrolled twice");
             Ok(())

@@ -1,7 +1,7 @@
 //! The rules about one interval's totals.
 
 use crate::fault::{Kind, Nodes};
-use crate::owed::{DEADLINE_MS, Owed};
+use crate::owed::{CLOSING_MS, DEADLINE_MS, Owed};
 use crate::record::{Record, Status, Total};
 use crate::rule::Rule;
 use crate::scenario::Scenario;
@@ -41,10 +41,16 @@ impl<'a> Totals<'a> {
     }
 
     pub fn judge(&self, scenario: &Scenario, sums: &[Sum], findings: &mut Findings) {
-        let (mut large, mut pool) = (Sum::default(), Sum::default());
-        for (name, &sum) in scenario.roster.districts.iter().zip(sums) {
-            self.judge_total(Some(name), sum, findings);
-            let part = if sum.meters >= METERS_MIN { &mut large } else { &mut pool };
+        let roster = &scenario.roster;
+        let (mut large, mut pool, mut dark) = (Sum::default(), Sum::default(), Sum::default());
+        for ((name, size), &sum) in roster.districts.iter().zip(&roster.sizes).zip(sums) {
+            let is_dark = sum.meters * 100 < u64::from(scenario.coverage_min_percent) * size;
+            self.judge_total(scenario, Some(name), sum, is_dark, findings);
+            let part = match sum.meters {
+                _ if is_dark => &mut dark,
+                METERS_MIN.. => &mut large,
+                _ => &mut pool,
+            };
             *part = *part + sum;
         }
         // With a district's total missing, so is its list, and the system's sum cannot be known.
@@ -54,22 +60,31 @@ impl<'a> Totals<'a> {
             });
         }
         let covers_pool = pool.meters >= METERS_MIN || large.meters == 0;
-        self.judge_total(None, if covers_pool { large + pool } else { large }, findings);
+        let (covered, left_out) = if covers_pool { (large + pool, dark) } else { (large, dark + pool) };
+        self.judge_total(scenario, None, covered, false, findings);
 
-        if (1..METERS_MIN).contains(&pool.meters) {
+        if left_out.meters > 0 {
             for total in self.copies(None).iter().filter(|total| total.status == Status::Published) {
-                findings.judge(Rule::NoSubtraction, total.wh.map(i128::from) == Some(large.wh), || {
+                findings.judge(Rule::NoSubtraction, total.wh.map(i128::from) == Some(covered.wh), || {
                     format!(
-                        "{}: is not the published districts' sum, with {} left over",
+                        "{}: is not the sum of what may be opened, and {} listed meters may not",
                         self.place(None),
-                        pool.meters
+                        left_out.meters
                     )
                 });
             }
         }
     }
 
-    fn judge_total(&self, district: Option<&str>, sum: Sum, findings: &mut Findings) {
+    /// A district is dark if it lists less than its coverage.
+    fn judge_total(
+        &self,
+        scenario: &Scenario,
+        district: Option<&str>,
+        sum: Sum,
+        is_dark: bool,
+        findings: &mut Findings,
+    ) {
         let owed = self.owed;
         let first_seen_ms = self.first_seen_ms(district);
         let struck = |by: fn(Kind) -> bool| owed.faults(f64::MIN, f64::MAX).any(|fault| by(fault.kind));
@@ -79,6 +94,10 @@ impl<'a> Totals<'a> {
             Some(ms) => format!("{}: first seen {ms} ms after the close", self.place(district)),
             None => format!("{}: never seen", self.place(district)),
         };
+        if owed.closing {
+            let closed_by_ms = scenario.cutoff_ms + CLOSING_MS;
+            findings.judge(Rule::DeadlineUnmoved, first_seen_ms.is_some_and(|ms| ms <= closed_by_ms), seen);
+        }
         if owed.deadline {
             findings.judge(Rule::Deadline, first_seen_ms.is_some_and(|ms| ms <= DEADLINE_MS), seen);
         } else if owed.completion {
@@ -105,8 +124,9 @@ impl<'a> Totals<'a> {
             rule(Rule::ExactSum, published, exact);
             rule(Rule::ListLength, true, total.meters == sum.meters || counts_nobody);
             rule(Rule::OneTotal, true, statement(total) == statement(copies[0]));
+            rule(Rule::DarkIsRefused, is_dark, !published && total.wh.is_none());
             rule(Rule::SmallIsRefused, sum.meters < METERS_MIN, !published && total.wh.is_none());
-            rule(Rule::LargeIsPublished, sum.meters >= METERS_MIN, published);
+            rule(Rule::LargeIsPublished, sum.meters >= METERS_MIN && !is_dark, published);
             rule(Rule::RightUnderPartition, published && partitioned, exact);
             rule(Rule::RightAfterCrash, published && crashed, exact);
         }

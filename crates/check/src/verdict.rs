@@ -54,7 +54,10 @@ impl fmt::Display for Verdict {
             };
             writeln!(f, "{promise:<4} {:<25} {checked:>10} {violations:>10}  {result}", rule.name())?;
         }
-        writeln!(f, "P4 is not judged: a record does not show what aggregators could learn.\n")?;
+        writeln!(
+            f,
+            "P4 is judged only by what was published: a record does not show what aggregators saw.\n"
+        )?;
         writeln!(f, "{}", self.figures)?;
         for Finding { promise, rule, examples, .. } in self.broken() {
             writeln!(f, "{promise} {}: {}", rule.name(), rule.statement())?;

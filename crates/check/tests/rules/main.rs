@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod coverage;
+mod cutoff;
 mod run;
 
 use gridsum_check::Rule::{self, *};
@@ -26,15 +28,20 @@ fn violate(rule: Rule, run: &mut Run) -> &mut Run {
         OneTotal => {
             run.edit(TOTALS, r#"3,"signers":[1,2,3,4,5],"from":2"#, r#"4,"signers":[1,2,3,4,5],"from":2"#)
         }
+        DarkIsRefused => run.add("scenario.toml", "coverage_min_percent = 96"),
         SmallIsRefused => run.edit(TOTALS, r#""refused","wh":null"#, r#""published","wh":30"#),
         NoSubtraction => {
             run.edit(TOTALS, r#"null,"status":"published","wh":610"#, r#"null,"status":"published","wh":640"#)
         }
         Deadline => run.fault("kill", "[6,7]", "").edit(TOTALS, "21000", "120001"),
+        DeadlineUnmoved => run.edit(TOTALS, "21000", "80001"),
         LargeIsPublished => run.edit(TOTALS, r#""published","wh":610"#, r#""refused","wh":null"#),
         OnTimeIsSaved => run.edit(OUTCOMES, "id7,5000,saved,5100,12345", "id7,5000,none,,1234"),
         LateNotCounted => count_the_late_reading(run),
         LateIsTold => run.edit(OUTCOMES, "20400,late", "20400,none"),
+        UncountedIsTold => {
+            run.edit("readings.csv", "20400", "19000").edit(OUTCOMES, "20400,late", "19000,none")
+        }
         RejectedNotCounted => run.edit(OUTCOMES, "id63,5000,none,", "id63,5000,late,21000"),
         TrueReason => run.edit(OUTCOMES, "id64,5000,late", "id64,5000,invalid"),
         FinalAnswer => run.edit(OUTCOMES, "5000,invalid", "5000,none"),
@@ -117,22 +124,6 @@ fn a_dying_meter_is_owed_a_place_only_if_three_honest_nodes_heard_it() {
     let broken = |liars| drop_the_partial_reading(Run::good().fault("lie", liars, "")).broken();
     assert_eq!(broken("[5,7]"), []);
     assert_eq!(broken("[6,7]"), [OnTimeIsCounted]);
-}
-
-#[test]
-fn a_pool_of_fifty_belongs_in_the_system_total() {
-    let mut run = Run::good();
-    for meter in 201..=247 {
-        run.add("meters.csv", &format!("{meter},C,industrial"));
-        run.add("readings.csv", &format!("{meter},0,-40000,0,repeat:2"));
-        run.add(OUTCOMES, &format!("{meter},0,-40000,id{meter},0,saved,9,34567"));
-        run.add(LISTS, &format!("0,C,{meter},id{meter}"));
-    }
-    let total = run.files[TOTALS].lines().nth(1).unwrap().replace("\"B\"", "\"C\"").replace(":3,", ":47,");
-    assert_eq!(run.add(TOTALS, &total).broken(), [ExactSum, ListLength]);
-    let system = r#"null,"status":"published","wh":"#;
-    run.edit(TOTALS, &format!("{system}610,\"meters\":61"), &format!("{system}-1879360,\"meters\":111"));
-    assert_eq!(run.broken(), []);
 }
 
 #[test]

@@ -16,10 +16,13 @@ pub struct Args {
     /// Outside tools applied the scenario's faults, so summary.json need not confirm them.
     #[arg(long)]
     external_faults: bool,
+    /// The links were too slow on purpose: a reading sent in time may be told `late`. All else must hold.
+    #[arg(long)]
+    slow_links: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let options = Options { external_faults: args.external_faults };
+    let options = Options { external_faults: args.external_faults, slow_links: args.slow_links };
     let verdict = gridsum_check::check(&args.scenario_dir, &args.record_dir, options)?;
     let text = if args.json { serde_json::to_string_pretty(&verdict)? } else { verdict.to_string() };
     writeln!(std::io::stdout(), "{text}")?;
