@@ -54,7 +54,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut bytes = Vec::new();
     let mut writer = bundle::Writer::new(&mut bytes, &[], &published).unwrap();
     let stubs: Vec<_> = FOUR.choices.iter().chain(&FOUR.crowd).map(|report| report.stub()).collect();
-    writer.add_stubs(&stubs).unwrap();
+    writer.add_stubs(&Vec::from_iter(&stubs)).unwrap();
     writer.finish(&evidence).unwrap();
     seeds.push(seed(6, bytes));
     seeds

@@ -130,8 +130,7 @@ impl Job {
             }
             Task::Weigh(_) => Outcome::Weighed(weigh(&seat, &loaded)),
             Task::Expose(_) => {
-                let stubs =
-                    loaded.first_chunk().map(|pair| pair.each_ref().map(|(_, report)| report.stub().clone()));
+                let stubs = loaded.first_chunk().map(|pair| pair.each_ref().map(|(_, report)| report.stub()));
                 Outcome::Exposed(stubs.map(|stubs| Evidence::TwoReadings(Box::new(stubs))))
             }
             Task::Serve { to, request, .. } => {

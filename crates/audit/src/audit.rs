@@ -78,7 +78,7 @@ impl Audit {
     /// It passes over any that is not listed or was added before. That is the fault of whoever served it, and
     /// says nothing about the totals, so what one source leaves out or damages can be had from the next.
     pub fn add_stubs<'a>(&mut self, stubs: &'a [Stub]) -> Vec<&'a Stub> {
-        let find = |stub: &'a Stub| Some((self.list.find(stub.header.meter, &stub.id())?, stub));
+        let find = |stub: &'a Stub| Some((self.list.find(stub.meter, &stub.id())?, stub));
         let mut listed: Vec<_> = stubs.par_iter().filter_map(find).collect();
         listed.retain(|&(position, _)| !std::mem::replace(&mut self.shown[position], true));
 
@@ -155,20 +155,21 @@ impl Audit {
         let claims: Vec<_> = batch.iter().map(|&(at, stub)| stub.claim(enrolment(at).signing_key)).collect();
         let signed = schnorr::verify_all(&self.committee.keyset(), &claims, &mut rand::rng());
 
-        let judge = |(&(at, Stub { header, .. }), signed): (&(usize, &Stub), bool)| {
-            let (meter, epoch, interval) = (header.meter, header.epoch, header.interval);
+        let judge = |(&(at, stub), signed): (&(usize, &Stub), bool)| {
+            let Stub { epoch, meter, interval, class, commitment, .. } = *stub;
             if !signed {
                 return Err(Finding::Forged { meter });
             }
             if (epoch, interval) != (self.committee.terms().epoch, self.publication.interval()) {
                 return Err(Finding::OtherInterval { meter, epoch, interval });
             }
-            if header.class != enrolment(at).class {
+            if class != enrolment(at).class {
                 return Err(Finding::OtherClass { meter });
             }
-            let complete = header.commitments.len() == self.committee.threshold().witnesses();
-            let first = header.commitments.first().filter(|_| complete).and_then(|point| point.decode());
-            Ok(Sum { commitment: first.ok_or(Finding::Commitments { meter })?, shift: header.class.shift() })
+            Ok(Sum {
+                commitment: commitment.decode().ok_or(Finding::Commitment { meter })?,
+                shift: class.shift(),
+            })
         };
         batch.iter().zip(signed).map(judge).collect()
     }

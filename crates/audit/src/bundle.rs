@@ -20,7 +20,7 @@ use std::sync::Arc;
 /// How every bundle starts.
 pub const MAGIC: &[u8; 15] = b"gridsum bundle\n";
 /// The version of the layout.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 /// Audits a bundle against its own committee or an earlier one, holding one run of stubs at a time.
 pub fn audit(committee: &Committee, mut input: impl Read) -> Result<Audit, BundleError> {
@@ -95,8 +95,10 @@ pub enum BundleError {
     /// Some other file.
     #[error("this is not a bundle; `gridsum export` makes one")]
     NotABundle,
-    /// Made by a newer program.
-    #[error("bundle version {0} is unknown (this program reads version {VERSION}); upgrade gridsum")]
+    /// Made by an older or a newer program.
+    #[error(
+        "bundle version {0} is unknown (this program reads version {VERSION}); use the gridsum that made it"
+    )]
     Version(u8),
     /// Cut short or changed.
     #[error("the bundle is damaged in its {section}: {reason}")]

@@ -31,8 +31,8 @@ pub enum Finding {
     OtherInterval { meter: MeterId, epoch: u32, interval: Interval },
     #[error("meter {meter}: the listed report is of another class than the meter is enrolled in")]
     OtherClass { meter: MeterId },
-    #[error("meter {meter}: the listed report's commitments are malformed")]
-    Commitments { meter: MeterId },
+    #[error("meter {meter}: the listed report's commitment is not a group element")]
+    Commitment { meter: MeterId },
     #[error("meter {meter}: the listed report was not signed by the meter")]
     Forged { meter: MeterId },
 

@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-/// Stubs that are checked together while the next run downloads: about 10 MB.
+/// Stubs that are checked together while the next run downloads: about 5 MB.
 const RUN_STUBS: usize = 32_768;
 /// How long a run may take while its source is on trial.
 const RUN_PATIENCE: Duration = Duration::from_secs(3);

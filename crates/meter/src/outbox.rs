@@ -217,7 +217,7 @@ mod tests {
     fn a_damaged_entry_blocks_its_interval_and_no_other() {
         let home = Home::new();
         let outbox = home.boot();
-        std::fs::write(home.folder.path().join("readings/3.json"), "{\"version\": 1, \"wh").unwrap();
+        std::fs::write(home.folder.path().join("readings/3.json"), "{\"version\": 2, \"wh").unwrap();
         std::fs::write(home.folder.path().join("readings/9.json.Abc.draft"), "half of a write").unwrap();
         assert!(matches!(outbox.post(3, 1, 0), Err(OutboxError::Store(StoreError::Damaged(_)))));
         assert!(outbox.post(4, 1, 0).is_ok());

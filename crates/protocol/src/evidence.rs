@@ -37,7 +37,7 @@ impl Evidence {
             Self::BadSums(proof) => Culprit::Operator(proof.1.operator),
             Self::TwoRoots(roots) => Culprit::Operator(roots[0].1.operator),
             Self::FalseRoot(proof) => Culprit::Operator(proof.1.operator),
-            Self::TwoReadings(stubs) => Culprit::Meter(stubs[0].header.meter),
+            Self::TwoReadings(stubs) => Culprit::Meter(stubs[0].meter),
         }
     }
 
@@ -48,7 +48,7 @@ impl Evidence {
             Self::BadSums(proof) => proof.0.interval,
             Self::TwoRoots(roots) => roots[0].0.interval,
             Self::FalseRoot(proof) => proof.0.interval,
-            Self::TwoReadings(stubs) => stubs[0].header.interval,
+            Self::TwoReadings(stubs) => stubs[0].interval,
         }
     }
 
@@ -107,15 +107,12 @@ fn are_bad_sums(basis: &Basis, sums: &PartialSums, committee: &Committee) -> boo
 }
 
 fn are_two_readings([a, b]: &[Stub; 2], committee: &Committee, roster: &Roster) -> bool {
-    let Some((_, enrolment)) = roster.find(a.header.meter) else { return false };
+    let Some((_, enrolment)) = roster.find(a.meter) else { return false };
     // A meter whose class was changed signs its reading afresh, and only the enrolled class counts.
     let signed = |stub: &Stub| {
-        stub.header.class == enrolment.class && stub.claim(enrolment.signing_key).verify(&committee.keyset())
+        stub.class == enrolment.class && stub.claim(enrolment.signing_key).verify(&committee.keyset())
     };
-    (a.header.meter, a.header.interval) == (b.header.meter, b.header.interval)
-        && a.id() != b.id()
-        && signed(a)
-        && signed(b)
+    (a.meter, a.interval) == (b.meter, b.interval) && a.id() != b.id() && signed(a) && signed(b)
 }
 
 /// Evidence as JSON: the proof in hex, beside labels that must agree with it.

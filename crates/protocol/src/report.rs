@@ -1,4 +1,9 @@
-//! A report: one reading, dealt, proved and signed. It needs no secrecy, so anyone may relay it.
+//! A report: one reading, dealt, proved and signed. Anyone may relay it, since it takes the keys of `f + 1`
+//! operators to open it.
+//!
+//! Keys may be stolen years later, though, and what is published is kept for ever. So the nonce, the offset, `C_1` to
+//! `C_f` and the range proof are the report's *hidden part*, which is never published or logged. The meter signs
+//! its hash, and the public gets a [`Stub`].
 //!
 //! A report's id covers every byte of it, the signature included. So there is no such thing as a bad copy
 //! of a good report: a damaged one is another report, which its meter never signed.
@@ -9,19 +14,19 @@ use crate::{Hash, Interval, MeterId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_crypto::{Nonce, Point, hash, range, schnorr};
-use std::io;
+use std::{fmt, io};
 
 /// No well-formed report is longer: an industrial meter's, for a committee of ten.
 pub const REPORT_BYTES_MAX: usize = 776;
-/// No stub's encoding is longer.
-pub const STUB_BYTES_MAX: usize = 166 + 32 * COMMITMENTS_MAX;
 /// `f + 1` for the largest committee.
 const COMMITMENTS_MAX: usize = 4;
 
 /// A well-formed report. Whether it is signed, in range and dealt properly is still to be judged.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Report {
-    stub: Stub,
+    header: Header,
+    hidden: Hash,
+    signature: schnorr::Signature,
     digest: Hash,
     id: Hash,
     bytes: Bytes,
@@ -35,7 +40,8 @@ impl Report {
         key: &schnorr::SigningKey,
         keyset: &Hash,
     ) -> Result<Self, DecodeError> {
-        let signature = key.sign(keyset, &header.digest(&proof_hash(proof)));
+        let unsigned = header.stub(header.hidden(proof), [0; 64]);
+        let signature = key.sign(keyset, &unsigned.digest());
         let mut bytes = wire::encode_versioned(&(header, signature));
         bytes.extend_from_slice(proof);
         Self::decode(bytes.into())
@@ -48,9 +54,9 @@ impl Report {
         if rest.len() != header.class.width().proof_bytes() {
             return Err(DecodeError::Malformed("the range proof has the wrong length".into()));
         }
-        let stub = Stub { header, proof_hash: proof_hash(rest), signature };
-        let digest = stub.digest();
-        Ok(Self { id: id(&digest, &signature), stub, digest, bytes })
+        let hidden = header.hidden(rest);
+        let digest = header.stub(hidden, signature).digest();
+        Ok(Self { header, hidden, signature, digest, id: id(&digest, &signature), bytes })
     }
 
     /// The report as it travels.
@@ -65,12 +71,12 @@ impl Report {
 
     /// Everything but the signature and the proof.
     pub fn header(&self) -> &Header {
-        &self.stub.header
+        &self.header
     }
 
-    /// The report without its proof.
-    pub fn stub(&self) -> &Stub {
-        &self.stub
+    /// What may be published of it.
+    pub fn stub(&self) -> Stub {
+        self.header.stub(self.hidden, self.signature)
     }
 
     /// The range proof.
@@ -80,22 +86,42 @@ impl Report {
 
     /// The claim that the meter with this key signed the report.
     pub fn claim(&self, key: Point) -> schnorr::Claim {
-        schnorr::Claim { key, digest: self.digest, signature: self.stub.signature }
+        schnorr::Claim { key, digest: self.digest, signature: self.signature }
     }
 }
 
-/// A report with only the hash of its proof: enough to check its id, its signature and a total.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+impl fmt::Debug for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Report").field(&self.stub()).finish()
+    }
+}
+
+/// A report with its hidden part replaced by a hash: enough to check its id, its signature and a total.
+///
+/// It is all that is ever published of a report. `C_0` is blinded by masks that depend on the nonce, so even with
+/// every operator's keys a guess at the reading can be tested only by guessing those 128 bits too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stub {
-    /// The public part of the dealing.
-    pub header: Header,
-    /// Stands for the range proof.
-    pub proof_hash: Hash,
-    /// The meter's signature on the two.
+    /// The committee's epoch.
+    pub epoch: u32,
+    /// The meter.
+    pub meter: MeterId,
+    /// The interval.
+    pub interval: Interval,
+    /// The meter's class.
+    pub class: Class,
+    /// `C_0`, which holds the reading plus [`Class::shift`].
+    pub commitment: Point,
+    /// Stands for the nonce, the offset, the other commitments and the range proof.
+    pub hidden: Hash,
+    /// The meter's signature on all of the above.
     pub signature: schnorr::Signature,
 }
 
 impl Stub {
+    /// The length of its encoding.
+    pub const BYTES: usize = 149;
+
     /// The id of the report.
     pub fn id(&self) -> Hash {
         id(&self.digest(), &self.signature)
@@ -106,13 +132,22 @@ impl Stub {
         schnorr::Claim { key, digest: self.digest(), signature: self.signature }
     }
 
+    /// Hashes the encoding up to the signature. Spelt out, to spare every report an allocation.
     fn digest(&self) -> Hash {
-        self.header.digest(&self.proof_hash)
+        let parts: [&[u8]; 6] = [
+            &self.epoch.to_le_bytes(),
+            &self.meter.to_le_bytes(),
+            &self.interval.to_le_bytes(),
+            &[self.class as u8],
+            &self.commitment.0,
+            &self.hidden.0,
+        ];
+        hash("gridsum/1 report", &parts)
     }
 }
 
-/// Who reports, for when, and the public part of the dealing.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Who reports, for when, and what operators need to take their shares.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     /// The committee's epoch.
     pub epoch: u32,
@@ -122,7 +157,7 @@ pub struct Header {
     pub interval: Interval,
     /// The meter's class, which must be the one in the roster.
     pub class: Class,
-    /// Selects the masks.
+    /// Selects the masks. With it, `f + 1` operators' keys open `C_0`.
     pub nonce: Nonce,
     /// The dealing's offset `d`, a scalar.
     pub offset: [u8; 32],
@@ -138,17 +173,36 @@ impl Header {
         range::Statement {
             width: self.class.width(),
             context: hash("gridsum/1 range context", &parts),
-            commitment: self.commitments.first().copied().unwrap_or_default(),
+            commitment: self.first_commitment(),
         }
     }
 
-    fn digest(&self, proof_hash: &Hash) -> Hash {
-        wire::digest("gridsum/1 report", &(self, proof_hash))
+    fn stub(&self, hidden: Hash, signature: schnorr::Signature) -> Stub {
+        let &Self { epoch, meter, interval, class, .. } = self;
+        Stub { epoch, meter, interval, class, commitment: self.first_commitment(), hidden, signature }
+    }
+
+    /// The class fixes the proof's length and is signed too, so the parts can be split in only one way.
+    fn hidden(&self, proof: &[u8]) -> Hash {
+        let [_, c1, c2, c3]: [&[u8]; COMMITMENTS_MAX] =
+            std::array::from_fn(|k| self.commitments.get(k).map_or(&[][..], |point| &point.0));
+        hash("gridsum/1 hidden part", &[&self.nonce, &self.offset, c1, c2, c3, proof])
+    }
+
+    fn first_commitment(&self) -> Point {
+        self.commitments.first().copied().unwrap_or_default()
     }
 }
 
-fn proof_hash(proof: &[u8]) -> Hash {
-    hash("gridsum/1 proof", &[proof])
+impl fmt::Debug for Header {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Header")
+            .field("epoch", &self.epoch)
+            .field("meter", &self.meter)
+            .field("interval", &self.interval)
+            .field("class", &self.class)
+            .finish_non_exhaustive()
+    }
 }
 
 fn id(digest: &Hash, signature: &schnorr::Signature) -> Hash {

@@ -4,13 +4,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::{Hash, hash};
 
 /// The version of every format in this crate.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 /// Bytes that do not hold what was expected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    /// Made by a newer, or a broken, program.
-    #[error("format version {0} is unknown (this program reads version {VERSION}); upgrade gridsum")]
+    /// Made by an older, a newer or a broken program.
+    #[error(
+        "format version {0} is unknown (this program reads version {VERSION}); upgrade gridsum where it is older"
+    )]
     Version(u8),
     /// Truncated, too long, or nonsense.
     #[error("malformed: {0}")]

@@ -41,7 +41,7 @@ fn other_files_and_versions_are_told_apart() {
     let committee = World::new(&[]).committee;
     assert!(matches!(bundle::audit(&committee, &b"meter,wh"[..]), Err(BundleError::NotABundle)));
     assert!(matches!(
-        bundle::audit(&committee, &[&MAGIC[..], &[2]].concat()[..]),
-        Err(BundleError::Version(2))
+        bundle::audit(&committee, &[&MAGIC[..], &[1]].concat()[..]),
+        Err(BundleError::Version(1))
     ));
 }

@@ -10,7 +10,7 @@ use gridsum_protocol::report::Stub;
 use gridsum_protocol::totals::Summary;
 
 fn receipt(world: &World, stub: &Stub, verdict: Verdict, operators: u8) -> Receipt {
-    let (meter, interval, report) = (stub.header.meter, stub.header.interval, stub.id());
+    let (meter, interval, report) = (stub.meter, stub.interval, stub.id());
     let group = Group::new(interval, &[Group::leaf(meter, &report)]);
     let digest = group.digest(&world.committee.fingerprint(), verdict, 1);
     let sign = |operator: Operator| {
@@ -80,7 +80,7 @@ fn each_wrong_receipt_is_named() {
 #[test]
 fn evidence_names_its_culprit_and_the_totals_still_pass() {
     let (world, cheat) = (World::new(SMALL_POOL), meter(1, 2));
-    let readings = [world.stubs[&cheat].clone(), world.report(cheat, |header| header.nonce[0] ^= 1)];
+    let readings = [world.stubs[&cheat], world.report(cheat, |header| header.nonce[0] ^= 1)];
     let mut audit = world.audit();
     audit.add_evidence(&false_root(&world, 6));
     audit.add_evidence(&Evidence::TwoReadings(Box::new(readings)));

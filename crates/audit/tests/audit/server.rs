@@ -60,7 +60,7 @@ async fn answer(
 ) -> Response {
     let mut published = world.published.clone();
     let mut stubs: Vec<_> =
-        world.stubs.values().filter(|s| world.committee.slice_of(s.header.meter) == slice).cloned().collect();
+        world.stubs.values().filter(|s| world.committee.slice_of(s.meter) == slice).cloned().collect();
     let mut evidence = false_root(&world, 7);
     match conduct[index] {
         Conduct::Dawdling if path.ends_with("stubs") && slice == 0 => sleep(Duration::from_secs(4)).await,
@@ -75,7 +75,7 @@ async fn answer(
             published.publication.statements[0].counted += 1;
             published.roster = Roster::new([]).unwrap();
             published.lists[usize::from(slice)][0][0].report.0[0] ^= 1;
-            stubs[0].header.nonce[0] ^= 1;
+            stubs[0].hidden.0[0] ^= 1;
             evidence = slander(&world, 1);
         }
         Conduct::Stale => {

@@ -205,7 +205,7 @@ fn reading_in_the_total_but_not_on_the_list() {
 fn listed_report_that_nobody_can_show() {
     let mut world = World::new(SMALL_POOL);
     world.stubs.remove(&meter(1, 4));
-    world.stubs.get_mut(&meter(1, 9)).unwrap().header.offset[0] ^= 1;
+    world.stubs.get_mut(&meter(1, 9)).unwrap().hidden.0[0] ^= 1;
     assert_eq!(world.findings(), [in_district(1, Flaw::Unshown { count: 2, meter: meter(1, 4) })]);
 }
 
@@ -219,16 +219,14 @@ fn listed_report_that_the_meter_never_signed() {
 #[test]
 fn signed_reports_that_must_not_count() {
     let mut world = World::new(SMALL_POOL);
-    let [replayed, promoted, short, garbled] = [4, 3, 2, 1].map(|index| meter(0, index));
+    let [replayed, promoted, garbled] = [4, 3, 1].map(|index| meter(0, index));
     world.substitute(world.report(replayed, |header| header.interval -= 1));
     world.substitute(world.report(promoted, |header| header.class = Class::Industrial));
-    world.substitute(world.report(short, |header| header.commitments.truncate(2)));
     world.substitute(world.report(garbled, |header| header.commitments[0] = Point([0xff; 32])));
     let expected = [
         Finding::OtherInterval { meter: replayed, epoch: 0, interval: INTERVAL - 1 },
         Finding::OtherClass { meter: promoted },
-        Finding::Commitments { meter: short },
-        Finding::Commitments { meter: garbled },
+        Finding::Commitment { meter: garbled },
     ];
     assert_eq!(world.signed_findings(), expected);
 }

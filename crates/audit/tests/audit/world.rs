@@ -84,7 +84,7 @@ impl World {
         };
         let mut sum = (0, Share::default());
         for (stub, opening) in (0..size).into_par_iter().map(deal).collect::<Vec<_>>() {
-            let meter = stub.header.meter;
+            let meter = stub.meter;
             sum.0 += reading(meter);
             sum.1 += &opening;
             self.list_of(meter, district).push(Listed { meter, report: stub.id() });
@@ -141,7 +141,7 @@ impl World {
 
     /// Lists this report in place of its meter's true one, in district 0.
     pub fn substitute(&mut self, stub: Stub) {
-        let meter = stub.header.meter;
+        let meter = stub.meter;
         self.list_of(meter, 0).iter_mut().find(|listed| listed.meter == meter).unwrap().report = stub.id();
         self.stubs.insert(meter, stub);
     }
@@ -224,5 +224,5 @@ fn secret(meter: MeterId) -> MeterSecret {
 /// An audit sees only the hash of the range proof, so none is made.
 fn sign(dealer: &Dealer, header: Header) -> Stub {
     let proof = vec![0; header.class.width().proof_bytes()];
-    dealer.sign(header, &proof).unwrap().stub().clone()
+    dealer.sign(header, &proof).unwrap().stub()
 }

@@ -6,11 +6,11 @@ use crate::words::printable;
 use borsh::BorshDeserialize;
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::list::{Listed, Page, Part};
-use gridsum_protocol::report::{STUB_BYTES_MAX, Stub};
+use gridsum_protocol::report::Stub;
 use gridsum_protocol::roster::{DISTRICTS_MAX, Enrolment, Roster};
 use gridsum_protocol::status::Status;
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
-use gridsum_protocol::{Hash, Interval, Operator, Slice};
+use gridsum_protocol::{Hash, Interval, Operator, Slice, wire};
 use reqwest::Method;
 use reqwest::header::AUTHORIZATION;
 use std::time::Duration;
@@ -136,7 +136,7 @@ impl Source {
     pub async fn stubs(&self, publication: &Publication) -> Result<Stubs, ReadError> {
         self.blame(async {
             let request = self.get(&format!("intervals/{}/stubs", publication.interval()))?;
-            let body = Body::open(request, Duration::ZERO, self.listed(publication) * STUB_BYTES_MAX).await?;
+            let body = Body::open(request, Duration::ZERO, self.listed(publication) * Stub::BYTES).await?;
             Ok(Stubs { source: self.clone(), body, partial: Vec::new() })
         })
         .await
@@ -219,20 +219,18 @@ pub struct Stubs {
 impl Stubs {
     /// The next few, or `None` after the last.
     pub async fn next(&mut self) -> Result<Option<Vec<Stub>>, ReadError> {
-        let chunk = self.body.chunk().await.map_err(|failure| self.source.error(failure))?;
-        if chunk.is_none() && self.partial.is_empty() {
-            return Ok(None);
-        }
-        // Short of the end, hold back whatever may be only the front of a stub.
-        let held_back = if chunk.is_some() { STUB_BYTES_MAX - 1 } else { 0 };
-        self.partial.extend_from_slice(&chunk.unwrap_or_default());
-        let (mut rest, mut stubs) = (&self.partial[..], Vec::new());
-        while rest.len() > held_back {
-            stubs.push(
-                Stub::deserialize(&mut rest).map_err(|error| self.source.error(Failure::wrong(error)))?,
-            );
-        }
+        let error = |failure| self.source.error(failure);
+        let Some(chunk) = self.body.chunk().await.map_err(error)? else {
+            return if self.partial.is_empty() {
+                Ok(None)
+            } else {
+                Err(error(Failure::wrong("it ends inside a stub")))
+            };
+        };
+        self.partial.extend_from_slice(&chunk);
+        let (whole, rest) = self.partial.as_chunks::<{ Stub::BYTES }>();
+        let stubs: Result<_, _> = whole.iter().map(|bytes| wire::decode(bytes)).collect();
         self.partial = rest.to_vec();
-        Ok(Some(stubs))
+        stubs.map(Some).map_err(|malformed| error(Failure::wrong(malformed)))
     }
 }

@@ -162,10 +162,10 @@ fn data_from_a_newer_program_is_refused_and_left_alone() {
     fs::write(data.join("FORMAT"), label).unwrap();
 
     let (checksum, value) = bytes[4096..].split_at_mut(32);
-    value[0] = 2;
+    value[0] = 200;
     checksum.copy_from_slice(blake3::hash(value).as_bytes());
     fs::write(totals.join(format!("{:016x}", 1000)), bytes).unwrap();
-    refused("version 2");
+    refused("version 200");
 }
 
 #[test]

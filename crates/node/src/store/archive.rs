@@ -146,7 +146,7 @@ impl<E: Runtime> Archive<E> {
             async move {
                 let chunk = spool.read_extent(extent).await?;
                 let positions = (0..u32::BITS as usize).filter(|position| members >> position & 1 == 1);
-                positions.map(|position| Some(chunk.report(position)?.stub().clone())).collect()
+                positions.map(|position| Some(chunk.report(position)?.stub())).collect()
             }
         };
         Some(futures::stream::iter(listed).map(read).buffered(8))

@@ -7,7 +7,7 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::lane::{Batch, Proposal};
 use gridsum_protocol::receipt::Receipt;
-use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
+use gridsum_protocol::report::{REPORT_BYTES_MAX, Report, Stub};
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::upload::Upload;
@@ -24,7 +24,7 @@ fn a_damaged_report_is_malformed_or_another_and_unsigned() {
     let world = World::new(7);
     let (report, key) = (world.report(1, 10), world.roster.find(1).unwrap().1.signing_key);
     assert!(report.claim(key).verify(&world.committee.keyset()));
-    assert_eq!(report.stub().id(), report.id());
+    assert_eq!((report.stub().id(), wire::encode(&report.stub()).len()), (report.id(), Stub::BYTES));
     for position in 0..report.bytes().len() {
         assert!(Report::decode(report.bytes().slice(..position)).is_err());
         let mut bytes = report.bytes().to_vec();
@@ -34,7 +34,7 @@ fn a_damaged_report_is_malformed_or_another_and_unsigned() {
         assert!(!damaged.claim(key).verify(&world.committee.keyset()));
     }
     assert!(Report::decode([&report.bytes()[..], &[0]].concat().into()).is_err());
-    assert_eq!(Report::decode(vec![2].into()), Err(DecodeError::Version(2)));
+    assert_eq!(Report::decode(vec![1].into()), Err(DecodeError::Version(1)));
 }
 
 #[test]
@@ -88,5 +88,5 @@ fn junk_never_verifies() {
         let text = String::from_utf8_lossy(&body);
         assert!(Committee::from_toml(&text).is_err() && OperatorSecrets::from_toml(&text).is_err());
     }
-    assert!(Roster::decode(&[1, 0xff, 0xff, 0xff, 0xff]).is_err());
+    assert!(Roster::decode(&[wire::VERSION, 0xff, 0xff, 0xff, 0xff]).is_err());
 }

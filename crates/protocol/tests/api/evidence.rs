@@ -100,8 +100,7 @@ fn two_roots_and_a_false_root_are_rivals_for_one_interval() {
 fn two_readings_are_both_signed_by_the_meter_for_one_interval() {
     for world in World::each() {
         let first = world.report(1, 10);
-        let pair =
-            |second: &Report| Evidence::TwoReadings(Box::new([first.stub().clone(), second.stub().clone()]));
+        let pair = |second: &Report| Evidence::TwoReadings(Box::new([first.stub(), second.stub()]));
         let second = world.report(1, 11);
         assert_eq!(judge(&world, pair(&second)), Some(Culprit::Meter(1)));
         assert_eq!(pair(&second).verify(&world.committee, None), None);

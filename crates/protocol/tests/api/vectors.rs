@@ -82,11 +82,11 @@ fn reports_and_shares() {
             "offset": hex(header.offset),
             "commitments": header.commitments,
             "range_context": header.range_statement(&keyset).context,
-            "proof_hash": report.stub().proof_hash,
+            "hidden": report.stub().hidden,
             "digest": claim.digest,
             "signature": hex(claim.signature),
             "id": report.id(),
-            "stub_bytes": hex(wire::encode(report.stub())),
+            "stub_bytes": hex(wire::encode(&report.stub())),
             "bytes": hex(report.bytes()),
         })
     });
@@ -188,7 +188,7 @@ fn publication() {
             "summary_digest": publication.signed.summary.digest(),
             "total": publication.total(0),
             "entries": Value::from_iter(listed(&reports).iter().map(|entry| hex(wire::encode(entry)))),
-            "stubs": Value::from_iter(reports.iter().map(|report| hex(wire::encode(report.stub())))),
+            "stubs": Value::from_iter(reports.iter().map(|report| hex(wire::encode(&report.stub())))),
         }),
     );
 }
