@@ -1,6 +1,5 @@
 //! One worker's part of an interval's inclusion list.
 
-use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, MeterId, Slice};
@@ -33,19 +32,15 @@ impl List {
         published.eq(self.districts.iter().map(|(part, _)| Some(part)))
     }
 
-    /// The verdict on a report, from the list alone.
-    pub fn verdict(&self, district: usize, meter: MeterId, id: &Hash) -> Verdict {
-        let entries = self.districts.get(district).map_or(&[][..], |(_, entries)| entries);
-        match entries.binary_search_by_key(&meter, |listed| listed.meter) {
-            Ok(position) if entries[position].report == *id => Verdict::Saved,
-            Ok(_) => Verdict::Conflict,
-            Err(_) => Verdict::Late,
+    /// A meter's position among all the entries, and the id of its report. It searches each district.
+    pub fn find(&self, meter: MeterId) -> Option<(usize, Hash)> {
+        let mut before = 0;
+        for (_, entries) in &self.districts {
+            if let Ok(position) = entries.binary_search_by_key(&meter, |listed| listed.meter) {
+                return Some((before + position, entries[position].report));
+            }
+            before += entries.len();
         }
-    }
-
-    /// The same when the meter's district is not known, at the cost of searching each.
-    pub fn search(&self, meter: MeterId, id: &Hash) -> Verdict {
-        let mut verdicts = (0..self.districts.len()).map(|district| self.verdict(district, meter, id));
-        verdicts.find(|verdict| *verdict != Verdict::Late).unwrap_or(Verdict::Late)
+        None
     }
 }

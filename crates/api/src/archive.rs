@@ -6,9 +6,9 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::history::History;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Hash, Interval, Slice};
+use gridsum_protocol::{Hash, Interval, MeterId, Slice};
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 /// The public data that one worker holds. Methods that can fail may block, and are called only where that is safe.
@@ -36,20 +36,21 @@ pub trait Archive: Send + Sync + 'static {
     /// The roster file with this digest.
     fn roster(&self, digest: &Hash) -> Result<Pieces, Missing>;
 
-    /// This slice's list: its part of each district's.
-    fn list(&self, interval: Interval) -> Result<Box<dyn List>, Missing>;
+    /// The entries at these positions of this slice's list, which is its part of each district's, in the order of
+    /// their statements. Positions past the end give none.
+    fn entries(&self, interval: Interval, positions: Range<usize>) -> Result<Vec<Listed>, Missing>;
+
+    /// Where a meter is among those entries.
+    fn position(&self, interval: Interval, meter: MeterId) -> Result<Option<usize>, Missing>;
+
+    /// The Merkle leaves of this slice's part of the district whose statement has this position.
+    fn leaves(&self, interval: Interval, district: usize) -> Result<Vec<Hash>, Missing>;
 
     /// The encoded stub of every report on this slice's list, back to back, in any order.
     fn stubs(&self, interval: Interval) -> Result<Pieces, Missing>;
 
     /// The evidence that this worker holds about these intervals.
     fn evidence(&self, intervals: RangeInclusive<Interval>) -> Result<Vec<Evidence>, Missing>;
-}
-
-/// One slice's list.
-pub trait List: Send {
-    /// The entries of the district whose statement has this position, in order of meter.
-    fn district(&self, position: usize) -> &[Listed];
 }
 
 /// Bytes that are read as they are asked for, in pieces of any size.

@@ -14,7 +14,7 @@ mod selection;
 mod service;
 mod totals;
 
-pub use archive::{Archive, List, Missing, Pieces};
+pub use archive::{Archive, Missing, Pieces};
 pub use problem::Problem;
 
 use axum::http::Method;

@@ -2,17 +2,22 @@
 
 use crate::intervals::{At, no_district};
 use crate::service::Service;
-use crate::{Archive, List, Pieces, Problem};
+use crate::{Archive, Missing, Pieces, Problem};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
+use gridsum_crypto::merkle;
 use gridsum_protocol::list::{PAGE_ENTRIES, Page};
 use gridsum_protocol::schedule::Which;
 use gridsum_protocol::totals::{Publication, SignedTotal};
 use gridsum_protocol::{Hash, MeterId, Slice, wire};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
+
+/// How many entries of a download are read at a time.
+const PIECE_ENTRIES: usize = 4 * PAGE_ENTRIES;
 
 /// One page of a district's inclusion list
 ///
@@ -69,7 +74,7 @@ pub async fn inclusion(
     let prove = move |archive: &dyn Archive| {
         let lists = Lists::open(archive, At { interval })?;
         let unlisted = || format!("meter {meter} is on no list of interval {}", lists.publication.interval());
-        lists.prove(meter).ok_or_else(|| Problem::not_found(unlisted()))
+        lists.prove(meter)?.ok_or_else(|| Problem::not_found(unlisted()))
     };
     service.read(prove).await.map(Json)
 }
@@ -99,7 +104,19 @@ pub struct Inclusion {
     )),
 )]
 pub async fn entries(State(service): State<Service>, Path(at): Path<At>) -> Result<Response, Problem> {
-    service.download(move |archive| Ok(Lists::open(archive, at)?.into_pieces())).await
+    let shared = service.archive.clone();
+    let open = move |archive: &dyn Archive| {
+        let lists = Lists::open(archive, at)?;
+        let (interval, length) =
+            (lists.publication.interval(), lists.parts().last().map_or(0, |last| last.end));
+        archive.entries(interval, 0..0).map_err(|missing| lists.problem(missing))?;
+        let piece = move |start| match shared.entries(interval, start..start + PIECE_ENTRIES) {
+            Ok(entries) => Ok(wire::encode_each(&entries)),
+            Err(_) => Err(std::io::Error::other("the list is gone")),
+        };
+        Ok(Box::new((0..length).step_by(PIECE_ENTRIES).map(piece)) as Pieces)
+    };
+    service.download(open).await
 }
 
 /// The reports on this worker's list, without their range proofs
@@ -118,51 +135,55 @@ pub async fn stubs(State(service): State<Service>, Path(at): Path<At>) -> Result
 }
 
 /// This worker's part of an interval's lists, with the totals over them.
-struct Lists {
+struct Lists<'a> {
+    archive: &'a dyn Archive,
     publication: Arc<Publication>,
-    slice: Slice,
-    list: Box<dyn List>,
 }
 
-impl Lists {
-    fn open(archive: &dyn Archive, at: At) -> Result<Self, Problem> {
-        let publication = at.publication(archive)?;
-        let interval = publication.interval();
-        let list = archive
-            .list(interval)
-            .map_err(|missing| missing.problem(format_args!("the list of interval {interval}")))?;
-        Ok(Self { publication, slice: archive.slice(), list })
+impl<'a> Lists<'a> {
+    fn open(archive: &'a dyn Archive, at: At) -> Result<Self, Problem> {
+        Ok(Self { archive, publication: at.publication(archive)? })
     }
 
     fn page(&self, district: usize, index: u32) -> Result<Page, Problem> {
-        let entries = self.list.district(district);
-        let pages = entries.len().div_ceil(PAGE_ENTRIES);
-        let past_end = || format!("this worker's part of that list has {pages} pages, counted from 0");
-        Page::of(entries, index).ok_or_else(|| Problem::not_found(past_end()))
+        let (interval, part) = (self.publication.interval(), self.parts().nth(district).unwrap_or_default());
+        let leaves = self.archive.leaves(interval, district).map_err(|missing| self.problem(missing))?;
+        let Some(start) = part.clone().step_by(PAGE_ENTRIES).nth(index as usize) else {
+            let pages = leaves.len();
+            return Err(Problem::not_found(format!(
+                "this worker's part of that list has {pages} pages, counted from 0"
+            )));
+        };
+        let entries = self.archive.entries(interval, start..part.end.min(start + PAGE_ENTRIES));
+        let entries = entries.map_err(|missing| self.problem(missing))?;
+        Ok(Page { index, entries, path: merkle::path(&leaves, index as usize) })
     }
 
-    fn prove(&self, meter: MeterId) -> Option<Inclusion> {
-        (0..self.publication.districts().len()).find_map(|district| {
-            let entries = self.list.district(district);
-            let position = entries.binary_search_by_key(&meter, |listed| listed.meter).ok()?;
-            Some(Inclusion {
-                meter: meter.to_string(),
-                report: entries[position].report,
-                page: Page::of(entries, (position / PAGE_ENTRIES) as u32)?,
-                slice: self.slice,
-                total: self.publication.total(district)?,
-            })
+    fn prove(&self, meter: MeterId) -> Result<Option<Inclusion>, Problem> {
+        let position = self.archive.position(self.publication.interval(), meter);
+        let Some(position) = position.map_err(|missing| self.problem(missing))? else { return Ok(None) };
+        let Some((district, part)) = self.parts().enumerate().find(|(_, part)| part.contains(&position))
+        else {
+            return Ok(None);
+        };
+        let page = self.page(district, ((position - part.start) / PAGE_ENTRIES) as u32)?;
+        let report = page.entries.iter().find(|listed| listed.meter == meter).map(|listed| listed.report);
+        let (meter, slice) = (meter.to_string(), self.archive.slice());
+        let found = report.zip(self.publication.total(district));
+        Ok(found.map(|(report, total)| Inclusion { meter, report, page, slice, total }))
+    }
+
+    /// Where each district's entries are in this worker's list.
+    fn parts(&self) -> impl Iterator<Item = Range<usize>> {
+        let slice = usize::from(self.archive.slice());
+        self.publication.districts().iter().scan(0, move |end, statement| {
+            let start = *end;
+            *end += statement.list.get(slice).map_or(0, |part| part.count as usize);
+            Some(start..*end)
         })
     }
 
-    fn into_pieces(self) -> Pieces {
-        let pages = |district| {
-            (0..self.list.district(district).len().div_ceil(PAGE_ENTRIES)).map(move |page| (district, page))
-        };
-        let pages: Vec<_> = (0..self.publication.districts().len()).flat_map(pages).collect();
-        Box::new(pages.into_iter().map(move |(district, page)| {
-            let entries = self.list.district(district).iter().skip(page * PAGE_ENTRIES).take(PAGE_ENTRIES);
-            Ok(wire::encode_each(entries))
-        }))
+    fn problem(&self, missing: Missing) -> Problem {
+        missing.problem(format_args!("the list of interval {}", self.publication.interval()))
     }
 }

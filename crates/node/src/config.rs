@@ -66,7 +66,7 @@ impl Config {
 pub struct Retention {
     /// Reports, which an audit needs: about 700 bytes for each meter and interval.
     pub reports: u64,
-    /// Inclusion lists, which answer meters that ask late: 40 bytes for each meter and interval.
+    /// Inclusion lists, which answer meters that ask late: 52 bytes for each meter and interval.
     pub lists: u64,
 }
 

@@ -191,7 +191,7 @@ impl Host {
             let end = archive.held().borrow().latest().map_or(0, |latest| latest + 1);
             for interval in (0..end).filter(|interval| !served.contains(interval)).collect::<Vec<_>>() {
                 let Some(totals) = archive.totals(interval).await else { continue };
-                let list = archive.list(interval).await;
+                let list = archive.lists().whole(interval).await.ok();
                 judge.read(self.index, &totals, list.as_ref());
                 served.extend(list.map(|_| interval));
             }

@@ -5,19 +5,19 @@ use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use axum::response::Response;
 use futures::stream::{self, BoxStream};
-use gridsum_api::{Archive, List, Missing, Pieces};
+use gridsum_api::{Archive, Missing, Pieces};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::history::History;
 use gridsum_protocol::keys::Endorsement;
-use gridsum_protocol::list::{Listed, Part};
+use gridsum_protocol::list::{Listed, Part, page_leaves};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
-use gridsum_protocol::{Hash, Interval, Slice, Threshold, wire};
+use gridsum_protocol::{Hash, Interval, MeterId, Slice, Threshold, wire};
 use serde_json::Value;
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
 use tokio::sync::watch;
 use tower::ServiceExt;
@@ -60,6 +60,14 @@ impl Shelf {
         });
         intervals.into_iter().for_each(|interval| shelf.publish(interval));
         (shelf.clone(), Client(gridsum_api::router(shelf, OpenApiRouter::new())))
+    }
+
+    fn list(&self, interval: Interval) -> Result<&[Vec<Listed>], Missing> {
+        match interval {
+            ..PRUNED => Ok(&self.lists),
+            PRUNED => Err(Missing::Pruned),
+            _ => Err(io::Error::other("/secret/path").into()),
+        }
     }
 
     /// The one large district exports `interval` Wh, and so does the system.
@@ -124,12 +132,23 @@ impl Archive for Shelf {
         Err(Missing::Absent)
     }
 
-    fn list(&self, interval: Interval) -> Result<Box<dyn List>, Missing> {
-        match interval {
-            ..PRUNED => Ok(Box::new(Districts(self.lists.clone()))),
-            PRUNED => Err(Missing::Pruned),
-            _ => Err(io::Error::other("/secret/path").into()),
-        }
+    fn entries(&self, interval: Interval, positions: Range<usize>) -> Result<Vec<Listed>, Missing> {
+        Ok(self
+            .list(interval)?
+            .iter()
+            .flatten()
+            .skip(positions.start)
+            .take(positions.len())
+            .copied()
+            .collect())
+    }
+
+    fn position(&self, interval: Interval, meter: MeterId) -> Result<Option<usize>, Missing> {
+        Ok(self.list(interval)?.iter().flatten().position(|listed| listed.meter == meter))
+    }
+
+    fn leaves(&self, interval: Interval, district: usize) -> Result<Vec<Hash>, Missing> {
+        Ok(self.list(interval)?.get(district).map_or(Vec::new(), |entries| page_leaves(entries)))
     }
 
     fn stubs(&self, _: Interval) -> Result<Pieces, Missing> {
@@ -138,14 +157,6 @@ impl Archive for Shelf {
 
     fn evidence(&self, _: RangeInclusive<Interval>) -> Result<Vec<Evidence>, Missing> {
         Ok(Vec::new())
-    }
-}
-
-struct Districts(Vec<Vec<Listed>>);
-
-impl List for Districts {
-    fn district(&self, position: usize) -> &[Listed] {
-        &self.0[position]
     }
 }
 

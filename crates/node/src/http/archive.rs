@@ -3,15 +3,15 @@
 use super::Node;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use gridsum_api::{Archive, List, Missing, Pieces};
+use gridsum_api::{Archive, Missing, Pieces};
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::history::History;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Hash, Interval, Slice, wire};
+use gridsum_protocol::{Hash, Interval, MeterId, Slice, wire};
 use std::fs::File;
 use std::io::{self, Read};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use tokio::runtime::Handle;
 
@@ -53,10 +53,17 @@ impl Archive for Node {
         })))
     }
 
-    fn list(&self, interval: Interval) -> Result<Box<dyn List>, Missing> {
-        let list = wait(self.worker.archive().list(interval))
-            .ok_or_else(|| missing(self.worker.is_pruned(interval)))?;
-        Ok(Box::new(Districts(list)))
+    fn entries(&self, interval: Interval, positions: Range<usize>) -> Result<Vec<Listed>, Missing> {
+        wait(self.worker.archive().lists().entries(interval, positions)).map_err(|_| self.no_list(interval))
+    }
+
+    fn position(&self, interval: Interval, meter: MeterId) -> Result<Option<usize>, Missing> {
+        let found = wait(self.worker.archive().lists().find(interval, meter));
+        Ok(found.map_err(|_| self.no_list(interval))?.map(|(position, _)| position))
+    }
+
+    fn leaves(&self, interval: Interval, district: usize) -> Result<Vec<Hash>, Missing> {
+        wait(self.worker.archive().lists().leaves(interval, district)).map_err(|_| self.no_list(interval))
     }
 
     fn stubs(&self, interval: Interval) -> Result<Pieces, Missing> {
@@ -72,16 +79,14 @@ impl Archive for Node {
     }
 }
 
-fn missing(pruned: bool) -> Missing {
-    if pruned { Missing::Pruned } else { Missing::Absent }
+impl Node {
+    fn no_list(&self, interval: Interval) -> Missing {
+        missing(self.worker.is_pruned(interval))
+    }
 }
 
-struct Districts(Arc<gridsum_aggregator::List>);
-
-impl List for Districts {
-    fn district(&self, position: usize) -> &[Listed] {
-        self.0.districts().get(position).map_or(&[], |(_, entries)| entries)
-    }
+fn missing(pruned: bool) -> Missing {
+    if pruned { Missing::Pruned } else { Missing::Absent }
 }
 
 fn wait<T>(future: impl Future<Output = T>) -> T {

@@ -3,12 +3,11 @@
 //! All of it proves itself, so it is served from memory as soon as it is known and written afterwards.
 
 use super::shelf::Shelf;
-use super::{Extent, Folder, Held, Spool, StoreError};
+use super::{Extent, Folder, Held, Lists, Spool, StoreError};
 use crate::{Retention, Runtime};
 use gridsum_aggregator::{ChunkId, Counted, List};
 use gridsum_protocol::Interval;
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::list::Listed;
 use gridsum_protocol::report::Stub;
 use gridsum_protocol::totals::Publication;
 use parking_lot::Mutex;
@@ -17,8 +16,6 @@ use std::sync::{Arc, Weak};
 use tokio::sync::watch;
 
 const TOTALS_CACHED: usize = 32;
-/// A list is 80 MB at two million meters.
-const LISTS_CACHED: usize = 2;
 /// Enough for every operator and a sample of meters.
 const EVIDENCE_PER_INTERVAL_MAX: usize = 128;
 
@@ -26,7 +23,7 @@ const EVIDENCE_PER_INTERVAL_MAX: usize = 128;
 pub struct Archive<E: Runtime> {
     context: E,
     totals: Shelf<E>,
-    lists: Shelf<E>,
+    lists: Lists<E>,
     /// For each chunk of the spool that has listed reports: where it is, and which those are.
     listed: Shelf<E>,
     evidence: Shelf<E>,
@@ -34,8 +31,6 @@ pub struct Archive<E: Runtime> {
     rounds: Shelf<E>,
     held: watch::Sender<Held>,
     recent_totals: Mutex<BTreeMap<Interval, Arc<Publication>>>,
-    /// Also held while a list is read, so that many readers load it once.
-    recent_lists: tokio::sync::Mutex<Vec<(Interval, Arc<List>)>>,
     spools: tokio::sync::Mutex<BTreeMap<Interval, Weak<Spool<E>>>>,
     unsaved: Mutex<Unsaved>,
 }
@@ -44,7 +39,6 @@ pub struct Archive<E: Runtime> {
 #[derive(Default)]
 struct Unsaved {
     totals: BTreeMap<Interval, Arc<Publication>>,
-    lists: BTreeMap<Interval, Arc<List>>,
     listed: BTreeMap<Interval, Arc<Vec<(Extent, u32)>>>,
     evidence: BTreeMap<Interval, Vec<Evidence>>,
 }
@@ -59,13 +53,12 @@ impl<E: Runtime> Archive<E> {
         }
         let archive = Self {
             totals,
-            lists: shelf("lists").await?,
+            lists: Lists::open(context.child("lists")).await?,
             listed: shelf("listed").await?,
             evidence: shelf("evidence").await?,
             rounds: shelf("rounds").await?,
             held: watch::Sender::new(held),
             recent_totals: Mutex::default(),
-            recent_lists: Default::default(),
             spools: Default::default(),
             unsaved: Mutex::default(),
             context,
@@ -73,7 +66,7 @@ impl<E: Runtime> Archive<E> {
         // A crash may have torn these files. Taken for whole, they would get the ledger that can redo them removed.
         for interval in archive.unfinished().await {
             archive.totals(interval).await;
-            archive.list(interval).await;
+            let _ = archive.lists.check(interval).await;
         }
         Ok(archive)
     }
@@ -107,26 +100,12 @@ impl<E: Runtime> Archive<E> {
 
     /// Whether this worker has its part of an interval's list.
     pub fn has_list(&self, interval: Interval) -> bool {
-        self.unsaved.lock().lists.contains_key(&interval) || self.lists.has(interval)
+        self.lists.has(interval)
     }
 
-    /// This worker's part of an interval's list.
-    pub async fn list(&self, interval: Interval) -> Option<Arc<List>> {
-        if let Some(list) = self.unsaved.lock().lists.get(&interval) {
-            return Some(list.clone());
-        }
-        if !self.lists.has(interval) {
-            return None;
-        }
-        let mut recent = self.recent_lists.lock().await;
-        if let Some((_, list)) = recent.iter().find(|(cached, _)| *cached == interval) {
-            return Some(list.clone());
-        }
-        let mut list = List::default();
-        for entries in self.lists.get::<Vec<Vec<Listed>>>(interval).await? {
-            list.push(entries);
-        }
-        Some(remember(&mut recent, interval, Arc::new(list)))
+    /// This worker's part of each list.
+    pub fn lists(&self) -> &Lists<E> {
+        &self.lists
     }
 
     /// The stubs of the listed reports, a few at a time. An item is `None` if the disk has lost some.
@@ -178,7 +157,7 @@ impl<E: Runtime> Archive<E> {
 
     /// Takes a list that came from a peer and matches the totals.
     pub(crate) fn add_list(&self, interval: Interval, list: Arc<List>) {
-        self.unsaved.lock().lists.insert(interval, list);
+        self.lists.add(interval, list);
     }
 
     /// Takes a list that this worker counted itself, and so has the reports for.
@@ -211,13 +190,7 @@ impl<E: Runtime> Archive<E> {
             self.listed.put(interval, &*listed).await?;
             self.unsaved.lock().listed.remove(&interval);
         }
-        while let Some((interval, list)) = self.first_unsaved(|unsaved| &unsaved.lists) {
-            self.lists
-                .put(interval, &list.districts().iter().map(|(_, entries)| entries).collect::<Vec<_>>())
-                .await?;
-            remember(&mut *self.recent_lists.lock().await, interval, list);
-            self.unsaved.lock().lists.remove(&interval);
-        }
+        self.lists.save().await?;
         while let Some((interval, fresh)) = self.first_unsaved(|unsaved| &unsaved.evidence) {
             let mut all: Vec<Evidence> = self.evidence.get(interval).await.unwrap_or_default();
             all.extend(fresh.iter().cloned());
@@ -232,7 +205,7 @@ impl<E: Runtime> Archive<E> {
 
     /// Whether the totals and the list are on disk, so that the round's ledger is no longer needed.
     pub(crate) fn is_saved(&self, interval: Interval) -> bool {
-        self.totals.has(interval) && self.lists.has(interval)
+        self.totals.has(interval) && self.lists.is_saved(interval)
     }
 
     /// The intervals that have a ledger.
@@ -297,10 +270,4 @@ impl<E: Runtime> Archive<E> {
     ) -> Option<(Interval, T)> {
         kind(&self.unsaved.lock()).first_key_value().map(|(interval, value)| (*interval, value.clone()))
     }
-}
-
-fn remember(recent: &mut Vec<(Interval, Arc<List>)>, interval: Interval, list: Arc<List>) -> Arc<List> {
-    recent.insert(0, (interval, list.clone()));
-    recent.truncate(LISTS_CACHED);
-    list
 }

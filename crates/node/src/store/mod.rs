@@ -8,8 +8,12 @@
 //! cost a byte of what is there.
 
 mod archive;
+mod blocks;
+mod files;
 mod held;
 mod ledger;
+mod list_file;
+mod lists;
 mod register;
 mod shelf;
 mod spool;
@@ -19,6 +23,7 @@ pub use archive::Archive;
 pub use held::Held;
 pub use ledger::records;
 pub(crate) use ledger::{Ledger, Line};
+pub use lists::{Lists, NoList};
 pub(crate) use register::Register;
 pub(crate) use spool::{Extent, Spool};
 

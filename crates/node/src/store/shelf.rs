@@ -1,10 +1,10 @@
 //! A folder of files, one for each interval, each written whole.
 
-use super::StoreError;
+use super::{StoreError, files};
 use crate::Runtime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use commonware_runtime::{Blob, Error, ReadOptions, WriteOptions};
+use commonware_runtime::{Blob, ReadOptions, WriteOptions};
 use gridsum_protocol::wire::DecodeError;
 use gridsum_protocol::{Interval, wire};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,12 +23,7 @@ pub(crate) struct Shelf<E> {
 impl<E: Runtime> Shelf<E> {
     /// Checks the newest file, which is the one that a crash would tear, and that a newer program would write.
     pub async fn open(storage: E, name: &'static str) -> Result<Self, StoreError> {
-        let files = match storage.scan(name).await {
-            Err(Error::PartitionMissing(_)) => Vec::new(),
-            files => files?,
-        };
-        let intervals: BTreeSet<_> =
-            files.iter().filter_map(|file| Some(u64::from_be_bytes(*file.first_chunk()?))).collect();
+        let intervals = files::scan(&storage, name).await?;
         let newest = intervals.last().copied();
         let shelf = Self {
             storage: Mutex::new(storage),
@@ -103,7 +98,7 @@ impl<E: Runtime> Shelf<E> {
 
     fn refuse_foreign(&self, interval: Interval) -> Result<(), StoreError> {
         let Some(version) = self.foreign.lock().get(&interval).copied() else { return Ok(()) };
-        Err(StoreError::Foreign(format!("{}/{interval:016x}", self.name), DecodeError::Version(version)))
+        Err(files::foreign(self.name, interval, version))
     }
 
     pub async fn remove(&self, interval: Interval) -> Result<(), StoreError> {
@@ -119,9 +114,6 @@ impl<E: Runtime> Shelf<E> {
 
     async fn delete(&self, storage: &E, interval: Interval) -> Result<(), StoreError> {
         self.intervals.lock().remove(&interval);
-        match storage.remove(self.name, Some(&interval.to_be_bytes())).await {
-            Ok(()) | Err(Error::PartitionMissing(_) | Error::BlobMissing(..)) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+        files::remove(storage, self.name, interval).await
     }
 }

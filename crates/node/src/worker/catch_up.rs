@@ -126,9 +126,8 @@ impl<E: Runtime> CatchUp<E> {
                 }
             }
             ArchiveMessage::WantList { interval, after } => {
-                if let Some(list) = self.worker.archive.list(interval).await {
-                    let entries = list.districts().iter().flat_map(|(_, entries)| entries);
-                    let entries = entries.skip(after as usize).take(PIECE_ENTRIES).copied().collect();
+                let positions = after as usize..after as usize + PIECE_ENTRIES;
+                if let Ok(entries) = self.worker.archive.lists().entries(interval, positions).await {
                     self.send(from, ArchiveMessage::ListPiece { interval, after, entries });
                 }
             }

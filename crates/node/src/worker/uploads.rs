@@ -2,12 +2,11 @@
 
 use super::{Reply, Worker};
 use crate::Runtime;
-use gridsum_aggregator::{List, Source};
+use gridsum_aggregator::Source;
 use gridsum_protocol::Interval;
-use gridsum_protocol::answer::{Answer, Notice};
+use gridsum_protocol::answer::{Answer, Notice, Verdict};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::upload::Upload;
-use std::sync::Arc;
 
 impl<E: Runtime> Worker<E> {
     /// Takes an upload, waiting only for room in the round's queue. The answers follow through the reply.
@@ -25,8 +24,8 @@ impl<E: Runtime> Worker<E> {
         let round = self.rounds.read().get(&interval).map(|round| round.uploads.clone());
         let counted =
             round.is_none() || (self.archive.is_published(interval) && self.archive.has_list(interval));
-        if counted && let Some(list) = self.archive.list(interval).await {
-            let _ = answers.send(self.answers_from(list, upload).await);
+        if counted && self.archive.has_list(interval) {
+            let _ = answers.send(self.answers_from_list(upload).await);
         } else if let Some(round) = round {
             round.send(source, upload, answers).await;
         } else {
@@ -37,29 +36,31 @@ impl<E: Runtime> Worker<E> {
         reply
     }
 
+    async fn answers_from_list(&self, upload: Upload) -> Vec<(u16, Answer)> {
+        let mut answers = Vec::with_capacity(upload.reports.len());
+        for (position, report) in (0..=u16::MAX).zip(upload.reports) {
+            let verdict = self.verdict_from_list(upload.interval, report).await;
+            answers.push((position, verdict.map_or_else(Answer::Notice, Answer::Verdict)));
+        }
+        answers
+    }
+
     /// The roster of an earlier term is no longer in memory, but the list alone can tell.
-    async fn answers_from(&self, list: Arc<List>, upload: Upload) -> Vec<(u16, Answer)> {
-        let Upload { interval, reports, .. } = upload;
-        let (seat, committee, slice) = (self.seat(interval), self.committee_at(interval), self.slice());
-        let is_quick = seat.is_some();
-        let verdict = move |report: Option<Report>| {
-            let report = report.ok_or(Notice::Malformed)?;
-            let (header, id) = (report.header(), report.id());
-            match &seat {
-                Some(seat) => {
-                    Ok(list.verdict(seat.roll.district_of(seat.screen(interval, header)?), header.meter, &id))
-                }
-                None if header.interval != interval => Err(Notice::WrongInterval),
-                None if header.epoch != committee.terms().epoch => Err(Notice::WrongEpoch),
-                None => match committee.slice_of(header.meter) {
-                    theirs if theirs == slice => Ok(list.search(header.meter, &id)),
-                    theirs => Err(Notice::WrongWorker(theirs)),
-                },
-            }
-        };
-        let answer = move |report| verdict(report).map_or_else(Answer::Notice, Answer::Verdict);
-        let answers = move || (0..=u16::MAX).zip(reports.into_iter().map(answer)).collect();
-        if is_quick { answers() } else { self.cores.run(false, answers).await }
+    async fn verdict_from_list(&self, interval: Interval, report: Option<Report>) -> Result<Verdict, Notice> {
+        let report = report.ok_or(Notice::Malformed)?;
+        let (header, committee) = (report.header(), self.committee_at(interval));
+        match (self.seat(interval), committee.slice_of(header.meter)) {
+            (Some(seat), _) => drop(seat.screen(interval, header)?),
+            _ if header.interval != interval => return Err(Notice::WrongInterval),
+            _ if header.epoch != committee.terms().epoch => return Err(Notice::WrongEpoch),
+            (_, theirs) if theirs != self.slice() => return Err(Notice::WrongWorker(theirs)),
+            _ => {}
+        }
+        match self.archive.lists().listed(interval, header.meter).await.or(Err(Notice::Busy))? {
+            Some(id) if id == report.id() => Ok(Verdict::Saved),
+            Some(_) => Ok(Verdict::Conflict),
+            None => Ok(Verdict::Late),
+        }
     }
 
     /// Why there is neither a round nor a list for an interval.

@@ -1,0 +1,264 @@
+//! The inclusion lists of past intervals.
+//!
+//! Every file stays open, so a question takes no lock that is held across a read: it costs the few blocks that hold
+//! its answer, and waits for nobody.
+
+use super::list_file::{ListFile, Unreadable};
+use super::{StoreError, files};
+use crate::Runtime;
+use gridsum_aggregator::List;
+use gridsum_protocol::list::{Listed, page_leaves};
+use gridsum_protocol::wire::DecodeError;
+use gridsum_protocol::{Hash, Interval, MeterId};
+use parking_lot::RwLock;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+const FOLDER: &str = "lists";
+
+/// This worker's part of each list that it keeps.
+pub struct Lists<E: Runtime> {
+    storage: E,
+    kept: RwLock<BTreeMap<Interval, Kept<E>>>,
+    /// Sound files of an unknown version, with that version. They are never written over.
+    foreign: BTreeMap<Interval, u8>,
+}
+
+/// This worker does not have the list: not yet, no longer, or not since the disk damaged it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NoList;
+
+enum Kept<E: Runtime> {
+    /// Until it is written.
+    Memory(Arc<List>),
+    Disk(Arc<ListFile<E::Blob>>),
+}
+
+impl<E: Runtime> Lists<E> {
+    /// Checks the newest file, which is the one that a crash would tear, and that a newer program would write.
+    pub(super) async fn open(storage: E) -> Result<Self, StoreError> {
+        let mut lists = Self { storage, kept: RwLock::default(), foreign: BTreeMap::new() };
+        let intervals = files::scan(&lists.storage, FOLDER).await?;
+        for &interval in &intervals {
+            let open = async {
+                let (blob, size) = lists.storage.open(FOLDER, &interval.to_be_bytes()).await?;
+                ListFile::open(blob, size).await
+            };
+            match open.await {
+                Ok(file) => drop(lists.kept.get_mut().insert(interval, Kept::Disk(Arc::new(file)))),
+                Err(Unreadable::Format(DecodeError::Version(version))) => {
+                    lists.foreign.insert(interval, version);
+                }
+                Err(error) => complain(interval, &error),
+            }
+        }
+        if let Some(&newest) = intervals.last() {
+            lists.refuse_foreign(newest)?;
+            let _ = lists.check(newest).await;
+        }
+        Ok(lists)
+    }
+
+    /// Whether this worker has its part of an interval's list.
+    pub fn has(&self, interval: Interval) -> bool {
+        self.kept.read().contains_key(&interval)
+    }
+
+    /// Which report, if any, is listed for a meter. It takes at most two reads of 8 KiB, on the caller's runtime.
+    pub async fn listed(&self, interval: Interval, meter: MeterId) -> Result<Option<Hash>, NoList> {
+        Ok(self.find(interval, meter).await?.map(|(_, report)| report))
+    }
+
+    /// The same, with the meter's position among the [`Self::entries`].
+    pub async fn find(&self, interval: Interval, meter: MeterId) -> Result<Option<(usize, Hash)>, NoList> {
+        match self.get(interval)? {
+            Kept::Memory(list) => Ok(list.find(meter)),
+            Kept::Disk(file) => self.or_forget(interval, &file, file.find(meter).await),
+        }
+    }
+
+    /// Those of the entries at these positions that exist. Districts follow each other in their statements' order.
+    pub async fn entries(&self, interval: Interval, positions: Range<usize>) -> Result<Vec<Listed>, NoList> {
+        match self.get(interval)? {
+            Kept::Memory(list) => {
+                let entries = list.districts().iter().flat_map(|(_, entries)| entries);
+                Ok(entries.skip(positions.start).take(positions.len()).copied().collect())
+            }
+            Kept::Disk(file) => self.or_forget(interval, &file, file.entries(positions).await),
+        }
+    }
+
+    /// The Merkle leaves of a district's pages.
+    pub async fn leaves(&self, interval: Interval, district: usize) -> Result<Vec<Hash>, NoList> {
+        match self.get(interval)? {
+            Kept::Memory(list) => {
+                Ok(list.districts().get(district).map_or(Vec::new(), |(_, entries)| page_leaves(entries)))
+            }
+            Kept::Disk(file) => self.or_forget(interval, &file, file.leaves(district).await),
+        }
+    }
+
+    /// All of a list: 80 MB at two million meters. It is for simulations, and no request leads here.
+    pub async fn whole(&self, interval: Interval) -> Result<Arc<List>, NoList> {
+        let file = match self.get(interval)? {
+            Kept::Memory(list) => return Ok(list),
+            Kept::Disk(file) => file,
+        };
+        self.check(interval).await?;
+        let (mut list, mut start) = (List::default(), 0);
+        for &count in file.counts() {
+            list.push(self.entries(interval, start..start + count as usize).await?);
+            start += count as usize;
+        }
+        Ok(Arc::new(list))
+    }
+
+    /// Looks for damage throughout a list.
+    pub(super) async fn check(&self, interval: Interval) -> Result<(), NoList> {
+        let Kept::Disk(file) = self.get(interval)? else { return Ok(()) };
+        self.or_forget(interval, &file, file.check().await)
+    }
+
+    pub(super) fn add(&self, interval: Interval, list: Arc<List>) {
+        self.kept.write().entry(interval).or_insert(Kept::Memory(list));
+    }
+
+    pub(super) fn is_saved(&self, interval: Interval) -> bool {
+        matches!(self.kept.read().get(&interval), Some(Kept::Disk(_)))
+    }
+
+    /// Writes the lists that are in memory. One that fails stays there, to be tried again.
+    pub(super) async fn save(&self) -> Result<(), StoreError> {
+        while let Some((interval, list)) = self.first_unsaved() {
+            self.refuse_foreign(interval)?;
+            files::remove(&self.storage, FOLDER, interval).await?;
+            let (blob, _) = self.storage.open(FOLDER, &interval.to_be_bytes()).await?;
+            let file = ListFile::write(blob, &list).await?;
+            self.kept.write().insert(interval, Kept::Disk(Arc::new(file)));
+        }
+        Ok(())
+    }
+
+    /// Goes by the folder, where a file that was found damaged still takes room.
+    pub(super) async fn remove_below(&self, floor: Interval) -> Result<(), StoreError> {
+        if self.kept.read().range(..floor).next().is_none() {
+            return Ok(());
+        }
+        for &interval in files::scan(&self.storage, FOLDER).await?.range(..floor) {
+            if !self.foreign.contains_key(&interval) {
+                files::remove(&self.storage, FOLDER, interval).await?;
+            }
+        }
+        // Closing a file that is unlinked frees its blocks, which is too slow to do under the lock.
+        let old: Vec<_> = self.kept.write().extract_if(..floor, |_, _| true).collect();
+        drop(old);
+        Ok(())
+    }
+
+    fn get(&self, interval: Interval) -> Result<Kept<E>, NoList> {
+        match self.kept.read().get(&interval).ok_or(NoList)? {
+            Kept::Memory(list) => Ok(Kept::Memory(list.clone())),
+            Kept::Disk(file) => Ok(Kept::Disk(file.clone())),
+        }
+    }
+
+    fn first_unsaved(&self) -> Option<(Interval, Arc<List>)> {
+        self.kept.read().iter().find_map(|(interval, kept)| match kept {
+            Kept::Memory(list) => Some((*interval, list.clone())),
+            Kept::Disk(_) => None,
+        })
+    }
+
+    /// A file that turns out to be damaged is forgotten, so that it is fetched again.
+    fn or_forget<T>(
+        &self,
+        interval: Interval,
+        file: &Arc<ListFile<E::Blob>>,
+        read: Result<T, Unreadable>,
+    ) -> Result<T, NoList> {
+        read.map_err(|error| {
+            let mut kept = self.kept.write();
+            if matches!(kept.get(&interval), Some(Kept::Disk(current)) if Arc::ptr_eq(current, file)) {
+                kept.remove(&interval);
+                drop(kept);
+                complain(interval, &error);
+            }
+            NoList
+        })
+    }
+
+    fn refuse_foreign(&self, interval: Interval) -> Result<(), StoreError> {
+        self.foreign.get(&interval).map_or(Ok(()), |version| Err(files::foreign(FOLDER, interval, *version)))
+    }
+}
+
+fn complain(interval: Interval, error: &Unreadable) {
+    tracing::warn!(shelf = FOLDER, interval, %error, "a file cannot be read, and is treated as missing");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Blob, Runner, Storage, Supervisor, WriteOptions, deterministic};
+    use gridsum_protocol::wire;
+
+    /// Districts of awkward sizes, whose meters interleave. Only odd meters are listed.
+    fn list() -> Arc<List> {
+        let mut list = List::default();
+        for (count, district) in [3, 0, 30_000, 256, 257].into_iter().zip(0..) {
+            let meters = (0..count).map(|n| 11 + 10 * n + 2 * district);
+            list.push(meters.map(|meter| Listed { meter, report: wire::digest("test", &meter) }).collect());
+        }
+        Arc::new(list)
+    }
+
+    async fn assert_answers(lists: &Lists<deterministic::Context>, list: &List) {
+        let all: Vec<_> = list.districts().iter().flat_map(|(_, entries)| entries).copied().collect();
+        for meter in (0..3000).chain(299_990..300_020).chain([MeterId::MAX]) {
+            let position = all.iter().position(|listed| listed.meter == meter);
+            assert_eq!(lists.find(7, meter).await, Ok(position.map(|at| (at, all[at].report))), "{meter}");
+        }
+        assert_eq!(lists.entries(7, 2..700).await.unwrap(), all[2..700]);
+        assert_eq!(lists.entries(7, 30_500..usize::MAX).await.unwrap(), all[30_500..]);
+        assert_eq!(lists.entries(7, 40_000..40_001).await.unwrap(), []);
+        for (district, (_, entries)) in list.districts().iter().enumerate() {
+            assert_eq!(lists.leaves(7, district).await.unwrap(), page_leaves(entries));
+        }
+        assert_eq!(lists.listed(8, 11).await, Err(NoList));
+    }
+
+    #[test]
+    fn memory_and_disk_give_the_same_answers() {
+        deterministic::Runner::default().start(async |context| {
+            let (lists, list) = (Lists::open(context.child("first")).await.unwrap(), list());
+            lists.add(7, list.clone());
+            assert_answers(&lists, &list).await;
+            lists.save().await.unwrap();
+            drop(lists);
+            let lists = Lists::open(context.child("second")).await.unwrap();
+            assert_answers(&lists, &list).await;
+            assert_eq!(lists.whole(7).await, Ok(list));
+        });
+    }
+
+    #[test]
+    fn a_question_reads_only_the_blocks_that_answer_it() {
+        deterministic::Runner::default().start(async |context| {
+            let lists = Lists::open(context.child("first")).await.unwrap();
+            [7, 8].into_iter().for_each(|interval| lists.add(interval, list()));
+            lists.save().await.unwrap();
+            drop(lists);
+            // Everything from the fourth block to the leaves is noise.
+            let (blob, _) = context.open(FOLDER, &7u64.to_be_bytes()).await.unwrap();
+            blob.write_at(3 * 4096, vec![1; 1_200_000], WriteOptions::SYNC).await.unwrap();
+            drop(blob);
+
+            let lists = Lists::open(context.child("second")).await.unwrap();
+            assert_eq!(lists.listed(7, 21).await, Ok(Some(wire::digest("test", &21u64))));
+            assert_eq!(lists.listed(7, 150_006).await, Ok(None));
+            assert_eq!(lists.listed(7, 150_005).await, Err(NoList));
+            assert!(!lists.has(7), "a damaged list is fetched again");
+        });
+    }
+}
