@@ -8,7 +8,7 @@ from gridsum.stub import Stub
 from support import Cabal, Network, flip, vector
 
 # Where a stub's fields start.
-EPOCH, INTERVAL, CLASS, COMMITMENT, RESPONSE = 0, 12, 20, 70, 230
+EPOCH, INTERVAL, CLASS, COMMITMENT, HIDDEN, RESPONSE = 0, 12, 20, 21, 53, 117
 
 
 class Interval:
@@ -86,6 +86,7 @@ FRAUDS = [
     ("meter 1: the listed report is of another interval", lambda it: it.alter_report(INTERVAL)),
     ("meter 1: the listed report is of another class", lambda it: it.alter_report(CLASS)),
     ("meter 1: the listed report was not signed", lambda it: it.alter_report(COMMITMENT)),
+    ("meter 1: the listed report was not signed", lambda it: it.alter_report(HIDDEN)),
     ("meter 1: the listed report was not signed", lambda it: it.alter_report(RESPONSE)),
 ]
 

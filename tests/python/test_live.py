@@ -8,6 +8,7 @@ import pandas as pd
 import pytest
 import requests
 from gridsum import Client, Committee, Invalid, Unavailable
+from gridsum.stub import STUB_BYTES
 from support import Cabal, Network, flip
 
 DISTRICT = "Ashford"
@@ -72,7 +73,11 @@ def at_byte(offset):
 
 def in_sorted_stubs(tamper):
     """Operators serve reports in different orders. Unsorted, each would damage another, and the rest would mend it."""
-    return lambda body, url: tamper(b"".join(sorted(body[at : at + 262] for at in range(0, len(body), 262))), url)
+
+    def sort(body):
+        return b"".join(sorted(body[at : at + STUB_BYTES] for at in range(0, len(body), STUB_BYTES)))
+
+    return lambda body, url: tamper(sort(body), url)
 
 
 def answer_to(old, new):
@@ -173,7 +178,7 @@ def test_tampering_is_rejected_and_two_liars_change_nothing(committee, client, r
 
 
 def test_a_changed_report_is_not_the_listed_one(committee):
-    commitment = in_sorted_stubs(at_byte(70))
+    commitment = in_sorted_stubs(at_byte(21))
     [finding] = tampering(committee, "/stubs", commitment, lambda origin: True).audit().findings
     assert "does not exist" in finding
     assert tampering(committee, "/stubs", commitment, first_two_asked()).audit().passed

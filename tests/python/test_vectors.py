@@ -7,9 +7,9 @@ import pytest
 from blake3 import blake3
 from gridsum import Committee, Invalid, Receipt, group, lists
 from gridsum.epochs import Epochs, Handover
-from gridsum.hashing import climb
+from gridsum.hashing import climb, digest
 from gridsum.roster import Roster
-from gridsum.stub import Stub
+from gridsum.stub import STUB_BYTES, Stub
 from gridsum.totals import Publication, SignedTotal
 from support import Cabal, flip, vector
 
@@ -36,6 +36,15 @@ def test_reports():
         assert (stub.digest.hex(), stub.id.hex()) == (report["digest"], report["id"])
         assert (stub.commitment.hex(), stub.meter_class.name.lower()) == (report["commitments"][0], report["class"])
         stub.verify_signature(bytes.fromhex(keys["enrolment"]["signing_key"]), COMMITTEE.keyset)
+
+
+def test_a_stub_has_only_a_hash_of_what_keys_could_open():
+    for report in vector("report"):
+        whole, stub = bytes.fromhex(report["bytes"]), bytes.fromhex(report["stub_bytes"])
+        secrets = [bytes.fromhex(each) for each in (report["nonce"], report["offset"], *report["commitments"][1:])]
+        proof = whole.partition(bytes.fromhex(report["signature"]))[2]
+        assert stub[53:85] == digest("hidden part", *secrets, proof)
+        assert len(stub) == STUB_BYTES and not any(secret in stub for secret in secrets)
 
 
 def test_commitments():
@@ -88,6 +97,7 @@ def test_points_that_the_rfc_refuses_are_refused(encoding):
         ("signature does not verify", lambda file: file["signatures"].reverse()),
         ("every member must sign", lambda file: file["signatures"].pop()),
         ("malformed", lambda file: file["terms"].update(unsigned=1)),
+        ("of version 1", lambda file: file.update(Cabal(version=1).file)),
         ("below 50", lambda file: file.update(Cabal(meters_min=49).file)),
         ("a key of its own", lambda file: file.update(Cabal(coalition_keys=["00" * 32] * 21).file)),
         ("weak", lambda file: file["terms"]["members"][0]["workers"][0].update(link_key="00" * 32)),
@@ -121,7 +131,7 @@ def test_a_tampered_receipt_is_refused(complaint, tamper):
 
 
 def test_nobody_signs_for_the_identity():
-    [stub] = Stub.read_all(bytes(69) + b"\x01" + bytes(128))
+    [stub] = Stub.read_all(bytes(STUB_BYTES))
     forged = replace(stub, signature=group.times_base(1) + (1).to_bytes(32, "little"))
     with pytest.raises(Invalid, match="identity"):
         forged.verify_signature(group.IDENTITY, COMMITTEE.keyset)
@@ -130,4 +140,4 @@ def test_nobody_signs_for_the_identity():
 @pytest.mark.parametrize("keys", [(group.IDENTITY, group.BLINDING_BASE), (group.BLINDING_BASE, group.IDENTITY)])
 def test_a_roster_cannot_enrol_the_identity(keys):
     with pytest.raises(Invalid, match="identity"):
-        Roster.decode(struct.pack("<BIIcIQB32s32s", 1, 1, 1, b"a", 1, 7, 0, *keys))
+        Roster.decode(struct.pack("<BIIcIQB32s32s", 2, 1, 1, b"a", 1, 7, 0, *keys))

@@ -139,7 +139,6 @@ class Auditor:
         require(stub.epoch == self._committee.terms.epoch, "the listed report is of another epoch")
         require(stub.interval == self._interval, "the listed report is of another interval")
         require(stub.meter_class == enrolment.meter_class, "the listed report is of another class")
-        require(stub.commitment_count == self._committee.faults + 1, "the listed report has the wrong degree")
         stub.verify_signature(enrolment.signing_key, self._committee.keyset)
 
     def _verify_district(self, statement: Statement, tally: _Tally) -> None:

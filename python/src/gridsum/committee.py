@@ -10,7 +10,7 @@ from typing import Literal, Self
 from pydantic import ConfigDict, model_validator
 
 from . import ed25519, group
-from .encoding import U8, U32, U64, Bytes32, Record, Signature, sequence, string, u8, u32, u64
+from .encoding import U8, U32, U64, VERSION, Bytes32, Record, Signature, sequence, string, u8, u32, u64
 from .errors import Invalid, require
 from .hashing import digest
 
@@ -160,7 +160,7 @@ class Committee(_Closed):
 
     def _verify_rules(self) -> None:
         terms = self.terms
-        require(terms.version == 1, f"version {terms.version} needs a newer release of this package")
+        require(terms.version == VERSION, f"it is of version {terms.version}, and this package reads {VERSION}")
         require(len(terms.members) in (4, 7, 10), "a committee has 4, 7 or 10 members")
         require(terms.meters_min >= 50, "meters_min is below 50")
         require(terms.coverage_min_percent <= 100, "coverage_min_percent is above 100")

@@ -8,6 +8,8 @@ from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, PlainSeriali
 
 from .errors import Invalid, require
 
+VERSION = 2
+
 
 class Record(BaseModel):
     """Parsed text. Every field is in its type's range, so encoding cannot fail."""

@@ -6,7 +6,7 @@ from enum import IntEnum
 from itertools import pairwise
 from typing import NamedTuple, Self
 
-from .encoding import Reader, sequence, string, u32
+from .encoding import VERSION, Reader, sequence, string, u32
 from .errors import Invalid, require
 from .group import IDENTITY
 from .hashing import digest
@@ -26,7 +26,7 @@ class Roster:
     @classmethod
     def decode(cls, data: bytes) -> Self:
         reader = Reader(data, "the roster")
-        require(reader.number(1) == 1, "the roster has an unknown version")
+        require(reader.number(1) == VERSION, "the roster has an unknown version")
         count = reader.number(4)
         require(count <= DISTRICTS_MAX, "the roster has too many districts")
         districts = tuple(District.read(reader) for _ in range(count))

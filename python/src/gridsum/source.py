@@ -10,7 +10,7 @@ from .encoding import Record
 from .epochs import Epochs, Handover
 from .errors import Invalid, Unavailable, require
 from .roster import DISTRICTS_MAX, Roster
-from .stub import STUB_BYTES_MAX, Stub
+from .stub import STUB_BYTES, Stub
 from .totals import Publication, SignedTotal, Statement
 from .transport import Request, Transport, unavailable
 
@@ -120,7 +120,7 @@ class Source:
                     missing.remove(report)
                     found[report] = stub
 
-        request = Request(f"/v1/intervals/{interval}/stubs", len(reports) * STUB_BYTES_MAX)
+        request = Request(f"/v1/intervals/{interval}/stubs", len(reports) * STUB_BYTES)
         troubles: list[str] = []
         served = 0
         for _ in self._transport.verified(committee.urls(slice_index), request, take, troubles):

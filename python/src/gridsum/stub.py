@@ -1,4 +1,4 @@
-"""A report with its range proof left out: what an auditor sees of a reading."""
+"""The public part of a report: enough to audit a reading, and too little for any keys to open it."""
 
 import struct
 from collections.abc import Iterator
@@ -11,10 +11,8 @@ from .errors import require
 from .hashing import digest
 from .roster import MeterClass
 
-# The nonce and the offset are hashed, but mean nothing without an operator's keys.
-_HEADER = struct.Struct("<IQQB16x32xB")
-_COMMITMENTS_MAX = 4
-STUB_BYTES_MAX = _HEADER.size + 32 * _COMMITMENTS_MAX + 32 + 64
+_PUBLIC = struct.Struct("<IQQB32s")
+STUB_BYTES = _PUBLIC.size + 32 + 64
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,7 +21,6 @@ class Stub:
     meter: int
     interval: int
     meter_class: MeterClass
-    commitment_count: int
     commitment: bytes
     """`C_0`, which holds the reading plus its class's shift."""
     digest: bytes
@@ -33,12 +30,10 @@ class Stub:
     def read_all(cls, data: bytes) -> Iterator[Self]:
         reader = Reader(data, "a report")
         while not reader.done:
-            header = reader.take(_HEADER.size)
-            epoch, meter, interval, tag, count = _HEADER.unpack(header)
-            require(1 <= count <= _COMMITMENTS_MAX, f"a report has {count} commitments")
-            commitments, proof_hash, signature = reader.take(32 * count), reader.take(32), reader.take(64)
-            signed = digest("report", header, commitments, proof_hash)
-            yield cls(epoch, meter, interval, MeterClass.from_tag(tag), count, commitments[:32], signed, signature)
+            public, hidden, signature = reader.take(_PUBLIC.size), reader.take(32), reader.take(64)
+            epoch, meter, interval, tag, commitment = _PUBLIC.unpack(public)
+            signed = digest("report", public, hidden)
+            yield cls(epoch, meter, interval, MeterClass.from_tag(tag), commitment, signed, signature)
 
     @property
     def id(self) -> bytes:
