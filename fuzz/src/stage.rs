@@ -60,7 +60,7 @@ impl Stage {
 
     pub fn upload(&mut self, to: Operator, reports: &[Report]) {
         let reports = reports.iter().cloned().map(Some).collect();
-        self.submit(to, Upload { interval: 0, sent_ms: self.now, reports });
+        self.submit(to, Upload { interval: 0, late: false, reports, tickets: Vec::new() });
     }
 
     pub fn submit(&mut self, to: Operator, upload: Upload) {

@@ -21,7 +21,7 @@ pub fn run(input: &[u8]) {
         }
         1 => {
             let Ok(upload) = Upload::decode(&Bytes::copy_from_slice(bytes)) else { return };
-            assert_eq!(Upload::split(bytes).count(), upload.reports.len());
+            assert_eq!(Upload::split(&bytes[..bytes.len() - 8 * upload.tickets.len()]).count(), upload.reports.len());
             let mut stage = Stage::new(&FOUR);
             stage.submit(Operator(1), upload);
             (0..3).for_each(|_| stage.step());
@@ -52,8 +52,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     }
     let receipt = tracker.poll_finished()[0].1.receipt().unwrap();
     seeds.extend([seed(3, wire::encode(&receipt)), seed(4, serde_json::to_vec(&receipt).unwrap())]);
-    let reports = FOUR.choices[..5].iter().map(|report| &report.bytes()[..]);
-    seeds.extend([seed(0, FOUR.crowd[0].bytes()), seed(1, Upload::encode(0, 0, reports))]);
+    let reports = FOUR.choices[..5].iter().map(|report| (&report.bytes()[..], Default::default()));
+    seeds.extend([seed(0, FOUR.crowd[0].bytes()), seed(1, Upload::encode(0, false, reports))]);
     seeds
 }
 

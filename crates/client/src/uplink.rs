@@ -14,7 +14,6 @@ use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::receipt::Receipt;
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::wire;
 use http::StatusCode;
 use parking_lot::Mutex;
@@ -121,7 +120,7 @@ impl Uplink {
         let courier = Courier::new(self.committee.clone(), self.config.clone()).map_err(|e| e.to_string())?;
         *trouble.courier.lock() = Some(courier.clone());
         let options = SendOptions::default().first_sent(posted.first_sent_ms);
-        let delivery = courier.deliver(posted.report.clone(), options).await;
+        let delivery = courier.deliver(posted.parcel(), options).await;
         let Some(answer) = delivery.outcome.zip(delivery.receipt()) else {
             return Err(delivery
                 .notices
@@ -139,12 +138,10 @@ impl Uplink {
         note: impl Fn(String),
     ) -> Result<(Verdict, Receipt), String> {
         let link = self.link(url).map_err(|error| error.to_string())?;
-        let Posted { report, first_sent_ms } = posted;
-        let upload =
-            Upload::encode(report.header().interval, *first_sent_ms, [&report.bytes()[..]].into_iter());
+        let parcel = bytes::Bytes::from(posted.parcel().encode());
         let mut backoff = Backoff::default();
         loop {
-            match link.fetch(upload.clone(), RECEIPT_BYTES_MAX).await {
+            match link.fetch(parcel.clone(), RECEIPT_BYTES_MAX).await {
                 Ok(body) => return self.believe(&body, posted).ok_or("its receipt does not verify".into()),
                 Err(LinkError::Status(StatusCode::UNPROCESSABLE_ENTITY, detail)) => return Err(detail),
                 Err(error) => note(error.to_string()),

@@ -32,6 +32,11 @@ pub fn hash(tag: &str, parts: &[&[u8]]) -> Hash {
     Hash(absorb(&mut blake3::Hasher::new(), tag, parts).finalize().into())
 }
 
+/// As [`hash`], for inputs that are secret: the state is wiped.
+pub fn hash_secret(tag: &str, parts: &[&[u8]]) -> Hash {
+    Hash(absorb(&mut Zeroizing::new(blake3::Hasher::new()), tag, parts).finalize().into())
+}
+
 /// As [`hash`], but reduces 64 bytes of output to a uniform scalar.
 pub fn hash_to_scalar(tag: &str, parts: &[&[u8]]) -> Scalar {
     Scalar::from_bytes_mod_order_wide(&hash_wide(tag, parts))

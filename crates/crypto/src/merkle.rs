@@ -15,15 +15,34 @@ pub fn root(leaves: &[Hash]) -> Hash {
 }
 
 /// Returns the siblings on the way from leaf `index` to the root, lowest first.
-pub fn path(leaves: &[Hash], mut index: usize) -> Vec<Hash> {
-    let mut path = Vec::new();
-    let mut level = leaves.to_vec();
-    while level.len() > 1 {
-        path.extend(level.get(index ^ 1));
-        level = level_above(&level);
-        index /= 2;
+pub fn path(leaves: &[Hash], index: usize) -> Vec<Hash> {
+    Tree::new(leaves).path(index)
+}
+
+/// Every level of a tree, from the leaves up, for when many paths are wanted.
+pub struct Tree(Vec<Vec<Hash>>);
+
+impl Tree {
+    /// Hashes each node once.
+    pub fn new(leaves: &[Hash]) -> Self {
+        let above = |level: &Vec<Hash>| (level.len() > 1).then(|| level_above(level));
+        Self(core::iter::successors(Some(leaves.to_vec()), above).collect())
     }
-    path
+
+    /// As [`root`].
+    pub fn root(&self) -> Hash {
+        self.0.last().and_then(|top| top.first()).copied().unwrap_or_default()
+    }
+
+    /// As [`path`].
+    pub fn path(&self, index: usize) -> Vec<Hash> {
+        self.0
+            .iter()
+            .zip(0..)
+            .filter_map(|(level, height)| level.get((index >> height) ^ 1))
+            .copied()
+            .collect()
+    }
 }
 
 /// Returns the root that `path` leads to from leaf `index` of `count`, or `None` if it has the wrong shape.

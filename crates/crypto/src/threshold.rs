@@ -59,6 +59,11 @@ impl OperatorSet {
         self.0 |= Self::bit(operator);
     }
 
+    /// Takes an operator out.
+    pub fn remove(&mut self, operator: Operator) {
+        self.0 &= !Self::bit(operator);
+    }
+
     /// Whether the operator is in the set.
     pub fn contains(self, operator: Operator) -> bool {
         self.0 & Self::bit(operator) != 0

@@ -9,18 +9,14 @@ use axum::response::{IntoResponse, Json, Response};
 use gridsum_api::Problem;
 use gridsum_client::{SendOptions, now_ms};
 use gridsum_protocol::answer::Notice;
+use gridsum_protocol::parcel::{PARCEL_BYTES_MAX, Parcel};
 use gridsum_protocol::receipt::Receipt;
-use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{UnixMs, wire};
 use gridsum_server::Caller;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-
-/// One report, with room to spare for the upload's header.
-const BODY_BYTES_MAX: usize = REPORT_BYTES_MAX + 64;
 
 #[derive(Clone)]
 pub struct Relay {
@@ -44,10 +40,10 @@ impl Relay {
         headers: HeaderMap,
         body: Body,
     ) -> Result<Response, Problem> {
-        let upload = Upload::decode(&caller.receive(body, BODY_BYTES_MAX).await?.bytes)
+        let parcel = Parcel::decode(&caller.receive(body, PARCEL_BYTES_MAX).await?.bytes)
             .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
-        let (report, sent_ms) = relay.admit(upload, now_ms()).map_err(problem)?;
-        let receipt = relay.pursue(report, sent_ms).await?;
+        relay.screen(&parcel, now_ms()).map_err(problem)?;
+        let receipt = relay.pursue(parcel).await?;
         let accept = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
         Ok(match accept {
             Some(accept) if accept.contains("application/json") => Json(receipt).into_response(),
@@ -55,33 +51,28 @@ impl Relay {
         })
     }
 
-    /// Turns away what no operator would take. A meter's clock is believed only if it is behind ours.
-    fn admit(&self, upload: Upload, now: UnixMs) -> Result<(Report, UnixMs), Notice> {
+    /// Turns away what no operator would take.
+    fn screen(&self, parcel: &Parcel, now: UnixMs) -> Result<(), Notice> {
         let charter = self.couriers.follower.charter();
-        let committee = charter.committee_at(upload.interval);
-        let Ok([Some(report)]) = <[_; 1]>::try_from(upload.reports) else { return Err(Notice::Malformed) };
-        if report.header().interval != upload.interval {
-            return Err(Notice::WrongInterval);
-        }
-        if report.header().epoch != committee.terms().epoch {
+        let committee = charter.committee_at(parcel.interval());
+        if parcel.epoch() != committee.terms().epoch {
             return Err(Notice::WrongEpoch);
         }
-        if now < committee.schedule().opening(upload.interval) {
+        if now < committee.schedule().opening(parcel.interval()) {
             return Err(Notice::Future);
         }
-        Ok((report, upload.sent_ms.min(now)))
+        Ok(())
     }
 
     /// The report goes on its way even if its meter hangs up: a meter on a battery may not wait.
-    async fn pursue(&self, report: Report, sent_ms: UnixMs) -> Result<Receipt, Problem> {
+    async fn pursue(&self, parcel: Parcel) -> Result<Receipt, Problem> {
         let full =
             |_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the gateway is full; try again shortly");
         let place = self.room.clone().try_acquire_owned().map_err(full)?;
         let unusable =
             |_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the gateway cannot use this epoch's settings");
-        let courier = self.couriers.to(report.header().interval).map_err(unusable)?;
-        let pending =
-            timeout(self.patience, courier.deliver(report, SendOptions::default().first_sent(sent_ms)));
+        let courier = self.couriers.to(parcel.interval()).map_err(unusable)?;
+        let pending = timeout(self.patience, courier.deliver(parcel, SendOptions::default()));
         let errand = tokio::spawn(async move {
             let _place = place;
             pending.await.ok()

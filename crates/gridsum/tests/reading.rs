@@ -36,7 +36,7 @@ fn receipt(running: &Running, meter: u64, wh: i64) -> Receipt {
         Dealer::new(meter, Class::Household, running.keys.meter(meter), &running.keys.recipient().unwrap());
     running.runtime.block_on(async {
         let courier = Courier::new(running.reader.committee().clone(), CourierConfig::default()).unwrap();
-        courier.deliver(dealer.report(0, wh).unwrap(), SendOptions::default()).await.receipt().unwrap()
+        courier.deliver(dealer.parcel(0, wh).unwrap(), SendOptions::default()).await.receipt().unwrap()
     })
 }
 

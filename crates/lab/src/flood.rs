@@ -9,6 +9,7 @@ use gridsum_meter::{Dealer, Recipient};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::Class;
+use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::{UPLOAD_BYTES_MAX, UPLOAD_REPORTS_MAX, Upload};
 use gridsum_protocol::{MeterId, Operator, OperatorSet, wire};
 use rand::seq::IndexedRandom;
@@ -119,8 +120,13 @@ impl Flood {
     fn compose(&self) -> Result<Vec<u8>> {
         let now = now_ms();
         let interval = self.committee.schedule().last_opened(now).unwrap_or(0);
-        let sent_ms = now.min(self.committee.schedule().cutoff(interval));
-        let upload = |reports: Vec<Bytes>| Upload::encode(interval, sent_ms, reports.iter().map(|r| &r[..]));
+        let upload = |reports: Vec<Bytes>| {
+            Upload::encode(
+                interval,
+                false,
+                reports.iter().map(|report| (&report[..], Ticket(rand::random()))),
+            )
+        };
         let (model, key) = &self.model;
         let header = || Header { interval, nonce: rand::random(), ..model.header().clone() };
         let noise = |length| Bytes::from_iter(rand::random_iter().take(length));

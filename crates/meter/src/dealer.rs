@@ -3,8 +3,10 @@
 use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, Pad};
 use gridsum_crypto::{Dealing, Nonce, deal, hash, scalar_from_i64, schnorr};
 use gridsum_protocol::committee::{CommitteeError, Terms};
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::{Class, Enrolment};
+use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, Interval, MeterId, Threshold, wire};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
@@ -20,6 +22,7 @@ pub struct Dealer {
     keyset: Hash,
     threshold: Threshold,
     pads: Vec<Pad>,
+    ticket_keys: Box<[TicketKey]>,
 }
 
 impl Dealer {
@@ -28,7 +31,18 @@ impl Dealer {
         let Recipient { epoch, keyset, threshold, ref keys } = *recipient;
         let pads = keys.pads(&keyset, meter, &ExchangeSecret::from_seed(&secret.0));
         let signing = schnorr::SigningKey::from_seed(&secret.0);
-        Self { meter, class, secret, signing, epoch, keyset, threshold, pads }
+        let ticket_keys = TicketKey::for_each_operator(threshold, &pads);
+        Self { meter, class, secret, signing, epoch, keyset, threshold, pads, ticket_keys }
+    }
+
+    /// The key that it shares with each operator in turn.
+    pub fn ticket_keys(&self) -> &[TicketKey] {
+        &self.ticket_keys
+    }
+
+    /// As [`Self::report`], with the tickets.
+    pub fn parcel(&self, interval: Interval, wh: i64) -> Result<Parcel, OutOfRange> {
+        Ok(Parcel::new(&self.report(interval, wh)?, &self.ticket_keys))
     }
 
     /// Deals, proves and signs a reading. The same reading always gives the same bytes.

@@ -7,8 +7,10 @@
 use crate::store::{self, StoreError};
 use crate::{Dealer, Identity, OutOfRange, Recipient};
 use gridsum_protocol::committee::{Committee, CommitteeError};
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::report::Report;
+use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, Interval, UnixMs};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeBounds;
@@ -94,7 +96,11 @@ impl Outbox {
             // the two reports can count, and both hold the same reading.
             self.dealer.report(interval, entry.wh)?
         };
-        Ok(Posted { report, first_sent_ms: entry.first_sent_ms })
+        Ok(Posted {
+            report,
+            ticket_keys: self.dealer.ticket_keys().into(),
+            first_sent_ms: entry.first_sent_ms,
+        })
     }
 }
 
@@ -103,8 +109,17 @@ impl Outbox {
 pub struct Posted {
     /// The report.
     pub report: Report,
+    /// What its tickets are made with, for each operator in turn.
+    pub ticket_keys: Box<[TicketKey]>,
     /// When it was posted.
     pub first_sent_ms: UnixMs,
+}
+
+impl Posted {
+    /// The report with its tickets.
+    pub fn parcel(&self) -> Parcel {
+        Parcel::new(&self.report, &self.ticket_keys)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

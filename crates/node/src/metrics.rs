@@ -10,7 +10,7 @@ use prometheus::{GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, 
 use std::collections::BTreeMap;
 
 /// In the order of [`answer_position`].
-const ANSWERS: [&str; 15] = [
+const ANSWERS: [&str; 17] = [
     "saved",
     "late",
     "conflict",
@@ -26,6 +26,8 @@ const ANSWERS: [&str; 15] = [
     "wrong_class",
     "bad_signature",
     "wrong_worker",
+    "bad_ticket",
+    "missing",
 ];
 
 /// One worker's counters. Labels are resolved at the start, so that counting is one atomic addition.
@@ -154,6 +156,8 @@ fn answer_position(answer: Answer) -> usize {
         Answer::Notice(Notice::WrongClass) => 12,
         Answer::Notice(Notice::BadSignature) => 13,
         Answer::Notice(Notice::WrongWorker(_)) => 14,
+        Answer::Notice(Notice::BadTicket) => 15,
+        Answer::Notice(Notice::Missing) => 16,
     }
 }
 

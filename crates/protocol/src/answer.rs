@@ -86,12 +86,18 @@ pub enum Notice {
     /// Another of this operator's workers serves the meter.
     #[error("this meter is served by worker {0}; send it there")]
     WrongWorker(Slice),
+    /// Forged, damaged, or made with another key than the roster has.
+    #[error("the ticket is not this meter's; is it enrolled with this key?")]
+    BadTicket,
+    /// The answer to a poll: the report has not come, and there is still time.
+    #[error("the report has not arrived; send it again")]
+    Missing,
 }
 
 impl Notice {
     /// Whether sending the same report to the same place again may give a verdict.
     pub fn is_passing(self) -> bool {
-        matches!(self, Self::Pending | Self::Busy | Self::Future)
+        matches!(self, Self::Pending | Self::Busy | Self::Future | Self::Missing)
     }
 }
 
@@ -152,6 +158,11 @@ impl Group {
     /// The leaf for one report.
     pub fn leaf(meter: MeterId, id: &Hash) -> Hash {
         hash("gridsum/1 answer leaf", &[&meter.to_le_bytes(), &id.0])
+    }
+
+    /// Names every member of a group of this size.
+    pub fn everyone(count: u8) -> u32 {
+        !u32::MAX.unbounded_shl(count.into())
     }
 
     /// What an operator signs to give `verdict` to `members`.

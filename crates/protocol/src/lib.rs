@@ -1,7 +1,8 @@
 //! What meters, operators and auditors say to each other, and how each message is verified.
 //!
 //! In the order that a reading meets them: the [`committee`] and the [`roster`] set the terms; a meter signs a
-//! [`report`], which travels in an [`upload`]; operators vouch for it in their [`lane`]s and send an
+//! [`report`], which travels with a [`ticket`] in a [`datagram`], or as a [`parcel`] to a gateway and on in an
+//! [`upload`]; operators vouch for it in their [`lane`]s and send an
 //! [`answer`], which the meter keeps as a [`receipt`]; a decision fixes the inclusion [`list`]; operators
 //! exchange [`sums`] and sign the [`totals`]. Whoever cheats on the way leaves [`evidence`].
 //!
@@ -12,12 +13,15 @@
 pub mod amendment;
 pub mod answer;
 pub mod charter;
+pub mod coap;
 pub mod committee;
+pub mod datagram;
 pub mod evidence;
 pub mod history;
 pub mod keys;
 pub mod lane;
 pub mod list;
+pub mod parcel;
 pub mod receipt;
 pub mod rehearsal;
 pub mod report;
@@ -26,6 +30,7 @@ pub mod row;
 pub mod schedule;
 pub mod status;
 pub mod sums;
+pub mod ticket;
 pub mod totals;
 pub mod upload;
 pub mod wire;

@@ -2,6 +2,7 @@
 
 use crate::answer::{GROUP_REPORTS, Group, Verdict};
 use crate::committee::Committee;
+use crate::datagram::Subject;
 use crate::keys::Signature;
 use crate::{Hash, Interval, MeterId, Operator, OperatorSet, Threshold};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,7 +20,7 @@ pub struct Receipt {
     pub interval: Interval,
     /// The report's id.
     pub report: Hash,
-    /// One for each upload that brought a verdict: more than one only after retries.
+    /// One for each group that brought a verdict: each operator has its own for datagrams, and all share an upload's.
     pub placements: Vec<Placement>,
 }
 
@@ -31,15 +32,9 @@ impl Receipt {
         }
         let mut votes = Votes::default();
         for placement in &self.placements {
-            let group = placement.group(self).ok_or(ReceiptError::Path)?;
-            for signed in &placement.verdicts {
-                let digest = group.digest(&committee.fingerprint(), signed.verdict, signed.members);
-                let covered = signed.members >> placement.position & 1 == 1;
-                if !covered || !committee.signed_by(signed.operator, &digest, &signed.signature) {
-                    return Err(ReceiptError::Signature(signed.operator));
-                }
-                votes.add(signed.operator, signed.verdict);
-            }
+            placement
+                .verify(committee, Subject { interval: self.interval, meter: self.meter, id: self.report })?;
+            placement.verdicts.iter().for_each(|signed| votes.add(signed.operator, signed.verdict));
         }
         votes.outcome(committee.threshold()).ok_or(ReceiptError::TooFew)
     }
@@ -59,14 +54,20 @@ pub struct Placement {
 }
 
 impl Placement {
-    fn group(&self, receipt: &Receipt) -> Option<Group> {
-        let leaf = Group::leaf(receipt.meter, &receipt.report);
-        let root = merkle::climb(leaf, self.position.into(), self.count.into(), &self.path)?;
-        (usize::from(self.count) <= GROUP_REPORTS).then_some(Group {
-            interval: receipt.interval,
-            count: self.count,
-            root,
-        })
+    /// Checks that every verdict in it is on this report, and signed.
+    pub fn verify(&self, committee: &Committee, subject: Subject) -> Result<(), ReceiptError> {
+        let leaf = Group::leaf(subject.meter, &subject.id);
+        let root = merkle::climb(leaf, self.position.into(), self.count.into(), &self.path);
+        let root = root.filter(|_| usize::from(self.count) <= GROUP_REPORTS).ok_or(ReceiptError::Path)?;
+        let group = Group { interval: subject.interval, count: self.count, root };
+        for signed in &self.verdicts {
+            let digest = group.digest(&committee.fingerprint(), signed.verdict, signed.members);
+            let covered = signed.members >> self.position & 1 == 1;
+            if !covered || !committee.signed_by(signed.operator, &digest, &signed.signature) {
+                return Err(ReceiptError::Signature(signed.operator));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,41 +1,55 @@
-//! An upload: the reports of one interval that a meter, or a gateway for many, sends in one request.
+//! An upload: the reports of one interval that a gateway, or a meter without UDP, sends in one HTTP request.
 
+use crate::Interval;
 use crate::report::{REPORT_BYTES_MAX, Report};
+use crate::ticket::Ticket;
 use crate::wire::{self, DecodeError};
-use crate::{Interval, UnixMs};
 use bytes::Bytes;
 
 /// The most reports in one upload.
 pub const UPLOAD_REPORTS_MAX: usize = 4096;
 /// The longest upload.
-pub const UPLOAD_BYTES_MAX: usize = HEADER_BYTES + UPLOAD_REPORTS_MAX * (2 + REPORT_BYTES_MAX);
-/// How long an upload may take to arrive, at either end. It is the longest that a full link keeps the door open.
+pub const UPLOAD_BYTES_MAX: usize =
+    HEADER_BYTES + UPLOAD_REPORTS_MAX * (2 + REPORT_BYTES_MAX + size_of::<Ticket>());
+/// How long an upload may take to arrive, at either end.
 ///
 /// An upload that waits behind others on its connection shows no progress of its own, so this is a total.
 pub const UPLOAD_S_MAX: u32 = 200;
-const HEADER_BYTES: usize = 19;
+const HEADER_BYTES: usize = 12;
 
-/// `version || interval || sent_ms || count: u16`, then each report behind its length as a `u16`.
+/// `version || interval || late: bool || count: u16`, each report behind its length as a `u16`, then their tickets.
+///
+/// Only the tickets differ between operators. They come last, so a sender keeps one copy of the rest.
 #[derive(Clone, Debug)]
 pub struct Upload {
     /// The interval of every report in it.
     pub interval: Interval,
-    /// When the newest of its reports was first sent, by the sender's clock.
-    ///
-    /// An upload that owns up to being late is late. One that does not must still arrive before the door shuts.
-    pub sent_ms: UnixMs,
+    /// Its sender knows that it has missed the cutoff, and only wants the verdicts. This can make nothing on time.
+    pub late: bool,
     /// The reports. `None` stands for a malformed one, which costs its neighbours nothing.
     pub reports: Vec<Option<Report>>,
+    /// One for each report.
+    pub tickets: Vec<Ticket>,
 }
 
 impl Upload {
     /// Writes an upload of at most [`UPLOAD_REPORTS_MAX`] reports.
     pub fn encode<'a>(
         interval: Interval,
-        sent_ms: UnixMs,
+        late: bool,
+        reports: impl ExactSizeIterator<Item = (&'a [u8], Ticket)> + Clone,
+    ) -> Bytes {
+        let start = Self::encode_reports(interval, late, reports.clone().map(|(report, _)| report));
+        [start, Self::encode_tickets(reports.map(|(_, ticket)| ticket))].concat().into()
+    }
+
+    /// Writes the part that is the same for all operators.
+    pub fn encode_reports<'a>(
+        interval: Interval,
+        late: bool,
         reports: impl ExactSizeIterator<Item = &'a [u8]>,
     ) -> Bytes {
-        let mut bytes = wire::encode_versioned(&(interval, sent_ms, reports.len() as u16));
+        let mut bytes = wire::encode_versioned(&(interval, late, reports.len() as u16));
         bytes.reserve(reports.len() * (2 + REPORT_BYTES_MAX));
         for report in reports {
             bytes.extend_from_slice(&(report.len() as u16).to_le_bytes());
@@ -44,7 +58,12 @@ impl Upload {
         bytes.into()
     }
 
-    /// The reports in what [`Self::encode`] wrote, as bytes.
+    /// Writes the rest.
+    pub fn encode_tickets(tickets: impl Iterator<Item = Ticket>) -> Bytes {
+        tickets.flat_map(|ticket| ticket.0).collect()
+    }
+
+    /// The reports in what [`Self::encode_reports`] wrote, as bytes.
     pub fn split(upload: &[u8]) -> impl Iterator<Item = &[u8]> {
         let mut rest = upload.get(HEADER_BYTES..).unwrap_or_default();
         std::iter::from_fn(move || take_report(&mut rest))
@@ -53,7 +72,7 @@ impl Upload {
     /// Reads an upload, and computes the id of each report.
     pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
         let mut rest = wire::after_version(bytes)?;
-        let (interval, sent_ms, count): (_, _, u16) = wire::take(&mut rest)?;
+        let (interval, late, count): (_, _, u16) = wire::take(&mut rest)?;
         if !(1..=UPLOAD_REPORTS_MAX).contains(&usize::from(count)) {
             return Err(DecodeError::Malformed(format!(
                 "an upload holds 1 to {UPLOAD_REPORTS_MAX} reports, not {count}"
@@ -66,10 +85,12 @@ impl Upload {
             })?;
             reports.push(Report::decode(bytes.slice_ref(report)).ok());
         }
-        if !rest.is_empty() {
-            return Err(DecodeError::Malformed(format!("{} bytes follow the last report", rest.len())));
+        if rest.len() != reports.len() * size_of::<Ticket>() {
+            let found = rest.len();
+            return Err(DecodeError::Malformed(format!("{count} tickets of 8 bytes cannot fill {found}")));
         }
-        Ok(Self { interval, sent_ms, reports })
+        let tickets = rest.as_chunks().0.iter().copied().map(Ticket).collect();
+        Ok(Self { interval, late, reports, tickets })
     }
 }
 

@@ -76,6 +76,6 @@ pub fn after_version(bytes: &[u8]) -> Result<&[u8], DecodeError> {
 }
 
 /// Decodes a value from the front of `bytes`, and moves past it.
-pub(crate) fn take<T: BorshDeserialize>(bytes: &mut &[u8]) -> Result<T, DecodeError> {
+pub fn take<T: BorshDeserialize>(bytes: &mut &[u8]) -> Result<T, DecodeError> {
     T::deserialize(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))
 }

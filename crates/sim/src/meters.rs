@@ -99,7 +99,7 @@ impl Shipment {
                 let groups: Vec<_> = self.reports.chunks(GROUP_REPORTS).collect();
                 reports = attempt.groups().flat_map(|group| groups[group]).copied().collect();
             }
-            let mut frames = self.upload(host, &reports);
+            let mut frames = self.upload(host, operator, &reports);
             while let Some(frames) = frames.recv().await {
                 self.read(context, operator, &reports, &mut attempt, &frames);
             }
@@ -112,12 +112,21 @@ impl Shipment {
     }
 
     /// Does what the node's HTTP handler does, in the node's process. The frames end if that dies.
-    fn upload(self: &Arc<Self>, host: &Arc<Host>, reports: &[Pick]) -> mpsc::UnboundedReceiver<Vec<Frame>> {
+    fn upload(
+        self: &Arc<Self>,
+        host: &Arc<Host>,
+        operator: Operator,
+        reports: &[Pick],
+    ) -> mpsc::UnboundedReceiver<Vec<Frame>> {
         let (sender, frames) = mpsc::unbounded_channel();
         let Some((machine, worker)) = host.connect() else { return frames };
         let upload = Upload {
             interval: self.interval,
-            sent_ms: ORIGIN_MS + self.sent_ms,
+            late: ORIGIN_MS + self.sent_ms > self.stock.committee.schedule().cutoff(self.interval),
+            tickets: reports
+                .iter()
+                .map(|pick| self.stock.report(*pick).signed.parcel.ticket(operator))
+                .collect(),
             reports: reports.iter().map(|pick| Some(self.stock.report(*pick).report.clone())).collect(),
         };
         let (shipment, host, reports) = (self.clone(), host.clone(), reports.to_vec());

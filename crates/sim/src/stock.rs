@@ -3,7 +3,7 @@
 use crate::machine::ORIGIN_MS;
 use gridsum_aggregator::{Peer, Seat};
 use gridsum_crypto::{Scalar, Share, ShareKey};
-use gridsum_lab::fleet::{Flaw, Maker, Reading};
+use gridsum_lab::fleet::{Flaw, Maker, Reading, Signed};
 use gridsum_lab::keys::Keys;
 use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
 use gridsum_protocol::committee::Committee;
@@ -82,6 +82,7 @@ pub(crate) enum Kind {
 /// A report, with all that it hides.
 pub(crate) struct Made {
     pub report: Report,
+    pub signed: Signed,
     pub wh: i64,
     /// By operator.
     pub shares: Vec<Share>,
@@ -159,10 +160,11 @@ impl Stock {
             Kind::Forged => Flaw::Forged,
             _ => Flaw::None,
         };
-        let report = self.maker.report(&Reading { meter, class, interval, wh, flaw });
-        let report = report.expect("the maker makes every kind of report");
+        let signed = self.maker.signed(&Reading { meter, class, interval, wh, flaw });
+        let signed = signed.expect("the maker makes every kind of report");
+        let report = Report::decode(signed.parcel.report().clone()).expect("a parcel holds a report");
         let shares = threshold.operators().map(|operator| self.share(operator, &report)).collect();
-        Made { report, wh, shares }
+        Made { report, signed, wh, shares }
     }
 
     fn share(&self, operator: Operator, report: &Report) -> Share {

@@ -17,9 +17,7 @@ use std::collections::BTreeSet;
 impl Round {
     pub(super) fn receive_upload(&mut self, ticket: Ticket, source: Source, upload: Upload) {
         let interval = self.scope.interval;
-        let on_time =
-            !self.door.is_shut() && upload.sent_ms <= self.seat.committee.schedule().cutoff(interval);
-        let lag_ms = self.wall.unwrap_or_default().saturating_sub(upload.sent_ms);
+        let (on_time, lag_ms) = (!self.door.is_shut() && !upload.late, 0);
         let screen = |report: &Option<Report>| {
             self.seat.screen(interval, report.as_ref().ok_or(Notice::Malformed)?.header())
         };

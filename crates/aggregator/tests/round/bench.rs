@@ -136,7 +136,8 @@ impl Bench {
         self.uploads.push(reports.iter().map(Report::id).collect());
         let upload = Upload {
             interval: 0,
-            sent_ms: CLOSE_MS + sent_ms,
+            late: sent_ms > CUTOFF_MS,
+            tickets: Vec::new(),
             reports: reports.iter().cloned().map(Some).collect(),
         };
         to.iter().for_each(|&operator| {

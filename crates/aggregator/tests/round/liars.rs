@@ -42,7 +42,14 @@ fn requests_for_reports_cannot_take_every_core() {
     let mut bench = bench(50);
     let reports: Vec<_> = (0..50).map(|meter| Some(bench.report(meter, 1))).collect();
     let (liar, round) = (bench.node(LIAR).seat.me, bench.nodes[0].round.as_mut().expect("it is up"));
-    round.handle(0, Event::Upload(Ticket(0), Source::default(), Upload { interval: 0, sent_ms: 0, reports }));
+    round.handle(
+        0,
+        Event::Upload(
+            Ticket(0),
+            Source::default(),
+            Upload { interval: 0, late: false, reports, tickets: Vec::new() },
+        ),
+    );
     for now in 100..110 {
         round.handle(now, Event::Message(liar, Message::Fetch { request: 0, entries: Vec::new() }));
         let job = round.poll_job(now).expect("there is always a request to serve");

@@ -56,7 +56,7 @@ impl Default for Batching {
 /// How to send one report. The default is an honest meter's: now, to everyone, until there is a final answer.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SendOptions {
-    /// When the report was first sent, if not now. This decides whether it is on time.
+    /// When the report was first sent, if not now. One first sent after the cutoff says that it is late.
     pub first_sent_ms: Option<UnixMs>,
     /// Send to these operators alone. The delivery ends when each has given a verdict, if not before.
     pub only: Option<OperatorSet>,

@@ -1,13 +1,12 @@
 //! Delivering reports to a committee, for one meter or for millions.
 //!
 //! Reports that arrive together are gathered in a batch, and the batch becomes one upload. A task for each upload
-//! sends the same bytes to every operator, and asks each again at its own pace, so no operator waits for another.
+//! sends the same reports to every operator, and asks each again at its own pace, so no operator waits for another.
 
 mod batch;
 mod config;
 mod shipment;
 
-pub use batch::Parcel;
 pub use config::{Batching, CourierConfig, SendOptions};
 pub use gridsum_meter::{Delivery, Notices};
 
@@ -15,6 +14,7 @@ use crate::link::{ByteCounter, Link, LinkError, Traffic};
 use crate::now_ms;
 use batch::{Batch, BatchKey};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::upload::UPLOAD_REPORTS_MAX;
 use gridsum_protocol::{Operator, Slice};
 use parking_lot::Mutex;
@@ -74,16 +74,16 @@ impl Courier {
     /// Starts to deliver a report at once, and returns its result to be awaited.
     ///
     /// There is no deadline but the caller's. Dropping the result stops the retries, though not the first send.
-    pub fn deliver(&self, report: impl Into<Parcel>, options: SendOptions) -> PendingDelivery {
-        let (depot, report) = (&self.0, report.into());
+    pub fn deliver(&self, parcel: Parcel, options: SendOptions) -> PendingDelivery {
+        let depot = &self.0;
         let (reply, pending) = oneshot::channel();
         let sent_ms = options.first_sent_ms.unwrap_or_else(now_ms);
-        let key = BatchKey::new(&depot.committee, &report, &options, sent_ms);
+        let key = BatchKey::new(&depot.committee, &parcel, &options, sent_ms);
         match depot.config.batching {
-            Some(batching) => depot.gather(batching, key, |batch| batch.push(report, sent_ms, reply)),
+            Some(batching) => depot.gather(batching, key, |batch| batch.push(parcel, reply)),
             None => {
                 let mut batch = Batch::new(key, 0);
-                batch.push(report, sent_ms, reply);
+                batch.push(parcel, reply);
                 depot.ship(batch);
             }
         }
@@ -150,7 +150,7 @@ impl Depot {
             }
         };
         push(entry.get_mut());
-        if entry.get().reports.len() >= batching.reports_max.min(UPLOAD_REPORTS_MAX) {
+        if entry.get().parcels.len() >= batching.reports_max.min(UPLOAD_REPORTS_MAX) {
             self.ship(entry.remove());
         }
     }

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use gridsum_meter::{Attempt, Backoff, Delivery, Tracker};
 use gridsum_protocol::answer::GROUP_REPORTS;
+use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::{UPLOAD_S_MAX, Upload};
-use gridsum_protocol::{Operator, Slice, UnixMs};
+use gridsum_protocol::{Operator, Slice};
 use parking_lot::Mutex;
 use std::pin::pin;
 use std::sync::Arc;
@@ -37,15 +38,22 @@ struct Shipment {
     done: SetOnce<()>,
 }
 
-type Request = (Attempt, Bytes);
+/// The body is the reports, which all operators' requests share, and then this operator's tickets.
+type Request = (Attempt, [Bytes; 2]);
 
 impl Shipment {
     fn new(depot: Arc<Depot>, batch: Batch) -> (Self, Vec<(Operator, Request)>) {
-        let Batch { key, sent_ms, reports, names, replies, .. } = batch;
+        let Batch { key, parcels, replies, .. } = batch;
+        let names: Vec<_> = parcels.iter().map(|parcel| (parcel.meter(), parcel.id())).collect();
+        let tickets = |operator| Upload::encode_tickets(parcels.iter().map(|parcel| parcel.ticket(operator)));
         let open = Open {
             tracker: Tracker::new(depot.committee.clone(), key.interval, &names),
-            upload: Upload::encode(key.interval, sent_ms, reports.iter().map(|report| &report[..])),
-            sent_ms,
+            reports: Upload::encode_reports(
+                key.interval,
+                key.late,
+                parcels.iter().map(|it| &it.report()[..]),
+            ),
+            tickets: depot.committee.threshold().operators().map(tickets).collect(),
             replies,
         };
         let first = |operator| Some((operator, open.request(&key, operator)?));
@@ -78,7 +86,7 @@ impl Shipment {
         route: &Route,
         slice: Slice,
         attempt: &mut Attempt,
-        body: Bytes,
+        body: [Bytes; 2],
     ) -> Result<(), LinkError> {
         let Some(link) = route.worker(slice) else { return Ok(()) };
         let grace = self.depot.config.straggler_grace;
@@ -92,7 +100,7 @@ impl Shipment {
             };
             tokio::select! {
                 biased;
-                response = link.post(body) => response?,
+                response = link.post(&body) => response?,
                 () = out_of_patience => return Err(LinkError::Timeout),
             }
         };
@@ -131,8 +139,9 @@ impl Shipment {
 
 struct Open {
     tracker: Tracker,
-    upload: Bytes,
-    sent_ms: UnixMs,
+    reports: Bytes,
+    /// By operator.
+    tickets: Vec<Bytes>,
     replies: Vec<Option<oneshot::Sender<Delivery>>>,
 }
 
@@ -146,12 +155,16 @@ impl Open {
 
     fn request(&self, key: &BatchKey, operator: Operator) -> Option<Request> {
         let attempt = self.tracker.attempt(operator)?;
+        let tickets = &self.tickets[operator.index()];
         if attempt.groups().len() == self.replies.len().div_ceil(GROUP_REPORTS) {
-            return Some((attempt, self.upload.clone()));
+            return Some((attempt, [self.reports.clone(), tickets.clone()]));
         }
-        let reports: Vec<_> = Upload::split(&self.upload).collect();
+        let tickets = tickets.as_chunks().0.iter().copied().map(Ticket);
+        let reports: Vec<_> = Upload::split(&self.reports).zip(tickets).collect();
         let groups: Vec<_> = reports.chunks(GROUP_REPORTS).collect();
         let wanted: Vec<_> = attempt.groups().flat_map(|index| groups[index]).copied().collect();
-        Some((attempt, Upload::encode(key.interval, self.sent_ms, wanted.into_iter())))
+        let reports =
+            Upload::encode_reports(key.interval, key.late, wanted.iter().map(|(report, _)| *report));
+        Some((attempt, [reports, Upload::encode_tickets(wanted.iter().map(|(_, ticket)| *ticket))]))
     }
 }

@@ -33,13 +33,15 @@ pub(super) struct Connection {
 
 impl Connection {
     /// Sends a request, and waits for the head of the response.
-    pub async fn send(self, request: Request<()>, body: Bytes) -> Result<Response<RecvStream>, h2::Error> {
-        let mut unanswered = Unanswered { health: &self.health, bytes: request_cost(&body) };
+    pub async fn send(self, request: Request<()>, body: &[Bytes]) -> Result<Response<RecvStream>, h2::Error> {
+        let mut unanswered = Unanswered { health: &self.health, bytes: request_cost(body) };
         let spent = |_: &h2::Error| self.health.spent.store(true, Relaxed);
         let response = {
             let mut sender = self.sender.ready().await.inspect_err(spent)?;
-            let (response, mut stream) = sender.send_request(request, false).inspect_err(spent)?;
-            stream.send_data(body, true)?;
+            let (response, mut stream) = sender.send_request(request, body.is_empty()).inspect_err(spent)?;
+            for (piece, number) in body.iter().zip(1..) {
+                stream.send_data(piece.clone(), number == body.len())?;
+            }
             response
         };
         let response = response.await;

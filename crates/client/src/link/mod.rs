@@ -1,6 +1,6 @@
 //! A few HTTP/2 connections to one server, opened on first use and opened again when they break.
 //!
-//! This sits on `h2` directly. An upload is already one buffer, which `h2` queues without a copy or a task.
+//! This sits on `h2` directly. An upload is already in buffers, which `h2` queues without a copy or a task.
 
 mod connection;
 mod error;
@@ -66,11 +66,11 @@ impl Link {
         })
     }
 
-    /// Posts `body`, and returns once the server has begun a successful response.
-    pub async fn post(&self, body: Bytes) -> Result<Response, LinkError> {
+    /// Posts a body that is in pieces, and returns once the server has begun a successful response.
+    pub async fn post(&self, body: &[Bytes]) -> Result<Response, LinkError> {
         let _place = self.unanswered.acquire().await;
         let connection = self.dial().await.map_err(|(_, error)| error)?;
-        let response = connection.send(self.request(body.len()), body).await?;
+        let response = connection.send(self.request(length(body)), body).await?;
         let (status, response) = (response.status(), Response(response.into_body()));
         if status == StatusCode::OK {
             return Ok(response);
@@ -82,7 +82,7 @@ impl Link {
 
     /// Posts `body`, and reads a response of at most `bytes_max`.
     pub async fn fetch(&self, body: Bytes, bytes_max: usize) -> Result<Vec<u8>, LinkError> {
-        self.post(body).await?.whole(bytes_max).await
+        self.post(&[body]).await?.whole(bytes_max).await
     }
 
     fn request(&self, length: usize) -> Request<()> {
@@ -143,8 +143,12 @@ impl Response {
 }
 
 /// Roughly what a request costs in memory.
-pub(crate) fn request_cost(body: &Bytes) -> usize {
-    body.len() + 4096
+pub(crate) fn request_cost(body: &[Bytes]) -> usize {
+    length(body) + 4096
+}
+
+fn length(body: &[Bytes]) -> usize {
+    body.iter().map(Bytes::len).sum()
 }
 
 #[cfg(test)]
@@ -173,7 +177,7 @@ mod tests {
             }
         });
         let link = Link::new(&url, &Access::default(), 1, Arc::default()).unwrap();
-        let posts = (0..UNANSWERED_MAX + 100).map(|_| link.post(Bytes::new()));
+        let posts = (0..UNANSWERED_MAX + 100).map(|_| link.post(&[]));
         assert!(join_all(posts).await.iter().all(Result::is_ok));
         drop(link);
         assert!(server.await.unwrap() <= UNANSWERED_MAX);

@@ -44,10 +44,15 @@ async fn all_operators_get_the_same_upload_and_each_report_a_small_receipt() {
     assert_eq!(stage.seen_by(1).len(), 1);
     assert!((2..=7).all(|operator| stage.seen_by(operator) == stage.seen_by(1)));
     assert_eq!(
-        gridsum_protocol::upload::Upload::encode(0, 0, [&report(0).bytes()[..]].into_iter()).len(),
-        701
+        gridsum_protocol::upload::Upload::encode(
+            0,
+            false,
+            [(&report(0).report()[..], Default::default())].into_iter()
+        )
+        .len(),
+        702
     );
-    assert!(courier.traffic().sent > 700 * report(0).bytes().len() as u64 && courier.traffic().received > 0);
+    assert!(courier.traffic().sent > 700 * report(0).report().len() as u64 && courier.traffic().received > 0);
 }
 
 #[tokio::test]
@@ -72,7 +77,7 @@ async fn batches_split_by_size_slice_and_lateness() {
     for seen in stage.seen_by(1) {
         assert!(seen.meters.len() <= 40);
         for meter in seen.meters {
-            assert_eq!((seen.slice, seen.sent_ms), (stage.committee.slice_of(meter), cutoff + meter % 2));
+            assert_eq!((seen.slice, seen.late), (stage.committee.slice_of(meter), meter % 2 == 1));
         }
     }
 }
@@ -118,7 +123,7 @@ async fn a_retry_carries_only_the_groups_that_wait_and_the_receipt_stays_small()
     let receipt = deliveries[40].receipt().unwrap();
     assert_eq!((receipt.verify(&stage.committee), receipt.placements.len()), (Ok(Verdict::Saved), 1));
     let [first, retry] = &stage.seen_by(1)[..] else { panic!("{:?}", stage.seen_by(1)) };
-    assert_eq!(retry.sent_ms, first.sent_ms, "a retry is as punctual as the first send");
+    assert_eq!(retry.late, first.late, "a retry is as punctual as the first send");
     assert!(retry.meters.contains(&40) && retry.meters.len() < 100);
     assert_eq!(stage.seen_by(2).len(), 1);
 }

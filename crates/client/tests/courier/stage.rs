@@ -7,9 +7,11 @@ use gridsum_crypto::Point;
 use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{Signature, SigningKey};
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::Class;
+use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Hash, MeterId, Operator, Slice, Threshold, wire};
 use parking_lot::Mutex;
@@ -113,7 +115,7 @@ impl Stage {
 /// An upload that reached an actor.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Seen {
-    pub sent_ms: u64,
+    pub late: bool,
     pub slice: Slice,
     pub meters: Vec<MeterId>,
 }
@@ -184,7 +186,9 @@ impl Actor {
 
     fn frames(&self, upload: Upload, slice: Slice) -> Bytes {
         let reports: Vec<_> = upload.reports.into_iter().flatten().collect();
-        let meters = reports.iter().map(|report| report.header().meter).collect();
+        let meters: Vec<_> = reports.iter().map(|report| report.header().meter).collect();
+        let me = self.committee.operator_of(&self.key.public()).unwrap();
+        assert!(meters.iter().map(|meter| ticket(*meter, me)).eq(upload.tickets));
         let hesitant = |meter| {
             matches!(self.role, Role::Hesitates(only) if only == meter)
                 && !self.uploads.lock().iter().any(|seen| seen.meters.contains(&meter))
@@ -215,13 +219,13 @@ impl Actor {
             };
             Frame { group: index, members, body }.write(&mut response);
         }
-        self.uploads.lock().push(Seen { sent_ms: upload.sent_ms, slice, meters });
+        self.uploads.lock().push(Seen { late: upload.late, slice, meters });
         response.into()
     }
 }
 
 /// A report for interval 0 that has the right shape and nothing more.
-pub fn report(meter: MeterId) -> Report {
+pub fn report(meter: MeterId) -> Parcel {
     let class = Class::Household;
     let commitments = vec![Point::default(); 3];
     let header = Header { epoch: 0, meter, interval: 0, class, nonce: [0; 16], offset: [0; 32], commitments };
@@ -230,5 +234,11 @@ pub fn report(meter: MeterId) -> Report {
         bytes.len() + size_of::<gridsum_crypto::schnorr::Signature>() + class.width().proof_bytes(),
         0,
     );
-    Report::decode(bytes.into()).unwrap()
+    let tickets = (1..=7).map(|operator| ticket(meter, Operator(operator))).collect();
+    Parcel::with_tickets(&Report::decode(bytes.into()).unwrap(), tickets)
+}
+
+/// It says whose it is, and for whom.
+fn ticket(meter: MeterId, operator: Operator) -> Ticket {
+    Ticket((meter << 8 | u64::from(operator.0)).to_le_bytes())
 }

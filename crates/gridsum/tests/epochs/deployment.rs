@@ -9,7 +9,7 @@ use gridsum_lab::folder::NodeFolder;
 use gridsum_lab::testbed::Port;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::report::Report;
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::row::utc;
 use gridsum_protocol::totals::Publication;
@@ -160,8 +160,8 @@ impl Deployment {
     }
 
     /// Sends reports once their interval is open.
-    pub fn deliver(&self, committee: &Arc<Committee>, reports: Vec<Report>) -> Vec<Delivery> {
-        let opening = committee.schedule().opening(reports[0].header().interval);
+    pub fn deliver(&self, committee: &Arc<Committee>, reports: Vec<Parcel>) -> Vec<Delivery> {
+        let opening = committee.schedule().opening(reports[0].interval());
         std::thread::sleep(Duration::from_millis((opening + 300).saturating_sub(now_ms())));
         self.runtime.block_on(async {
             let courier = Courier::new(committee.clone(), CourierConfig::default()).unwrap();
@@ -259,12 +259,12 @@ pub fn reports(
     committee: &Committee,
     interval: Interval,
     meters: impl IntoIterator<Item = (MeterId, MeterId)>,
-) -> Vec<Report> {
+) -> Vec<Parcel> {
     let recipient = Recipient::new(committee.terms()).unwrap();
     let dealer = |meter, key| Dealer::new(meter, Class::Household, secret(key), &recipient);
     meters
         .into_iter()
-        .map(|(meter, key)| dealer(meter, key).report(interval, meter as i64).unwrap())
+        .map(|(meter, key)| dealer(meter, key).parcel(interval, meter as i64).unwrap())
         .collect()
 }
 

@@ -3,14 +3,22 @@
 use crate::deployment::{Deployment, METERS, eventually, own_keys, reports, row};
 use gridsum_ceremony::files::read_secrets;
 use gridsum_client::Delivery;
+use gridsum_protocol::Operator;
 use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::keys::{Signature, SigningKey};
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Hash, wire};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+
+/// Other bytes under a parcel's tickets.
+fn relabel(parcel: &Parcel, report: Vec<u8>) -> Parcel {
+    let tickets = (1..=7).map(|operator| parcel.ticket(Operator(operator))).collect();
+    Parcel::with_tickets(&Report::decode(report.into()).unwrap(), tickets)
+}
 
 fn refusal(delivery: &Delivery) -> Option<Notice> {
     delivery.notices.main_refusal().filter(|_| delivery.outcome.is_none())
@@ -76,19 +84,16 @@ fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
     let mut sent = reports(&committee, from, meters);
     // Meter 5's report from another committee's epoch 0, and from another interval with only the number changed.
     let old = reports(&committee, from - 1, own_keys([5])).remove(0);
-    let mut relabelled = old.bytes().to_vec();
+    let mut relabelled = old.report().to_vec();
     relabelled[13..21].copy_from_slice(&from.to_le_bytes());
-    sent.extend([
-        reports(&elsewhere, from, own_keys([5])).remove(0),
-        Report::decode(relabelled.into()).unwrap(),
-    ]);
+    sent.extend([reports(&elsewhere, from, own_keys([5])).remove(0), relabel(&old, relabelled)]);
     let deliveries = it.deliver(&committee, sent);
     let refusals: Vec<_> = deliveries.iter().filter_map(refusal).collect();
     let (unknown, forged) = (Notice::UnknownMeter, Notice::BadSignature);
     assert_eq!(refusals, [unknown, forged, Notice::WrongClass, unknown, forged, forged]);
 
     // The same report, untouched, in an upload for this interval.
-    let replay = Upload::encode(from, 0, [&old.bytes()[..]].into_iter());
+    let replay = Upload::encode(from, false, [(&old.report()[..], old.ticket(Operator(1)))].into_iter());
     let (_, frames) = it.ask((1, 0), "/v1/reports", Some(replay.into())).unwrap();
     assert!(frames.as_bytes().ends_with(&wire::encode(&(1u8, Notice::WrongInterval))));
 
@@ -117,9 +122,9 @@ fn a_removed_operator_and_its_epochs_reports_are_refused() {
     let first_file = it.ask((1, 0), "/v1/committee?epoch=0", None).unwrap().1;
     assert_eq!(serde_json::from_str(&first_file).ok().as_ref(), Some(old.file()));
     let stale = reports(&old, from, own_keys([1]));
-    let mut relabelled = stale[0].bytes().to_vec();
+    let mut relabelled = stale[0].report().to_vec();
     relabelled[1] = 1;
-    let relabelled = it.deliver(&new, vec![Report::decode(relabelled.into()).unwrap()]);
+    let relabelled = it.deliver(&new, vec![relabel(&stale[0], relabelled)]);
     assert_eq!(refusal(&relabelled[0]), Some(Notice::BadSignature));
     let stale = it.deliver(&old, stale);
     assert_eq!(refusal(&stale[0]), Some(Notice::WrongEpoch));

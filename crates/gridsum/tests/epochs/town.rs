@@ -8,7 +8,7 @@ use gridsum_meter::{Dealer, Recipient};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
-use gridsum_protocol::report::Report;
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::roster::{Class, Roster};
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Interval, MeterId};
@@ -122,12 +122,12 @@ impl Town {
         committee: Arc<Committee>,
         interval: Interval,
         homes: &[Home],
-        reports: Vec<Report>,
+        reports: Vec<Parcel>,
     ) -> usize {
         let (opening, cutoff) =
             (committee.schedule().opening(interval), committee.schedule().cutoff(interval));
         std::thread::sleep(Duration::from_millis((opening + 300).saturating_sub(now_ms())));
-        let (ids, sent_ms): (Vec<_>, _) = (reports.iter().map(Report::id).collect(), now_ms());
+        let (ids, sent_ms): (Vec<_>, _) = (reports.iter().map(Parcel::id).collect(), now_ms());
         let deliveries = self.runtime.block_on(async {
             let courier = Courier::new(committee.clone(), CourierConfig::default()).unwrap();
             let pending = reports.into_iter().map(|report| courier.deliver(report, SendOptions::default()));
@@ -186,11 +186,11 @@ impl Town {
     }
 }
 
-fn reports(committee: &Committee, interval: Interval, homes: &[Home]) -> Vec<Report> {
+fn reports(committee: &Committee, interval: Interval, homes: &[Home]) -> Vec<Parcel> {
     let recipient = Recipient::new(committee.terms()).unwrap();
     let report = |home: &Home| {
         let dealer = Dealer::new(home.meter, Class::Household, secret(home.key), &recipient);
-        dealer.report(interval, reading(home.meter, interval)).unwrap()
+        dealer.parcel(interval, reading(home.meter, interval)).unwrap()
     };
     homes.par_iter().map(report).collect()
 }

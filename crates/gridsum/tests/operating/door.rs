@@ -36,7 +36,11 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
 
     let url = format!("https://{}", site.nodes[0].public.address());
     let (interval, reports) = site.reports();
-    let upload = Upload::encode(interval, 0, reports.iter().map(|report| &report.bytes()[..]));
+    let upload = Upload::encode(
+        interval,
+        false,
+        reports.iter().map(|it| (&it.report()[..], it.ticket(gridsum_protocol::Operator(1)))),
+    );
     let post = |access: Access| {
         let request = access.client().unwrap().build().unwrap().post(format!("{url}/v1/reports"));
         site.runtime.block_on(async { request.body(upload.clone()).send().await.unwrap().status().as_u16() })

@@ -12,6 +12,7 @@ use gridsum_lab::keys::Keys;
 use gridsum_lab::testbed::Port;
 use gridsum_meter::{Dealer, Identity};
 use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, MeterId};
@@ -135,7 +136,7 @@ impl Search {
             self.know_reading(wh);
             self.needles.add_bytes("a blinding", &dealing.opening.to_bytes()[1]);
             self.know_shares(&report);
-            reports.push(report);
+            reports.push(Parcel::new(&report, dealer.ticket_keys()));
         }
         until("it opens", || (self.site.committee.schedule().opening(interval) < now_ms()).then_some(()));
         let deliveries = self.site.outcomes(self.site.send(reports));

@@ -15,7 +15,7 @@ use gridsum_lab::testbed::Port;
 use gridsum_meter::Dealer;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::report::Report;
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, Operator, Threshold};
 use parking_lot::Mutex;
@@ -145,13 +145,13 @@ impl Site {
     }
 
     /// Every meter's report for the newest open interval that they have not used.
-    pub fn reports(&mut self) -> (Interval, Vec<Report>) {
+    pub fn reports(&mut self) -> (Interval, Vec<Parcel>) {
         let fresh = || self.committee.schedule().last_opened(now_ms()).filter(|k| Some(*k) > self.used);
         let interval = until("an interval opens", fresh);
         self.used = Some(interval);
         (
             interval,
-            self.dealers.iter().zip(1..).map(|(dealer, wh)| dealer.report(interval, wh).unwrap()).collect(),
+            self.dealers.iter().zip(1..).map(|(dealer, wh)| dealer.parcel(interval, wh).unwrap()).collect(),
         )
     }
 
@@ -162,7 +162,7 @@ impl Site {
     }
 
     /// Starts reports on their way. They are pursued for as long as the results are kept.
-    pub fn send(&self, reports: Vec<Report>) -> Vec<PendingDelivery> {
+    pub fn send(&self, reports: Vec<Parcel>) -> Vec<PendingDelivery> {
         let _inside = self.runtime.enter();
         let courier = Courier::new(self.committee.clone(), self.client.clone()).unwrap();
         reports.into_iter().map(|report| courier.deliver(report, SendOptions::default())).collect()

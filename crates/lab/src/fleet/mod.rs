@@ -6,14 +6,13 @@ mod reports;
 mod sortie;
 
 pub use plan::{Flaw, Reading};
-pub use reports::Maker;
+pub use reports::{Maker, Signed};
 pub use sortie::Sortie;
 
 use crate::cache::Cache;
 use crate::keys::Keys;
 use crate::scenario::Scenario;
 use anyhow::{Context, Result, ensure};
-use gridsum_client::courier::Parcel;
 use plan::Send;
 
 /// The meters of a scenario, or of a part of it, with all their reports made.
@@ -21,7 +20,7 @@ pub struct Fleet {
     keys: Keys,
     readings: Vec<Reading>,
     /// One for each reading.
-    reports: Vec<Parcel>,
+    reports: Vec<Signed>,
     sends: Vec<Send>,
 }
 

@@ -6,9 +6,10 @@ use crate::cache::Cache;
 use crate::keys::Keys;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use gridsum_client::courier::Parcel;
 use gridsum_meter::{Dealer, Recipient};
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
+use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, OperatorSet, wire};
 use rayon::prelude::*;
 use std::fs::{self, File};
@@ -17,12 +18,21 @@ use std::io::Write;
 /// Reports share their memory in runs of this many.
 const RUN_REPORTS: usize = 64;
 
+/// A report, and the keys with which its meter makes tickets.
+#[derive(Clone, Debug)]
+pub struct Signed {
+    /// The report, with the tickets for an upload.
+    pub parcel: Parcel,
+    /// For each operator in turn.
+    pub keys: Box<[TicketKey]>,
+}
+
 /// Each reading's report.
 pub(super) fn prepare(
     readings: &[Reading],
     keys: Keys,
     cache: Option<(&Cache, &str)>,
-) -> Result<Vec<Parcel>> {
+) -> Result<Vec<Signed>> {
     let Some((cache, kind)) = cache else {
         return split(make(readings, keys)?, readings.len());
     };
@@ -35,14 +45,14 @@ pub(super) fn prepare(
     read().with_context(|| format!("cannot use {}; delete it", path.display()))
 }
 
-/// Returns runs of reports, each report behind its length.
+/// Returns runs of reports, each behind a length and its meter's ticket keys.
 fn make(readings: &[Reading], keys: Keys) -> Result<Vec<Vec<u8>>> {
     tracing::info!("making {} reports, each with its proof", readings.len());
     let maker = Maker::new(keys)?;
     readings.par_chunks(RUN_REPORTS).map(|readings| maker.run(readings)).collect()
 }
 
-fn split(runs: Vec<Vec<u8>>, count: usize) -> Result<Vec<Parcel>> {
+fn split(runs: Vec<Vec<u8>>, count: usize) -> Result<Vec<Signed>> {
     let mut reports = Vec::with_capacity(count);
     for mut run in runs.into_iter().map(Bytes::from) {
         while let Some(&length) = run.first_chunk() {
@@ -52,7 +62,12 @@ fn split(runs: Vec<Vec<u8>>, count: usize) -> Result<Vec<Parcel>> {
         }
     }
     ensure!(reports.len() == count, "there are {} reports, not {count}", reports.len());
-    reports.into_par_iter().map(|bytes| Ok(Report::decode(bytes)?.into())).collect()
+    let read = |bytes: Bytes| {
+        let mut rest = &bytes[..];
+        let keys: Box<[TicketKey]> = wire::take(&mut rest)?;
+        Ok(Signed { parcel: Parcel::new(&Report::decode(bytes.slice_ref(rest))?, &keys), keys })
+    };
+    reports.into_par_iter().map(read).collect()
 }
 
 /// Names the reports. It covers a real one, so a change to how reports are made cannot leave stale ones in use.
@@ -88,14 +103,22 @@ impl Maker {
         self.deal(&self.dealer(reading), reading)
     }
 
+    /// Makes one report, with its tickets.
+    pub fn signed(&self, reading: &Reading) -> Result<Signed> {
+        let dealer = self.dealer(reading);
+        let (report, keys) = (self.deal(&dealer, reading)?, dealer.ticket_keys());
+        Ok(Signed { parcel: Parcel::new(&report, keys), keys: keys.into() })
+    }
+
     fn run(&self, readings: &[Reading]) -> Result<Vec<u8>> {
         let mut run = Vec::with_capacity(readings.len() * (2 + REPORT_BYTES_MAX));
         let signer = |reading: &Reading| (reading.meter, reading.flaw == Flaw::Forged);
         for readings in readings.chunk_by(|a, b| signer(a) == signer(b)) {
             let dealer = self.dealer(&readings[0]);
             for reading in readings {
-                let report = self.deal(&dealer, reading)?;
-                run.extend((report.bytes().len() as u16).to_le_bytes());
+                let (report, keys) = (self.deal(&dealer, reading)?, wire::encode(dealer.ticket_keys()));
+                run.extend(((keys.len() + report.bytes().len()) as u16).to_le_bytes());
+                run.extend(keys);
                 run.extend_from_slice(report.bytes());
             }
         }

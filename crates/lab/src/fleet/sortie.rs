@@ -128,7 +128,7 @@ impl Sortie {
                 meter: reading.meter,
                 interval: reading.interval,
                 wh: reading.wh,
-                report: report.id(),
+                report: report.parcel.id(),
                 sent_ms: close.at(fate.sent_ms?),
                 verdict: fate.verdict.map(|(verdict, time)| (verdict, close.at(time))),
                 ackers: fate.ackers,
@@ -213,7 +213,8 @@ impl Shared {
                 SendOptions::once_to(operators)
             }
         };
-        self.courier.deliver(self.fleet.reports[send.reading].clone(), options.first_sent(first_sent_ms))
+        self.courier
+            .deliver(self.fleet.reports[send.reading].parcel.clone(), options.first_sent(first_sent_ms))
     }
 
     fn note(&self, send: Send, delivery: &Delivery) {
@@ -227,7 +228,7 @@ impl Shared {
                 self.saved.fetch_add(usize::from(verdict == Some(Verdict::Saved)), Relaxed);
             }
             (Some((first, _)), Some(second)) if (first == Verdict::Saved) != (second == Verdict::Saved) => {
-                let id = self.fleet.reports[send.reading].id();
+                let id = self.fleet.reports[send.reading].parcel.id();
                 tracing::error!("report {id} was answered {first:?}, and then {second:?}");
                 self.contradictions.fetch_add(1, Relaxed);
             }

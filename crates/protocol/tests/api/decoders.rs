@@ -9,6 +9,7 @@ use gridsum_protocol::lane::{Batch, Proposal};
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::report::{REPORT_BYTES_MAX, Report, Stub};
 use gridsum_protocol::roster::Roster;
+use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::upload::Upload;
 use gridsum_protocol::wire::{self, DecodeError};
@@ -40,16 +41,24 @@ fn a_damaged_report_is_malformed_or_another_and_unsigned() {
 #[test]
 fn a_malformed_report_costs_its_neighbours_nothing() {
     let report = World::new(4).report(1, 10);
-    let bytes = Upload::encode(INTERVAL, 9, [&b"junk"[..], report.bytes(), &[]].into_iter());
+    let tickets = [1, 2, 3].map(|byte| Ticket([byte; 8]));
+    let bytes = Upload::encode(INTERVAL, true, [&b"junk"[..], report.bytes(), &[]].into_iter().zip(tickets));
     let upload = Upload::decode(&bytes).unwrap();
     assert_eq!(
-        (upload.interval, upload.sent_ms, upload.reports),
-        (INTERVAL, 9, vec![None, Some(report), None])
+        (upload.interval, upload.late, upload.reports, upload.tickets),
+        (INTERVAL, true, vec![None, Some(report), None], tickets.into())
     );
     assert!((0..bytes.len()).all(|length| Upload::decode(&bytes.slice(..length)).is_err()));
     assert!(Upload::decode(&[&bytes[..], &[0]].concat().into()).is_err());
     for count in [0, 4097] {
-        assert!(Upload::decode(&Upload::encode(INTERVAL, 9, std::iter::repeat_n(&[][..], count))).is_err());
+        assert!(
+            Upload::decode(&Upload::encode(
+                INTERVAL,
+                false,
+                std::iter::repeat_n((&[][..], tickets[0]), count)
+            ))
+            .is_err()
+        );
     }
 }
 

@@ -12,6 +12,7 @@ use gridsum_protocol::lane::{Batch, Body, Head, Scope};
 use gridsum_protocol::list::{Listed, Page, Part};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::sums::{Basis, PartialSums};
+use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::totals::{Outcome, Refusal, Statement, Summary};
 use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Hash, MeterId, Operator, wire};
@@ -111,11 +112,14 @@ fn reports_and_shares() {
 fn upload_frames_and_receipt() {
     let world = World::new(7);
     let reports = [1, FACTORY, 3].map(|meter| world.report(meter, reading(meter)));
-    let sent_ms = world.committee.schedule().close(INTERVAL) + 1500;
-    let bytes = Upload::encode(INTERVAL, sent_ms, reports.iter().map(|report| &report.bytes()[..]));
+    let ticket = |report: &Report| {
+        TicketKey::new(&world.pads(Operator(1), report.header().meter)).ticket(&report.id(), 0)
+    };
+    let bytes =
+        Upload::encode(INTERVAL, false, reports.iter().map(|report| (&report.bytes()[..], ticket(report))));
     pin(
         "upload",
-        json!({ "interval": INTERVAL, "sent_ms": sent_ms, "meters": [1, FACTORY, 3], "bytes": hex(bytes) }),
+        json!({ "interval": INTERVAL, "operator": 1, "meters": [1, FACTORY, 3], "bytes": hex(bytes) }),
     );
 
     let receipt = world.receipt(&reports, 0, 0b101, &[Verdict::Saved; 5]);

@@ -1,0 +1,76 @@
+//! From a meter to one gateway, which is trusted with nothing: only a receipt that verifies ends the exchange.
+
+use super::Token;
+use super::timer::{Timer, Times, dice};
+use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::datagram::{Request, Response, Subject};
+use gridsum_protocol::parcel::Parcel;
+use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::{UnixMs, coap};
+use std::sync::Arc;
+
+/// One report on its way through a gateway.
+pub struct Relayed {
+    committee: Arc<Committee>,
+    parcel: Parcel,
+    token: Token,
+    times: Times,
+    timer: Timer,
+    notice: Option<Notice>,
+    outcome: Option<(Verdict, Receipt)>,
+}
+
+impl Relayed {
+    /// Starts at `now`.
+    pub fn new(committee: Arc<Committee>, parcel: Parcel, token: Token, now: UnixMs) -> Self {
+        let times = Times::new(committee.schedule(), parcel.interval(), now);
+        let timer = Timer { due: now, ..Timer::default() };
+        Self { committee, parcel, token, times, timer, notice: None, outcome: None }
+    }
+
+    /// The next datagram, if one is due.
+    pub fn poll_transmit(&mut self, now: UnixMs) -> Option<Vec<u8>> {
+        self.poll_timeout().filter(|due| *due <= now)?;
+        self.timer.sent(now, &self.times, dice(&self.parcel.id(), 0));
+        let payload = match self.notice {
+            Some(Notice::Pending) => Request::relay_poll(&self.parcel.digest(), self.committee.threshold()),
+            _ => Request::relay(&self.parcel),
+        };
+        Some(coap::request(self.timer.counter as u16, &self.token, payload))
+    }
+
+    /// When the next datagram is due, or `None` if there is an outcome or the gateway has refused the report.
+    pub fn poll_timeout(&self) -> Option<UnixMs> {
+        (self.outcome.is_none() && self.notice.is_none_or(Notice::is_passing)).then_some(self.timer.due)
+    }
+
+    /// Takes a datagram from anywhere.
+    pub fn handle(&mut self, now: UnixMs, datagram: &[u8]) {
+        let response = coap::read_response(datagram).filter(|(token, _)| *token == self.token);
+        match response.filter(|_| self.outcome.is_none()) {
+            Some((_, Response::Receipt(receipt))) => {
+                let Receipt { interval, meter, report: id, .. } = receipt;
+                if Subject::from(&self.parcel) == (Subject { interval, meter, id }) {
+                    self.outcome = receipt.verify(&self.committee).ok().zip(Some(receipt));
+                }
+            }
+            Some((_, Response::Hint { notice, wait_ms }))
+                if self.timer.answered(now, wait_ms, &self.times, dice(&self.parcel.id(), 0)) =>
+            {
+                self.notice = Some(notice);
+            }
+            _ => {}
+        }
+    }
+
+    /// The final answer, with its verified proof, once there is one.
+    pub fn outcome(&self) -> Option<&(Verdict, Receipt)> {
+        self.outcome.as_ref()
+    }
+
+    /// What the gateway last said, if it has said anything.
+    pub fn notice(&self) -> Option<Notice> {
+        self.notice
+    }
+}

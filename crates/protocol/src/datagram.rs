@@ -1,0 +1,174 @@
+//! What a meter and an operator, or a gateway, say to each other over UDP. [`crate::coap`] carries it.
+//!
+//! Each request gets at most one response, within about a second, and never a longer one. So nothing is kept
+//! for a meter between its datagrams, and a forged sender address amplifies nothing.
+
+use crate::answer::{GROUP_REPORTS, Group, Notice, Verdict};
+use crate::keys::Signature;
+use crate::parcel::Parcel;
+use crate::receipt::{Placement, Receipt, SignedVerdict};
+use crate::report::Report;
+use crate::ticket::Ticket;
+use crate::wire::{self, DecodeError};
+use crate::{Hash, Interval, MeterId, Operator, Threshold};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use gridsum_crypto::merkle;
+
+/// No request or response is longer, CoAP's header included. It fits the smallest packet that IPv6 must carry.
+pub const DATAGRAM_BYTES_MAX: usize = 1152;
+/// The longest that a request is held in the hope of a verdict. CoAP clients send again after 2 s.
+pub const HOLD_MS: u64 = 900;
+
+const PATH_BYTES_MAX: usize = GROUP_REPORTS.ilog2() as usize * size_of::<Hash>();
+/// The longest [`Response::Verdict`].
+const VERDICT_BYTES_MAX: usize = 9 + PATH_BYTES_MAX + size_of::<Signature>();
+
+/// `version || kind: u8 || ...`, with the kinds counted from 0.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// To an operator: `counter || ticket || report`.
+    Report(Credential, Report),
+    /// To an operator: `counter || ticket || interval || meter || id || padding`.
+    Poll(Credential, Subject),
+    /// To a gateway: a parcel.
+    Relay(Parcel),
+    /// To a gateway: `digest of the parcel || padding`.
+    RelayPoll(Hash),
+}
+
+impl Request {
+    /// Writes a [`Self::Report`].
+    pub fn report(credential: Credential, report: &[u8]) -> Vec<u8> {
+        [&wire::encode_versioned(&(0u8, credential)), report].concat()
+    }
+
+    /// Writes a [`Self::Poll`], padded to the size of a verdict.
+    pub fn poll(credential: Credential, subject: Subject) -> Vec<u8> {
+        padded(wire::encode_versioned(&(1u8, credential, subject)), VERDICT_BYTES_MAX)
+    }
+
+    /// Writes a [`Self::Relay`].
+    pub fn relay(parcel: &Parcel) -> Vec<u8> {
+        [wire::encode_versioned(&2u8), parcel.encode()].concat()
+    }
+
+    /// Writes a [`Self::RelayPoll`], padded to the size of a receipt with a quorum of signatures.
+    pub fn relay_poll(parcel: &Hash, threshold: Threshold) -> Vec<u8> {
+        let receipt_bytes = 68 + PATH_BYTES_MAX + threshold.quorum() * (6 + size_of::<Signature>());
+        padded(wire::encode_versioned(&(3u8, parcel)), receipt_bytes)
+    }
+
+    /// Reads any of them.
+    pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
+        let rest = &mut wire::after_version(bytes)?;
+        match wire::take::<u8>(rest)? {
+            0 => Ok(Self::Report(wire::take(rest)?, Report::decode(bytes.slice_ref(rest))?)),
+            1 => Ok(Self::Poll(wire::take(rest)?, wire::take(rest)?)),
+            2 => Ok(Self::Relay(Parcel::decode(&bytes.slice_ref(rest))?)),
+            3 => Ok(Self::RelayPoll(wire::take(rest)?)),
+            kind => Err(DecodeError::Malformed(format!("no request is of kind {kind}"))),
+        }
+    }
+}
+
+/// Shows an operator that a request is from the meter, and whether it has been seen before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Credential {
+    /// Higher in each datagram about one interval.
+    pub counter: u32,
+    /// The ticket for the report's id and this counter.
+    pub ticket: Ticket,
+}
+
+/// Which report a request is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Subject {
+    /// Its interval.
+    pub interval: Interval,
+    /// Its meter.
+    pub meter: MeterId,
+    /// Its id.
+    pub id: Hash,
+}
+
+impl From<&Report> for Subject {
+    fn from(report: &Report) -> Self {
+        Self { interval: report.header().interval, meter: report.header().meter, id: report.id() }
+    }
+}
+
+impl From<&Parcel> for Subject {
+    fn from(parcel: &Parcel) -> Self {
+        Self { interval: parcel.interval(), meter: parcel.meter(), id: parcel.id() }
+    }
+}
+
+/// Behind the version byte.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// From an operator: final, and signed.
+    Verdict(GroupVerdict),
+    /// From an operator: why there is no verdict, and when to ask again.
+    Notice {
+        /// Usually [`Notice::Pending`], or [`Notice::Missing`].
+        notice: Notice,
+        /// How long to wait.
+        wait_ms: u16,
+        /// See [`crate::ticket::TicketKey::notice_tag`].
+        tag: Ticket,
+    },
+    /// The same from a gateway, or from an operator that could not check the ticket. Nothing vouches for it.
+    Hint {
+        /// What is said.
+        notice: Notice,
+        /// How long to wait.
+        wait_ms: u16,
+    },
+    /// From a gateway: final, if it verifies.
+    Receipt(Receipt),
+}
+
+/// One operator's verdict on all of a group of unrelated reports, which share its signature, as one of them sees it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GroupVerdict {
+    /// What is said.
+    pub verdict: Verdict,
+    /// The report's position in the group.
+    pub position: u8,
+    /// The size of the group.
+    pub count: u8,
+    /// From the report's leaf to the group's root.
+    pub path: Vec<Hash>,
+    /// On [`Group::digest`], with every member named.
+    pub signature: Signature,
+}
+
+impl GroupVerdict {
+    /// Gives one verdict to 1 to [`GROUP_REPORTS`] reports, by their leaves, and returns what each is sent.
+    pub fn sign(
+        committee: &Hash,
+        interval: Interval,
+        verdict: Verdict,
+        leaves: &[Hash],
+        sign: impl FnOnce(&Hash) -> Signature,
+    ) -> impl Iterator<Item = Self> {
+        let (tree, count) = (merkle::Tree::new(leaves), leaves.len() as u8);
+        let group = Group { interval, count, root: tree.root() };
+        let signature = sign(&group.digest(committee, verdict, Group::everyone(count)));
+        let path = move |position: u8| tree.path(position.into());
+        (0..count).map(move |position| Self { verdict, position, count, path: path(position), signature })
+    }
+
+    /// The same as part of a receipt. It is yet to be verified.
+    pub fn into_placement(self, operator: Operator) -> Placement {
+        let Self { verdict, position, count, path, signature } = self;
+        let signed = SignedVerdict { operator, verdict, members: Group::everyone(count), signature };
+        Placement { position, count, path, verdicts: vec![signed] }
+    }
+}
+
+fn padded(mut bytes: Vec<u8>, length: usize) -> Vec<u8> {
+    bytes.resize(length, 0);
+    bytes
+}

@@ -1,0 +1,91 @@
+//! A parcel: a report with its ticket for each operator. It is all that a gateway is given, and all that it needs.
+
+use crate::report::{REPORT_BYTES_MAX, Report};
+use crate::ticket::{Ticket, TicketKey};
+use crate::wire::{self, DecodeError};
+use crate::{Hash, Interval, MeterId, Operator};
+use bytes::Bytes;
+
+/// No parcel's encoding is longer.
+pub const PARCEL_BYTES_MAX: usize = 2 + TICKETS_MAX * size_of::<Ticket>() + REPORT_BYTES_MAX;
+/// The size of the largest committee.
+const TICKETS_MAX: usize = 10;
+
+/// `version || count: u8 || tickets || report`. It keeps no more of the report than delivery takes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Parcel {
+    epoch: u32,
+    meter: MeterId,
+    interval: Interval,
+    id: Hash,
+    tickets: Box<[Ticket]>,
+    report: Bytes,
+}
+
+impl Parcel {
+    /// Tickets a report, given its meter's key for each operator in turn.
+    pub fn new(report: &Report, keys: &[TicketKey]) -> Self {
+        Self::with_tickets(report, keys.iter().map(|key| key.ticket(&report.id(), 0)).collect())
+    }
+
+    /// Takes the tickets as they are.
+    pub fn with_tickets(report: &Report, tickets: Box<[Ticket]>) -> Self {
+        let header = report.header();
+        let (epoch, meter, interval) = (header.epoch, header.meter, header.interval);
+        Self { epoch, meter, interval, id: report.id(), tickets, report: report.bytes().clone() }
+    }
+
+    /// Reads what [`Self::encode`] wrote.
+    pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
+        let mut rest = wire::after_version(bytes)?;
+        let count = usize::from(wire::take::<u8>(&mut rest)?);
+        if !(1..=TICKETS_MAX).contains(&count) {
+            return Err(DecodeError::Malformed(format!("{count} tickets, and not one for each operator")));
+        }
+        let tickets = (0..count).map(|_| wire::take(&mut rest)).collect::<Result<_, _>>()?;
+        Ok(Self::with_tickets(&Report::decode(bytes.slice_ref(rest))?, tickets))
+    }
+
+    /// The parcel as it travels to a gateway.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = wire::encode_versioned(&(self.tickets.len() as u8));
+        bytes.extend(self.tickets.iter().flat_map(|ticket| ticket.0));
+        bytes.extend_from_slice(&self.report);
+        bytes
+    }
+
+    /// Names the parcel at a gateway. It covers the tickets, so a copy with spoiled ones is another parcel.
+    pub fn digest(&self) -> Hash {
+        wire::digest("gridsum/1 parcel", &(self.id, &self.tickets))
+    }
+
+    /// The epoch that the report is for.
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    /// Whose report it is.
+    pub fn meter(&self) -> MeterId {
+        self.meter
+    }
+
+    /// The interval that the report is for.
+    pub fn interval(&self) -> Interval {
+        self.interval
+    }
+
+    /// The report's id.
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+
+    /// The report as it travels.
+    pub fn report(&self) -> &Bytes {
+        &self.report
+    }
+
+    /// An operator's ticket. One that is missing is as good as a wrong one.
+    pub fn ticket(&self, operator: Operator) -> Ticket {
+        self.tickets.get(operator.index()).copied().unwrap_or_default()
+    }
+}
