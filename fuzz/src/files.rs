@@ -69,8 +69,8 @@ pub fn run(input: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let enrol = FOUR.roster.districts()[..1].to_vec();
-    let change = Change::Roster(RosterChange { remove: vec![1, 2], enrol });
+    let rows = FOUR.roster.districts()[0].enrolments().map(|(district, row)| (district, *row));
+    let change = Change::Roster(RosterChange::split(&[1, 2], rows).remove(0));
     let proof = FOUR.played().nodes[0].totals.clone().unwrap().signed;
     let adoption = Adoption { proof, amendments: vec![Arc::new(amendment(change.clone()))] };
     let config = "committee = 'c'\nroster = 'r'\nkey_file = 'k'\ndata_dir = 'd'\nlisten = '127.0.0.1:1'\n\

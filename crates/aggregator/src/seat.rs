@@ -5,6 +5,7 @@ use foldhash::fast::FixedState;
 use gridsum_crypto::{Scalar, Share, ShareKey};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::committee::{Committee, CommitteeError};
+use gridsum_protocol::cover::Count;
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::lane::{Scope, Slot};
 use gridsum_protocol::report::Header;
@@ -114,8 +115,9 @@ pub struct Roll {
 
 pub(crate) struct RollDistrict {
     pub name: String,
-    /// In all slices together.
-    pub enrolled: u64,
+    /// Its enrolled meters and its size, in all slices together.
+    pub count: Count,
+    pub unvouched: Vec<MeterId>,
     pub slots: Range<Slot>,
 }
 
@@ -126,8 +128,13 @@ impl Roll {
         for district in roster.districts() {
             let start = meters.len() as Slot;
             meters.extend(district.meters.iter().filter(|enrolment| serves(enrolment.meter)));
-            let (name, enrolled) = (district.name.clone(), district.meters.len() as u64);
-            districts.push(RollDistrict { name, enrolled, slots: start..meters.len() as Slot });
+            let (name, unvouched) = (district.name.clone(), district.unvouched.clone());
+            districts.push(RollDistrict {
+                name,
+                count: district.count(),
+                unvouched,
+                slots: start..meters.len() as Slot,
+            });
         }
         meters.shrink_to_fit();
         let slots = meters

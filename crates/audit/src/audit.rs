@@ -2,11 +2,12 @@
 
 use crate::finding::{Finding, Findings, Flaw};
 use crate::list::{Entry, List};
-use crate::statements::{self, Coverage};
+use crate::statements;
 use crate::sums::{self, Sum};
 use gridsum_crypto::schnorr;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::cover::Fate;
 use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::receipt::Receipt;
@@ -29,7 +30,7 @@ pub struct Audit {
     publication: Publication,
     roster: Roster,
     signers: OperatorSet,
-    coverage: Coverage,
+    fates: Vec<Fate>,
     list: List,
     /// For each entry of the list, whether its report has been added.
     shown: Vec<bool>,
@@ -48,9 +49,9 @@ impl Audit {
             findings.push(Finding::Unsigned(error));
             OperatorSet::default()
         });
-        let (coverage, list) = match statements::check_layout(&published.publication, &published.roster) {
+        let (fates, list) = match statements::check_layout(&published.publication, &published.roster) {
             Ok(()) => (
-                statements::check(committee, &published.publication, &published.roster, &mut findings),
+                statements::check(committee, &published, &mut findings),
                 List::check(committee, &published, &mut findings),
             ),
             Err(finding) => {
@@ -63,7 +64,7 @@ impl Audit {
             publication: published.publication,
             roster: published.roster,
             signers,
-            coverage,
+            fates,
             shown: vec![false; list.entries.len()],
             sums: list.sound.iter().map(|sound| sound.then(Sum::default)).collect(),
             list,
@@ -133,7 +134,7 @@ impl Audit {
             }
         }
         if self.sums.len() == self.roster.districts().len() {
-            sums::check(&self.publication, &self.sums, &self.coverage, &mut self.findings);
+            sums::check(&self.publication, &self.sums, &self.fates, &mut self.findings);
         }
         Conclusion {
             publication: self.publication,

@@ -56,6 +56,10 @@ pub enum Flaw {
     Enrolled { stated: u64, actual: u64 },
     #[error("it says that {stated} meters were counted, but the lists have {actual}")]
     Counted { stated: u64, actual: u64 },
+    #[error("it says that {stated} of the counted meters are vouched, but by the roster {actual} are")]
+    Vouched { stated: u64, actual: u64 },
+    #[error("it gives a size of {stated} meters, but the roster has {actual}")]
+    Size { stated: u64, actual: u64 },
     #[error("its list has {stated} parts, but must have {actual}")]
     Parts { stated: usize, actual: usize },
     #[error("a total was published that had to be refused: {0}")]
@@ -82,9 +86,9 @@ pub enum Flaw {
     Sum { wh: i64 },
     #[error("the total is {stated} Wh, but the published districts add up to {actual} Wh")]
     Districts { stated: i64, actual: i128 },
-    #[error("the total includes the refused districts, which even together are too small to open")]
+    #[error("the total includes refused districts that may be in no total")]
     PoolOpened,
-    #[error("the total leaves out the refused districts, which together are large enough to open")]
+    #[error("the total leaves out the pool, which has enough vouched meters to be opened")]
     PoolLeftOut,
 }
 

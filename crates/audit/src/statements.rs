@@ -1,8 +1,10 @@
-//! What can be checked of the statements before any list is read: their counts, and the rules on refusal.
+//! The statements' counts, and the rule on which sums may be opened.
 
+use crate::Published;
 use crate::finding::{Finding, Findings, Flaw, Subject};
-use gridsum_protocol::committee::{Committee, Terms};
-use gridsum_protocol::roster::Roster;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::cover::{Count, Fate};
+use gridsum_protocol::roster::{Roster, vouched_among};
 use gridsum_protocol::totals::{Outcome, Publication, Refusal, Statement};
 
 /// Checks that there is one statement for each district of the signed roster, and one for the system. Nothing
@@ -23,40 +25,32 @@ pub fn check_layout(publication: &Publication, roster: &Roster) -> Result<(), Fi
     misplaced.map_or(Ok(()), |(position, expected)| Err(Finding::Misplaced { position, expected }))
 }
 
-/// Checks each statement's counts, and that it is refused exactly if the rules demand it.
-pub fn check(
-    committee: &Committee,
-    publication: &Publication,
-    roster: &Roster,
-    findings: &mut Findings,
-) -> Coverage {
-    let terms = committee.terms();
-    let (mut opened, mut pool) = (Count::default(), Count::default());
-    let mut districts = Vec::new();
-    for (statement, district) in publication.districts().iter().zip(roster.districts()) {
-        let counted = statement.list.iter().map(|part| u64::from(part.count)).sum();
-        let count = Count { counted, enrolled: district.meters.len() as u64 };
-        let ruling = count.may_open(terms);
-        check_one(statement, count, committee.slices().into(), ruling, findings);
-        districts.push(ruling.is_ok());
-        if ruling.is_ok() { opened.add(count) } else { pool.add(count) }
+/// Checks each statement's counts, and that it is refused exactly if the rule demands it. Returns what the rule
+/// says of each district.
+pub fn check(committee: &Committee, published: &Published, findings: &mut Findings) -> Vec<Fate> {
+    let Published { publication, roster, .. } = published;
+    let mut counts = Vec::new();
+    for (index, (statement, district)) in publication.districts().iter().zip(roster.districts()).enumerate() {
+        let counted: u64 = statement.list.iter().map(|part| u64::from(part.count)).sum();
+        let lists = (0..committee.slices()).map(|slice| published.list(slice, index));
+        let unvouched = lists.map(|list| list.len() as u64 - vouched_among(list, &district.unvouched)).sum();
+        counts.push(Count { counted, vouched: counted.saturating_sub(unvouched), ..district.count() });
     }
-
-    let pool_ruling = pool.may_open(terms);
-    let coverage = Coverage { districts, pool: pool_ruling.is_ok() };
-    let counted = opened.counted + if coverage.pool { pool.counted } else { 0 };
-    let ruling = if counted > 0 { Ok(()) } else { pool_ruling };
+    let ruling = committee.terms().rule().apply(counts.iter().copied());
+    for ((statement, count), fate) in publication.districts().iter().zip(counts).zip(&ruling.fates) {
+        check_one(statement, count, committee.slices().into(), fate.refusal(), findings);
+    }
     if let Some(system) = publication.statements.last() {
-        check_one(system, Count { counted, enrolled: opened.enrolled + pool.enrolled }, 0, ruling, findings);
+        check_one(system, ruling.system_count, 0, ruling.system.err(), findings);
     }
-    coverage
+    ruling.fates
 }
 
 fn check_one(
     statement: &Statement,
     count: Count,
     parts: usize,
-    ruling: Result<(), Refusal>,
+    refusal: Option<Refusal>,
     findings: &mut Findings,
 ) {
     let mut flaw = |flaw| findings.flaw(statement, flaw);
@@ -68,39 +62,18 @@ fn check_one(
     }
     if statement.counted != count.counted {
         flaw(Flaw::Counted { stated: statement.counted, actual: count.counted });
+    } else if statement.vouched != count.vouched {
+        flaw(Flaw::Vouched { stated: statement.vouched, actual: count.vouched });
     }
-    match (statement.outcome, ruling) {
-        (Outcome::Published { .. }, Err(reason)) => flaw(Flaw::MustRefuse(reason)),
-        (Outcome::Refused { .. }, Ok(())) => flaw(Flaw::MustPublish),
-        (Outcome::Refused { reason: stated }, Err(actual)) if stated != actual => {
+    if statement.size != count.size {
+        flaw(Flaw::Size { stated: statement.size, actual: count.size });
+    }
+    match (statement.outcome, refusal) {
+        (Outcome::Published { .. }, Some(reason)) => flaw(Flaw::MustRefuse(reason)),
+        (Outcome::Refused { .. }, None) => flaw(Flaw::MustPublish),
+        (Outcome::Refused { reason: stated }, Some(actual)) if stated != actual => {
             flaw(Flaw::Reason { stated, actual });
         }
         _ => {}
-    }
-}
-
-/// What the rules say that the system's total covers.
-#[derive(Debug, Default)]
-pub struct Coverage {
-    /// For each district, whether it may be opened by itself. The others make the pool.
-    pub districts: Vec<bool>,
-    /// Whether the pool may be opened.
-    pub pool: bool,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Count {
-    counted: u64,
-    enrolled: u64,
-}
-
-impl Count {
-    fn add(&mut self, other: Self) {
-        self.counted += other.counted;
-        self.enrolled += other.enrolled;
-    }
-
-    fn may_open(self, terms: &Terms) -> Result<(), Refusal> {
-        terms.may_open(self.counted, self.enrolled)
     }
 }

@@ -1,8 +1,8 @@
 //! Adding up the listed reports' commitments, and checking that each total opens its sum.
 
 use crate::finding::{Findings, Flaw};
-use crate::statements::Coverage;
 use gridsum_crypto::{RistrettoPoint, Scalar, commit, scalar_from_i64};
+use gridsum_protocol::cover::Fate;
 use gridsum_protocol::totals::{Outcome, Publication, Statement};
 
 /// The sum of some reports' first commitments.
@@ -30,7 +30,7 @@ impl std::ops::Add for Sum {
 }
 
 /// Checks every total. A district has no sum if a finding already explains why it cannot be added up.
-pub fn check(publication: &Publication, sums: &[Option<Sum>], coverage: &Coverage, findings: &mut Findings) {
+pub fn check(publication: &Publication, sums: &[Option<Sum>], fates: &[Fate], findings: &mut Findings) {
     let Some((system, districts)) = publication.statements.split_last() else { return };
     for (statement, sum) in districts.iter().zip(sums) {
         if let (Outcome::Published { wh, blinding }, Some(sum)) = (statement.outcome, sum)
@@ -39,7 +39,7 @@ pub fn check(publication: &Publication, sums: &[Option<Sum>], coverage: &Coverag
             findings.flaw(statement, Flaw::Sum { wh });
         }
     }
-    if let Some(flaw) = system_flaw(system, districts, sums, coverage) {
+    if let Some(flaw) = system_flaw(system, districts, sums, fates) {
         findings.flaw(system, flaw);
     }
 }
@@ -48,21 +48,25 @@ fn system_flaw(
     system: &Statement,
     districts: &[Statement],
     sums: &[Option<Sum>],
-    coverage: &Coverage,
+    fates: &[Fate],
 ) -> Option<Flaw> {
     let Outcome::Published { wh, blinding } = system.outcome else { return None };
-    let opens = |with_pool: bool| {
-        let mut covered = sums.iter().zip(&coverage.districts).filter(|(_, alone)| **alone || with_pool);
+    let opens = |covers: fn(Fate) -> bool| {
+        let mut covered = sums.iter().zip(fates).filter(|(_, fate)| covers(**fate));
         Some(covered.try_fold(Sum::default(), |all, (sum, _)| Some(all + (*sum)?))?.opens_to(wh, blinding))
     };
-    if opens(coverage.pool)? {
+    if opens(Fate::is_in_system_total)? {
         return None;
     }
-    if opens(!coverage.pool) == Some(true) {
-        return Some(if coverage.pool { Flaw::PoolLeftOut } else { Flaw::PoolOpened });
+    if opens(|fate| fate == Fate::Published) == Some(true) {
+        return Some(Flaw::PoolLeftOut);
     }
+    if opens(|_| true) == Some(true) {
+        return Some(Flaw::PoolOpened);
+    }
+    let has_pool = fates.iter().any(|fate| matches!(fate, Fate::Pooled(_)));
     let actual = districts.iter().filter_map(Statement::wh).map(i128::from).sum();
-    Some(if !coverage.pool && actual != i128::from(wh) {
+    Some(if !has_pool && actual != i128::from(wh) {
         Flaw::Districts { stated: wh, actual }
     } else {
         Flaw::Sum { wh }

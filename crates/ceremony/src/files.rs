@@ -18,9 +18,17 @@ pub fn read_committee(path: &Path) -> anyhow::Result<Committee> {
     read().with_context(|| format!("cannot use the committee file {}", path.display()))
 }
 
-/// Reads a roster. Whether it is the right one is for the caller to check.
+/// Reads a first roster. Whether it is the right one is for the caller to check.
 pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
-    let read = || anyhow::Ok(Roster::decode(&fs::read(path)?)?);
+    let read = || {
+        let roster = Roster::decode(&fs::read(path)?)?;
+        // A size below the truth would lower the coverage that its district needs.
+        anyhow::ensure!(
+            roster.is_all_vouched(),
+            "a first roster must vouch for all its meters, and no others"
+        );
+        Ok(roster)
+    };
     read().with_context(|| format!("cannot use {}", path.display()))
 }
 

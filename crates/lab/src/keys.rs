@@ -64,6 +64,7 @@ impl Keys {
     ) -> Result<Committee> {
         let mut rehearsal = self.rehearsal(roster, slices, addresses);
         rehearsal.terms.schedule = script.schedule(zero);
+        rehearsal.terms.coverage_min_percent = script.coverage_min_percent;
         // A partition may leave all of a scenario's intervals undecided at once.
         rehearsal.terms.notice_intervals = rehearsal.terms.notice_intervals.max(script.intervals + 1);
         Ok(rehearsal.sign()?)

@@ -1,11 +1,12 @@
-//! An amendment: a change to the roster, or the next committee, as the utility signs it.
+//! An amendment: a change to the roster, the next committee, or the operators' consent to changed rows.
 //!
 //! Amendments form one hash chain that starts at the first committee file. So a signature is good for one place
 //! in one deployment's history, and a decision that names an amendment adopts all that lead up to it.
 
 use crate::committee::{Committee, CommitteeError, CommitteeFile};
-use crate::keys::{Signature, SigningKey};
-use crate::roster::{DISTRICT_NAME_MAX, District, Enrolment};
+use crate::consent::Consent;
+use crate::keys::{Endorsement, Signature, SigningKey};
+use crate::roster::{DISTRICT_NAME_MAX, Enrolment};
 use crate::totals::TotalsError;
 use crate::{Hash, MeterId, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,27 +18,27 @@ pub const RUN_AMENDMENTS_MAX: usize = 128;
 /// What the rows of one amendment may take.
 const ROWS_BYTES_MAX: usize = AMENDMENT_BYTES_MAX - 1024;
 
-/// One signed link of the chain. Whether the signature is the utility's is still to be checked.
+/// One signed link of the chain. Its signatures are still to be checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(init = name)]
 pub struct Amendment {
     place: Place,
     change: Change,
-    signature: Signature,
+    warrant: Warrant,
     #[borsh(skip)]
     digest: Hash,
 }
 
 impl Amendment {
-    /// Signs a change for a place in the chain.
+    /// Signs a change for a place in the chain, as the utility.
     pub fn sign(place: Place, change: Change, utility: &SigningKey) -> Self {
         let digest = Self::digest_of(&place, &change);
-        Self { place, change, signature: utility.sign(&digest), digest }
+        Self { place, change, warrant: Warrant::Utility(utility.sign(&digest)), digest }
     }
 
     /// Puts together an amendment that was signed earlier.
-    pub fn new(place: Place, change: Change, signature: Signature) -> Self {
-        Self { digest: Self::digest_of(&place, &change), place, change, signature }
+    pub fn new(place: Place, change: Change, warrant: Warrant) -> Self {
+        Self { digest: Self::digest_of(&place, &change), place, change, warrant }
     }
 
     /// Names it in a decision, and in the amendment after it.
@@ -60,28 +61,46 @@ impl Amendment {
         &self.change
     }
 
-    /// The utility's signature on the digest.
-    pub fn signature(&self) -> Signature {
-        self.signature
+    /// Who stands behind it.
+    pub fn warrant(&self) -> &Warrant {
+        &self.warrant
+    }
+
+    /// Its consent, if it is one.
+    pub fn consent(&self) -> Option<&Consent> {
+        if let Change::Consent(consent) = &self.change { Some(consent) } else { None }
     }
 
     /// Checks all but its place, given the newest committee that has been adopted. Returns the next committee,
     /// if it brings one. A full list of meters takes a fifth of a second.
     pub fn check(&self, newest: &Committee) -> Result<Option<Committee>, AmendmentError> {
-        self.check_signature(newest)?;
+        self.check_warrant(newest)?;
         if wire::encode(self).len() >= AMENDMENT_BYTES_MAX {
             return Err(AmendmentError::TooLong);
         }
         match &self.change {
             Change::Roster(change) => change.check().map(|()| None),
             Change::Committee(file) => Ok(Some(newest.succeeded_by(file)?)),
+            Change::Consent(consent) => check_names(consent.vouch.iter().map(|v| &v.district)).map(|()| None),
         }
     }
 
-    /// Checks only that the utility signed it.
-    pub fn check_signature(&self, newest: &Committee) -> Result<(), AmendmentError> {
-        let signed = newest.terms().utility.verify(&self.digest, &self.signature);
-        if signed { Ok(()) } else { Err(AmendmentError::Unsigned) }
+    /// Checks only its signatures.
+    pub fn check_warrant(&self, newest: &Committee) -> Result<(), AmendmentError> {
+        let quorum = newest.threshold().quorum();
+        match (self.consent(), &self.warrant) {
+            (None, Warrant::Utility(signature)) if newest.terms().utility.verify(&self.digest, signature) => {
+                Ok(())
+            }
+            (None, _) => Err(AmendmentError::Unsigned),
+            (Some(consent), Warrant::Operators(signatures))
+                if signatures.len() >= quorum
+                    && newest.signers(&consent.digest(), signatures).len() == signatures.len() =>
+            {
+                Ok(())
+            }
+            (Some(_), _) => Err(AmendmentError::NoQuorum(quorum)),
+        }
     }
 
     fn digest_of(place: &Place, change: &Change) -> Hash {
@@ -112,6 +131,17 @@ pub enum Change {
     Roster(RosterChange),
     /// Hands over to the next epoch's committee.
     Committee(Box<CommitteeFile>),
+    /// Vouches for rows that the utility has changed.
+    Consent(Consent),
+}
+
+/// The signatures that an amendment needs. Its digest leaves them out, so nobody can make rivals by varying them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Warrant {
+    /// For a roster change or a committee: the utility's, on the amendment's digest.
+    Utility(Signature),
+    /// For a consent: a quorum's, on the consent's digest. They hold at any place, so the utility cannot void them.
+    Operators(Vec<Endorsement>),
 }
 
 /// Removals, and then enrolments. Any change applies to any roster, so operators need none to vote on one.
@@ -119,8 +149,17 @@ pub enum Change {
 pub struct RosterChange {
     /// Meters that leave, if they are enrolled.
     pub remove: Vec<MeterId>,
-    /// Meters that join these districts. One that is enrolled already gets its new district, class and keys.
-    pub enrol: Vec<District>,
+    /// Meters that join these districts. A row for another district than its meter's waits for consent.
+    pub enrol: Vec<Rows>,
+}
+
+/// The rows of one district in a [`RosterChange`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rows {
+    /// The district's name.
+    pub name: String,
+    /// The rows.
+    pub meters: Vec<Enrolment>,
 }
 
 impl RosterChange {
@@ -142,7 +181,7 @@ impl RosterChange {
                 district.meters.push(enrolment);
             } else {
                 room = room.saturating_sub(district_bytes);
-                piece.enrol.push(District { name: name.to_owned(), meters: vec![enrolment] });
+                piece.enrol.push(Rows { name: name.to_owned(), meters: vec![enrolment] });
             }
         }
         pieces.push(piece);
@@ -152,18 +191,21 @@ impl RosterChange {
 
     /// Each meter that is enrolled, with its district.
     pub fn enrolments(&self) -> impl Iterator<Item = (&str, &Enrolment)> {
-        self.enrol.iter().flat_map(District::enrolments)
+        self.enrol.iter().flat_map(|rows| rows.meters.iter().map(|row| (rows.name.as_str(), row)))
     }
 
     fn check(&self) -> Result<(), AmendmentError> {
-        if self.enrol.iter().any(|district| !(1..=DISTRICT_NAME_MAX).contains(&district.name.len())) {
-            return Err(AmendmentError::DistrictName);
-        }
+        check_names(self.enrol.iter().map(|rows| &rows.name))?;
         match self.enrolments().find(|(_, e)| !e.signing_key.is_usable() || !e.exchange_key.is_usable()) {
             Some((_, enrolment)) => Err(AmendmentError::UnusableKey(enrolment.meter)),
             None => Ok(()),
         }
     }
+}
+
+fn check_names<'a>(mut districts: impl Iterator<Item = &'a String>) -> Result<(), AmendmentError> {
+    let fit = districts.all(|name| (1..=DISTRICT_NAME_MAX).contains(&name.len()));
+    if fit { Ok(()) } else { Err(AmendmentError::DistrictName) }
 }
 
 /// Why an amendment, or the claim that it was adopted, is refused.
@@ -172,6 +214,14 @@ pub enum AmendmentError {
     /// Not the utility's.
     #[error("the amendment is not signed with the utility's key")]
     Unsigned,
+    /// Too few signatures, or a bad one.
+    #[error("a consent needs the signatures of {0} operators of the newest committee, and no others")]
+    NoQuorum(usize),
+    /// Replayed, overtaken, or from another deployment.
+    #[error(
+        "the consent is not for this history, or another consent or a handover has come since; review again"
+    )]
+    Superseded,
     /// Old, early, or from another deployment.
     #[error("the amendment does not follow the {0} that this committee has adopted; sign the change again")]
     OutOfPlace(u64),

@@ -1,7 +1,7 @@
 //! The charter: which committee is in charge of which interval, as anyone can verify from one committee file.
 
 use crate::Interval;
-use crate::amendment::{Amendment, AmendmentError, Change, Place};
+use crate::amendment::{Amendment, AmendmentError, Change, Place, Warrant};
 use crate::committee::{Committee, CommitteeFile};
 use crate::keys::Signature;
 use crate::totals::SignedSummary;
@@ -33,12 +33,12 @@ impl Charter {
     pub fn extend(&mut self, handover: Handover) -> Result<(), AmendmentError> {
         let (newest, summary) = (self.newest(), &handover.adoption.summary);
         let change = Change::Committee(Box::new(handover.committee.clone()));
-        let amendment = Amendment::new(handover.place, change, handover.signature);
+        let amendment = Amendment::new(handover.place, change, Warrant::Utility(handover.signature));
         handover.adoption.verify(newest)?;
         if summary.amendment != Some(amendment.digest()) || !self.is_newest_in_charge(summary.interval) {
             return Err(AmendmentError::NotAdopted);
         }
-        amendment.check_signature(newest)?;
+        amendment.check_warrant(newest)?;
         let committee = Arc::new(newest.succeeded_by(&handover.committee)?);
         let from = summary.interval.saturating_add(newest.terms().notice_intervals);
         self.later.push(Epoch { from, committee, handover: Arc::new(handover) });

@@ -5,9 +5,11 @@
 //! and a quorum's signatures on one summary prove an adoption with no need to see any other interval.
 
 use crate::Interval;
-use crate::amendment::{Amendment, AmendmentError, Change, Place};
+use crate::amendment::{Amendment, AmendmentError, Change, Place, Warrant};
 use crate::charter::{Charter, Handover};
 use crate::committee::Committee;
+use crate::consent::Consent;
+use crate::registry::Registry;
 use crate::roster::Roster;
 use crate::totals::SignedSummary;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -35,22 +37,33 @@ impl History {
             if amendment.place() != place {
                 return Err(AmendmentError::OutOfPlace(self.next_place().sequence));
             }
-            amendment.check_signature(self.charter.newest())?;
+            amendment.check_warrant(self.charter.newest())?;
             place = amendment.next_place();
         }
         let (last, others) = adoption.amendments.split_last().ok_or(AmendmentError::NotAdopted)?;
         if summary.amendment != Some(last.digest())
             || self.adoptions.last().is_some_and(|before| before.interval() >= summary.interval)
-            || others.iter().any(|amendment| matches!(amendment.change(), Change::Committee(_)))
+            || others.iter().any(|amendment| !matches!(amendment.change(), Change::Roster(_)))
+            || (last.consent().is_some() && !others.is_empty())
         {
             return Err(AmendmentError::NotAdopted);
         }
-        if let Change::Committee(file) = last.change() {
-            let (place, signature, adoption) = (last.place(), last.signature(), adoption.proof.clone());
+        last.consent().map_or(Ok(()), |consent| self.check_consent(consent))?;
+        if let (Change::Committee(file), &Warrant::Utility(signature)) = (last.change(), last.warrant()) {
+            let (place, adoption) = (last.place(), adoption.proof.clone());
             self.charter.extend(Handover { place, committee: (**file).clone(), signature, adoption })?;
         }
         self.adoptions.push(adoption);
         Ok(())
+    }
+
+    /// Checks that a consent's signers saw this history, and that only the utility has amended it since.
+    ///
+    /// Another consent or a handover would change the figures that they were shown. This also stops every replay.
+    pub fn check_consent(&self, consent: &Consent) -> Result<(), AmendmentError> {
+        let since = self.amendments().rev().take_while(|a| matches!(a.change(), Change::Roster(_)));
+        let mut places = [self.next_place()].into_iter().chain(since.map(|amendment| amendment.place()));
+        if places.any(|place| place == consent.seen) { Ok(()) } else { Err(AmendmentError::Superseded) }
     }
 
     /// The committees.
@@ -86,11 +99,16 @@ impl History {
 
     /// The roster of an interval, given the first.
     pub fn roster_at(&self, first: Roster, interval: Interval) -> Roster {
-        let amendments = self.in_force(interval).iter().flat_map(|adoption| &adoption.amendments);
-        first.amended(amendments.filter_map(|amendment| match amendment.change() {
-            Change::Roster(change) => Some(change),
-            Change::Committee(_) => None,
-        }))
+        let count = self.in_force(interval).iter().map(|adoption| adoption.amendments.len() as u64).sum();
+        if count == 0 { first } else { self.registry(&first, count).roster() }
+    }
+
+    /// What the first `count` amendments make of the first roster.
+    pub fn registry<'a>(&'a self, first: &'a Roster, count: u64) -> Registry<'a> {
+        let mut registry = Registry::new(first);
+        let amendments = self.amendments().take_while(|amendment| amendment.place().sequence < count);
+        amendments.for_each(|amendment| registry.apply(amendment.change()));
+        registry
     }
 
     fn in_force(&self, interval: Interval) -> &[Arc<Adoption>] {
@@ -103,7 +121,7 @@ impl History {
 pub struct Adoption {
     /// The interval's summary, which names the last amendment.
     pub proof: SignedSummary,
-    /// In order. Only the last may bring a committee.
+    /// In order. Only the last may bring a committee, and a consent comes alone.
     pub amendments: Vec<Arc<Amendment>>,
 }
 

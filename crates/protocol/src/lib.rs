@@ -4,9 +4,10 @@
 //! [`report`], which travels with a [`ticket`] in a [`datagram`], or as a [`parcel`] to a gateway and on in an
 //! [`upload`]; operators vouch for it in their [`lane`]s and send an
 //! [`answer`], which the meter keeps as a [`receipt`]; a decision fixes the inclusion [`list`]; operators
-//! exchange [`sums`] and sign the [`totals`]. Whoever cheats on the way leaves [`evidence`].
+//! exchange the [`sums`] that have [`cover`], and sign the [`totals`]. Whoever cheats on the way leaves [`evidence`].
 //!
 //! The terms change by [`amendment`]. Anyone can verify their [`history`], or only the [`charter`] of committees.
+//! The [`registry`] says what they make of the roster, and which rows wait for the operators' [`consent`].
 //!
 //! Messages are encoded with Borsh (see [`wire`]). Nothing here does I/O.
 
@@ -15,6 +16,8 @@ pub mod answer;
 pub mod charter;
 pub mod coap;
 pub mod committee;
+pub mod consent;
+pub mod cover;
 pub mod datagram;
 pub mod evidence;
 pub mod history;
@@ -23,6 +26,7 @@ pub mod lane;
 pub mod list;
 pub mod parcel;
 pub mod receipt;
+pub mod registry;
 pub mod rehearsal;
 pub mod report;
 pub mod roster;

@@ -2,7 +2,8 @@
 //!
 //! Whoever holds a [`Rehearsal`] can open every reading. Real committees come from the ceremony.
 
-use crate::committee::{Committee, CommitteeError, CommitteeFile, METERS_MIN, Member, Terms, Worker};
+use crate::committee::{Committee, CommitteeError, CommitteeFile, Member, Terms, Worker};
+use crate::cover::{COVERAGE_DEFAULT_PERCENT, METERS_MIN};
 use crate::keys::{OperatorSecrets, SigningKey};
 use crate::schedule::Schedule;
 use crate::{Hash, Operator, Slice, Threshold, wire};
@@ -53,7 +54,7 @@ impl Rehearsal {
             first_roster,
             notice_intervals: 12,
             meters_min: METERS_MIN,
-            coverage_min_percent: 0,
+            coverage_min_percent: COVERAGE_DEFAULT_PERCENT,
             coalition_keys: coalitions.iter().map(|(_, secret)| secret.public()).collect(),
             schedule: Schedule { first_close_ms: 0, interval_ms: 900_000, cutoff_ms: 60_000 },
             members: threshold.operators().zip(&operators).map(member).collect(),

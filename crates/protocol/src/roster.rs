@@ -1,6 +1,7 @@
 //! The roster: which meters there are, their keys, and where they belong.
 
-use crate::amendment::RosterChange;
+use crate::cover::Count;
+use crate::list::Listed;
 use crate::wire::{self, DecodeError};
 use crate::{Hash, MeterId};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,7 +34,7 @@ impl Roster {
         }
         let district = |(name, mut meters): (&str, Vec<Enrolment>)| {
             meters.sort_unstable_by_key(|enrolment| enrolment.meter);
-            District { name: name.to_owned(), meters }
+            District::vouched(name, meters)
         };
         Self::from_districts(by_name.into_iter().map(district).collect())
     }
@@ -60,35 +61,12 @@ impl Roster {
         if !meters_sorted || !districts.is_sorted_by(|a, b| a.name < b.name) {
             return Err(DecodeError::Malformed("the roster is out of order".into()).into());
         }
+        if let Some(bad) = districts.iter().find(|d| !d.is_consistent()) {
+            let what =
+                format!("the size or the unvouched meters of district {:?} do not fit its meters", bad.name);
+            return Err(DecodeError::Malformed(what).into());
+        }
         Ok(Self::named(districts))
-    }
-
-    /// The roster after these changes. A district that is left empty goes.
-    ///
-    /// Operators adopt changes without a roster at hand, so this cannot fail: whatever lies past the limits
-    /// on districts and meters is left out. Always start from the first roster, so that all leave out the same.
-    pub fn amended<'a>(self, changes: impl IntoIterator<Item = &'a RosterChange>) -> Self {
-        let mut changed = BTreeMap::new();
-        for change in changes {
-            changed.extend(change.remove.iter().map(|meter| (*meter, None)));
-            changed.extend(change.enrolments().map(|(name, e)| (e.meter, Some((name, *e)))));
-        }
-        if changed.is_empty() {
-            return self;
-        }
-        let mut by_name: BTreeMap<_, _> = self.districts.into_iter().map(|d| (d.name, d.meters)).collect();
-        by_name.values_mut().for_each(|meters| meters.retain(|e| !changed.contains_key(&e.meter)));
-        for (name, enrolment) in changed.into_values().flatten() {
-            by_name.entry(name.to_owned()).or_default().push(enrolment);
-        }
-        let mut room = METERS_MAX;
-        let district = |(name, mut meters): (String, Vec<Enrolment>)| {
-            meters.sort_by_key(|enrolment| enrolment.meter);
-            meters.truncate(room);
-            room -= meters.len();
-            (!meters.is_empty()).then_some(District { name, meters })
-        };
-        Self::named(by_name.into_iter().filter_map(district).take(DISTRICTS_MAX).collect())
     }
 
     /// Reads a roster file.
@@ -116,7 +94,12 @@ impl Roster {
         self.districts.iter().enumerate().find_map(|(index, district)| Some((index, district.find(meter)?)))
     }
 
-    fn named(districts: Vec<District>) -> Self {
+    /// Whether every meter is vouched and every size is its district's meters, as in a first roster.
+    pub fn is_all_vouched(&self) -> bool {
+        self.districts.iter().all(|d| d.unvouched.is_empty() && d.size == d.meters.len() as u64)
+    }
+
+    pub(crate) fn named(districts: Vec<District>) -> Self {
         let digests: Vec<_> = districts.iter().map(|d| wire::digest("gridsum/1 district", d)).collect();
         Self { digest: wire::digest("gridsum/1 roster", &digests), districts }
     }
@@ -129,9 +112,23 @@ pub struct District {
     pub name: String,
     /// Its meters, in rising order.
     pub meters: Vec<Enrolment>,
+    /// How many meters it had as the operators last approved them. Coverage is measured against this.
+    pub size: u64,
+    /// Those of its meters that give no cover, in rising order.
+    pub unvouched: Vec<MeterId>,
 }
 
 impl District {
+    /// A district whose meters are all vouched.
+    pub fn vouched(name: &str, meters: Vec<Enrolment>) -> Self {
+        Self { name: name.to_owned(), size: meters.len() as u64, meters, unvouched: Vec::new() }
+    }
+
+    /// Its figures before any report is counted.
+    pub fn count(&self) -> Count {
+        Count { enrolled: self.meters.len() as u64, size: self.size, ..Count::default() }
+    }
+
     /// Each meter, with this district's name.
     pub fn enrolments(&self) -> impl Iterator<Item = (&str, &Enrolment)> {
         self.meters.iter().map(|enrolment| (self.name.as_str(), enrolment))
@@ -141,6 +138,17 @@ impl District {
     pub fn find(&self, meter: MeterId) -> Option<&Enrolment> {
         self.meters.binary_search_by_key(&meter, |e| e.meter).ok().map(|position| &self.meters[position])
     }
+
+    fn is_consistent(&self) -> bool {
+        self.unvouched.is_sorted_by(|a, b| a < b)
+            && self.unvouched.iter().all(|meter| self.find(*meter).is_some())
+            && (self.meters.len() - self.unvouched.len()) as u64 <= self.size
+    }
+}
+
+/// How many of a district's listed meters are vouched, given its [`District::unvouched`].
+pub fn vouched_among(listed: &[Listed], unvouched: &[MeterId]) -> u64 {
+    listed.iter().filter(|entry| unvouched.binary_search(&entry.meter).is_err()).count() as u64
 }
 
 /// What the committee knows of one meter.

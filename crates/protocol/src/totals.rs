@@ -1,6 +1,7 @@
 //! Published totals: one statement for each district and one for the system, under one signed root.
 
 use crate::committee::Committee;
+use crate::cover::Count;
 use crate::keys::Endorsement;
 use crate::list::Part;
 use crate::{Hash, Interval, OperatorSet, wire};
@@ -144,8 +145,7 @@ impl Summary {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Statement {
-    /// `None` for the system, which covers the published districts, and the refused ones too if together
-    /// they are large enough to open.
+    /// `None` for the system, which covers the published districts, and the pool if that is opened.
     pub district: Option<String>,
     /// The total, or why there is none.
     pub outcome: Outcome,
@@ -153,11 +153,26 @@ pub struct Statement {
     pub counted: u64,
     /// How many meters are enrolled.
     pub enrolled: u64,
+    /// How many of the counted meters are vouched, and so give cover.
+    pub vouched: u64,
+    /// How many meters there are, as the operators last approved them.
+    pub size: u64,
     /// The inclusion list, one part for each slice. The system has none of its own.
     pub list: Vec<Part>,
 }
 
 impl Statement {
+    /// Puts one together.
+    pub fn new(district: Option<&str>, outcome: Outcome, count: Count, list: Vec<Part>) -> Self {
+        let Count { counted, enrolled, vouched, size } = count;
+        Self { district: district.map(String::from), outcome, counted, enrolled, vouched, size, list }
+    }
+
+    /// The figures that it states.
+    pub fn count(&self) -> Count {
+        Count { counted: self.counted, enrolled: self.enrolled, vouched: self.vouched, size: self.size }
+    }
+
     /// The Merkle root of an interval's statements.
     pub fn root(statements: &[Self]) -> Hash {
         merkle::root(&statements.iter().map(Self::leaf).collect::<Vec<_>>())
@@ -214,10 +229,10 @@ pub enum Outcome {
 #[serde(rename_all = "snake_case")]
 pub enum Refusal {
     /// Under the committee's minimum.
-    #[error("too few meters reported to hide each one's reading")]
+    #[error("too few vouched meters reported to hide each one's reading")]
     TooFewMeters,
     /// Under the committee's minimum share.
-    #[error("too small a share of the enrolled meters reported")]
+    #[error("too small a share of the vouched meters reported")]
     LowCoverage,
 }
 

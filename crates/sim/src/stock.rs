@@ -5,11 +5,12 @@ use gridsum_aggregator::{Peer, Seat};
 use gridsum_crypto::{Scalar, Share, ShareKey};
 use gridsum_lab::fleet::{Flaw, Maker, Reading, Signed};
 use gridsum_lab::keys::Keys;
-use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
+use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange, Rows};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::OperatorSecrets;
+use gridsum_protocol::registry::Registry;
 use gridsum_protocol::report::Report;
-use gridsum_protocol::roster::{Class, District, Roster};
+use gridsum_protocol::roster::{Class, Roster};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, Slice, Threshold, wire};
 use parking_lot::Mutex;
@@ -97,26 +98,27 @@ impl Stock {
     fn new(threshold: Threshold, workers: Slice) -> Self {
         let keys = Keys { seed: 0, threshold };
         let enrol = |meter| keys.meter(meter).enrolment(meter, class(meter));
-        let rosters = [Term::First, Term::Amended].map(|term| {
-            let meters =
-                DISTRICTS.into_iter().flat_map(|(name, meters)| meters.map(move |meter| (name, meter)));
-            let meters = meters.filter(|(_, meter)| term.enrols(*meter));
-            Roster::new(meters.map(|(name, meter)| (name, enrol(meter))))
-                .expect("the districts share no meter")
-        });
-        let mut rehearsal = keys.rehearsal(rosters[0].digest(), workers, |_, _| Default::default());
+        let meters = DISTRICTS.into_iter().flat_map(|(name, meters)| meters.map(move |meter| (name, meter)));
+        let meters = meters.filter(|(_, meter)| Term::First.enrols(*meter));
+        let first = Roster::new(meters.map(|(name, meter)| (name, enrol(meter))))
+            .expect("the districts share no meter");
+        let mut rehearsal = keys.rehearsal(first.digest(), workers, |_, _| Default::default());
         rehearsal.terms.notice_intervals = NOTICE_INTERVALS;
+        rehearsal.terms.coverage_min_percent = 0;
         rehearsal.terms.schedule =
             Schedule { first_close_ms: ORIGIN_MS + SCHEDULE.first_close_ms, ..SCHEDULE };
         let committee = Arc::new(rehearsal.sign().expect("the terms keep every rule"));
-        let joining = District { name: DISTRICTS[3].0.into(), meters: vec![enrol(NEWCOMER)] };
+        let joining = Rows { name: DISTRICTS[3].0.into(), meters: vec![enrol(NEWCOMER)] };
         let change = Change::Roster(RosterChange { remove: vec![LEAVER], enrol: vec![joining] });
+        let mut registry = Registry::new(&first);
+        registry.apply(&change);
+        let amended = registry.roster();
         let place = Place { sequence: 0, previous: committee.fingerprint() };
         Self {
             committee,
             amendment: Amendment::sign(place, change, &rehearsal.utility),
             secrets: rehearsal.operators,
-            rosters,
+            rosters: [first, amended],
             seats: Memo::new(),
             maker: Maker::new(keys).expect("the terms keep every rule"),
             reports: Memo::new(),

@@ -1,7 +1,7 @@
 //! The lead worker's last step: add up its operator's tallies, open the sums with its peers, sign the totals.
 //!
 //! Two liars and one honest partial sum open a total. So [`Opening::begin`] is the only place from which a
-//! share ever leaves an operator, and it runs once, on decided lists, for sets that are large enough.
+//! share ever leaves an operator, and it runs once, on decided lists, for sets that have cover.
 
 mod sets;
 
@@ -36,7 +36,7 @@ pub(crate) struct Opening {
 
 /// The sets of meters that may be opened, and the statements that wait for their totals.
 struct Sets {
-    /// One for each district.
+    /// One for each district, and the system's.
     statements: Vec<Statement>,
     sets: Vec<Set>,
     basis: Basis,

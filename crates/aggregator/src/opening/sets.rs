@@ -1,58 +1,55 @@
-//! Which sets of meters may be opened, and what is said about each.
+//! Adding up the sets of meters that may be opened, and what is said about each.
 
 use super::{Opening, Sets};
+use crate::message::DistrictTally;
 use crate::tally::Sum;
 use gridsum_crypto::{Commitments, Share, open, scalar_to_i64};
+use gridsum_protocol::cover::{Count, Fate};
 use gridsum_protocol::totals::{Outcome, Refusal, Statement};
 
 /// Meters whose sum is opened as one.
 #[derive(Default)]
 pub(super) struct Set {
-    /// `None` for the pool of refused districts.
+    /// `None` for the pool.
     pub district: Option<usize>,
     pub sum: Sum,
     pub shift: i64,
-    pub counted: u64,
-    pub enrolled: u64,
 }
 
 impl Opening {
-    /// Adds up the slices of each district. Those too small to open go into one pool, which is opened in
-    /// their place if it is large enough. No published total is then a small set away from any sum of others.
+    /// Adds up the slices of each district that the rule lets into a total. A statement that is to have a total
+    /// says that it is refused until [`Self::statements`] has opened it.
     pub(super) fn group(&self) -> Option<(Vec<Statement>, Vec<Set>)> {
-        let terms = self.seat.committee.terms();
-        let (mut statements, mut sets, mut pool) = (Vec::new(), Vec::new(), Set::default());
-        for (index, district) in self.seat.roll.districts().iter().enumerate() {
-            let mut set = Set { district: Some(index), enrolled: district.enrolled, ..Set::default() };
-            let slices = self.tallies.values().map(|tally| &tally.0[index]);
-            for slice in slices.clone() {
-                let sum = Sum {
-                    share: Share::from_bytes(&slice.share)?,
-                    commitments: Commitments::decode(&slice.commitments)?,
-                };
-                set.absorb(&Set {
-                    sum,
-                    shift: slice.shift,
-                    counted: slice.part.count.into(),
-                    ..Set::default()
-                });
-            }
-            let refusal = terms.may_open(set.counted, set.enrolled).err();
-            statements.push(Statement {
-                district: Some(district.name.clone()),
-                outcome: Outcome::Refused { reason: refusal.unwrap_or(Refusal::TooFewMeters) },
-                counted: set.counted,
-                enrolled: set.enrolled,
-                list: slices.map(|slice| slice.part).collect(),
-            });
-            match refusal {
-                None => sets.push(set),
-                Some(_) => pool.absorb(&set),
+        let districts = self.seat.roll.districts();
+        let slices = |index: usize| self.tallies.values().map(move |tally| &tally.0[index]);
+        let count = |index: usize| Count {
+            counted: slices(index).map(|slice| u64::from(slice.part.count)).sum(),
+            vouched: slices(index).map(|slice| slice.vouched).sum(),
+            ..districts[index].count
+        };
+        let ruling = self.seat.committee.terms().rule().apply((0..districts.len()).map(count));
+        let refused =
+            |reason: Option<_>| Outcome::Refused { reason: reason.unwrap_or(Refusal::TooFewMeters) };
+
+        let (mut statements, mut sets, mut pool) = (Vec::new(), Vec::new(), None::<Set>);
+        for (index, (district, fate)) in districts.iter().zip(&ruling.fates).enumerate() {
+            let list = slices(index).map(|slice| slice.part).collect();
+            statements.push(Statement::new(
+                Some(&district.name),
+                refused(fate.refusal()),
+                count(index),
+                list,
+            ));
+            match fate {
+                Fate::Published => {
+                    sets.push(Set { district: Some(index), ..Set::default() }.with(slices(index))?)
+                }
+                Fate::Pooled(_) => pool = Some(pool.unwrap_or_default().with(slices(index))?),
+                Fate::Withheld(_) => {}
             }
         }
-        if terms.may_open(pool.counted, pool.enrolled).is_ok() {
-            sets.push(pool);
-        }
+        sets.extend(pool);
+        statements.push(Statement::new(None, refused(ruling.system.err()), ruling.system_count, Vec::new()));
         Some((statements, sets))
     }
 
@@ -60,7 +57,7 @@ impl Opening {
     pub(super) fn statements(&self) -> Option<Vec<Statement>> {
         let Sets { statements, sets, .. } = self.sets.as_ref()?;
         let mut statements = statements.clone();
-        let mut system = Set::default();
+        let (mut system, mut system_shift) = (Share::default(), 0);
         for (index, set) in sets.iter().enumerate() {
             let shares = self.shares.iter().take(self.seat.threshold().witnesses());
             let opened =
@@ -71,32 +68,24 @@ impl Opening {
             if let Some(district) = set.district {
                 statements[district].outcome = total(&opened, set.shift)?;
             }
-            system.absorb(&Set { sum: Sum { share: opened, ..Sum::default() }, ..*set });
+            system += &opened;
+            system_shift += set.shift;
         }
-        let counted = statements.iter().map(|statement| statement.counted).sum();
-        let enrolled = statements.iter().map(|statement| statement.enrolled).sum();
-        let outcome = if sets.is_empty() {
-            Outcome::Refused { reason: self.seat.committee.terms().may_open(counted, enrolled).err()? }
-        } else {
-            total(&system.sum.share, system.shift)?
-        };
-        statements.push(Statement {
-            district: None,
-            outcome,
-            counted: system.counted,
-            enrolled,
-            list: Vec::new(),
-        });
+        if !sets.is_empty() {
+            statements.last_mut()?.outcome = total(&system, system_shift)?;
+        }
         Some(statements)
     }
 }
 
 impl Set {
-    fn absorb(&mut self, other: &Set) {
-        self.sum += &other.sum;
-        self.shift += other.shift;
-        self.counted += other.counted;
-        self.enrolled += other.enrolled;
+    fn with<'a>(mut self, slices: impl Iterator<Item = &'a DistrictTally>) -> Option<Self> {
+        for slice in slices {
+            self.sum.share += &Share::from_bytes(&slice.share)?;
+            self.sum.commitments += &Commitments::decode(&slice.commitments)?;
+            self.shift += slice.shift;
+        }
+        Some(self)
     }
 }
 

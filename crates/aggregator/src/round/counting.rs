@@ -7,6 +7,7 @@ use crate::table::{Key, Marks, Table};
 use crate::tally::{Sheet, Sum};
 use crate::{Action, Counted, List, Peer, reach};
 use gridsum_protocol::lane::Proposal;
+use gridsum_protocol::roster::vouched_among;
 use gridsum_protocol::{Hash, UnixMs};
 use std::sync::Arc;
 
@@ -160,13 +161,15 @@ impl Round {
         let Some(count) = &mut self.count else { return };
         self.actions.push_back(Action::Counted(Counted { list: count.list.clone(), listed }));
         let districts = count.list.districts().iter().zip(&count.shifts).zip(&count.sums);
-        let district = |(((part, _), shift), sum): ((&(_, _), &i64), &Sum)| DistrictTally {
+        let districts = districts.zip(self.seat.roll.districts());
+        let districts = districts.map(|((((part, listed), shift), sum), district)| DistrictTally {
             part: *part,
+            vouched: vouched_among(listed, &district.unvouched),
             shift: *shift,
             share: sum.share.to_bytes(),
             commitments: sum.commitments.encode(self.threshold.witnesses()),
-        };
-        let tally = Tally(districts.map(district).collect());
+        });
+        let tally = Tally(districts.collect());
         if let Some(opening) = &mut self.opening {
             opening.add_tally(0, tally.clone(), count.amendment);
         }

@@ -195,7 +195,9 @@ fn reading_in_the_total_but_not_on_the_list() {
     let mut world = World::new(SMALL_POOL);
     world.published.lists[0][0].pop();
     world.statement(0).counted -= 1;
+    world.statement(0).vouched -= 1;
     world.statement(SYSTEM).counted -= 1;
+    world.statement(SYSTEM).vouched -= 1;
     let [district, system] =
         [0, SYSTEM].map(|position| Flaw::Sum { wh: world.statement(position).wh().unwrap() });
     assert_eq!(world.signed_findings(), [in_district(0, district), in_system(system)]);

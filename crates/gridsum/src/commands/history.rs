@@ -44,9 +44,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
             let what = match change {
                 Change::Committee(file) => describe(&file.terms),
+                Change::Consent(consent) => format!(
+                    "the operators vouch for {} meters, and release {}",
+                    consent.vouched().count(),
+                    consent.release.len()
+                ),
                 Change::Roster(rows) => {
                     format!(
-                        "{} meters enrolled or changed, {} removed",
+                        "{} meters enrolled, changed or asked to move, {} removed",
                         rows.enrolments().count(),
                         rows.remove.len()
                     )
@@ -76,6 +81,13 @@ fn describe(terms: &Terms) -> String {
 fn to_json(change: &Change) -> serde_json::Value {
     match change {
         Change::Committee(file) => json!({ "committee": file }),
+        Change::Consent(consent) => {
+            let vouch = consent
+                .vouched()
+                .map(|(district, m)| json!({ "meter": m.to_string(), "district": district }));
+            let release: Vec<_> = consent.release.iter().map(ToString::to_string).collect();
+            json!({ "seen": consent.seen, "release": release, "vouch": vouch.collect::<Vec<_>>() })
+        }
         Change::Roster(rows) => {
             let enrol = rows.enrolments().map(|(district, e)| {
                 json!({

@@ -3,7 +3,7 @@
 use crate::amending::Amending;
 use crate::remote::Connection;
 use crate::roster_csv;
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use gridsum_client::reader::Reader;
 use gridsum_protocol::Interval;
 use gridsum_protocol::amendment::Change;
@@ -70,7 +70,6 @@ async fn change(args: ChangeArgs) -> anyhow::Result<ExitCode> {
     let (pieces, tally) = roster_csv::changes(&roster, &enrol, &remove)?;
     let meters = |roster: &Roster| roster.districts().iter().map(|d| d.meters.len()).sum::<usize>();
     let expected = meters(&roster) + tally.added - tally.removed;
-    ensure!(meters(&roster.amended(&pieces)) == expected, gridsum_protocol::roster::RosterError::TooLarge);
     eprintln!("{tally}. The roster will have {expected} meters.");
     if args.dry_run || pieces.is_empty() {
         if args.amending.json {

@@ -4,7 +4,7 @@ use crate::deployment::{Deployment, METERS, eventually, own_keys, reports, row};
 use gridsum_ceremony::files::read_secrets;
 use gridsum_client::Delivery;
 use gridsum_protocol::Operator;
-use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
+use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange, Warrant};
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::keys::{Signature, SigningKey};
 use gridsum_protocol::parcel::Parcel;
@@ -34,7 +34,7 @@ fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
     let place = Place { sequence: 0, previous: committee.fingerprint() };
     let removal = || Change::Roster(RosterChange { remove: vec![10], enrol: Vec::new() });
     for (amendment, why) in [
-        (Amendment::new(place, removal(), Signature([0; 64])), "not signed"),
+        (Amendment::new(place, removal(), Warrant::Utility(Signature([0; 64]))), "not signed"),
         (Amendment::sign(place, removal(), &SigningKey::from_seed(&[7; 32])), "not signed"),
         (Amendment::sign(Place { previous: Hash([1; 32]), ..place }, removal(), &utility), "does not follow"),
     ] {

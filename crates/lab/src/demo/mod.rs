@@ -18,7 +18,7 @@ use anyhow::{Context, Result, bail};
 use gridsum_audit::Conclusion;
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
-use gridsum_protocol::committee::METERS_MIN;
+use gridsum_protocol::cover::METERS_MIN;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Interval, OperatorSet};

@@ -3,6 +3,7 @@
 use super::Fault;
 use crate::clock::{MS_MAX, Ms, ms_from_seconds, seconds};
 use anyhow::{Context, Result, bail, ensure};
+use gridsum_protocol::cover::COVERAGE_DEFAULT_PERCENT;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, Threshold, UnixMs};
 use serde::{Deserialize, Serialize};
@@ -17,12 +18,14 @@ pub struct Script {
     pub cutoff_ms: Ms,
     /// How many intervals are played: at least one.
     pub intervals: Interval,
+    /// The share of its meters that a district must count to be in any total.
+    pub coverage_min_percent: u8,
     /// They may overlap, and all apply.
     pub faults: Vec<Fault>,
 }
 
 impl Script {
-    /// Checks a timetable that is given in seconds.
+    /// Checks a timetable that is given in seconds. The coverage is production's.
     pub fn new(interval_s: f64, cutoff_s: f64, intervals: Interval, faults: Vec<Fault>) -> Result<Self> {
         let interval_ms = ms_from_seconds("interval_s", interval_s)?;
         let cutoff_ms = ms_from_seconds("cutoff_s", cutoff_s)?;
@@ -30,7 +33,7 @@ impl Script {
         ensure!(cutoff_ms > 0, "cutoff_s must be above 0");
         let most = (MS_MAX / interval_ms).cast_unsigned().min(100_000);
         ensure!((1..=most).contains(&intervals), "intervals must be 1 to {most}");
-        Ok(Self { interval_ms, cutoff_ms, intervals, faults })
+        Ok(Self { interval_ms, cutoff_ms, intervals, coverage_min_percent: COVERAGE_DEFAULT_PERCENT, faults })
     }
 
     /// Reads the file, for a committee of the given size.
@@ -42,7 +45,9 @@ impl Script {
                     bail!("fault {number} names aggregator {node}, but there are {}", threshold.size());
                 }
             }
-            Self::new(file.interval_s, file.cutoff_s, file.intervals, file.fault)
+            ensure!(file.coverage_min_percent <= 100, "coverage_min_percent must be at most 100");
+            let script = Self::new(file.interval_s, file.cutoff_s, file.intervals, file.fault)?;
+            Ok(Self { coverage_min_percent: file.coverage_min_percent, ..script })
         };
         read().with_context(|| path.display().to_string())
     }
@@ -53,6 +58,7 @@ impl Script {
             interval_s: seconds(self.interval_ms),
             cutoff_s: seconds(self.cutoff_ms),
             intervals: self.intervals,
+            coverage_min_percent: self.coverage_min_percent,
             fault: self.faults.clone(),
         };
         toml::to_string(&file).expect("the file holds only tables, strings and small numbers")
@@ -79,6 +85,8 @@ struct File {
     interval_s: f64,
     cutoff_s: f64,
     intervals: Interval,
+    #[serde(default)]
+    coverage_min_percent: u8,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     fault: Vec<Fault>,
 }

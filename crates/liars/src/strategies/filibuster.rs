@@ -50,7 +50,7 @@ impl Attack for Filibuster {
                 let removal = Change::Roster(RosterChange { remove: vec![1], enrol: Vec::new() });
                 let forged = match plot.rank(to) % 2 {
                     0 => Amendment::sign(real.place(), real.change().clone(), plot.key()),
-                    _ => Amendment::new(real.place(), removal, real.signature()),
+                    _ => Amendment::new(real.place(), removal, real.warrant().clone()),
                 };
                 Fate::Swap(Envelope::Amendment(AmendmentMessage::Amendment(forged.into())))
             }

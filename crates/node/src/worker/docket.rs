@@ -17,8 +17,13 @@ impl Docket {
         self.0.values()
     }
 
-    pub fn len(&self) -> usize {
-        self.0.len()
+    /// How many of them are the utility's.
+    pub fn changes(&self) -> usize {
+        self.0.len() - self.consents()
+    }
+
+    pub fn consents(&self) -> usize {
+        self.iter().filter(|amendment| amendment.consent().is_some()).count()
     }
 
     pub fn insert(&mut self, amendment: Arc<Amendment>) {
@@ -34,18 +39,18 @@ impl Docket {
         self.0 = self.following(next).into_iter().map(|amendment| (amendment.digest(), amendment)).collect();
     }
 
-    /// Whether an amendment for `place` would continue the chain from `next`.
-    pub fn has_room_at(&self, place: Place, next: Place) -> bool {
-        place == next || self.following(next).iter().any(|before| leads_to(before, place))
+    /// Whether an amendment would continue the chain from `next`.
+    pub fn has_room_for(&self, amendment: &Amendment, next: Place) -> bool {
+        amendment.place() == next || self.following(next).iter().any(|before| leads_to(before, amendment))
     }
 
-    /// All that continue the chain from `next`, each after the one that it follows.
+    /// All that continue the chain from `next`, consents first, and each after the one that it follows.
     pub fn following(&self, next: Place) -> Vec<Arc<Amendment>> {
         let mut sorted: Vec<_> = self.0.values().cloned().collect();
-        sorted.sort_by_key(|amendment| amendment.place().sequence);
+        sorted.sort_by_key(|amendment| (amendment.consent().is_none(), amendment.place().sequence));
         let mut linked: Vec<Arc<Amendment>> = Vec::new();
         for amendment in sorted {
-            if amendment.place() == next || linked.iter().any(|before| leads_to(before, amendment.place())) {
+            if amendment.place() == next || linked.iter().any(|before| leads_to(before, &amendment)) {
                 linked.push(amendment);
             }
         }
@@ -64,9 +69,11 @@ impl Docket {
     }
 }
 
-/// A committee ends a run, since it may bring another key for the utility.
-fn leads_to(before: &Amendment, place: Place) -> bool {
-    before.next_place() == place && matches!(before.change(), Change::Roster(_))
+/// A committee ends a run, since it may bring another key for the utility. A consent is a run by itself.
+fn leads_to(before: &Amendment, after: &Amendment) -> bool {
+    before.next_place() == after.place()
+        && matches!(before.change(), Change::Roster(_))
+        && after.consent().is_none()
 }
 
 #[cfg(test)]
@@ -87,12 +94,15 @@ mod tests {
         let (second, rivals_second) = (removal(first.next_place(), 3), removal(rival.next_place(), 4));
         let mut docket = Docket::default();
         docket.insert(second.clone());
-        assert!(docket.following(start).is_empty() && !docket.has_room_at(second.next_place(), start));
+        assert!(
+            docket.following(start).is_empty()
+                && !docket.has_room_for(&removal(second.next_place(), 5), start)
+        );
         assert_eq!(docket.run(start, second.digest()), Err(first.digest()));
 
         [first.clone(), rival, rivals_second].into_iter().for_each(|amendment| docket.insert(amendment));
         assert_eq!(docket.run(start, second.digest()), Ok(vec![first.clone(), second.clone()]));
         docket.prune(first.next_place());
-        assert_eq!((docket.len(), docket.following(first.next_place())), (1, vec![second]));
+        assert_eq!((docket.changes(), docket.following(first.next_place())), (1, vec![second]));
     }
 }

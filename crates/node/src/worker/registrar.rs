@@ -9,7 +9,7 @@ use crate::Runtime;
 use crate::net::{AmendmentMessage, Envelope};
 use crate::store::{Register, StoreError};
 use gridsum_aggregator::Event;
-use gridsum_protocol::amendment::{Amendment, AmendmentError, Change, RUN_AMENDMENTS_MAX};
+use gridsum_protocol::amendment::{Amendment, AmendmentError, Change, Place, RUN_AMENDMENTS_MAX};
 use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::totals::SignedSummary;
@@ -23,6 +23,8 @@ const PERIOD: Duration = Duration::from_millis(250);
 const RETRY_MS: u64 = 2_000;
 /// How many intervals pass between two bookmarks.
 const BOOKMARK_INTERVALS: Interval = 16;
+/// How many consents may wait, beside the utility's amendments. Each took a quorum to sign, so rivals are rare.
+const CONSENTS_MAX: usize = 8;
 /// How many of peers' messages may wait, and how many amendments that were handed in.
 pub(super) const QUEUE_MAX: usize = 64;
 
@@ -89,7 +91,7 @@ impl<E: Runtime> Registrar<E> {
                     self.canvass();
                 }
                 Ok(()) = held.changed() => self.warn_of_unapproved(),
-                Some((amendment, reply)) = submissions.recv() => drop(reply.send(self.admit(amendment).await)),
+                Some((amendment, reply)) = submissions.recv() => drop(reply.send(self.submit(amendment).await)),
                 Some((from, message)) = messages.recv() => self.receive(from, message).await,
             }
             for (from, message) in std::iter::from_fn(|| messages.try_recv().ok()).take(QUEUE_MAX) {
@@ -128,14 +130,30 @@ impl<E: Runtime> Registrar<E> {
         history.extend(adoption.clone()).inspect_err(|e| self.worker.complain(Some(interval), e)).ok()?;
         let (amendments, epoch) = (adoption.amendments.len(), history.charter().newest().terms().epoch);
         tracing::info!(interval, amendments, epoch, holds_from = history.holds_from(&adoption), "adopted");
+        // The utility must not be able to shake off a consent by taking its place.
+        let stands = |a: &&Arc<Amendment>| a.consent().is_some_and(|c| history.check_consent(c).is_ok());
+        let consents = self.docket.iter().filter(stands).map(|a| moved(a, history.next_place()));
+        let consents: Vec<_> = consents.collect();
         self.docket.prune(history.next_place());
         // What cannot be written is fetched again after the next start.
         let saved = async {
             self.register.adopt(&adoption).await?;
+            for consent in consents {
+                self.register.add(&consent).await?;
+                self.docket.insert(consent);
+            }
             self.register.retain(|digest| self.docket.get(digest).is_some()).await
         };
         saved.await.unwrap_or_else(|error| self.worker.complain(Some(interval), &error));
         Some(Arc::new(history))
+    }
+
+    /// Whoever hands in a consent need not win a race with the utility for the next place.
+    async fn submit(&mut self, amendment: Arc<Amendment>) -> Result<(), SubmitError> {
+        if amendment.consent().is_none() || self.find(&amendment.digest()).is_some() {
+            return self.admit(amendment).await;
+        }
+        self.admit(moved(&amendment, self.worker.standing().history.next_place())).await
     }
 
     /// An amendment is on disk before it is voted for, so whoever needs an adopted one can get it.
@@ -145,14 +163,19 @@ impl<E: Runtime> Registrar<E> {
         if self.find(&digest).is_some_and(|known| known == amendment) {
             return Ok(());
         }
-        if !self.docket.has_room_at(amendment.place(), next) {
+        if !self.docket.has_room_for(&amendment, next) {
             return Err(AmendmentError::OutOfPlace(next.sequence).into());
         }
         amendment.check(newest)?;
         if self.docket.get(&digest).is_some() {
             return Ok(());
         }
-        if self.docket.len() >= RUN_AMENDMENTS_MAX {
+        if let Some(consent) = amendment.consent() {
+            standing.history.check_consent(consent)?;
+            if self.docket.consents() >= CONSENTS_MAX {
+                return Err(SubmitError::Full);
+            }
+        } else if self.docket.changes() >= RUN_AMENDMENTS_MAX {
             // Committees that nobody approves must not keep all else out.
             let unapproved = self.docket.following(next).into_iter().find(|waiting| !self.approves(waiting));
             self.docket
@@ -183,8 +206,7 @@ impl<E: Runtime> Registrar<E> {
             }
             AmendmentMessage::Amendment(amendment) => {
                 let digest = amendment.digest();
-                if self.missing == Some(digest)
-                    && amendment.check_signature(history.charter().newest()).is_ok()
+                if self.missing == Some(digest) && amendment.check_warrant(history.charter().newest()).is_ok()
                 {
                     self.docket.insert(amendment);
                 } else if self.asked.get(&from).is_some_and(|(_, asked)| *asked == digest)
@@ -200,8 +222,9 @@ impl<E: Runtime> Registrar<E> {
     fn canvass(&self) {
         let Standing { history, settled } = self.worker.standing();
         let (next, may_hand_over) = (history.next_place(), history.charter().is_newest_in_charge(settled));
-        let backs =
-            |a: &Amendment| self.approves(a) && (may_hand_over || matches!(a.change(), Change::Roster(_)));
+        let backs = |a: &Amendment| {
+            self.approves(a) && (may_hand_over || !matches!(a.change(), Change::Committee(_)))
+        };
         let amendments: Vec<_> = self.docket.following(next).iter().map(|a| (a.digest(), backs(a))).collect();
         if amendments.is_empty() {
             return;
@@ -220,13 +243,16 @@ impl<E: Runtime> Registrar<E> {
             voters.count() + 1 >= round.seat.threshold().quorum()
         };
         // Liars can pretend to back a committee that lacks the votes, and that must not keep all else waiting. So
-        // changes of the roster, which every honest operator backs, go first, and committees take turns.
+        // changes of the roster, which every honest operator backs, go first, and committees take turns. A consent
+        // goes before both, or the utility could keep it waiting for ever.
+        let is_consent = |digest: &&Hash| self.docket.get(digest).is_some_and(|a| a.consent().is_some());
+        let consent = accept.iter().filter(has_votes).find(is_consent);
         let is_roster =
             |digest: &Hash| self.docket.get(digest).is_some_and(|a| matches!(a.change(), Change::Roster(_)));
         let (rosters, committees): (Vec<_>, Vec<_>) =
             accept.iter().filter(has_votes).copied().partition(is_roster);
         let turn = settled.checked_rem(committees.len() as u64).map(|turn| committees[turn as usize]);
-        let propose = rosters.last().copied().or(turn);
+        let propose = consent.or(rosters.last()).copied().or(turn);
         let _ = round.events.try_send(Event::Amendments { propose, accept });
     }
 
@@ -245,7 +271,7 @@ impl<E: Runtime> Registrar<E> {
         peers.rotate_left(turn as usize);
         for peer in peers {
             let has_totals = self.worker.contacts.lock().get(&peer).is_some_and(|c| c.held.contains(settled));
-            let claims = self.claims.get(&peer).filter(|_| self.docket.len() <= RUN_AMENDMENTS_MAX);
+            let claims = self.claims.get(&peer).filter(|_| self.docket.changes() <= RUN_AMENDMENTS_MAX);
             let offered = claims.and_then(|(_, claims)| claims.iter().map(|(digest, _)| *digest).find(lacks));
             let Some(digest) = self.missing.filter(|_| has_totals).or(offered) else { continue };
             let askees = asked.values().filter(|(_, asked)| *asked == digest).count();
@@ -278,4 +304,9 @@ impl<E: Runtime> Registrar<E> {
     fn send(&self, to: impl IntoIterator<Item = PublicKey>, message: AmendmentMessage) {
         self.worker.outbox.send(to, &Envelope::Amendment(message));
     }
+}
+
+/// The same consent, with the same signatures, for another place.
+fn moved(consent: &Amendment, place: Place) -> Arc<Amendment> {
+    Arc::new(Amendment::new(place, consent.change().clone(), consent.warrant().clone()))
 }

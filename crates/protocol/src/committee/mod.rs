@@ -2,7 +2,7 @@
 
 mod terms;
 
-pub use terms::{METERS_MIN, Member, Terms, WORKERS_MAX, Worker};
+pub use terms::{Member, Terms, WORKERS_MAX, Worker};
 
 use crate::keys::{Endorsement, OperatorSecrets, PublicKey, Signature};
 use crate::schedule::Schedule;

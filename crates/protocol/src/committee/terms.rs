@@ -1,9 +1,9 @@
 //! What a committee's members sign, and the rules that it must follow.
 
 use super::{Committee, CommitteeError};
+use crate::cover::{METERS_MIN, Rule};
 use crate::keys::PublicKey;
 use crate::schedule::Schedule;
-use crate::totals::Refusal;
 use crate::wire::{self, VERSION};
 use crate::{Hash, Interval, OperatorSet, Threshold};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,8 +12,6 @@ use gridsum_crypto::pad::CoalitionKeys;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// No total ever covers fewer meters than this. A committee may ask for more.
-pub const METERS_MIN: u32 = 50;
 /// The most workers that one operator may run.
 pub const WORKERS_MAX: usize = 64;
 
@@ -36,9 +34,9 @@ pub struct Terms {
     /// intervals may be undecided at once before operators stop taking reports.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub notice_intervals: Interval,
-    /// The fewest meters that a total may cover: at least [`METERS_MIN`].
+    /// The fewest vouched meters that a total may cover: at least 50.
     pub meters_min: u32,
-    /// The share of enrolled meters that a total must cover, in percent. Usually 0.
+    /// The share of its size that a district must count in vouched meters, in percent. Usually 25.
     pub coverage_min_percent: u8,
     /// One for each of [`Threshold::coalitions`], in that order.
     pub coalition_keys: Vec<Point>,
@@ -65,15 +63,9 @@ impl Terms {
             .ok_or(CommitteeError::Rule("a coalition key is not a group element"))
     }
 
-    /// Whether a sum over `counted` of `enrolled` meters may be opened; if not, why.
-    pub fn may_open(&self, counted: u64, enrolled: u64) -> Result<(), Refusal> {
-        if counted < u64::from(self.meters_min) {
-            return Err(Refusal::TooFewMeters);
-        }
-        if u128::from(counted) * 100 < u128::from(enrolled) * u128::from(self.coverage_min_percent) {
-            return Err(Refusal::LowCoverage);
-        }
-        Ok(())
+    /// Which sums may be opened.
+    pub fn rule(&self) -> Rule {
+        Rule { meters_min: self.meters_min, coverage_min_percent: self.coverage_min_percent }
     }
 
     /// Checks every rule but the signatures, as a member does before it signs.

@@ -6,7 +6,6 @@ use gridsum_protocol::Operator;
 use gridsum_protocol::committee::{Committee, CommitteeError, Terms};
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::roster::{Class, Roster, RosterError};
-use gridsum_protocol::totals::Refusal;
 
 #[test]
 fn files_survive_a_round_trip_and_name_their_owner() {
@@ -63,16 +62,6 @@ fn terms_that_break_a_rule_are_refused_even_when_signed() {
 }
 
 #[test]
-fn small_or_thin_sums_may_not_be_opened() {
-    let mut terms = World::new(4).rehearsal.terms;
-    assert_eq!(terms.may_open(49, 49), Err(Refusal::TooFewMeters));
-    assert_eq!(terms.may_open(50, u64::MAX), Ok(()));
-    terms.coverage_min_percent = 50;
-    assert_eq!(terms.may_open(50, 100), Ok(()));
-    assert_eq!(terms.may_open(50, 101), Err(Refusal::LowCoverage));
-}
-
-#[test]
 fn a_roster_has_one_form() {
     let meter = |number| secret(number).enrolment(number, Class::Household);
     let roster = Roster::new([("b", meter(1)), ("a", meter(3)), ("a", meter(2))]).unwrap();
@@ -86,7 +75,7 @@ fn a_roster_has_one_form() {
 #[test]
 fn a_roster_file_cannot_enrol_the_identity() {
     let file = Roster::new([("a", secret(1).enrolment(1, Class::Household))]).unwrap().encode();
-    for key_at in [file.len() - 64, file.len() - 32] {
+    for key_at in [file.len() - 76, file.len() - 44] {
         let mut file = file.clone();
         file[key_at..][..32].fill(0);
         assert_eq!(Roster::decode(&file), Err(RosterError::IdentityKey(1)));

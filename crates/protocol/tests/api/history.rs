@@ -3,13 +3,15 @@
 use crate::world::{World, class, secret};
 use gridsum_crypto::Point;
 use gridsum_protocol::amendment::{
-    AMENDMENT_BYTES_MAX, Amendment, AmendmentError, Change, Place, RosterChange,
+    AMENDMENT_BYTES_MAX, Amendment, AmendmentError, Change, Place, RosterChange, Warrant,
 };
 use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::CommitteeError;
+use gridsum_protocol::consent::Consent;
 use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::keys::SigningKey;
-use gridsum_protocol::roster::{Class, DISTRICTS_MAX, Enrolment, Roster};
+use gridsum_protocol::registry::Registry;
+use gridsum_protocol::roster::{Class, DISTRICTS_MAX, District, Enrolment, Roster};
 use gridsum_protocol::totals::{SignedSummary, Summary, TotalsError};
 use gridsum_protocol::{Interval, MeterId, wire};
 use std::sync::Arc;
@@ -40,8 +42,18 @@ impl World {
             place = amendment.next_place();
             Arc::new(amendment)
         };
-        let amendments = changes.into_iter().map(sign).collect();
-        let (epoch, amendment) = (self.committee.terms().epoch, Some(place.previous));
+        self.adopt_signed(interval, changes.into_iter().map(sign).collect())
+    }
+
+    /// The first `signers` operators consent.
+    pub fn consent(&self, place: Place, consent: &Consent, signers: usize) -> Arc<Amendment> {
+        let sign = |operator| consent.sign(operator, self.key(operator));
+        let signatures = self.threshold().operators().take(signers).map(sign).collect();
+        Arc::new(Amendment::new(place, Change::Consent(consent.clone()), Warrant::Operators(signatures)))
+    }
+
+    pub fn adopt_signed(&self, interval: Interval, amendments: Vec<Arc<Amendment>>) -> Arc<Adoption> {
+        let (epoch, amendment) = (self.committee.terms().epoch, amendments.last().map(|last| last.digest()));
         let summary = Summary { epoch, interval, amendment, ..self.publish(Vec::new()).signed.summary };
         let quorum = self.threshold().operators().take(self.threshold().quorum());
         let signatures = quorum.map(|operator| self.endorse(operator, &summary)).collect();
@@ -69,8 +81,10 @@ fn a_roster_change_holds_once_the_notice_has_run() {
     history.extend(world.adopt(3, history.next_place(), changes)).unwrap();
     assert_eq!([14, 15, 99].map(|interval| history.term_of(interval)), [0, 15, 15]);
     assert_eq!(history.roster_at(world.roster.clone(), 14), world.roster);
-    let stayers = (2..=52).map(|meter| ("Harbour", if meter == 3 { upgraded } else { enrolment(meter) }));
-    let expected = Roster::new(stayers.chain([("New", enrolment(1))])).unwrap();
+    let meters = (1..=52).map(|meter| if meter == 3 { upgraded } else { enrolment(meter) }).collect();
+    let harbour = District { unvouched: vec![3], ..District::vouched("Harbour", meters) };
+    let emptied = District { size: 3, ..District::vouched("Øvre Dal", Vec::new()) };
+    let expected = Roster::from_districts(vec![harbour, emptied]).unwrap();
     assert_eq!(history.roster_at(world.roster.clone(), 15), expected);
 }
 
@@ -157,7 +171,10 @@ fn a_bulk_change_is_split_to_fit_and_cannot_overfill_a_roster() {
         assert!(bytes.len() <= AMENDMENT_BYTES_MAX);
         assert_eq!(wire::decode_versioned(&bytes), Ok(amendment));
     }
-    let roster = world.roster.amended(&pieces);
+    let (changes, mut registry) =
+        (Vec::from_iter(pieces.into_iter().map(Change::Roster)), Registry::new(&world.roster));
+    changes.iter().for_each(|change| registry.apply(change));
+    let roster = registry.roster();
     assert_eq!(roster.districts().len(), DISTRICTS_MAX);
     assert_eq!(Roster::decode(&roster.encode()), Ok(roster));
 }

@@ -7,10 +7,13 @@ use crate::world::{FACTORY, INTERVAL, World, class, secret, some_hash};
 use gridsum_crypto::pad::ExchangeSecret;
 use gridsum_crypto::{Commitments, Point, Scalar, Share, commit, open, scalar_to_i64};
 use gridsum_protocol::answer::{Frame, FrameBody, Group, Notice, Verdict};
+use gridsum_protocol::consent::Consent;
+use gridsum_protocol::cover::{Count, Fate, Rule};
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::lane::{Batch, Body, Head, Scope};
 use gridsum_protocol::list::{Listed, Page, Part};
 use gridsum_protocol::report::Report;
+use gridsum_protocol::roster::{Class, Roster};
 use gridsum_protocol::sums::{Basis, PartialSums};
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::totals::{Outcome, Refusal, Statement, Summary};
@@ -169,12 +172,8 @@ fn publication() {
     let listed = |reports: &[Report]| -> Vec<_> {
         reports.iter().map(|report| Listed { meter: report.header().meter, report: report.id() }).collect()
     };
-    let statement = |district: Option<&str>, outcome, counted, enrolled, list| Statement {
-        district: district.map(String::from),
-        outcome,
-        counted,
-        enrolled,
-        list,
+    let statement = |district, outcome, counted, enrolled, list| {
+        Statement::new(district, outcome, Count { counted, enrolled, vouched: counted, size: enrolled }, list)
     };
     let (total, refused) = (add_up(&world, &large), Outcome::Refused { reason: Refusal::TooFewMeters });
     let publication = world.publish(vec![
@@ -218,6 +217,73 @@ fn amendments() {
             "roster": history.roster_at(world.roster, holds_from).digest(),
         }),
     );
+}
+
+/// The utility changes rows in each way, the operators review them, it changes two again, and they consent.
+#[test]
+fn consent() {
+    let world = World::new(7);
+    let rekeyed = |meter| secret(200).enrolment(meter, Class::Household);
+    let mut history = world.history();
+    let mut steps = Vec::new();
+    let mut record = |history: &gridsum_protocol::history::History| {
+        let roster: Roster = history.roster_at(world.roster.clone(), u64::MAX);
+        let districts = roster.districts().iter().map(|district| {
+            let meters = Value::from_iter(district.meters.iter().map(|enrolment| enrolment.meter));
+            json!({ "name": district.name, "meters": meters, "size": district.size, "unvouched": district.unvouched })
+        });
+        let adoption = history.adoptions().last().unwrap();
+        steps.push(json!({
+            "adoption_bytes": hex(wire::encode_versioned(adoption)),
+            "consent_digest": adoption.amendments[0].consent().map(Consent::digest),
+            "districts": Value::from_iter(districts),
+            "roster": roster.digest(),
+        }));
+    };
+    let harbour = [enrolment(4), rekeyed(5), enrolment(60), enrolment(61)].map(|row| ("Harbour", row));
+    let dal = [enrolment(1), enrolment(6)].map(|row| ("Øvre Dal", row));
+    let changes = vec![change(&[3, 4, 6], &[]), change(&[], &[&harbour[..], &dal].concat())];
+    history.extend(world.adopt(1, history.next_place(), changes)).unwrap();
+    record(&history);
+    let consent = Consent::to(history.registry(&world.roster, u64::MAX).waiting(), history.next_place());
+    let changes = vec![change(&[60], &[("Harbour", rekeyed(61))])];
+    history.extend(world.adopt(2, history.next_place(), changes)).unwrap();
+    record(&history);
+    history.extend(world.adopt_signed(3, vec![world.consent(history.next_place(), &consent, 5)])).unwrap();
+    record(&history);
+    pin("consent", json!({ "steps": steps }));
+}
+
+#[test]
+fn cover() {
+    // Each district's vouched meters that were counted, and its size.
+    let cases: [&[(u64, u64)]; 7] = [
+        &[(50, 200), (50, 201), (49, 49)],
+        &[(49, 196), (1, 4)],
+        &[(49, 197), (1, 4)],
+        &[(49, 49), (1, 5)],
+        &[(30, 30), (20, 20), (1, 5000), (0, 0)],
+        &[(1249, 5000), (1250, 5000)],
+        &[],
+    ];
+    let case = |districts: &[(u64, u64)]| {
+        let count = |&(vouched, size)| Count { counted: vouched + 7, enrolled: size + 7, vouched, size };
+        let ruling = Rule { meters_min: 50, coverage_min_percent: 25 }.apply(districts.iter().map(count));
+        let show = |count: Count, refusal, in_system_total| {
+            let Count { counted, enrolled, vouched, size } = count;
+            json!({
+                "counted": counted, "enrolled": enrolled, "vouched": vouched, "size": size,
+                "refusal": refusal, "in_system_total": in_system_total,
+            })
+        };
+        let district =
+            |(count, fate): (Count, &Fate)| show(count, fate.refusal(), Some(fate.is_in_system_total()));
+        json!({
+            "districts": Value::from_iter(districts.iter().map(count).zip(&ruling.fates).map(district)),
+            "system": show(ruling.system_count, ruling.system.err(), None),
+        })
+    };
+    pin("cover", json!({ "meters_min": 50, "coverage_min_percent": 25, "cases": cases.map(case) }));
 }
 
 /// Each offence of an operator, and the nearest thing to it that an honest one signs.

@@ -5,7 +5,7 @@ use crate::log;
 use crate::plan::{REPORTS_KEPT_FOR_GOOD, Role};
 use crate::stock::{DISTRICTS, NOTICE_INTERVALS, Pick, Term};
 use gridsum_aggregator::{List, Peer};
-use gridsum_protocol::committee::METERS_MIN;
+use gridsum_protocol::cover::METERS_MIN;
 use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::list::Part;
 use gridsum_protocol::report::Stub;

@@ -3,7 +3,8 @@
 use crate::roster_csv;
 use anyhow::{Context, ensure};
 use gridsum_ceremony::{Card, Exchange, Plan, files};
-use gridsum_protocol::committee::{Committee, METERS_MIN, Member};
+use gridsum_protocol::committee::{Committee, Member};
+use gridsum_protocol::cover::{COVERAGE_DEFAULT_PERCENT, METERS_MIN};
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::row::utc;
 use gridsum_protocol::schedule::Schedule;
@@ -77,7 +78,7 @@ impl Args {
             first_roster: roster.digest(),
             notice_intervals: self.notice,
             meters_min: METERS_MIN,
-            coverage_min_percent: 0,
+            coverage_min_percent: COVERAGE_DEFAULT_PERCENT,
             schedule: Schedule {
                 first_close_ms: ms(first_close.as_millisecond().into())?,
                 interval_ms: ms(self.interval.as_millis())?,

@@ -1,6 +1,7 @@
 // Turns what a node says into totals. Nothing else makes one, so whatever the page shows has passed here.
 
 import { demand, i64, list, option, record, string, u32, u64, word } from "./borsh.js";
+import { demandAllowed, demandAllowedAlone } from "./cover.js";
 import { Hash, climb, hash, merkleRoot } from "./crypto.js";
 
 const status = word("published", "refused");
@@ -11,6 +12,8 @@ const Statement = record({
   outcome: { write: (out, outcome) => (outcome?.status === "refused" ? Refused : Published).write(out, outcome) },
   counted: u64,
   enrolled: u64,
+  vouched: u64,
+  size: u64,
   list: list(record({ count: u32, root: Hash })),
 });
 
@@ -23,6 +26,7 @@ export function verifyPublication(charter, { signed, statements }) {
   demand(Array.isArray(statements) && statements.length === count && count > 0, NOT_SIGNED);
   demand(merkleRoot(statements.map(leaf)) === root, NOT_SIGNED);
   const totals = statements.map((statement) => flatten(interval, statement));
+  demandAllowed(charter.at(interval).terms, totals.slice(0, -1), totals.at(-1));
   return { interval, signers, amends: amendment !== null, districts: totals.slice(0, -1), system: totals.at(-1) };
 }
 
@@ -32,11 +36,13 @@ export function verifyTotal(charter, district, { statement, position, path, sign
   const { interval, root, statements: count } = signed.summary;
   demand(climb(leaf(statement), position, count, path) === root, NOT_SIGNED);
   demand(statement.district === district, "it is another district's total");
-  return flatten(interval, statement);
+  const total = flatten(interval, statement);
+  demandAllowedAlone(charter.at(interval).terms, total);
+  return total;
 }
 
 const leaf = (statement) => hash("statement", Statement, statement);
 
-function flatten(interval, { district, outcome, counted, enrolled }) {
-  return { interval, district, wh: outcome.wh ?? null, refusal: outcome.reason ?? null, counted, enrolled };
+function flatten(interval, { district, outcome, counted, enrolled, vouched, size }) {
+  return { interval, district, wh: outcome.wh ?? null, refusal: outcome.reason ?? null, counted, enrolled, vouched, size };
 }

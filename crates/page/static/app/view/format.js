@@ -58,8 +58,8 @@ export const REFUSALS = { too_few_meters: "Too few meters", low_coverage: "Low c
 
 export function explainRefusal(total, { meters_min, coverage_min_percent }) {
   return total.refusal === "too_few_meters"
-    ? `${plural(total.counted, "meter")} counted, and it takes ${meters_min} to hide each one.`
-    : `${coverage(total)} of its meters counted, and it takes ${coverage_min_percent}%.`;
+    ? `${plural(total.vouched, "vouched meter")} counted, and it takes ${meters_min} to hide each one.`
+    : `${plural(total.vouched, "vouched meter")} counted, and it takes ${coverage_min_percent}% of ${plural(total.size, "meter")}.`;
 }
 
 export const OFFENCES = {

@@ -1,0 +1,154 @@
+//! Which sums may be opened. Aggregators and auditors both call this, so the rule is written once.
+//!
+//! A total hides a home only among readings that the attacker does not know. The attacker may decide which reports
+//! arrive, and may hold the utility's key, so the rule counts only what it can change by neither: meters that the
+//! operators have [vouched for](crate::registry), against the size that they last approved.
+
+use crate::totals::Refusal;
+use std::iter::Sum;
+use std::ops::Add;
+
+/// No total ever covers fewer vouched meters than this. A committee may ask for more.
+pub const METERS_MIN: u32 = 50;
+/// The coverage that a committee asks for unless it says otherwise, in percent.
+pub const COVERAGE_DEFAULT_PERCENT: u8 = 25;
+
+/// A committee's two minimums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rule {
+    /// The fewest vouched meters in a sum that is opened.
+    pub meters_min: u32,
+    /// The share of its size that a district must count, in vouched meters, to be in any such sum.
+    pub coverage_min_percent: u8,
+}
+
+impl Rule {
+    /// Sorts an interval's districts into the sets that are opened. The sets are disjoint, and the system's total
+    /// is their sum, so no sum or difference of totals is over less than one whole set.
+    pub fn apply(self, districts: impl IntoIterator<Item = Count>) -> Ruling {
+        let districts: Vec<_> = districts.into_iter().collect();
+        let may_pool =
+            |count: &Count| self.alone(*count).is_err() && count.size > 0 && self.is_covered(*count);
+        let pool_opens = self.is_enough(districts.iter().copied().filter(may_pool).sum());
+        let fate = |count: &Count| match self.alone(*count) {
+            Ok(()) => Fate::Published,
+            Err(reason) if pool_opens && may_pool(count) => Fate::Pooled(reason),
+            Err(reason) => Fate::Withheld(reason),
+        };
+        let fates: Vec<_> = districts.iter().map(fate).collect();
+
+        let all: Count = districts.iter().copied().sum();
+        let opened = districts.iter().zip(&fates).filter(|(_, fate)| fate.is_in_system_total());
+        let opened: Count = opened.map(|(count, _)| *count).sum();
+        let system = if opened.vouched > 0 {
+            Ok(())
+        } else if self.is_enough(all) {
+            Err(Refusal::LowCoverage)
+        } else {
+            Err(Refusal::TooFewMeters)
+        };
+        Ruling {
+            fates,
+            system,
+            system_count: Count { counted: opened.counted, vouched: opened.vouched, ..all },
+        }
+    }
+
+    /// How many vouched meters an attacker must own to single out a vouched home in a district of this size,
+    /// whatever it does to the network and the roster.
+    pub fn attacker_needs(self, size: u64) -> u64 {
+        self.coverage_min(size).max(self.meters_min.into()).saturating_sub(1)
+    }
+
+    fn alone(self, district: Count) -> Result<(), Refusal> {
+        if !self.is_enough(district) {
+            return Err(Refusal::TooFewMeters);
+        }
+        if !self.is_covered(district) {
+            return Err(Refusal::LowCoverage);
+        }
+        Ok(())
+    }
+
+    fn is_enough(self, count: Count) -> bool {
+        count.vouched >= u64::from(self.meters_min)
+    }
+
+    fn is_covered(self, district: Count) -> bool {
+        district.vouched >= self.coverage_min(district.size)
+    }
+
+    fn coverage_min(self, size: u64) -> u64 {
+        let least = (u128::from(size) * u128::from(self.coverage_min_percent)).div_ceil(100);
+        least.try_into().unwrap_or(u64::MAX)
+    }
+}
+
+/// The meters of one district in one interval, or of several districts together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Count {
+    /// On the inclusion list.
+    pub counted: u64,
+    /// On the roster.
+    pub enrolled: u64,
+    /// On the inclusion list, and vouched.
+    pub vouched: u64,
+    /// As the operators last approved them.
+    pub size: u64,
+}
+
+impl Add for Count {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            counted: self.counted.saturating_add(other.counted),
+            enrolled: self.enrolled.saturating_add(other.enrolled),
+            vouched: self.vouched.saturating_add(other.vouched),
+            size: self.size.saturating_add(other.size),
+        }
+    }
+}
+
+impl Sum for Count {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), Add::add)
+    }
+}
+
+/// What the rule says of one interval.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ruling {
+    /// One for each district.
+    pub fates: Vec<Fate>,
+    /// Whether the system has a total, and if not, why.
+    pub system: Result<(), Refusal>,
+    /// What the system's statement says: the listed meters that its total covers, and the whole roster's.
+    pub system_count: Count,
+}
+
+/// What becomes of one district's sum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It is opened by itself.
+    Published,
+    /// It is refused, and is part of the pool, which is opened.
+    Pooled(Refusal),
+    /// It is refused, and is in no total.
+    Withheld(Refusal),
+}
+
+impl Fate {
+    /// Why the district has no total of its own, if it has none.
+    pub fn refusal(self) -> Option<Refusal> {
+        match self {
+            Self::Published => None,
+            Self::Pooled(reason) | Self::Withheld(reason) => Some(reason),
+        }
+    }
+
+    /// Whether the system's total covers the district.
+    pub fn is_in_system_total(self) -> bool {
+        !matches!(self, Self::Withheld(_))
+    }
+}
