@@ -1,0 +1,148 @@
+//! The socket, its options, and what the kernel knows about it.
+
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::socket::{
+    self, AddressFamily, SockFlag, SockType, SockaddrStorage, getsockopt, setsockopt, sockopt,
+};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixDatagram;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+/// A bound UDP socket. Clones are the same socket.
+#[derive(Clone, Debug)]
+pub struct Socket {
+    socket: Arc<UdpSocket>,
+    address: SocketAddr,
+}
+
+impl Socket {
+    /// The buffer that is asked for in each direction, as `net.core.rmem_max` counts. The kernel doubles it for its
+    /// own bookkeeping, and then holds some 29,000 reports. It takes the memory only while they wait.
+    pub const BUFFER_BYTES: usize = 32 << 20;
+
+    /// Binds one socket, which has the address to itself.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        Self::open(address, false)
+    }
+
+    /// Binds `count` sockets to one address. The kernel gives all the datagrams of a sender to the same one.
+    pub fn bind_many(address: SocketAddr, count: usize) -> io::Result<Vec<Self>> {
+        // Sockets that share would also share with another process, which would take half of the meters unnoticed.
+        // One that does not share finds that out, and is given a port that is really free.
+        let address = Self::bind(address)?.address;
+        (0..count).map(|_| Self::open(address, true)).collect()
+    }
+
+    fn open(address: SocketAddr, shared: bool) -> io::Result<Self> {
+        let family = if address.is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 };
+        let fd = socket::socket(
+            family,
+            SockType::Datagram,
+            SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK,
+            None,
+        )?;
+        setsockopt(&fd, sockopt::ReusePort, &shared)?;
+        setsockopt(&fd, sockopt::ReceiveTimestamp, &true)?;
+        match address {
+            SocketAddr::V4(_) => setsockopt(&fd, sockopt::Ipv4PacketInfo, &true)?,
+            SocketAddr::V6(_) => setsockopt(&fd, sockopt::Ipv6RecvPacketInfo, &true)?,
+        }
+        setsockopt(&fd, sockopt::SndBufForce, &Self::BUFFER_BYTES)
+            .or_else(|_| setsockopt(&fd, sockopt::SndBuf, &Self::BUFFER_BYTES))?;
+        socket::bind(fd.as_raw_fd(), &SockaddrStorage::from(address))?;
+        let socket = UdpSocket::from(fd);
+        let socket = Self { address: socket.local_addr()?, socket: Arc::new(socket) };
+        socket.set_receive_buffer_bytes(Self::BUFFER_BYTES)?;
+        Ok(socket)
+    }
+
+    /// The address that it is bound to.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Asks for another size of buffer. Without `CAP_NET_ADMIN`, the kernel grants `net.core.rmem_max` at most.
+    pub fn set_receive_buffer_bytes(&self, bytes: usize) -> io::Result<()> {
+        Ok(setsockopt(self, sockopt::RcvBufForce, &bytes)
+            .or_else(|_| setsockopt(self, sockopt::RcvBuf, &bytes))?)
+    }
+
+    /// The buffer that was granted, to compare with [`Self::BUFFER_BYTES`].
+    pub fn receive_buffer_bytes(&self) -> usize {
+        getsockopt(self, sockopt::RcvBuf).map_or(0, |doubled| doubled / 2)
+    }
+
+    /// What to tell the administrator, if the buffer is smaller than was asked for.
+    pub fn buffer_warning(&self) -> Option<String> {
+        let (granted, wanted) = (self.receive_buffer_bytes(), Self::BUFFER_BYTES);
+        (granted < wanted).then(|| {
+            format!(
+                "the UDP socket's buffer holds only {granted} bytes, so a burst may lose datagrams: \
+                 run `sysctl -w net.core.rmem_max={wanted}` and restart"
+            )
+        })
+    }
+
+    /// Blocks until there is something to read, or for `timeout`. It may return early.
+    pub fn wait(&self, timeout: Duration) {
+        wait(&mut [PollFd::new(self.as_fd(), PollFlags::POLLIN)], timeout);
+    }
+
+    /// The same, but another thread can end the wait.
+    pub fn wait_or_wake(&self, waker: &Waker, timeout: Duration) {
+        wait(&mut [self.as_fd(), waker.hears.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN)), timeout);
+        while waker.hears.recv(&mut [0]).is_ok() {}
+    }
+
+    /// How many datagrams the kernel has dropped on this socket, mostly for want of room. It reads a file in `/proc`.
+    ///
+    /// `SO_RXQ_OVFL` would be cheaper, but it reports a loss only with the next datagram that gets in.
+    pub fn dropped(&self) -> io::Result<u64> {
+        let inode = fs::metadata(format!("/proc/self/fd/{}", self.socket.as_raw_fd()))?.ino().to_string();
+        let table = if self.address.is_ipv4() { "/proc/self/net/udp" } else { "/proc/self/net/udp6" };
+        let drops = fs::read_to_string(table)?.lines().find_map(|line| {
+            let mut columns = line.split_whitespace();
+            (columns.nth(9)? == inode).then(|| columns.nth(2)?.parse().ok())?
+        });
+        drops.ok_or_else(|| io::Error::other(format!("{table} does not list the socket")))
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+/// Ends one thread's [`Socket::wait_or_wake`]: the current one, or else the next.
+#[derive(Debug)]
+pub struct Waker {
+    calls: UnixDatagram,
+    hears: UnixDatagram,
+}
+
+impl Waker {
+    /// A waker that has not been woken.
+    pub fn new() -> io::Result<Self> {
+        let (calls, hears) = UnixDatagram::pair()?;
+        calls.set_nonblocking(true)?;
+        hears.set_nonblocking(true)?;
+        Ok(Self { calls, hears })
+    }
+
+    /// Ends the wait. It never blocks.
+    pub fn wake(&self) {
+        // It fails only when earlier calls are still to be heard.
+        let _ = self.calls.send(&[0]);
+    }
+}
+
+fn wait(fds: &mut [PollFd], timeout: Duration) {
+    let timeout_ms = PollTimeout::try_from(timeout.as_micros().div_ceil(1000)).unwrap_or(PollTimeout::MAX);
+    // A signal only makes the wait shorter.
+    let _ = poll(fds, timeout_ms);
+}
