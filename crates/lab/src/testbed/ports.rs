@@ -7,10 +7,10 @@ use tokio::net::TcpSocket;
 
 const PORT_MIN: u16 = 10_000;
 
-/// A TCP port on loopback that is ours until this is dropped.
+/// A port on loopback, for both TCP and UDP, that is ours until this is dropped.
 ///
-/// It lies outside the range from which the kernel picks, so no outgoing connection lands on it. Other runs
-/// keep off it because we hold the UDP port of the same number: a lock that even SIGKILL releases.
+/// It lies outside the range from which the kernel picks, so no outgoing connection lands on it. Its number is
+/// even, and other runs keep off it because we hold the next UDP port: a lock that even SIGKILL releases.
 #[derive(Debug)]
 pub struct Port {
     address: SocketAddr,
@@ -22,13 +22,13 @@ impl Port {
     pub fn reserve() -> Result<Self> {
         let ephemeral = ephemeral_range().unwrap_or(32_768..=60_999);
         for attempt in 0..20_000 {
-            let address =
-                SocketAddr::from((Ipv4Addr::LOCALHOST, rand::rng().random_range(PORT_MIN..=u16::MAX)));
+            let port = rand::rng().random_range(PORT_MIN..=u16::MAX) & !1;
+            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
             // Some machines make every port ephemeral, and then one of those has to do.
-            if ephemeral.contains(&address.port()) && attempt < 10_000 {
+            if ephemeral.contains(&port) && attempt < 10_000 {
                 continue;
             }
-            if let Ok(lock) = UdpSocket::bind(address)
+            if let Ok(lock) = UdpSocket::bind((Ipv4Addr::LOCALHOST, port + 1))
                 && is_free(address)
             {
                 return Ok(Self { address, _lock: lock });
