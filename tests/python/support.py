@@ -7,7 +7,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import requests
-from gridsum import Committee, group
+from gridsum import Committee, clock, group
 from gridsum.committee import Terms
 from gridsum.hashing import digest, merkle_root
 from gridsum.totals import Statement, Summary
@@ -80,6 +80,23 @@ class Cabal:
     def _endorse(self, message, signers):
         keys = enumerate(self.keys[:signers], start=1)
         return [{"operator": operator, "signature": key.sign(message).signature.hex()} for operator, key in keys]
+
+
+def history(signers):
+    """The answers of operators who have `signers[k]`'s totals for each interval k. Only the system has one."""
+    system = vector("publication")["publication"]["statements"][-1]
+    bodies, rows = {}, []
+    for interval, cabal in signers.items():
+        publication = bodies[f"/v1/intervals/{interval}"] = cabal.publish([system], interval=interval)
+        rows.append({"proof": {"statement": system, "position": 0, "path": [], "signed": publication["signed"]}})
+    return bodies | {"/v1/signed-totals": {"totals": rows}, "/v1/intervals/latest/total": rows[-1]["proof"]}
+
+
+def set_clock(monkeypatch, closed, after_ms=100_000):
+    """Puts the reader's clock after an interval's close. By default its totals are not overdue yet."""
+    schedule = vector("committee")["file"]["terms"]["schedule"]
+    now_ms = schedule["first_close_ms"] + closed * schedule["interval_ms"] + after_ms
+    monkeypatch.setattr(clock, "now_ms", lambda: now_ms)
 
 
 class Network(requests.Session):

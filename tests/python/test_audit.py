@@ -58,6 +58,7 @@ def add_one(statement):
 
 def drop_a_meter(interval):
     interval.lists[0].pop()
+    interval.stubs.pop(50)
     interval.harbour["counted"] = interval.system["counted"] = 50
 
 

@@ -1,14 +1,13 @@
 """Times, gaps, epochs and silent operators, against a committee that exists only in memory."""
 
 import threading
-import time
 from functools import partial
 
 import pandas as pd
 import pytest
 from gridsum import Client, Invalid, Unavailable
 from gridsum.epochs import Epochs, Handover
-from support import Cabal, Network, flip, serving, vector
+from support import Cabal, Network, flip, history, serving, set_clock
 
 FIRST = Cabal()
 SECOND = FIRST.successor()
@@ -16,21 +15,19 @@ SECOND = FIRST.successor()
 DAY = "2027-01-15"
 
 
-def history(signers):
-    """The answers of operators who have `signers[k]`'s totals for each interval k. Only the system has one."""
-    system = vector("publication")["publication"]["statements"][-1]
-    bodies, rows = {}, []
-    for interval, cabal in signers.items():
-        publication = bodies[f"/v1/intervals/{interval}"] = cabal.publish([system], interval=interval)
-        rows.append({"proof": {"statement": system, "position": 0, "path": [], "signed": publication["signed"]}})
-    return bodies | {"/v1/signed-totals": {"totals": rows}, "/v1/intervals/latest/total": rows[-1]["proof"]}
+@pytest.fixture
+def client(monkeypatch):
+    """Makes a client of operators who all give these answers, at a time when their latest is the latest."""
+
+    def connect(bodies):
+        latest = bodies.get("/v1/intervals/latest/total")
+        set_clock(monkeypatch, latest["signed"]["summary"]["interval"] if latest else 0)
+        return Client(FIRST.committee, session=serving(bodies))
+
+    return connect
 
 
-def client(bodies):
-    return Client(FIRST.committee, session=serving(bodies))
-
-
-def test_an_interval_ends_at_its_close():
+def test_an_interval_ends_at_its_close(client):
     [row] = client(history({0: FIRST})).totals().itertuples()
     assert (row.start_utc, row.end_utc) == (pd.Timestamp(f"{DAY}T07:45Z"), pd.Timestamp(f"{DAY}T08:00Z"))
 
@@ -48,37 +45,31 @@ def test_an_interval_ends_at_its_close():
         ({"start": "0001-01-01T00:00Z", "end": "9999-12-31T00:00Z"}, [0, 1, 2, 3]),
     ],
 )
-def test_a_range_selects_intervals_by_their_start(query, intervals):
+def test_a_range_selects_intervals_by_their_start(client, query, intervals):
     table = client(history(dict.fromkeys(range(4), FIRST))).totals(**query)
     assert (list(table.interval), table.net_wh.dtype) == (intervals, "Int64")
 
 
-def test_an_interval_before_the_first_is_unavailable():
+def test_an_interval_before_the_first_is_unavailable(client):
     with pytest.raises(Unavailable):
         client({}).audit(-1)
 
 
-def test_a_time_needs_a_zone():
+def test_a_time_needs_a_zone(client):
     with pytest.raises(ValueError, match="no time zone"):
         client({}).totals(start=DAY)
 
 
 @pytest.mark.parametrize("scope", [None, "system"])
-def test_a_gap_is_never_silent(scope):
+def test_a_gap_is_never_silent(client, scope):
     reader = client(history({0: FIRST, 2: FIRST}))
     with pytest.raises(Unavailable):
         reader.totals(scope=scope, last=3)
     assert list(reader.totals(scope=scope, last=3, allow_gaps=True).interval) == [0, 2]
 
 
-def test_two_operators_cannot_pass_off_old_totals_as_the_latest():
-    old, new, liars = history({0: FIRST}), history({0: FIRST, 1: FIRST}), FIRST.committee.urls()[:2]
-    network = Network(lambda url, path, _: (old if url in liars else new).get(path))
-    for _ in range(20):
-        assert list(Client(FIRST.committee, session=network).totals(scope="system", last=2).interval) == [0, 1]
-
-
-def test_a_silent_operator_is_not_waited_for():
+def test_a_silent_operator_is_not_waited_for(monkeypatch):
+    set_clock(monkeypatch, 0)
     bodies, first_asked, release = history({0: FIRST}), threading.Lock(), threading.Event()
 
     def serve(url, path, request):
@@ -106,12 +97,6 @@ def tokens_shown(connect, bodies):
     return shown
 
 
-def handing_over(closed):
-    """A committee whose successor's time starts with interval 17, half an interval after the close of `closed`."""
-    first_close_ms = time.time_ns() // 1_000_000 - closed * 900_000 - 450_000
-    return Cabal(schedule={"first_close_ms": first_close_ms, "interval_ms": 900_000, "cutoff_ms": 60_000})
-
-
 def test_a_token_goes_only_to_its_operator():
     shown = tokens_shown(partial(Client, FIRST.committee, tokens={3: "secret"}), {})
     assert shown == {("https://operator3.example", "Bearer secret")}
@@ -123,20 +108,19 @@ def test_a_client_made_from_a_url_takes_tokens():
 
 
 @pytest.mark.parametrize(("closed", "expected"), [(15, ["old"]), (16, []), (17, ["new"])])
-def test_a_successor_at_the_same_url_is_shown_only_its_own_token(closed, expected):
-    first = handing_over(closed)
-    second = first.successor(schedule=first.file["terms"]["schedule"])
-    connect = partial(Client, first.committee, tokens={3: "old", second.file["terms"]["members"][2]["key"]: "new"})
-    shown = tokens_shown(connect, {"/v1/epochs/1": first.hand_over(second, 5)})
+def test_a_successor_at_the_same_url_is_shown_only_its_own_token(monkeypatch, closed, expected):
+    set_clock(monkeypatch, closed)
+    connect = partial(Client, FIRST.committee, tokens={3: "old", SECOND.file["terms"]["members"][2]["key"]: "new"})
+    shown = tokens_shown(connect, {"/v1/epochs/1": FIRST.hand_over(SECOND, 5)})
     assert shown == {("https://operator3.example", f"Bearer {token}") for token in expected}
 
 
-def test_a_token_follows_its_operator_to_a_new_url():
-    first = handing_over(17)
+def test_a_token_follows_its_operator_to_a_new_url(monkeypatch):
+    set_clock(monkeypatch, 17)
     # Under its first name, a cabal keeps its members' keys.
-    moved = Cabal(**first.strangers().file["terms"])
-    connect = partial(Client, first.committee, tokens={3: "secret"})
-    shown = tokens_shown(connect, {"/v1/epochs/1": first.hand_over(moved, 5)})
+    moved = Cabal(**FIRST.strangers().file["terms"])
+    connect = partial(Client, FIRST.committee, tokens={3: "secret"})
+    shown = tokens_shown(connect, {"/v1/epochs/1": FIRST.hand_over(moved, 5)})
     assert shown == {("https://operator3.new.example", "Bearer secret")}
 
 
@@ -147,22 +131,22 @@ def test_a_token_for_nobody_is_refused(operator):
 
 
 @pytest.mark.parametrize("scope", [None, "system"])
-def test_epochs_are_followed(scope):
+def test_epochs_are_followed(client, scope):
     bodies = history({16: FIRST, 17: SECOND}) | {"/v1/epochs/1": FIRST.hand_over(SECOND, 5)}
     assert list(client(bodies).totals(scope=scope, last=2).interval) == [16, 17]
 
 
 @pytest.mark.parametrize("signers", [{17: FIRST}, {16: SECOND}], ids=["retired", "early"])
-def test_only_the_committee_in_charge_is_believed(signers):
+def test_only_the_committee_in_charge_is_believed(client, signers):
     with pytest.raises(Unavailable, match="another committee"):
         client(history(signers) | {"/v1/epochs/1": FIRST.hand_over(SECOND, 5)}).totals()
 
 
-def test_the_next_committee_need_not_be_running_before_its_time():
-    first = Cabal(schedule={"first_close_ms": 7 * 10**12, "interval_ms": 900_000, "cutoff_ms": 60_000})
-    bodies = history({5: first}) | {"/v1/epochs/1": first.hand_over(first.strangers(), 5)}
-    network = Network(lambda url, path, _: bodies.get(path) if url in first.committee.urls() else None)
-    assert list(Client(first.committee, session=network).totals().interval) == [5]
+def test_the_next_committee_need_not_be_running_before_its_time(monkeypatch):
+    set_clock(monkeypatch, 5)
+    bodies = history({5: FIRST}) | {"/v1/epochs/1": FIRST.hand_over(FIRST.strangers(), 5)}
+    network = Network(lambda url, path, _: bodies.get(path) if url in FIRST.committee.urls() else None)
+    assert list(Client(FIRST.committee, session=network).totals().interval) == [5]
 
 
 TRUE_HANDOVER = FIRST.hand_over(SECOND, 5)

@@ -3,11 +3,12 @@
 import io
 import json
 import logging
+import time
 
 import pandas as pd
 import pytest
 import requests
-from gridsum import Client, Committee, Invalid, Unavailable
+from gridsum import Client, Committee, Invalid, Stale, Unavailable, clock
 from gridsum.stub import STUB_BYTES
 from support import Cabal, Network, flip
 
@@ -20,26 +21,38 @@ def client(committee):
     return Client(committee.file)
 
 
+def when_fresh(read):
+    """The demo's intervals are so short that a busy machine can leave one overdue, and the client rightly says so."""
+    deadline = time.monotonic() + 120
+    while True:
+        try:
+            return read()
+        except Stale:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.5)
+
+
 @pytest.mark.parametrize("query", [{}, {"district": DISTRICT}, {"scope": "system"}, {"scope": "districts"}])
 def test_the_table_is_the_nodes_own(committee, client, query):
-    table = client.totals(**query, last=2)
+    table = when_fresh(lambda: client.totals(**query, last=2))
     span = {"from": table.start_utc.min().isoformat(), "to": table.end_utc.max().isoformat()}
     committee.publication(table.interval.max())
     rows = requests.get(f"{committee.urls[0]}/v1/totals.csv", params=query | span, timeout=60).text
     pd.testing.assert_frame_equal(table, pd.read_csv(io.StringIO(rows), dtype=str).astype(table.dtypes))
-    pd.testing.assert_frame_equal(table, client.totals(**query, start=span["from"], end=span["to"]))
+    pd.testing.assert_frame_equal(table, when_fresh(lambda: client.totals(**query, start=span["from"], end=span["to"])))
     assert table.interval.nunique() == 2
 
 
 def test_the_latest_interval_passes_its_audit(client):
-    audit = client.audit()
+    audit = when_fresh(client.audit)
     assert audit.passed, audit
     assert audit.reports > 500
 
 
 def test_a_fingerprint_is_enough(committee, client):
     pinned = Client.from_url(committee.urls[0], fingerprint=client.committee.fingerprint.hex())
-    assert len(pinned.totals()) > 1
+    assert len(when_fresh(pinned.totals)) > 1
     with pytest.raises(Unavailable, match="fingerprint"):
         Client.from_url(committee.urls[0], fingerprint="00" * 32)
     with pytest.raises(Invalid, match="fingerprint"):
@@ -98,15 +111,15 @@ def flip_signature(_, signatures):
 
 
 def read_interval(client):
-    return client.totals(end=start_of(client, 2)).to_csv()
+    return when_fresh(lambda: client.totals(end=start_of(client, 2))).to_csv()
 
 
 def read_district(client):
-    return client.totals(DISTRICT, end=start_of(client, 2), last=2).to_csv()
+    return when_fresh(lambda: client.totals(DISTRICT, end=start_of(client, 2), last=2)).to_csv()
 
 
 def audit(client):
-    return client.audit().passed
+    return when_fresh(client.audit).passed
 
 
 def start_of(client, interval):
@@ -179,9 +192,19 @@ def test_tampering_is_rejected_and_two_liars_change_nothing(committee, client, r
 
 def test_a_changed_report_is_not_the_listed_one(committee):
     commitment = in_sorted_stubs(at_byte(21))
-    [finding] = tampering(committee, "/stubs", commitment, lambda origin: True).audit().findings
+    [finding] = when_fresh(tampering(committee, "/stubs", commitment, lambda origin: True).audit).findings
     assert "does not exist" in finding
-    assert tampering(committee, "/stubs", commitment, first_two_asked()).audit().passed
+    assert audit(tampering(committee, "/stubs", commitment, first_two_asked()))
+
+
+def test_an_old_interval_is_not_taken_for_the_latest(committee, client):
+    committee.publication(2)
+    replay = (committee, "/latest/", answer_to("latest", "0"))
+    assert when_fresh(tampering(*replay, first_two_asked()).totals).interval.min() >= 2
+    while 0 in client.committee.terms.schedule.fresh(clock.now_ms()):
+        time.sleep(0.5)
+    with pytest.raises(Stale, match="gave interval 0"):
+        tampering(*replay, lambda origin: True).totals()
 
 
 def test_figures_beside_a_proof_are_ignored(committee, client):

@@ -10,7 +10,7 @@ audit = client.audit()
 from .audit import Audit
 from .client import Client
 from .committee import Committee
-from .errors import Error, Invalid, Unavailable
+from .errors import Error, Invalid, Stale, Unavailable
 from .receipt import Receipt
 
-__all__ = ["Audit", "Client", "Committee", "Error", "Invalid", "Receipt", "Unavailable"]
+__all__ = ["Audit", "Client", "Committee", "Error", "Invalid", "Receipt", "Stale", "Unavailable"]

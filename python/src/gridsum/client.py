@@ -9,6 +9,7 @@ from typing import Literal, Self
 import pandas as pd
 import requests
 
+from . import clock
 from .audit import Audit, Auditor
 from .committee import Committee
 from .epochs import Epochs
@@ -102,11 +103,12 @@ class Client:
             district: only this district.
             scope: only the system, or only the districts.
             start: intervals that start at or after this time, which must have a time zone.
-            end: intervals that start before this time. Those after the latest published one are never included.
+            end: intervals that start before this time. Those that are neither out nor overdue are left out.
             last: the last so many intervals of that range. The default is 1 without `start`, and else all.
             allow_gaps: leave out intervals for which no operator gives a verified total, unless that is all of them.
 
         Raises:
+            Stale: the range runs up to now, and which interval is the latest could not be established.
             Unavailable: no operator gave a verified total for one of the intervals.
         """
         if scope not in (None, "system", "districts") or (scope and district is not None):
@@ -132,6 +134,7 @@ class Client:
             receipts: each must verify, and be on the list exactly if it says "saved".
 
         Raises:
+            Stale: no interval was named, and which is the latest could not be established.
             Unavailable: the audit could not be done. The interval is not published yet, pruned, or out of reach.
         """
         source, loaded = self._source, [_receipt(each) for each in receipts]
@@ -156,7 +159,7 @@ class Client:
         """Says what a meter's receipt proves, or raises `Invalid`. Only `audit` compares it with the list."""
         receipt = _receipt(receipt)
         self._source.follow_epochs()
-        return receipt.verify(self._source.epochs.in_charge(receipt.interval))
+        return receipt.verify(self._source.in_charge(receipt.interval))
 
     def _intervals(self, start: Time | None, end: Time | None, last: int | None) -> range:
         if last is not None and last < 1:
@@ -165,7 +168,12 @@ class Client:
         first = 0 if start is None else schedule.first_from(to_ms(start))
         stop = None if end is None else schedule.first_from(to_ms(end))
         self._source.follow_epochs()
-        intervals = range(self._source.latest() + 1)[first:stop]
+        # A range that is wholly due does not depend on what is latest, so history can be read during an outage.
+        due = schedule.last_due(clock.now_ms())
+        newest = stop - 1 if stop is not None and stop - 1 <= due else self._source.latest()
+        # Refused here, a doubtful epoch cannot pass for a gap.
+        self._source.in_charge(newest)
+        intervals = range(newest + 1)[first:stop]
         if last is None and start is not None:
             return intervals
         return intervals[-(last or 1) :]

@@ -16,6 +16,9 @@ from .hashing import digest
 
 Refusal = Literal["too_few_meters", "low_coverage"]
 
+_CLOSING_MS = 60_000
+_CLOCK_ERROR_MS = 60_000
+
 
 class _Closed(Record):
     """An unknown field would look as if it had been signed."""
@@ -35,6 +38,18 @@ class Schedule(_Closed):
     def first_from(self, time_ms: int) -> int:
         """The first interval that starts at or after a time."""
         return max(0, -((self.start_ms(0) - time_ms) // self.interval_ms))
+
+    def last_closed(self, time_ms: int) -> int:
+        """Negative before the first close."""
+        return (time_ms - self.first_close_ms) // self.interval_ms
+
+    def last_due(self, time_ms: int) -> int:
+        """The last interval whose totals are overdue if they are not out."""
+        return self.last_closed(time_ms - self.cutoff_ms - min(_CLOSING_MS, self.interval_ms) - 1)
+
+    def fresh(self, time_ms: int) -> range:
+        """The intervals that can be the latest at a time."""
+        return range(max(0, self.last_due(time_ms)), self.last_closed(time_ms + _CLOCK_ERROR_MS) + 1)
 
     def encode(self) -> bytes:
         return u64(self.first_close_ms) + u64(self.interval_ms) + u64(self.cutoff_ms)

@@ -1,7 +1,6 @@
 """Which committee is in charge of which interval."""
 
-import time
-
+from . import clock
 from .committee import Committee
 from .ed25519 import verifies
 from .encoding import U64, Bytes32, Record, Signature, u64
@@ -25,6 +24,12 @@ class Epochs:
         """Whom to ask: the committee of the interval that closed last. A newer one may not be running yet."""
         return self.in_charge(self._last_closed())
 
+    @property
+    def first_contestable(self) -> int:
+        """The first interval that could belong to a successor of which we have not heard."""
+        first, committee = self._reigns[-1]
+        return first + committee.terms.notice_intervals
+
     def in_charge(self, interval: int) -> Committee:
         """The only committee whose word counts for an interval. A retired one's keys may have leaked since."""
         return next(committee for first, committee in reversed(self._reigns) if first <= max(0, interval))
@@ -43,7 +48,7 @@ class Epochs:
         self._reigns.append((adopted + committee.terms.notice_intervals, handover.committee))
 
     def _last_closed(self) -> int:
-        return self.newest.terms.schedule.first_from(time.time_ns() // 1_000_000) - 2
+        return self.newest.terms.schedule.last_closed(clock.now_ms())
 
     def _holders(self, interval: int) -> dict[str, bytes]:
         """For each URL, the last operator to have been given it by that interval."""

@@ -1,21 +1,20 @@
 """The committee as one trustworthy source: every method returns only what it has verified."""
 
-import logging
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from typing import TypeVar
 
-from . import lists
+from . import clock, lists
+from .committee import Committee
 from .encoding import Record
 from .epochs import Epochs, Handover
-from .errors import Invalid, Unavailable, require
+from .errors import Invalid, Stale, Unavailable, require
 from .roster import DISTRICTS_MAX, Roster
 from .stub import STUB_BYTES, Stub
 from .totals import Publication, SignedTotal, Statement
 from .transport import Request, Transport, unavailable
 
 Signed = TypeVar("Signed", Publication, SignedTotal)
-log = logging.getLogger("gridsum")
 
 COMMITTEE_BYTES_MAX = 2**20
 _STATEMENT_BYTES_MAX = 1024
@@ -38,13 +37,24 @@ class Source:
     def __init__(self, epochs: Epochs, transport: Transport) -> None:
         self.epochs = epochs
         self._transport = transport
+        self._handover_denials = 0
 
     def follow_epochs(self) -> None:
         while self._follow_handover():
             pass
 
+    def in_charge(self, interval: int) -> Committee:
+        """Raises `Stale` if a handover may have been kept from us, since a retired committee's keys may have leaked."""
+        newest = self.epochs.newest
+        if interval >= self.epochs.first_contestable and self._handover_denials <= newest.faults:
+            raise Stale(
+                f"epoch {newest.terms.epoch} may be stale by interval {interval}: {self._handover_denials} of its"
+                f" operators said that it has no successor, and {newest.faults + 1} must"
+            )
+        return self.epochs.in_charge(interval)
+
     def latest(self) -> int:
-        """An old total verifies as well as a new one, so this is the newest of a quorum's answers."""
+        """An old total verifies as well as a new one. So more answers must fit the clock than liars can give."""
         committee, request = self.epochs.current, Request("/v1/intervals/latest/total", _TOTAL_BYTES_MAX)
         troubles: list[str] = []
         intervals = []
@@ -53,13 +63,18 @@ class Source:
             return self._verified(SignedTotal.parse(body)).signed.summary.interval
 
         for interval in self._transport.verified(committee.urls(), request, verify, troubles, at_once=True):
-            intervals.append(interval)
+            fresh = committee.terms.schedule.fresh(clock.now_ms())
+            if interval in fresh:
+                intervals.append(interval)
+            elif interval < fresh.start:
+                troubles.append(f"an operator gave interval {interval}, but {fresh.start} is due by this clock")
+            else:
+                troubles.append(f"an operator gave interval {interval}, which is yet to close: is this clock slow?")
             if len(intervals) == committee.quorum:
                 break
-        if not intervals:
-            raise unavailable(request, troubles)
         if len(intervals) <= committee.faults:
-            log.warning("only %d operators answered, so there may be totals after %d", len(intervals), max(intervals))
+            heading = f"the latest totals are stale: {len(intervals)} fresh answers, and {committee.faults + 1} needed"
+            raise Stale("\n  ".join((heading, *sorted(troubles))))
         return max(intervals)
 
     def publication(self, interval: int) -> Publication:
@@ -134,7 +149,7 @@ class Source:
     def _follow_handover(self) -> bool:
         committee = self.epochs.newest
         request = Request(f"/v1/epochs/{committee.terms.epoch + 1}", COMMITTEE_BYTES_MAX, public=True)
-        denials = 0
+        self._handover_denials = 0
         for answer in self._transport.answers(committee.urls(), request, at_once=True):
             if answer.trouble is None:
                 try:
@@ -142,8 +157,8 @@ class Source:
                     return True
                 except Invalid as error:
                     self._transport.distrust(answer.url, request, error)
-            denials += answer.status == 404
-            if denials == committee.quorum:
+            self._handover_denials += answer.status == 404
+            if self._handover_denials == committee.quorum:
                 break
         return False
 
@@ -171,7 +186,9 @@ class Source:
         return found
 
     def _verified(self, totals: Signed) -> Signed:
-        totals.verify(self.epochs.in_charge(totals.signed.summary.interval))
+        interval = totals.signed.summary.interval
+        totals.verify(self.epochs.in_charge(interval))
+        self.in_charge(interval)
         return totals
 
     def _urls(self, interval: int) -> list[str]:
