@@ -44,7 +44,7 @@ class Cabal:
     def sign(self, **fields):
         named = {"committee": self.fingerprint.hex(), "epoch": self.file["terms"]["epoch"]}
         summary = vector("publication")["publication"]["signed"]["summary"] | named | fields
-        return {"summary": summary, "signatures": self._endorse(Summary.parse(summary).digest, 5)}
+        return {"summary": summary, "signatures": self.endorse(Summary.parse(summary).digest, 5)}
 
     def publish(self, statements, **fields):
         root = merkle_root(Statement.parse(statement).leaf for statement in statements)
@@ -55,7 +55,7 @@ class Cabal:
         leaf = digest("answer leaf", struct.pack("<Q", meter), report)
         tag = ["saved", "late"].index(verdict)
         signed = digest("answer", self.fingerprint, struct.pack("<QB32sBI", 5, 1, leaf, tag, 1))
-        verdicts = [each | {"verdict": verdict, "members": 1} for each in self._endorse(signed, signers)]
+        verdicts = [each | {"verdict": verdict, "members": 1} for each in self.endorse(signed, signers)]
         placement = {"position": 0, "count": 1, "path": [], "verdicts": verdicts}
         return {"epoch": 0, "meter": meter, "interval": 5, "report": report.hex(), "placements": [placement]}
 
@@ -77,19 +77,26 @@ class Cabal:
             "adoption": self.sign(interval=interval, amendment=amendment.hex()),
         }
 
-    def _endorse(self, message, signers):
+    def endorse(self, message, signers):
         keys = enumerate(self.keys[:signers], start=1)
         return [{"operator": operator, "signature": key.sign(message).signature.hex()} for operator, key in keys]
 
 
-def history(signers):
-    """The answers of operators who have `signers[k]`'s totals for each interval k. Only the system has one."""
-    system = vector("publication")["publication"]["statements"][-1]
+def history(signers, statements=None):
+    """The answers of operators who have `signers[k]`'s totals for each interval k. Rows are the system's."""
+    statements = statements or vector("publication")["publication"]["statements"]
+    *leaves, _ = (Statement.parse(statement).leaf for statement in statements)
     bodies, rows = {}, []
     for interval, cabal in signers.items():
-        publication = bodies[f"/v1/intervals/{interval}"] = cabal.publish([system], interval=interval)
-        rows.append({"proof": {"statement": system, "position": 0, "path": [], "signed": publication["signed"]}})
+        publication = bodies[f"/v1/intervals/{interval}"] = cabal.publish(statements, interval=interval)
+        # With two districts, the system's only sibling is their root.
+        proof = {"statement": statements[2], "position": 2, "path": [merkle_root(leaves).hex()]}
+        rows.append({"proof": proof | {"signed": publication["signed"]}})
     return bodies | {"/v1/signed-totals": {"totals": rows}, "/v1/intervals/latest/total": rows[-1]["proof"]}
+
+
+def intervals_of(table):
+    return list(table.interval.unique())
 
 
 def set_clock(monkeypatch, closed, after_ms=100_000):

@@ -1,50 +1,12 @@
 """All seven operators sign something false about the vectors' interval, and the audit says what."""
 
-import struct
-
 import pytest
-from gridsum import Client, Receipt, Unavailable, lists
-from gridsum.stub import Stub
-from support import Cabal, Network, flip, vector
+from fraud import Interval
+from gridsum import Unavailable
+from support import flip
 
 # Where a stub's fields start.
 EPOCH, INTERVAL, CLASS, COMMITMENT, HIDDEN, RESPONSE = 0, 12, 20, 21, 53, 117
-
-
-class Interval:
-    """The vectors' interval, to be altered and then signed afresh."""
-
-    def __init__(self, **terms):
-        data = vector("publication")
-        self.cabal = Cabal(**terms)
-        self.statements = data["publication"]["statements"]
-        self.harbour, self.valley, self.system = self.statements
-        entries = [bytes.fromhex(entry) for entry in data["entries"]]
-        self.lists = [entries[:51], entries[51:]]
-        self.stubs = [bytes.fromhex(stub) for stub in data["stubs"]]
-
-    def alter_report(self, offset):
-        stub = bytearray(self.stubs[0])
-        stub[offset] ^= 1
-        self.stubs[0] = bytes(stub)
-        self.lists[0][0] = self.lists[0][0][:8] + next(Stub.read_all(self.stubs[0])).id
-
-    def relist(self, index, meter):
-        self.lists[0][index] = struct.pack("<Q", meter) + self.lists[0][index][8:]
-
-    def audit(self, receipts=(), stub_servers=7):
-        for statement, entries in zip((self.harbour, self.valley), self.lists, strict=True):
-            statement["list"] = [{"count": len(entries), "root": lists.root(b"".join(entries)).hex()}]
-        bodies = {
-            "/v1/intervals/5": self.cabal.publish(self.statements),
-            "/v1/intervals/5/entries": b"".join(self.lists[0] + self.lists[1]),
-            "/v1/intervals/5/stubs": b"".join(self.stubs),
-            f"/v1/rosters/{vector('roster')['digest']}": bytes.fromhex(vector("roster")["bytes"]),
-        }
-        committee = self.cabal.committee
-        pruned = committee.urls()[stub_servers:]
-        network = Network(lambda url, path, _: None if url in pruned and path.endswith("stubs") else bodies.get(path))
-        return Client(committee, session=network).audit(5, receipts=map(Receipt.parse, receipts))
 
 
 def test_the_true_interval_passes():
@@ -59,7 +21,8 @@ def add_one(statement):
 def drop_a_meter(interval):
     interval.lists[0].pop()
     interval.stubs.pop(50)
-    interval.harbour["counted"] = interval.system["counted"] = 50
+    for statement in (interval.harbour, interval.system):
+        statement.update(counted=50, vouched=50)
 
 
 REFUSED = {"status": "refused", "reason": "low_coverage"}
@@ -71,6 +34,10 @@ FRAUDS = [
     ("do not add up", drop_a_meter),
     ("claims 52 counted", lambda it: it.harbour.update(counted=52)),
     ("claims 51 enrolled", lambda it: it.harbour.update(enrolled=51)),
+    ("claims 52 vouched", lambda it: it.harbour.update(vouched=52)),
+    ("claims a size of 51", lambda it: it.harbour.update(size=51)),
+    ("the system: it claims 54 vouched", lambda it: it.system.update(vouched=54)),
+    ("the system: it claims a size of 52", lambda it: it.system.update(size=52)),
     ("the system: it claims 54 counted", lambda it: it.system.update(counted=54)),
     ('"Harbour": it is refused, but must be published', lambda it: it.harbour.update(outcome=REFUSED)),
     ("the system: it is refused, but must be published", lambda it: it.system.update(outcome=REFUSED)),
@@ -106,10 +73,10 @@ def test_low_coverage_must_be_refused():
 
 
 @pytest.mark.parametrize("reason", ["too_few_meters", "low_coverage"])
-def test_a_system_that_covers_nothing_is_refused_for_the_pools_reason(reason):
+def test_a_system_that_covers_nothing_is_refused_with_the_right_reason(reason):
     interval = Interval(meters_min=60)
     interval.harbour.update(outcome=interval.valley["outcome"])
-    interval.system.update(outcome={"status": "refused", "reason": reason}, counted=0)
+    interval.system.update(outcome={"status": "refused", "reason": reason}, counted=0, vouched=0)
     assert interval.audit().passed == (reason == "too_few_meters")
 
 

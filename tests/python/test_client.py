@@ -7,7 +7,7 @@ import pandas as pd
 import pytest
 from gridsum import Client, Invalid, Unavailable
 from gridsum.epochs import Epochs, Handover
-from support import Cabal, Network, flip, history, serving, set_clock
+from support import Cabal, Network, flip, history, intervals_of, serving, set_clock
 
 FIRST = Cabal()
 SECOND = FIRST.successor()
@@ -28,7 +28,7 @@ def client(monkeypatch):
 
 
 def test_an_interval_ends_at_its_close(client):
-    [row] = client(history({0: FIRST})).totals().itertuples()
+    [row] = client(history({0: FIRST})).totals(scope="system").itertuples()
     assert (row.start_utc, row.end_utc) == (pd.Timestamp(f"{DAY}T07:45Z"), pd.Timestamp(f"{DAY}T08:00Z"))
 
 
@@ -47,7 +47,7 @@ def test_an_interval_ends_at_its_close(client):
 )
 def test_a_range_selects_intervals_by_their_start(client, query, intervals):
     table = client(history(dict.fromkeys(range(4), FIRST))).totals(**query)
-    assert (list(table.interval), table.net_wh.dtype) == (intervals, "Int64")
+    assert (intervals_of(table), table.net_wh.dtype) == (intervals, "Int64")
 
 
 def test_an_interval_before_the_first_is_unavailable(client):
@@ -65,7 +65,7 @@ def test_a_gap_is_never_silent(client, scope):
     reader = client(history({0: FIRST, 2: FIRST}))
     with pytest.raises(Unavailable):
         reader.totals(scope=scope, last=3)
-    assert list(reader.totals(scope=scope, last=3, allow_gaps=True).interval) == [0, 2]
+    assert intervals_of(reader.totals(scope=scope, last=3, allow_gaps=True)) == [0, 2]
 
 
 def test_a_silent_operator_is_not_waited_for(monkeypatch):
@@ -78,7 +78,7 @@ def test_a_silent_operator_is_not_waited_for(monkeypatch):
         return bodies.get(path)
 
     try:
-        assert len(Client(FIRST.committee, session=Network(serve), timeout_s=3600).totals()) == 1
+        assert len(Client(FIRST.committee, session=Network(serve), timeout_s=3600).totals()) == 3
     finally:
         release.set()
 
@@ -133,7 +133,7 @@ def test_a_token_for_nobody_is_refused(operator):
 @pytest.mark.parametrize("scope", [None, "system"])
 def test_epochs_are_followed(client, scope):
     bodies = history({16: FIRST, 17: SECOND}) | {"/v1/epochs/1": FIRST.hand_over(SECOND, 5)}
-    assert list(client(bodies).totals(scope=scope, last=2).interval) == [16, 17]
+    assert intervals_of(client(bodies).totals(scope=scope, last=2)) == [16, 17]
 
 
 @pytest.mark.parametrize("signers", [{17: FIRST}, {16: SECOND}], ids=["retired", "early"])
@@ -146,7 +146,7 @@ def test_the_next_committee_need_not_be_running_before_its_time(monkeypatch):
     set_clock(monkeypatch, 5)
     bodies = history({5: FIRST}) | {"/v1/epochs/1": FIRST.hand_over(FIRST.strangers(), 5)}
     network = Network(lambda url, path, _: bodies.get(path) if url in FIRST.committee.urls() else None)
-    assert list(Client(FIRST.committee, session=network).totals().interval) == [5]
+    assert intervals_of(Client(FIRST.committee, session=network).totals()) == [5]
 
 
 TRUE_HANDOVER = FIRST.hand_over(SECOND, 5)

@@ -4,7 +4,7 @@ import pandas as pd
 import pytest
 import requests
 from gridsum import Client, Receipt, Stale, Unavailable
-from support import Cabal, Network, history, set_clock, vector
+from support import Cabal, Network, history, intervals_of, set_clock, vector
 
 CABAL = Cabal()
 
@@ -51,14 +51,14 @@ def test_two_fresh_answers_are_too_few_whatever_the_others_sign(monkeypatch):
     new, old = up_to(9), up_to(1)
     with pytest.raises(Stale, match="2 fresh answers, and 3 needed"):
         reader(new, new, *[old] * 5).totals()
-    assert list(reader(new, new, new, *[old] * 4).totals().interval) == [9]
+    assert intervals_of(reader(new, new, new, *[old] * 4).totals()) == [9]
 
 
 def test_two_liars_cannot_hide_the_newest_interval_even_before_it_is_overdue(monkeypatch):
     set_clock(monkeypatch, 1)
     old, new = up_to(0), up_to(1)
     for honest in [1, 5] * 10:
-        assert list(reader(old, old, *[new] * honest).totals().interval) == [1]
+        assert intervals_of(reader(old, old, *[new] * honest).totals()) == [1]
 
 
 @pytest.mark.parametrize(
@@ -68,7 +68,7 @@ def test_the_latest_fits_the_clock_to_the_millisecond(monkeypatch, closed, after
     set_clock(monkeypatch, closed, after_ms)
     client = reader(*[up_to(3)] * 7)
     if fresh:
-        assert list(client.totals().interval) == [3]
+        assert intervals_of(client.totals()) == [3]
     else:
         with pytest.raises(Stale):
             client.totals()
@@ -82,7 +82,7 @@ def test_a_short_interval_is_overdue_sooner():
 def test_the_past_can_be_read_during_an_outage_but_is_never_cut_short(monkeypatch):
     set_clock(monkeypatch, 9)
     client = reader(up_to(1))
-    assert list(client.totals(start=start_of(0), end=start_of(2)).interval) == [0, 1]
+    assert intervals_of(client.totals(start=start_of(0), end=start_of(2))) == [0, 1]
     with pytest.raises(Unavailable, match="intervals/2"):
         client.totals(start=start_of(0), end=start_of(3))
 

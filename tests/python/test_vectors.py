@@ -6,14 +6,18 @@ from dataclasses import replace
 import pytest
 from blake3 import blake3
 from gridsum import Committee, Invalid, Receipt, group, lists
+from gridsum.amendments import Adoption
 from gridsum.epochs import Epochs, Handover
 from gridsum.hashing import climb, digest
+from gridsum.history import History
+from gridsum.registry import derive
 from gridsum.roster import Roster
 from gridsum.stub import STUB_BYTES, Stub
 from gridsum.totals import Publication, SignedTotal
 from support import Cabal, flip, vector
 
 COMMITTEE = Committee.parse(vector("committee")["file"])
+FIRST_ROSTER = Roster.decode(bytes.fromhex(vector("roster")["bytes"]))
 
 
 def test_committee():
@@ -84,6 +88,33 @@ def test_handover():
     assert [epochs.in_charge(expected["holds_from"] + step).terms.epoch for step in (-1, 0)] == [0, 1]
 
 
+def test_adoption():
+    expected, history = vector("amendments"), History(COMMITTEE)
+    history.adopt(Adoption.decode(bytes.fromhex(expected["adoption_bytes"])))
+    holds_from = expected["holds_from"]
+    assert history.holding(holds_from - 1) == []
+    assert [each.digest.hex() for each in history.holding(holds_from)] == [
+        each["digest"] for each in expected["amendments"]
+    ]
+    assert derive(FIRST_ROSTER, history.holding(holds_from)).digest.hex() == expected["roster"]
+    assert history.epochs.in_charge(holds_from).terms.epoch == 1
+
+
+def test_consent():
+    history = History(COMMITTEE)
+    for step in vector("consent")["steps"]:
+        adoption = Adoption.decode(bytes.fromhex(step["adoption_bytes"]))
+        history.adopt(adoption)
+        if step["consent_digest"]:
+            assert adoption.amendments[0].change.digest.hex() == step["consent_digest"]
+        roster = derive(FIRST_ROSTER, history.holding(2**32))
+        found = [
+            {"name": each.name, "meters": list(each.meters), "size": each.size, "unvouched": sorted(each.unvouched)}
+            for each in roster.districts
+        ]
+        assert (found, roster.digest.hex()) == (step["districts"], step["roster"])
+
+
 @pytest.mark.parametrize("encoding", [group.BLINDING_BASE[:31] + bytes([group.BLINDING_BASE[31] | 0x80]), b"\x01" * 32])
 def test_points_that_the_rfc_refuses_are_refused(encoding):
     with pytest.raises(Invalid):
@@ -140,4 +171,4 @@ def test_nobody_signs_for_the_identity():
 @pytest.mark.parametrize("keys", [(group.IDENTITY, group.BLINDING_BASE), (group.BLINDING_BASE, group.IDENTITY)])
 def test_a_roster_cannot_enrol_the_identity(keys):
     with pytest.raises(Invalid, match="identity"):
-        Roster.decode(struct.pack("<BIIcIQB32s32s", 2, 1, 1, b"a", 1, 7, 0, *keys))
+        Roster.decode(struct.pack("<BIIcIQB32s32sQI", 2, 1, 1, b"a", 1, 7, 0, *keys, 1, 0))

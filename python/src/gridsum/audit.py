@@ -5,14 +5,15 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import pairwise
 
-from . import group
+from . import cover, group
 from .committee import Committee
 from .errors import Invalid, require
+from .history import History
 from .lists import Listed
 from .receipt import Receipt
 from .roster import District, Enrolment, Roster
 from .stub import Stub
-from .totals import Publication, Published, Refused, Statement
+from .totals import Publication, Published, Statement
 
 
 @dataclass(frozen=True)
@@ -41,22 +42,18 @@ class Audit:
 
 @dataclass(frozen=True)
 class _Tally:
-    """What a set of meters adds up to."""
+    """What a set of reports adds up to."""
 
-    counted: int = 0
-    enrolled: int = 0
     shift: int = 0
     commitment: group.Point = group.IDENTITY
 
     def __add__(self, other: "_Tally") -> "_Tally":
-        commitment = group.add(self.commitment, other.commitment)
-        return _Tally(
-            self.counted + other.counted, self.enrolled + other.enrolled, self.shift + other.shift, commitment
-        )
+        return _Tally(self.shift + other.shift, group.add(self.commitment, other.commitment))
 
-    def verify_opening(self, total: Published) -> None:
-        opened = group.commit(total.wh + self.shift, group.scalar(total.blinding))
-        require(opened == self.commitment, f"the listed reports' commitments do not add up to {total.wh} Wh")
+    def verify_opening(self, statement: Statement) -> None:
+        if isinstance(total := statement.outcome, Published):
+            opened = group.commit(total.wh + self.shift, group.scalar(total.blinding))
+            require(opened == self.commitment, f"the listed reports' commitments do not add up to {total.wh} Wh")
 
 
 class Auditor:
@@ -70,10 +67,13 @@ class Auditor:
         self._reports = 0
         self._listed: set[Listed] = set()
 
-    def check_shape(self, roster: Roster) -> bool:
-        """Whether the statements match the roster. If not, nothing else can be checked."""
-        statements = self._publication.statements
+    def check_shape(self, history: History, roster: Roster) -> bool:
+        """Whether the statements match the roster that the history makes. If not, nothing else can be checked."""
+        statements, summary = self._publication.statements, self._publication.signed.summary
         with self._at("the totals"):
+            in_charge = history.epochs.in_charge(self._interval)
+            require(in_charge.fingerprint == summary.committee, "the history puts another committee in charge")
+            require(roster.digest == summary.roster, "their roster is not the one that the history makes")
             names = [*(district.name for district in roster.districts), None]
             require(
                 [each.district for each in statements] == names, "they are not one for each district and the system"
@@ -87,19 +87,21 @@ class Auditor:
     ) -> None:
         """`lists[slice][district]` must already match its signed root, and `stubs` is keyed by id."""
         *statements, system = self._publication.statements
-        tallies = []
+        tallies = {}
         for index, (district, statement) in enumerate(zip(roster.districts, statements, strict=True)):
             parts = [of_slice[index] for of_slice in lists]
             self._listed.update(*parts)
-            with self._at(f'district "{district.name}"'):
+            with self._at(statement.place):
                 tally = self._tally(district, parts, stubs)
                 if tally is not None:
-                    tallies.append(tally)
-                    self._verify_district(statement, tally)
-        # A district that could not be added up would only be reported a second time.
+                    self._verify_district(statement, district, parts)
+                    tallies[statement.district] = tally
+                    tally.verify_opening(statement)
+        # A district whose figures are in doubt would only be reported a second time.
         if len(tallies) == len(statements):
-            with self._at("the system"):
-                self._verify_system(system, tallies)
+            with self._at(system.place):
+                covered = cover.verify_system(self._committee.terms, system, statements)
+                sum((tallies[each.district] for each in covered), _Tally()).verify_opening(system)
 
     def check_receipts(self, receipts: Iterable[Receipt]) -> None:
         for receipt in receipts:
@@ -132,7 +134,7 @@ class Auditor:
         self._reports += len(commitments)
         if len(commitments) < sum(map(len, parts)):
             return None
-        return _Tally(len(commitments), len(district.meters), shift, group.total(commitments))
+        return _Tally(shift, group.total(commitments))
 
     def _verify_report(self, stub: Stub, meter: int, enrolment: Enrolment) -> None:
         require(stub.meter == meter, "the listed report is another meter's")
@@ -141,30 +143,13 @@ class Auditor:
         require(stub.meter_class == enrolment.meter_class, "the listed report is of another class")
         stub.verify_signature(enrolment.signing_key, self._committee.keyset)
 
-    def _verify_district(self, statement: Statement, tally: _Tally) -> None:
-        _verify_counts(statement, tally.counted, tally.enrolled)
-        refusal = self._refusal(tally)
-        if isinstance(statement.outcome, Published):
-            require(refusal is None, f"it is published, but must be refused ({refusal})")
-            tally.verify_opening(statement.outcome)
-        else:
-            require(refusal is not None, "it is refused, but must be published")
-            require(refusal == statement.outcome.reason, f"the reason for its refusal must be {refusal}")
-
-    def _verify_system(self, statement: Statement, tallies: list[_Tally]) -> None:
-        published = sum((tally for tally in tallies if not self._refusal(tally)), _Tally())
-        pool = sum((tally for tally in tallies if self._refusal(tally)), _Tally())
-        covered = published if self._refusal(pool) else published + pool
-        _verify_counts(statement, covered.counted, published.enrolled + pool.enrolled)
-        if isinstance(statement.outcome, Refused):
-            require(covered.counted == 0, "it is refused, but must be published")
-            require(statement.outcome.reason == self._refusal(pool), "the reason for its refusal is not the pool's")
-        else:
-            require(covered.counted > 0, "it is published, but covers no meter")
-            covered.verify_opening(statement.outcome)
-
-    def _refusal(self, tally: _Tally) -> str | None:
-        return self._committee.terms.refusal(tally.counted, tally.enrolled)
+    def _verify_district(self, statement: Statement, district: District, parts: list[list[Listed]]) -> None:
+        counted = [entry.meter for part in parts for entry in part]
+        vouched = sum(meter not in district.unvouched for meter in counted)
+        statement.verify_figures(
+            counted=len(counted), vouched=vouched, enrolled=len(district.meters), size=district.size
+        )
+        cover.verify_statement(self._committee.terms, statement)
 
     @contextmanager
     def _at(self, place: str) -> Iterator[None]:
@@ -172,8 +157,3 @@ class Auditor:
             yield
         except Invalid as error:
             self._findings.append(f"{place}: {error}")
-
-
-def _verify_counts(statement: Statement, counted: int, enrolled: int) -> None:
-    require(statement.counted == counted, f"it claims {statement.counted} counted meters, and has {counted}")
-    require(statement.enrolled == enrolled, f"it claims {statement.enrolled} enrolled meters, and has {enrolled}")

@@ -1,7 +1,7 @@
 """What a user calls."""
 
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain
 from os import PathLike, fspath
 from typing import Literal, Self
@@ -9,11 +9,11 @@ from typing import Literal, Self
 import pandas as pd
 import requests
 
-from . import clock
+from . import clock, cover
 from .audit import Audit, Auditor
 from .committee import Committee
 from .epochs import Epochs
-from .errors import Unavailable, require
+from .errors import Invalid, Unavailable, require
 from .receipt import Receipt
 from .source import COMMITTEE_BYTES_MAX, Source
 from .stub import Stub
@@ -108,6 +108,7 @@ class Client:
             allow_gaps: leave out intervals for which no operator gives a verified total, unless that is all of them.
 
         Raises:
+            Invalid: the committee signed totals that break the rule of which sums are opened.
             Stale: the range runs up to now, and which interval is the latest could not be established.
             Unavailable: no operator gave a verified total for one of the intervals.
         """
@@ -117,6 +118,8 @@ class Client:
         rows: Iterable[tuple[int, Statement]]
         if district is not None or scope == "system":
             rows = sorted(self._source.statements(district, intervals, allow_gaps=allow_gaps).items())
+            for interval, statement in rows:
+                self._verify_cover(interval, [statement], whole=False)
         else:
             rows = self._all_statements(intervals, allow_gaps)
         if scope == "districts":
@@ -134,19 +137,19 @@ class Client:
             receipts: each must verify, and be on the list exactly if it says "saved".
 
         Raises:
-            Stale: no interval was named, and which is the latest could not be established.
+            Stale: the latest interval, the epoch or the end of the history could not be established.
             Unavailable: the audit could not be done. The interval is not published yet, pruned, or out of reach.
         """
         source, loaded = self._source, [_receipt(each) for each in receipts]
         source.follow_epochs()
         if interval is None:
             interval = loaded[0].interval if loaded else source.latest()
-        publication = source.publication(interval)
-        committee = source.epochs.in_charge(interval)
-        roster = source.roster(publication)
+        committee = source.in_charge(interval)
+        publication, history = source.publication(interval), source.history(interval)
+        roster = source.roster(publication, history)
 
         auditor = Auditor(committee, publication)
-        if auditor.check_shape(roster):
+        if auditor.check_shape(history, roster):
             lists = [source.entries(publication, slice_index) for slice_index in range(committee.slices)]
             stubs: dict[bytes, Stub] = {}
             for slice_index, parts in enumerate(lists):
@@ -181,10 +184,27 @@ class Client:
     def _all_statements(self, intervals: range, allow_gaps: bool) -> Iterator[tuple[int, Statement]]:
         for interval in intervals:
             try:
-                yield from ((interval, statement) for statement in self._source.publication(interval).statements)
+                statements = self._source.publication(interval).statements
             except Unavailable:
                 if not allow_gaps:
                     raise
+            else:
+                self._verify_cover(interval, statements, whole=True)
+                yield from ((interval, statement) for statement in statements)
+
+    def _verify_cover(self, interval: int, statements: Sequence[Statement], *, whole: bool) -> None:
+        """A quorum signed these, so there is no better answer to ask another operator for."""
+        terms, place = self._source.in_charge(interval).terms, "the system"
+        try:
+            for statement in statements:
+                place = statement.place
+                cover.verify_statement(terms, statement)
+            if whole:
+                in_order = [each.district is None for each in statements] == [*[False] * (len(statements) - 1), True]
+                require(in_order, "the system's total must come last, once")
+                cover.verify_system(terms, statements[-1], statements[:-1])
+        except Invalid as error:
+            raise Invalid(f"the committee signed what it must not in interval {interval}, {place}: {error}") from None
 
 
 def _pinned(committee: Committee, fingerprint: str) -> Committee:

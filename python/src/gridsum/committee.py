@@ -10,7 +10,7 @@ from typing import Literal, Self
 from pydantic import ConfigDict, model_validator
 
 from . import ed25519, group
-from .encoding import U8, U32, U64, VERSION, Bytes32, Record, Signature, sequence, string, u8, u32, u64
+from .encoding import U8, U32, U64, VERSION, Bytes32, Reader, Record, Signature, sequence, string, u8, u32, u64
 from .errors import Invalid, require
 from .hashing import digest
 
@@ -86,14 +86,6 @@ class Terms(_Closed):
     schedule: Schedule
     members: tuple[Member, ...]
 
-    def refusal(self, counted: int, enrolled: int) -> Refusal | None:
-        """Why a set of meters may not be opened, or None if it may."""
-        if counted < self.meters_min:
-            return "too_few_meters"
-        if 100 * counted < self.coverage_min_percent * enrolled:
-            return "low_coverage"
-        return None
-
     def encode(self) -> bytes:
         return (
             u8(self.version)
@@ -126,6 +118,32 @@ class Committee(_Closed):
             return cls.parse(tomllib.loads(Path(path).read_text(encoding="utf-8")))
         except (tomllib.TOMLDecodeError, UnicodeDecodeError, Invalid) as error:
             raise Invalid(f"{path} is not a valid committee file: {error}") from None
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        """The binary form, which an amendment carries."""
+
+        def worker(it: Reader) -> object:
+            return {"link_key": it.hex(32), "peer_address": it.string(), "url": it.string()}
+
+        def member(it: Reader) -> object:
+            return {"name": it.string(), "key": it.hex(32), "workers": it.sequence(worker)}
+
+        signatures = reader.sequence(lambda it: it.hex(64))
+        terms = {
+            "version": reader.number(1),
+            "epoch": reader.number(4),
+            "previous": reader.hex(32),
+            "utility": reader.hex(32),
+            "first_roster": reader.hex(32),
+            "notice_intervals": reader.u64(),
+            "meters_min": reader.number(4),
+            "coverage_min_percent": reader.number(1),
+            "coalition_keys": reader.sequence(lambda it: it.hex(32)),
+            "schedule": {"first_close_ms": reader.u64(), "interval_ms": reader.u64(), "cutoff_ms": reader.u64()},
+            "members": reader.sequence(member),
+        }
+        return cls.parse({"signatures": signatures, "terms": terms})
 
     @cached_property
     def fingerprint(self) -> bytes:

@@ -1,14 +1,16 @@
 """The two forms of every record: the text that is served, and the bytes that are hashed (Borsh)."""
 
 import re
-from collections.abc import Iterable, Mapping
-from typing import Annotated, Self
+from collections.abc import Callable, Iterable, Mapping
+from typing import Annotated, Self, TypeVar
 
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, PlainSerializer, ValidationError
 
 from .errors import Invalid, require
 
 VERSION = 2
+
+T = TypeVar("T")
 
 
 class Record(BaseModel):
@@ -84,6 +86,13 @@ class Reader:
     def done(self) -> bool:
         return self._offset == len(self._data)
 
+    @property
+    def offset(self) -> int:
+        return self._offset
+
+    def since(self, offset: int) -> bytes:
+        return self._data[offset : self._offset]
+
     def take(self, size: int) -> bytes:
         end = self._offset + size
         if end > len(self._data):
@@ -93,6 +102,22 @@ class Reader:
 
     def number(self, size: int) -> int:
         return int.from_bytes(self.take(size), "little")
+
+    def u64(self) -> int:
+        return self.number(8)
+
+    def hex(self, size: int) -> str:
+        return self.take(size).hex()
+
+    def flag(self) -> bool:
+        """The tag of an option, or of a choice between two."""
+        tag = self.number(1)
+        require(tag <= 1, f"{self._what} has an unknown tag")
+        return tag == 1
+
+    def sequence(self, read: Callable[[Self], T]) -> tuple[T, ...]:
+        """Every item takes bytes, so a false count runs out of them before it fills the memory."""
+        return tuple(read(self) for _ in range(self.number(4)))
 
     def string(self) -> str:
         try:

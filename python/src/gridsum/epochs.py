@@ -1,9 +1,10 @@
 """Which committee is in charge of which interval."""
 
 from . import clock
+from .amendments import Place
 from .committee import Committee
 from .ed25519 import verifies
-from .encoding import U64, Bytes32, Record, Signature, u64
+from .encoding import Record, Signature, u64
 from .errors import require
 from .hashing import digest
 from .totals import SignedSummary
@@ -55,11 +56,6 @@ class Epochs:
         committees = (committee for first, committee in self._reigns if first <= max(0, interval))
         members = (member for committee in committees for member in committee.terms.members)
         return {worker.url: member.key for member in members for worker in member.workers}
-
-
-class Place(Record):
-    sequence: U64
-    previous: Bytes32
 
 
 class Handover(Record):

@@ -1,12 +1,13 @@
-"""Which meters exist, in which district, and under which key."""
+"""Which meters exist, in which district, under which key, and whether the operators vouch for them."""
 
 import struct
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple, Self
 
-from .encoding import VERSION, Reader, sequence, string, u32
+from .encoding import VERSION, Reader, sequence, string, u64
 from .errors import Invalid, require
 from .group import IDENTITY
 from .hashing import digest
@@ -20,51 +21,75 @@ _ENROLMENT = struct.Struct("<QB32s32s")
 
 @dataclass(frozen=True)
 class Roster:
-    digest: bytes
     districts: tuple["District", ...]
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
         reader = Reader(data, "the roster")
         require(reader.number(1) == VERSION, "the roster has an unknown version")
-        count = reader.number(4)
-        require(count <= DISTRICTS_MAX, "the roster has too many districts")
-        districts = tuple(District.read(reader) for _ in range(count))
+        districts = reader.sequence(District.read)
         reader.finish()
 
+        require(len(districts) <= DISTRICTS_MAX, "the roster has too many districts")
         names = (district.name.encode() for district in districts)
         require(all(a < b for a, b in pairwise(names)), "the roster's districts are out of order")
         meters = [meter for district in districts for meter in district.meters]
         require(len(set(meters)) == len(meters), "the roster has a meter in two districts")
-        return cls(digest("roster", sequence(district.digest for district in districts)), districts)
+        return cls(districts)
 
     @staticmethod
-    def bytes_max(districts: int, meters: int) -> int:
-        return 5 + districts * (8 + NAME_BYTES_MAX) + min(meters, METERS_MAX) * _ENROLMENT.size
+    def first_bytes_max(meters: int) -> int:
+        """A first roster names no meter as unvouched."""
+        return 5 + DISTRICTS_MAX * (20 + NAME_BYTES_MAX) + min(meters, METERS_MAX) * _ENROLMENT.size
+
+    @cached_property
+    def digest(self) -> bytes:
+        return digest("roster", sequence(district.digest for district in self.districts))
 
 
 @dataclass(frozen=True)
 class District:
     name: str
-    digest: bytes
     meters: dict[int, "Enrolment"]
+    """In rising order."""
+    size: int
+    """How many meters the operators last approved here. The utility cannot lower it by removing them."""
+    unvouched: frozenset[int]
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        name, count = reader.string(), reader.number(4)
-        require(1 <= len(name.encode()) <= NAME_BYTES_MAX, "a district's name is empty or too long")
-        body = reader.take(count * _ENROLMENT.size)
-        rows = list(_ENROLMENT.iter_unpack(body))
-        require(all(a[0] < b[0] for a, b in pairwise(rows)), f"the meters of {name!r} are out of order")
-        require(all(IDENTITY not in row[2:] for row in rows), f"a key in {name!r} is the identity")
-        # Only operators need the exchange key, which comes last.
-        meters = {meter: Enrolment(MeterClass.from_tag(tag), key) for meter, tag, key, _ in rows}
-        return cls(name, digest("district", string(name), u32(count), body), meters)
+        name, rows = read_name(reader), reader.sequence(Enrolment.read)
+        size, unvouched = reader.number(8), reader.sequence(Reader.u64)
+        meters = {row.meter: row for row in rows}
+        for numbers in ([row.meter for row in rows], unvouched):
+            require(all(a < b for a, b in pairwise(numbers)), f"the meters of {name!r} are out of order")
+        require(all(meter in meters for meter in unvouched), f"{name!r} names a stranger as unvouched")
+        require(size >= len(meters) - len(unvouched), f"{name!r} has more vouched meters than its size")
+        return cls(name, meters, size, frozenset(unvouched))
+
+    @property
+    def digest(self) -> bytes:
+        return digest("district", self.encode())
+
+    def encode(self) -> bytes:
+        rows = sequence(row.encode() for row in self.meters.values())
+        return string(self.name) + rows + u64(self.size) + sequence(map(u64, sorted(self.unvouched)))
 
 
 class Enrolment(NamedTuple):
+    meter: int
     meter_class: "MeterClass"
     signing_key: bytes
+    exchange_key: bytes
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        meter, tag, *keys = _ENROLMENT.unpack(reader.take(_ENROLMENT.size))
+        require(IDENTITY not in keys, f"a key of meter {meter} is the identity")
+        return cls(meter, MeterClass.from_tag(tag), *keys)
+
+    def encode(self) -> bytes:
+        return _ENROLMENT.pack(*self)
 
 
 class MeterClass(IntEnum):
@@ -82,3 +107,9 @@ class MeterClass(IntEnum):
     def shift(self) -> int:
         """What a meter adds to its reading, so that the number it commits to is never negative."""
         return 2**15 if self is MeterClass.HOUSEHOLD else 2**31
+
+
+def read_name(reader: Reader) -> str:
+    name = reader.string()
+    require(1 <= len(name.encode()) <= NAME_BYTES_MAX, "a district's name is empty or too long")
+    return name

@@ -2,14 +2,18 @@
 
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from typing import TypeVar
 
 from . import clock, lists
+from .amendments import ADOPTION_BYTES_MAX, Adoption, Consent
 from .committee import Committee
 from .encoding import Record
 from .epochs import Epochs, Handover
 from .errors import Invalid, Stale, Unavailable, require
-from .roster import DISTRICTS_MAX, Roster
+from .history import History
+from .registry import derive
+from .roster import DISTRICTS_MAX, METERS_MAX, Roster
 from .stub import STUB_BYTES, Stub
 from .totals import Publication, SignedTotal, Statement
 from .transport import Request, Transport, unavailable
@@ -37,6 +41,7 @@ class Source:
     def __init__(self, epochs: Epochs, transport: Transport) -> None:
         self.epochs = epochs
         self._transport = transport
+        self._history: History | None = None
         self._handover_denials = 0
 
     def follow_epochs(self) -> None:
@@ -100,18 +105,30 @@ class Source:
                     raise
         return found
 
-    def roster(self, publication: Publication) -> Roster:
-        summary = publication.signed.summary
+    def history(self, interval: int) -> History:
+        """Every amendment that holds in an interval, and perhaps later ones."""
+        history = self._history = self._history or History(self._first_committee())
+        while not history.settles(interval) and self._follow_adoption(history):
+            pass
+        return history
+
+    def roster(self, publication: Publication, history: History) -> Roster:
+        """The roster that the totals should have been made with."""
+        interval, first_roster = publication.signed.summary.interval, self.epochs.newest.terms.first_roster
+        amendments = history.holding(interval)
 
         def verify(body: bytes) -> Roster:
             roster = Roster.decode(body)
-            require(roster.digest == summary.roster, "the roster is not the one that was signed")
+            require(roster.digest == first_roster, "the roster is not the one that was signed")
             return roster
 
-        # Adding the system's count to the districts' leaves room to fetch, and so expose, a roster that is understated.
-        meters = sum(statement.enrolled for statement in publication.statements)
-        request = Request(f"/v1/rosters/{summary.roster.hex()}", Roster.bytes_max(summary.statements, meters))
-        return self._transport.first(self._urls(summary.interval), request, verify)
+        # A meter of the first roster is in some size until it is released, or its district is past the limit. Adding
+        # the system's figure to the districts' leaves room to fetch, and so expose, a roster that is understated.
+        meters = sum(max(statement.size, statement.enrolled) for statement in publication.statements)
+        meters += sum(len(each.change.release) for each in amendments if isinstance(each.change, Consent))
+        bytes_max = Roster.first_bytes_max(meters if len(publication.statements) <= DISTRICTS_MAX else METERS_MAX)
+        request = Request(f"/v1/rosters/{first_roster.hex()}", bytes_max, bytes_usual=Roster.first_bytes_max(meters))
+        return derive(self._transport.first(self._urls(interval), request, verify), amendments)
 
     def entries(self, publication: Publication, slice_index: int) -> list[list[lists.Listed]]:
         """One slice of each district's list."""
@@ -162,6 +179,33 @@ class Source:
                 break
         return False
 
+    def _first_committee(self) -> Committee:
+        """Each file names the one before by its fingerprint, so the way back needs no trust."""
+        committee = self.epochs.in_charge(0)
+        while (epoch := committee.terms.epoch) > 0:
+            request = Request(f"/v1/committee?epoch={epoch - 1}", COMMITTEE_BYTES_MAX)
+            committee = self._transport.first(self.epochs.current.urls(), request, partial(_predecessor, committee))
+        return committee
+
+    def _follow_adoption(self, history: History) -> bool:
+        committee, number = self.epochs.current, len(history.adoptions)
+        request = Request(f"/v1/adoptions/{number}", ADOPTION_BYTES_MAX, bytes_usual=COMMITTEE_BYTES_MAX)
+        troubles, denials = [], 0
+        for answer in self._transport.answers(committee.urls(), request):
+            if answer.trouble is None:
+                try:
+                    history.adopt(Adoption.decode(answer.body))
+                    return True
+                except Invalid as error:
+                    self._transport.distrust(answer.url, request, error)
+                    troubles.append(f"{answer.url}: {error}")
+            elif answer.status != 404:
+                troubles.append(f"{answer.url}: {answer.trouble}")
+            elif (denials := denials + 1) == committee.quorum:
+                return False
+        heading = f"the history may be stale: {denials} operators said that it ends here, and {committee.quorum} must"
+        raise Stale("\n  ".join((heading, *sorted(troubles))))
+
     def _some_statements(self, district: str | None, missing: Sequence[int]) -> dict[int, Statement]:
         """At least one of the missing statements. The answer's `next` is not followed: a liar would choose it."""
         query = {"from": self._start(missing[0]), "to": self._start(missing[-1] + 1)}
@@ -186,9 +230,7 @@ class Source:
         return found
 
     def _verified(self, totals: Signed) -> Signed:
-        interval = totals.signed.summary.interval
-        totals.verify(self.epochs.in_charge(interval))
-        self.in_charge(interval)
+        totals.verify(self.epochs.in_charge(totals.signed.summary.interval))
         return totals
 
     def _urls(self, interval: int) -> list[str]:
@@ -198,3 +240,10 @@ class Source:
     def _start(self, interval: int) -> str:
         start_ms = self.epochs.newest.terms.schedule.start_ms(interval)
         return (datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=start_ms)).isoformat()
+
+
+def _predecessor(committee: Committee, body: bytes) -> Committee:
+    earlier = Committee.parse(body)
+    named = (committee.terms.previous, committee.terms.epoch - 1)
+    require((earlier.fingerprint, earlier.terms.epoch) == named, "the committee is not the one before")
+    return earlier

@@ -1,11 +1,12 @@
 """Signed totals: all of an interval's, or one with its Merkle path."""
 
-from typing import Literal
+from collections.abc import Sequence
+from typing import Literal, Self
 
 from pydantic import Field
 
 from .committee import Committee, Refusal
-from .encoding import I64, U8, U32, U64, Bytes32, Record, Signature, i64, option, sequence, string, u32, u64
+from .encoding import I64, U8, U32, U64, Bytes32, Reader, Record, Signature, i64, option, sequence, string, u32, u64
 from .errors import require
 from .hashing import climb, digest, merkle_root
 
@@ -44,11 +45,24 @@ class Statement(Record):
     outcome: Published | Refused = Field(discriminator="status")
     counted: U64
     enrolled: U64
+    vouched: U64
+    """Of the counted meters."""
+    size: U64
     list: tuple[Part, ...]
 
     @property
     def leaf(self) -> bytes:
         return digest("statement", self.encode())
+
+    @property
+    def place(self) -> str:
+        return "the system" if self.district is None else f'district "{self.district}"'
+
+    def verify_figures(self, *, counted: int, vouched: int, enrolled: int, size: int) -> None:
+        require(self.counted == counted, f"it claims {self.counted} counted meters, and has {counted}")
+        require(self.vouched == vouched, f"it claims {self.vouched} vouched meters, and has {vouched}")
+        require(self.enrolled == enrolled, f"it claims {self.enrolled} enrolled meters, and has {enrolled}")
+        require(self.size == size, f"it claims a size of {self.size}, and has {size}")
 
     def encode(self) -> bytes:
         return (
@@ -56,6 +70,8 @@ class Statement(Record):
             + self.outcome.encode()
             + u64(self.counted)
             + u64(self.enrolled)
+            + u64(self.vouched)
+            + u64(self.size)
             + sequence(part.encode() for part in self.list)
         )
 
@@ -80,20 +96,40 @@ class Endorsement(Record):
     operator: U8
     signature: Signature
 
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls.parse({"operator": reader.number(1), "signature": reader.hex(64)})
+
 
 class SignedSummary(Record):
     summary: Summary
     signatures: tuple[Endorsement, ...]
 
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        summary = {
+            "committee": reader.hex(32),
+            "epoch": reader.number(4),
+            "interval": reader.u64(),
+            "roster": reader.hex(32),
+            "amendment": reader.hex(32) if reader.flag() else None,
+            "statements": reader.number(4),
+            "root": reader.hex(32),
+        }
+        return cls.parse({"summary": summary, "signatures": reader.sequence(Endorsement.read)})
+
     def verify(self, committee: Committee) -> None:
         named = (self.summary.committee, self.summary.epoch)
         require(named == (committee.fingerprint, committee.terms.epoch), "the totals name another committee")
-        signers = {endorsement.operator for endorsement in self.signatures}
-        require(len(signers) == len(self.signatures), "an operator's signature is there twice")
-        require(len(signers) >= committee.quorum, f"{len(signers)} operators signed, and {committee.quorum} must")
-        message = self.summary.digest
-        for endorsement in self.signatures:
-            committee.verify_signature(endorsement.operator, message, endorsement.signature)
+        verify_quorum(committee, self.summary.digest, self.signatures)
+
+
+def verify_quorum(committee: Committee, message: bytes, signatures: Sequence[Endorsement]) -> None:
+    signers = {endorsement.operator for endorsement in signatures}
+    require(len(signers) == len(signatures), "an operator's signature is there twice")
+    require(len(signers) >= committee.quorum, f"{len(signers)} operators signed, and {committee.quorum} must")
+    for endorsement in signatures:
+        committee.verify_signature(endorsement.operator, message, endorsement.signature)
 
 
 class Publication(Record):

@@ -34,6 +34,8 @@ class Request:
     query: Mapping[str, str] = field(default_factory=dict)
     public: bool = False
     """It takes no token, and is shown none: these are asked before we know who is at an address now."""
+    bytes_usual: int | None = None
+    """How long a true answer tends to be, if that is far below `bytes_max`."""
 
 
 @dataclass(frozen=True)
@@ -85,7 +87,7 @@ class Transport:
         """One answer for each URL, as they arrive. The next is asked only when the caller is left waiting."""
         # The random start spreads readers over the operators.
         unasked = deque(sorted(urls, key=lambda url: self._ranks.setdefault(url, random.random())))
-        hedge_s = 0 if at_once else _HEDGE_S + request.bytes_max / _BYTES_PER_S_USUAL
+        hedge_s = 0 if at_once else _HEDGE_S + (request.bytes_usual or request.bytes_max) / _BYTES_PER_S_USUAL
         arrivals: SimpleQueue[Answer] = SimpleQueue()
         waiting: set[str] = set()
         deadline = 0.0

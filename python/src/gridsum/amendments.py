@@ -1,0 +1,99 @@
+"""Changes to the roster and the committee, as `/v1/adoptions/{n}` serves them. Nothing here verifies a signature."""
+
+from dataclasses import dataclass
+from typing import Self
+
+from . import group
+from .committee import Committee
+from .encoding import U64, VERSION, Bytes32, Reader, Record
+from .errors import Invalid, require
+from .hashing import digest
+from .roster import Enrolment, read_name
+from .totals import Endorsement, SignedSummary
+
+ADOPTION_BYTES_MAX = 128 * 1_572_864 + 4096
+
+
+@dataclass(frozen=True)
+class Adoption:
+    proof: SignedSummary
+    amendments: tuple["Amendment", ...]
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        reader = Reader(data, "the adoption")
+        require(reader.number(1) == VERSION, "the adoption has an unknown version")
+        adoption = cls(SignedSummary.read(reader), reader.sequence(Amendment.read))
+        reader.finish()
+        return adoption
+
+
+class Place(Record):
+    sequence: U64
+    previous: Bytes32
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls.parse({"sequence": reader.u64(), "previous": reader.hex(32)})
+
+
+@dataclass(frozen=True)
+class Amendment:
+    place: Place
+    change: "RosterChange | Committee | Consent"
+    digest: bytes
+    warrant: bytes | tuple[Endorsement, ...]
+    """The utility's signature, or the operators'."""
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        start = reader.offset
+        place = Place.read(reader)
+        change: RosterChange | Committee | Consent
+        match reader.number(1):
+            case 0:
+                change = RosterChange.read(reader)
+            case 1:
+                change = Committee.read(reader)
+            case 2:
+                change = Consent.read(reader)
+            case tag:
+                raise Invalid(f"there is no kind of amendment {tag}")
+        signed = digest("amendment", reader.since(start))
+        return cls(place, change, signed, reader.sequence(Endorsement.read) if reader.flag() else reader.take(64))
+
+
+@dataclass(frozen=True)
+class RosterChange:
+    """What the utility may do alone."""
+
+    remove: tuple[int, ...]
+    enrol: tuple[tuple[str, Enrolment], ...]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        remove = reader.sequence(Reader.u64)
+        districts = reader.sequence(lambda it: (read_name(it), it.sequence(Enrolment.read)))
+        enrol = tuple((name, row) for name, rows in districts for row in rows)
+        for _, row in enrol:
+            group.point(row.signing_key)
+            group.point(row.exchange_key)
+        return cls(remove, enrol)
+
+
+@dataclass(frozen=True)
+class Consent:
+    """The operators' approval of meters, as those stood before the amendment at `seen`."""
+
+    seen: Place
+    release: tuple[int, ...]
+    vouch: tuple[tuple[str, int], ...]
+    digest: bytes
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        start = reader.offset
+        seen, release = Place.read(reader), reader.sequence(Reader.u64)
+        districts = reader.sequence(lambda it: (read_name(it), it.sequence(Reader.u64)))
+        vouch = tuple((name, meter) for name, meters in districts for meter in meters)
+        return cls(seen, release, vouch, digest("consent", reader.since(start)))

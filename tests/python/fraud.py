@@ -1,0 +1,86 @@
+"""The vectors' interval in the hands of a committee and a utility that will sign anything."""
+
+import struct
+
+from gridsum import Client, Receipt, lists
+from gridsum.encoding import option, sequence, string, u8, u32, u64
+from gridsum.hashing import digest
+from gridsum.stub import Stub
+from support import Cabal, Network, vector
+
+
+class Interval:
+    """To be altered and then signed afresh. Its number is 5."""
+
+    def __init__(self, **terms):
+        data = vector("publication")
+        self.cabal = Cabal(**terms)
+        self.statements = data["publication"]["statements"]
+        self.harbour, self.valley, self.system = self.statements
+        entries = [bytes.fromhex(entry) for entry in data["entries"]]
+        self.lists = [entries[:51], entries[51:]]
+        self.stubs = [bytes.fromhex(stub) for stub in data["stubs"]]
+        self.roster = vector("roster")["digest"]
+        self.amendments = Amendments(self.cabal)
+
+    def alter_report(self, offset):
+        stub = bytearray(self.stubs[0])
+        stub[offset] ^= 1
+        self.stubs[0] = bytes(stub)
+        self.lists[0][0] = self.lists[0][0][:8] + next(Stub.read_all(self.stubs[0])).id
+
+    def relist(self, index, meter):
+        self.lists[0][index] = struct.pack("<Q", meter) + self.lists[0][index][8:]
+
+    def bodies(self):
+        for statement, entries in zip((self.harbour, self.valley), self.lists, strict=True):
+            statement["list"] = [{"count": len(entries), "root": lists.root(b"".join(entries)).hex()}]
+        return {
+            "/v1/intervals/5": self.cabal.publish(self.statements, roster=self.roster),
+            "/v1/intervals/5/entries": b"".join(self.lists[0] + self.lists[1]),
+            "/v1/intervals/5/stubs": b"".join(self.stubs),
+            f"/v1/rosters/{vector('roster')['digest']}": bytes.fromhex(vector("roster")["bytes"]),
+        } | {f"/v1/adoptions/{number}": body for number, body in enumerate(self.amendments.adoptions)}
+
+    def audit(self, receipts=(), stub_servers=7):
+        bodies, committee = self.bodies(), self.cabal.committee
+        pruned = committee.urls()[stub_servers:]
+        network = Network(lambda url, path, _: None if url in pruned and path.endswith("stubs") else bodies.get(path))
+        return Client(committee, session=network).audit(5, receipts=map(Receipt.parse, receipts))
+
+
+class Amendments:
+    """A history in bytes, with one amendment adopted in each interval from 0."""
+
+    def __init__(self, cabal):
+        self.cabal = cabal
+        self.place = u64(0) + cabal.fingerprint
+        self.adoptions = []
+
+    def change(self, remove=(), enrol=(), by=None):
+        """`enrol` has pairs of a district's name and a row."""
+        rows = sequence(string(name) + sequence([row.encode()]) for name, row in enrol)
+        change = b"\x00" + sequence(map(u64, remove)) + rows
+        signature = (by or self.cabal.utility).sign(digest("amendment", self.place, change)).signature
+        return self._adopt(change, b"\x00" + signature)
+
+    def consent(self, release=(), vouch=(), seen=None, signers=5):
+        """`vouch` has pairs of a district's name and a meter. With no signers, the utility signs instead."""
+        vouching = sequence(string(name) + sequence([u64(meter)]) for name, meter in vouch)
+        consent = (seen or self.place) + sequence(map(u64, release)) + vouching
+        warrant = b"\x01" + _encode(self.cabal.endorse(digest("consent", consent), signers))
+        if not signers:
+            warrant = b"\x00" + self.cabal.utility.sign(digest("amendment", self.place, b"\x02", consent)).signature
+        return self._adopt(b"\x02" + consent, warrant)
+
+    def _adopt(self, change, warrant):
+        number, amendment = len(self.adoptions), digest("amendment", self.place, change)
+        summary = self.cabal.fingerprint + u32(0) + u64(number) + bytes(32) + option(amendment) + bytes(36)
+        proof = summary + _encode(self.cabal.endorse(digest("summary", summary), 5))
+        self.adoptions.append(b"\x02" + proof + sequence([self.place + change + warrant]))
+        self.place = u64(number + 1) + amendment
+        return self
+
+
+def _encode(endorsements):
+    return sequence(u8(each["operator"]) + bytes.fromhex(each["signature"]) for each in endorsements)

@@ -1,0 +1,63 @@
+"""Only vouched meters give cover: the rule itself, and a whole committee that breaks it."""
+
+import pytest
+from fraud import Interval
+from gridsum import Client, Invalid, cover
+from gridsum.totals import Statement
+from support import Cabal, history, serving, set_clock, vector
+
+COVER = vector("cover")
+TERMS = Cabal(meters_min=COVER["meters_min"], coverage_min_percent=COVER["coverage_min_percent"]).committee.terms
+PUBLISHED = {"status": "published", "wh": 0, "blinding": "00" * 32}
+
+
+def statement(name, figures, refusal):
+    outcome = {"status": "refused", "reason": refusal} if refusal else PUBLISHED
+    return Statement.parse(figures | {"district": name, "outcome": outcome, "list": []})
+
+
+@pytest.mark.parametrize("case", COVER["cases"])
+def test_the_vectors_outcomes_pass_and_no_others(case):
+    districts = [statement(str(index), each, each["refusal"]) for index, each in enumerate(case["districts"])]
+    system = statement(None, case["system"], case["system"]["refusal"])
+    for each in (*districts, system):
+        cover.verify_statement(TERMS, each)
+    covered = cover.verify_system(TERMS, system, districts)
+    assert [each in covered for each in districts] == [each["in_system_total"] for each in case["districts"]]
+
+    outcomes = {None, "too_few_meters", "low_coverage"}
+    for figures in case["districts"]:
+        for wrong in outcomes - {figures["refusal"]}:
+            with pytest.raises(Invalid):
+                cover.verify_statement(TERMS, statement("A", figures, wrong))
+    for wrong in outcomes - {case["system"]["refusal"]}:
+        with pytest.raises(Invalid):
+            cover.verify_system(TERMS, statement(None, case["system"], wrong), districts)
+
+
+def both(interval, **figures):
+    interval.harbour.update(figures)
+    interval.system.update(figures)
+
+
+@pytest.mark.parametrize(
+    ("complaint", "scope", "fraud"),
+    [
+        (r"Harbour.*must be refused \(too_few_meters", None, lambda it: both(it, vouched=1)),
+        (r"Harbour.*must be refused \(low_coverage", None, lambda it: it.harbour.update(size=205)),
+        (r"Harbour.*must be refused \(low_coverage", "districts", lambda it: it.harbour.update(size=205)),
+        ("Dal.*must be refused", None, lambda it: it.valley.update(outcome=PUBLISHED)),
+        ("system: it claims 54 counted", None, lambda it: it.system.update(counted=54, vouched=54)),
+        ("system.*too few vouched", "system", lambda it: it.system.update(vouched=49)),
+        ("cannot be true", "system", lambda it: it.system.update(vouched=52)),
+        ("cannot be true", None, lambda it: it.harbour.update(counted=53)),
+        ("than its size", None, lambda it: it.harbour.update(size=50)),
+    ],
+)
+def test_a_reader_refuses_totals_that_break_the_rule_by_their_own_figures(monkeypatch, complaint, scope, fraud):
+    set_clock(monkeypatch, 5)
+    interval = Interval()
+    fraud(interval)
+    client = Client(interval.cabal.committee, session=serving(history({5: interval.cabal}, interval.statements)))
+    with pytest.raises(Invalid, match=complaint):
+        client.totals(scope=scope, allow_gaps=True)
