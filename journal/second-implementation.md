@@ -27,6 +27,25 @@ All of these are in them now.
 The reason for which the system is refused was missing too, and was added while the package was being written. One
 statement was found untrue: for reports too old to be kept, a node answered 404 "ask later", not 410.
 
+## Version 2: stubs, vouched meters and stale answers
+
+The package followed these changes in the same way, from the documents and vectors. Every new format matched at the first
+run: the stub, the roster, adoptions, consents, and the rule's cases.
+
+- **Reading the old rules as an attacker** found two ways for the utility to shrink a size alone: empty a district so that it
+  is dropped, or push it past the limit of 8,192. Sizes come from the whole history, never from the last roster, which closes both.
+- **The audit no longer downloads the signed roster.** It derives one from the first roster and the amendments, and compares
+  digests. The first roster's length is signed nowhere, so the bound on that download is the sizes plus all released meters.
+- **An audit needs the first committee,** whose fingerprint starts the chain of amendments. A reader with a later file walks back by
+  each file's `previous`, which needs no trust.
+- **A range in the past does not ask what is latest.** It used to, and the range was cut at the answer. Failing closed would then
+  have made all history unreadable during an outage. Now a range that is wholly overdue is fetched by number, and a missing
+  interval is a gap.
+- **A wrong guess:** the check that the epoch is certain first ran on every verified answer. An operator could then abort a good
+  read by adding a later row that nobody had asked for. It now runs on the intervals that were asked for.
+- **Totals that break the rule raise `Invalid`, not `Unavailable`.** A quorum signed them, so another operator has nothing
+  better, and `allow_gaps` must not hide them.
+
 ## Libraries
 
 | for | tried | outcome |

@@ -3,12 +3,12 @@
 import pytest
 import requests
 from fraud import Amendments, Interval
-from gridsum import Client, Invalid, Stale, group
+from gridsum import Client, Invalid, Stale, Unavailable, group
 from gridsum.amendments import Adoption
 from gridsum.history import History
 from gridsum.registry import derive
 from gridsum.roster import Enrolment, MeterClass, Roster
-from support import Cabal, Network, vector
+from support import Cabal, Network, history, serving, vector
 
 FIRST = Roster.decode(bytes.fromhex(vector("roster")["bytes"]))
 ROWS = FIRST.districts[0].meters
@@ -20,10 +20,10 @@ def invented(meter):
 
 
 def roster_of(amendments):
-    history = History(amendments.cabal.committee)
+    chain = History(amendments.cabal.committee)
     for adoption in amendments.adoptions:
-        history.adopt(Adoption.decode(adoption))
-    return derive(FIRST, history.holding(2**32))
+        chain.adopt(Adoption.decode(adoption))
+    return derive(FIRST, chain.holding(2**32))
 
 
 def districts_of(amendments):
@@ -109,6 +109,20 @@ def test_an_amendment_holds_only_after_its_notice():
         interval = Interval(notice_intervals=notice)
         interval.amendments.change(remove=[1])
         assert interval.audit().passed != holds
+
+
+def test_a_later_committee_file_leads_back_to_the_first():
+    second = CABAL.successor()
+    bodies = history({5: second})
+    first_roster = {f"/v1/rosters/{FIRST.digest.hex()}": bytes.fromhex(vector("roster")["bytes"])}
+
+    def audit(first):
+        network = serving(bodies | first_roster | {"/v1/committee": first.file})
+        return Client(second.committee, session=network).audit(5)
+
+    assert audit(CABAL).findings == ("the totals: the history puts another committee in charge",)
+    with pytest.raises(Unavailable, match="not the one before"):
+        audit(Cabal(meters_min=60))
 
 
 def test_the_history_ends_only_where_a_quorum_says_so():
