@@ -43,6 +43,7 @@ impl World {
         let mut rehearsal =
             Rehearsal::new(threshold, 1, roster.digest(), |_, _| Default::default(), &mut rng);
         rehearsal.terms.schedule.cutoff_ms = CUTOFF_MS;
+        rehearsal.terms.schedule.window_ms = 0;
         let committee = rehearsal.sign().unwrap();
         let recipient = Recipient::new(committee.terms()).unwrap();
 

@@ -30,7 +30,7 @@ impl Table {
             notice_intervals: 2,
             meters_min: 50,
             coverage_min_percent: 0,
-            schedule: Schedule { first_close_ms: 0, interval_ms: 1000, cutoff_ms: 100 },
+            schedule: Schedule::new(0, 1000, 100),
             cards: operators.iter().zip(1..).map(card).collect(),
         };
         let contributions = operators.iter().map(|operator| operator.contribute(&plan).unwrap()).collect();

@@ -5,6 +5,7 @@
 
 use crate::now_ms;
 use crate::reader::Reader;
+use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::status::{OpenInterval, PeerStatus, Phase, Status};
 use gridsum_protocol::{Interval, Operator, Slice, UnixMs};
@@ -72,17 +73,23 @@ impl Survey {
         // The answers describe this moment, however long the last of them is waited for.
         let now = now_ms();
         let workers = futures::future::join_all(operators.into_iter().flat_map(slices).map(ask)).await;
-        Self::new(committee, workers, now, late_after_ms)
+        Self::new(reader.charter(), committee, workers, now, late_after_ms)
     }
 
-    fn new(committee: &Committee, mut workers: Vec<Worker>, now: UnixMs, late_after_ms: u64) -> Self {
+    fn new(
+        charter: &Charter,
+        committee: &Committee,
+        mut workers: Vec<Worker>,
+        now: UnixMs,
+        late_after_ms: u64,
+    ) -> Self {
         let witnesses = committee.threshold().witnesses();
         let statuses: Vec<_> = workers.iter().filter_map(|worker| worker.status.clone()).collect();
         let mut claims: Vec<_> =
             statuses.iter().filter(|s| s.worker == 0).map(|status| status.next).collect();
         claims.sort_unstable_by(|a, b| b.cmp(a));
         let next = claims.get(witnesses - 1).or(claims.last()).copied().unwrap_or(0);
-        let after_cutoff_ms = now.wrapping_sub(committee.schedule().cutoff(next)) as i64;
+        let after_cutoff_ms = now.wrapping_sub(charter.cutoff(next)) as i64;
         let is_late = !claims.is_empty() && after_cutoff_ms > late_after_ms as i64;
         let peers = |worker: &Worker| -> Vec<_> {
             let (operator, slice) = (worker.operator, worker.worker);
@@ -252,7 +259,13 @@ mod tests {
             )
         };
         let now = committee.schedule().cutoff(0) + 60_000;
-        let mut survey = Survey::new(&committee, threshold.operators().map(worker).collect(), now, 10_000);
+        let mut survey = Survey::new(
+            &Charter::new(committee.clone().into()),
+            &committee,
+            threshold.operators().map(worker).collect(),
+            now,
+            10_000,
+        );
         Ok((survey.late.ok_or("it is late")?.waiting_for, survey.workers.remove(6).faults))
     }
 

@@ -5,10 +5,10 @@ use gridsum_client::uplink::Uplink;
 use gridsum_client::{Follower, now_ms};
 use gridsum_meter::store::{self, StoreError};
 use gridsum_meter::{Identity, Outbox};
-use gridsum_protocol::Interval;
 use gridsum_protocol::charter::{Charter, Handover};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Interval, UnixMs};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -25,7 +25,7 @@ pub(crate) struct Desk {
 
 pub(crate) struct Desks {
     pub folder: PathBuf,
-    /// The same in every epoch.
+    /// For the closes, which are the same in every epoch.
     pub schedule: Schedule,
     identity: Identity,
     uplink: Uplink,
@@ -64,6 +64,11 @@ impl Desks {
         open.retain(|other, _| other.abs_diff(epoch) <= 1);
         let desk = Desk { uplink: self.uplink.to(committee.clone()), committee, outbox };
         Ok(open.entry(epoch).or_insert(Arc::new(desk)).clone())
+    }
+
+    /// An interval's cutoff, as far as the meter knows.
+    pub fn cutoff(&self, interval: Interval) -> UnixMs {
+        self.follower.charter().cutoff(interval)
     }
 
     /// How long it is until operators take readings for an interval.

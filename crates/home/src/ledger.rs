@@ -121,11 +121,7 @@ mod tests {
 
     /// Interval 0 runs from second 900 to second 1800.
     fn ledger(mark: Option<Mark>) -> Ledger {
-        Ledger::new(
-            Schedule { first_close_ms: 1_800_000, interval_ms: 900_000, cutoff_ms: 60_000 },
-            30_000,
-            mark,
-        )
+        Ledger::new(Schedule::new(1_800_000, 900_000, 60_000), 30_000, mark)
     }
 
     fn sample(at_s: u64, import_wh: u64, export_wh: u64) -> Sample {

@@ -179,7 +179,7 @@ impl Station {
     }
 
     fn is_urgent(&self, interval: Interval) -> bool {
-        now_ms() <= self.desks.schedule.cutoff(interval)
+        now_ms() <= self.desks.cutoff(interval)
     }
 
     /// Two runs on one folder would each move the other's place in the ledger.

@@ -136,6 +136,14 @@ impl MeterSecret {
         &self.0
     }
 
+    /// Where in the committee's window this meter sends: see [`gridsum_protocol::schedule::Schedule::send_time`].
+    ///
+    /// It comes from the secret, so it outlasts reboots and epochs, and has nothing to do with the neighbours'.
+    pub fn phase(&self) -> u32 {
+        let bytes = hash("gridsum/1 send phase", &[&self.0]).0;
+        u32::from_le_bytes(std::array::from_fn(|index| bytes[index]))
+    }
+
     /// What the utility puts in the roster.
     pub fn enrolment(&self, meter: MeterId, class: Class) -> Enrolment {
         let signing_key = schnorr::SigningKey::from_seed(&self.0).public();

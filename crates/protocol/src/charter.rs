@@ -1,10 +1,10 @@
 //! The charter: which committee is in charge of which interval, as anyone can verify from one committee file.
 
-use crate::Interval;
 use crate::amendment::{Amendment, AmendmentError, Change, Place, Warrant};
 use crate::committee::{Committee, CommitteeFile};
 use crate::keys::Signature;
 use crate::totals::SignedSummary;
+use crate::{Interval, UnixMs};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -49,6 +49,11 @@ impl Charter {
     pub fn committee_at(&self, interval: Interval) -> &Arc<Committee> {
         let epoch = self.later.iter().rev().find(|epoch| epoch.from <= interval);
         epoch.map_or(&self.trusted, |epoch| &epoch.committee)
+    }
+
+    /// An interval's cutoff, which its own committee sets.
+    pub fn cutoff(&self, interval: Interval) -> UnixMs {
+        self.committee_at(interval).schedule().cutoff(interval)
     }
 
     /// The committee that this charter starts from.

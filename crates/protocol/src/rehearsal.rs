@@ -56,7 +56,7 @@ impl Rehearsal {
             meters_min: METERS_MIN,
             coverage_min_percent: COVERAGE_DEFAULT_PERCENT,
             coalition_keys: coalitions.iter().map(|(_, secret)| secret.public()).collect(),
-            schedule: Schedule { first_close_ms: 0, interval_ms: 900_000, cutoff_ms: 60_000 },
+            schedule: Schedule::new(0, 900_000, 60_000),
             members: threshold.operators().zip(&operators).map(member).collect(),
         };
         Self { terms, operators, utility }

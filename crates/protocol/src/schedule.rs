@@ -4,7 +4,7 @@ use crate::{Interval, UnixMs};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-/// The timetable. It is the same in every epoch.
+/// The timetable. Intervals close at the same times in every epoch, but each committee has its own cutoff and window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
@@ -14,13 +14,22 @@ pub struct Schedule {
     pub first_close_ms: UnixMs,
     /// The length of an interval: 900,000 in production.
     pub interval_ms: u64,
-    /// Readings sent up to this long after the close are on time: 60,000 in production.
+    /// Readings that arrive up to this long after the close are on time: 60,000 in production.
     pub cutoff_ms: u64,
+    /// Meters spread their first sends over this long after the close: 30,000 in production.
+    ///
+    /// A shorter window needs faster links. A longer one leaves the last meters less time to try again.
+    pub window_ms: u64,
 }
 
 impl Schedule {
     /// Operators take reports this long before the close, for meters whose clocks run ahead.
     pub const EARLY_MS: u64 = 5_000;
+
+    /// A timetable with the usual window: half the time to the cutoff.
+    pub const fn new(first_close_ms: UnixMs, interval_ms: u64, cutoff_ms: u64) -> Self {
+        Self { first_close_ms, interval_ms, cutoff_ms, window_ms: cutoff_ms / 2 }
+    }
 
     /// When the energy of this interval starts to be metered.
     pub fn start(&self, interval: Interval) -> UnixMs {
@@ -37,7 +46,13 @@ impl Schedule {
         self.close(interval).saturating_sub(Self::EARLY_MS)
     }
 
-    /// The last moment at which a report can be sent on time.
+    /// When a meter first sends its report. `phase` is its own, and says how far through the window, in 2^32 parts.
+    pub fn send_time(&self, interval: Interval, phase: u32) -> UnixMs {
+        let offset_ms = (u128::from(self.window_ms) * u128::from(phase)) >> u32::BITS;
+        self.close(interval).saturating_add(offset_ms as u64)
+    }
+
+    /// The last moment at which a report can arrive on time, if this is the schedule of the interval's committee.
     pub fn cutoff(&self, interval: Interval) -> UnixMs {
         self.close(interval).saturating_add(self.cutoff_ms)
     }

@@ -34,7 +34,7 @@ pub(crate) const NOTICE_INTERVALS: Interval = 12;
 
 /// In a run's own time.
 pub(crate) const SCHEDULE: Schedule =
-    Schedule { first_close_ms: 5_500, interval_ms: 6_000, cutoff_ms: 1_500 };
+    Schedule { first_close_ms: 5_500, interval_ms: 6_000, cutoff_ms: 1_500, window_ms: 750 };
 
 /// A committee of one shape.
 pub(crate) struct Stock {

@@ -70,6 +70,7 @@ impl Bench {
             Rehearsal::new(threshold, 1, roster.digest(), |_, _| Default::default(), &mut rng);
         rehearsal.terms.schedule.first_close_ms = CLOSE_MS;
         rehearsal.terms.schedule.cutoff_ms = CUTOFF_MS;
+        rehearsal.terms.schedule.window_ms = 0;
         let committee = rehearsal.sign().expect("the terms are sound");
         let recipient = Recipient::new(committee.terms()).expect("the keys are sound");
         let dealer = |(_, id, secret)| Dealer::new(id, Class::Household, secret, &recipient);

@@ -9,6 +9,7 @@ mod outages;
 mod refusals;
 #[path = "../support/mod.rs"]
 mod support;
+mod timetable;
 mod town;
 mod workers;
 

@@ -71,11 +71,7 @@ impl Script {
 
     /// The committee's timetable, once time zero is chosen.
     pub fn schedule(&self, zero: UnixMs) -> Schedule {
-        Schedule {
-            first_close_ms: zero,
-            interval_ms: self.interval_ms.cast_unsigned(),
-            cutoff_ms: self.cutoff_ms.cast_unsigned(),
-        }
+        Schedule::new(zero, self.interval_ms.cast_unsigned(), self.cutoff_ms.cast_unsigned())
     }
 }
 

@@ -32,7 +32,7 @@ struct Open {
 }
 
 pub(super) async fn run<E: Runtime>(context: E, worker: Arc<Worker<E>>, unfinished: Vec<Interval>) {
-    let doubtful = worker.tenure.schedule.last_opened(worker.now());
+    let doubtful = worker.tenure.last_opened(worker.now());
     let unfinished = unfinished.into_iter().map(|interval| (interval, 0)).collect();
     let mut clerk = Clerk { context, worker, doubtful, open: BTreeMap::new(), unfinished };
     loop {
@@ -101,7 +101,7 @@ impl<E: Runtime> Clerk<E> {
                 .count();
             held.contains(interval) || claims >= worker.committee_at(interval).threshold().witnesses()
         };
-        let end = worker.tenure.schedule.last_opened(now).map_or(0, |last| last + 1);
+        let end = worker.tenure.last_opened(now).map_or(0, |last| last + 1);
         let window = held.below..end.min(worker.standing().horizon());
         self.unfinished.retain(|interval, _| !is_of_ended_epoch(&worker, *interval));
         let fresh = window.filter(|interval| !is_over(*interval) && !self.unfinished.contains_key(interval));

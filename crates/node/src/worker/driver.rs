@@ -225,7 +225,7 @@ impl<E: Runtime> Driver<E> {
         let metrics = self.worker.metrics();
         metrics.note_counters(&before.as_ref().map(|before| before.counters).unwrap_or_default(), &counters);
         if before.is_none_or(|before| before.phase != phase) {
-            let cutoff = self.worker.tenure.schedule.cutoff(self.interval);
+            let cutoff = self.worker.cutoff(self.interval);
             let after_cutoff_ms = self.worker.now() as i64 - cutoff as i64;
             self.stopwatch.enter(phase, after_cutoff_ms, metrics);
             tracing::info!(

@@ -89,7 +89,7 @@ impl<E: Runtime> Worker<E> {
             interval,
             phase: progress.phase,
             waiting_for: progress.waiting_for.iter().collect(),
-            after_cutoff_ms: self.now().wrapping_sub(self.tenure.schedule.cutoff(interval)) as i64,
+            after_cutoff_ms: self.now().wrapping_sub(self.cutoff(interval)) as i64,
             saved_percent: percent(progress.counters.certified),
             backlog_percent: percent(progress.backlog as u64),
             published: self.archive.is_published(interval),

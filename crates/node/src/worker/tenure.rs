@@ -7,7 +7,7 @@ use gridsum_protocol::committee::{self, Committee};
 use gridsum_protocol::history::History;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::{Hash, Interval, Slice};
+use gridsum_protocol::{Hash, Interval, Slice, UnixMs};
 use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -53,7 +53,8 @@ impl Standing {
 pub(super) struct Tenure {
     pub key: Arc<SigningKey>,
     pub slice: Slice,
-    pub schedule: Schedule,
+    /// The first committee's. Only its closes hold in every epoch: see [`Worker::cutoff`].
+    schedule: Schedule,
     /// The fingerprint of the first committee file, which is the same at every worker of every epoch.
     pub first: Hash,
     pub standing: RwLock<Standing>,
@@ -81,6 +82,16 @@ impl Tenure {
             peers: watch::Sender::default(),
         }
     }
+
+    /// When operators start to take an interval's reports.
+    pub fn opening(&self, interval: Interval) -> UnixMs {
+        self.schedule.opening(interval)
+    }
+
+    /// The newest interval for which they take reports at `now`, if there is one.
+    pub fn last_opened(&self, now: UnixMs) -> Option<Interval> {
+        self.schedule.last_opened(now)
+    }
 }
 
 impl<E: Runtime> Worker<E> {
@@ -92,6 +103,11 @@ impl<E: Runtime> Worker<E> {
     /// The committee in charge of an interval, as far as this worker knows.
     pub fn committee_at(&self, interval: Interval) -> Arc<Committee> {
         self.tenure.standing.read().history.charter().committee_at(interval).clone()
+    }
+
+    /// An interval's cutoff, which its own committee sets.
+    pub fn cutoff(&self, interval: Interval) -> UnixMs {
+        self.tenure.standing.read().history.charter().cutoff(interval)
     }
 
     /// This worker's number among its operator's.
@@ -117,7 +133,7 @@ impl<E: Runtime> Worker<E> {
     pub fn terms_needed(&self) -> BTreeSet<Interval> {
         let standing = self.standing();
         let (history, oldest) = (&standing.history, self.oldest_live());
-        let opened = self.tenure.schedule.last_opened(self.now()).unwrap_or(0).min(standing.horizon());
+        let opened = self.tenure.last_opened(self.now()).unwrap_or(0).min(standing.horizon());
         let starts = history.adoptions().iter().rev().map(|adoption| history.holds_from(adoption));
         let live =
             starts.take_while(|from| *from > oldest).filter(|from| *from <= opened.max(standing.settled + 1));

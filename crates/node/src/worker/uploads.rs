@@ -65,7 +65,7 @@ impl<E: Runtime> Worker<E> {
 
     /// Why there is neither a round nor a list for an interval.
     fn excuse(&self, interval: Interval) -> Notice {
-        if self.tenure.schedule.opening(interval) > self.now() {
+        if self.tenure.opening(interval) > self.now() {
             Notice::Future
         } else if self.is_pruned(interval) {
             Notice::Unknown

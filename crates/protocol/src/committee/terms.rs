@@ -79,6 +79,7 @@ impl Terms {
         require(self.notice_intervals >= 1, "notice_intervals must be at least 1")?;
         require(self.schedule.interval_ms > 0, "schedule.interval_ms must be above 0")?;
         require(self.schedule.cutoff_ms > 0, "schedule.cutoff_ms must be above 0")?;
+        require(self.schedule.window_ms < self.schedule.cutoff_ms, "the window must end before the cutoff")?;
 
         let distinct = self.coalition_keys.iter().map(|key| key.0).collect::<BTreeSet<_>>().len();
         require(self.coalition_keys.len() == threshold.coalitions().count(), "each coalition needs one key")?;
@@ -110,10 +111,12 @@ impl Terms {
             Some(self.epoch) == old.epoch.checked_add(1) && self.previous == previous.fingerprint(),
             "it is not the next epoch of this committee",
         )?;
+        let fixed = |Self { schedule, notice_intervals, first_roster, .. }: &Self| {
+            (schedule.first_close_ms, schedule.interval_ms, *notice_intervals, *first_roster)
+        };
         require(
-            (self.schedule, self.notice_intervals, self.first_roster)
-                == (old.schedule, old.notice_intervals, old.first_roster),
-            "the schedule, the notice and the first roster cannot change",
+            fixed(self) == fixed(old),
+            "the first close, the interval, the notice and the first roster cannot change",
         )?;
         require(
             self.coalition_keys.iter().all(|key| !old.coalition_keys.contains(key)),

@@ -1,11 +1,13 @@
 //! The committee file, key files and the roster.
 
-use crate::world::{World, secret};
+use crate::world::{World, secret, some_hash};
 use gridsum_crypto::Point;
+use gridsum_meter::MeterSecret;
 use gridsum_protocol::Operator;
 use gridsum_protocol::committee::{Committee, CommitteeError, Terms};
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::roster::{Class, Roster, RosterError};
+use gridsum_protocol::schedule::Schedule;
 
 #[test]
 fn files_survive_a_round_trip_and_name_their_owner() {
@@ -38,14 +40,37 @@ fn every_member_must_sign_these_very_terms() {
 }
 
 #[test]
+fn a_later_committee_may_move_the_cutoff_and_the_window_but_no_close() {
+    let first = World::new(7);
+    let next = first.successor(4).rehearsal.terms;
+    let may_follow = |schedule| Terms { schedule, ..next.clone() }.may_follow(&first.committee).is_ok();
+    assert!(may_follow(Schedule { cutoff_ms: 90_000, window_ms: 70_000, ..next.schedule }));
+    assert!(!may_follow(Schedule { interval_ms: 300_000, ..next.schedule }));
+    assert!(!may_follow(Schedule { first_close_ms: 0, ..next.schedule }));
+}
+
+#[test]
+fn neighbouring_meters_spread_evenly_over_the_window() {
+    let schedule = Schedule::new(0, 900_000, 60_000);
+    let mut each_second = [0; 30];
+    for meter in 0..30_000 {
+        let phase = MeterSecret::from_bytes(some_hash(meter).0).phase();
+        each_second[(schedule.send_time(7, phase) - schedule.close(7)) as usize / 1000] += 1;
+    }
+    assert!(each_second.iter().all(|meters| (880..1120).contains(meters)), "{each_second:?}");
+    assert_eq!([0, u32::MAX].map(|phase| schedule.send_time(0, phase)), [0, 29_999]);
+}
+
+#[test]
 fn terms_that_break_a_rule_are_refused_even_when_signed() {
     let world = World::new(7);
-    let breaches: [fn(&mut Terms); 12] = [
+    let breaches: [fn(&mut Terms); _] = [
         |terms| terms.version += 1,
         |terms| terms.meters_min = 49,
         |terms| terms.coverage_min_percent = 101,
         |terms| terms.notice_intervals = 0,
         |terms| terms.schedule.interval_ms = 0,
+        |terms| terms.schedule.window_ms = terms.schedule.cutoff_ms,
         |terms| terms.members.clear(),
         |terms| terms.coalition_keys.truncate(20),
         |terms| terms.coalition_keys[1] = terms.coalition_keys[0],

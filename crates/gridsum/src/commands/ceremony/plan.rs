@@ -14,13 +14,15 @@ use serde_json::json;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
+const CUTOFF_MS: u64 = 60_000;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The utility's key, which is made if there is none. It signs every later change to the roster and the committee
     #[arg(long, value_name = "FILE", env = "GRIDSUM_UTILITY_KEY")]
     utility_key: PathBuf,
-    /// For a later epoch: the exchange folder of the ceremony before. The roster and the timetable carry on
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["meters", "first_close", "interval", "cutoff", "notice"])]
+    /// For a later epoch: the exchange folder of the ceremony before. The roster and the intervals carry on
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["meters", "first_close", "interval", "notice"])]
     after: Option<PathBuf>,
     /// The first roster: a CSV of the rows that `gridsum meter init` prints
     #[arg(long, value_name = "FILE", required_unless_present = "after")]
@@ -31,9 +33,12 @@ pub struct Args {
     /// The length of an interval
     #[arg(long, value_name = "DURATION", default_value = "15m")]
     interval: SignedDuration,
-    /// How long after the close a reading is still on time
-    #[arg(long, value_name = "DURATION", default_value = "60s")]
-    cutoff: SignedDuration,
+    /// How long after the close a reading is still on time [default: 60s, or as in the epoch before]
+    #[arg(long, value_name = "DURATION")]
+    cutoff: Option<SignedDuration>,
+    /// How long after the close meters spread their sends over [default: half of a new cutoff, or as in the epoch before]
+    #[arg(long, value_name = "DURATION")]
+    window: Option<SignedDuration>,
     /// How many intervals after its adoption a change takes effect. Also how many may be undecided at once
     #[arg(long, value_name = "INTERVALS", default_value_t = 12)]
     notice: Interval,
@@ -54,6 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None => args.first_plan(exchange.cards()?)?,
     };
     plan.utility = files::establish_key(&args.utility_key, &mut rand::rng())?.public();
+    plan.schedule = args.retime(plan.schedule)?;
     plan.meters_min = args.meters_min.unwrap_or(plan.meters_min);
     plan.coverage_min_percent = args.coverage_min.unwrap_or(plan.coverage_min_percent);
     plan.check()?;
@@ -70,7 +76,6 @@ impl Args {
         let (meters, first_close) =
             self.meters.as_ref().zip(self.first_close).context("--meters is needed")?;
         let roster = roster_csv::read_roster(meters)?;
-        let ms = |ms: i128| u64::try_from(ms).context("times and durations cannot be negative");
         let plan = Plan {
             epoch: 0,
             previous: Hash::default(),
@@ -79,15 +84,22 @@ impl Args {
             notice_intervals: self.notice,
             meters_min: METERS_MIN,
             coverage_min_percent: COVERAGE_DEFAULT_PERCENT,
-            schedule: Schedule {
-                first_close_ms: ms(first_close.as_millisecond().into())?,
-                interval_ms: ms(self.interval.as_millis())?,
-                cutoff_ms: ms(self.cutoff.as_millis())?,
-            },
+            schedule: Schedule::new(ms(first_close.as_duration())?, ms(self.interval)?, CUTOFF_MS),
             cards,
         };
         Ok((plan, roster, Vec::new()))
     }
+
+    fn retime(&self, mut schedule: Schedule) -> anyhow::Result<Schedule> {
+        if let Some(cutoff) = self.cutoff {
+            schedule = Schedule::new(schedule.first_close_ms, schedule.interval_ms, ms(cutoff)?);
+        }
+        Ok(Schedule { window_ms: self.window.map_or(Ok(schedule.window_ms), ms)?, ..schedule })
+    }
+}
+
+fn ms(duration: SignedDuration) -> anyhow::Result<u64> {
+    u64::try_from(duration.as_millis()).context("times and durations cannot be negative")
 }
 
 fn later_plan(before: &Path, cards: Vec<Card>) -> anyhow::Result<(Plan, Roster, Vec<Committee>)> {
@@ -120,8 +132,14 @@ pub fn describe(plan: &Plan, previous: Option<&Committee>) -> anyhow::Result<Str
     let note = |changed: bool| if changed && previous.is_some() { "  NEW" } else { "" };
     let before = previous.map_or(&[][..], |previous| &previous.terms().members);
     let mut text = format!("Plan for epoch {epoch}, with fingerprint {}\n", plan.fingerprint());
-    let (first, every, cutoff) = (utc(schedule.first_close_ms), schedule.interval_ms, schedule.cutoff_ms);
-    writeln!(text, "  closes      {first}, then every {:#}; cutoff {:#}", duration(every), duration(cutoff))?;
+    let [every, cutoff, window] =
+        [schedule.interval_ms, schedule.cutoff_ms, schedule.window_ms].map(duration);
+    let retimed = note(previous.is_none_or(|previous| previous.schedule() != schedule));
+    writeln!(text, "  closes      {}, then every {every:#}", utc(schedule.first_close_ms))?;
+    writeln!(
+        text,
+        "  cutoff      {cutoff:#} after each close; meters send in the first {window:#}{retimed}"
+    )?;
     writeln!(text, "  notice      {notice_intervals} intervals")?;
     writeln!(text, "  minimum     {meters_min} meters, and {coverage_min_percent}% of those enrolled")?;
     let new_utility = previous.is_none_or(|previous| previous.terms().utility != plan.utility);

@@ -30,7 +30,7 @@ export function median(values) {
 
 /** Where an interval stands: `stage` is 0 while meters measure, 1 while they report, 2 in agreement, 3 in signing. */
 export function progress(feed, interval) {
-  const { first_close_ms, interval_ms, cutoff_ms } = feed.schedule;
+  const { first_close_ms, interval_ms, cutoff_ms } = feed.charter.at(interval).terms.schedule;
   const sinceCloseMs = feed.now() - first_close_ms - interval * interval_ms;
   const views = feed.statuses.flatMap((status) => status.intervals.find((open) => open.interval === interval) ?? []);
   const savedPercent = Math.min(100, median(views.map((view) => view.savedPercent)) ?? 0);

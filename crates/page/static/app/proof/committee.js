@@ -14,7 +14,7 @@ const Terms = record({
   meters_min: u32,
   coverage_min_percent: u8,
   coalition_keys: list(Hash),
-  schedule: record({ first_close_ms: u64, interval_ms: u64, cutoff_ms: u64 }),
+  schedule: record({ first_close_ms: u64, interval_ms: u64, cutoff_ms: u64, window_ms: u64 }),
   members: list(record({ name: string, key: Hash, workers: list(Worker) })),
 });
 const CommitteeFile = record({ signatures: list(Signature), terms: Terms });
