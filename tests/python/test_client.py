@@ -149,6 +149,7 @@ def test_the_next_committee_need_not_be_running_before_its_time(monkeypatch):
     assert intervals_of(Client(FIRST.committee, session=network).totals()) == [5]
 
 
+SCHEDULE = FIRST.file["terms"]["schedule"]
 TRUE_HANDOVER = FIRST.hand_over(SECOND, 5)
 
 
@@ -161,6 +162,7 @@ TRUE_HANDOVER = FIRST.hand_over(SECOND, 5)
         ("not the next", FIRST.hand_over(FIRST.successor(epoch=2), 5)),
         ("not the next", FIRST.hand_over(FIRST.successor(previous="00" * 32), 5)),
         ("changes notice_intervals", FIRST.hand_over(FIRST.successor(notice_intervals=1), 5)),
+        ("changes schedule.interval_ms", FIRST.hand_over(FIRST.successor(schedule=SCHEDULE | {"interval_ms": 1}), 5)),
         ("keeps a coalition key", FIRST.hand_over(Cabal(epoch=1, previous=FIRST.fingerprint.hex()), 5)),
     ],
 )

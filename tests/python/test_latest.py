@@ -4,6 +4,7 @@ import pandas as pd
 import pytest
 import requests
 from gridsum import Client, Receipt, Stale, Unavailable
+from gridsum.committee import Schedule
 from support import Cabal, Network, history, intervals_of, set_clock, vector
 
 CABAL = Cabal()
@@ -42,7 +43,7 @@ READS = {
 @pytest.mark.parametrize("liars", [1, 2, 7])
 def test_liars_cannot_give_an_old_interval_as_the_latest(monkeypatch, read, liars):
     set_clock(monkeypatch, 9)
-    with pytest.raises(Stale, match=r"(?s)stale.*gave interval 1, but 8 is due"):
+    with pytest.raises(Stale, match=r"(?s)stale.*gave interval 1, but the next is overdue"):
         read(reader(*[up_to(1)] * liars))
 
 
@@ -75,8 +76,18 @@ def test_the_latest_fits_the_clock_to_the_millisecond(monkeypatch, closed, after
 
 
 def test_a_short_interval_is_overdue_sooner():
-    schedule = Cabal(schedule={"first_close_ms": 0, "interval_ms": 5_000, "cutoff_ms": 2_000}).committee.terms.schedule
-    assert (schedule.fresh(12_000).start, schedule.fresh(12_001).start) == (0, 1)
+    schedule = Schedule(first_close_ms=0, interval_ms=5_000, cutoff_ms=2_000, window_ms=0)
+    assert schedule.due_ms(1) == 12_000
+
+
+def test_the_next_interval_is_overdue_by_its_own_committees_cutoff(monkeypatch):
+    later = CABAL.successor(schedule=CABAL.file["terms"]["schedule"] | {"cutoff_ms": 300_000, "window_ms": 0})
+    client = reader(*[up_to(16) | {"/v1/epochs/1": CABAL.hand_over(later, 5)}] * 7)
+    set_clock(monkeypatch, 17, 360_000)
+    assert intervals_of(client.totals()) == [16]
+    set_clock(monkeypatch, 17, 360_001)
+    with pytest.raises(Stale):
+        client.totals()
 
 
 def test_the_past_can_be_read_during_an_outage_but_is_never_cut_short(monkeypatch):

@@ -8,7 +8,8 @@ import time
 import pandas as pd
 import pytest
 import requests
-from gridsum import Client, Committee, Invalid, Stale, Unavailable, clock
+from gridsum import Client, Committee, Invalid, Stale, Unavailable
+from gridsum.epochs import Epochs
 from gridsum.stub import STUB_BYTES
 from support import Cabal, Network, flip
 
@@ -201,7 +202,7 @@ def test_an_old_interval_is_not_taken_for_the_latest(committee, client):
     committee.publication(2)
     replay = (committee, "/latest/", answer_to("latest", "0"))
     assert when_fresh(tampering(*replay, first_two_asked()).totals).interval.min() >= 2
-    while 0 in client.committee.terms.schedule.fresh(clock.now_ms()):
+    while not Epochs(client.committee).is_overdue(1):
         time.sleep(0.5)
     with pytest.raises(Stale, match="gave interval 0"):
         tampering(*replay, lambda origin: True).totals()

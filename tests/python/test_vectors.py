@@ -129,6 +129,7 @@ def test_points_that_the_rfc_refuses_are_refused(encoding):
         ("every member must sign", lambda file: file["signatures"].pop()),
         ("malformed", lambda file: file["terms"].update(unsigned=1)),
         ("of version 1", lambda file: file.update(Cabal(version=1).file)),
+        ("not below cutoff_ms", lambda file: file["terms"]["schedule"].update(window_ms=60_000)),
         ("below 50", lambda file: file.update(Cabal(meters_min=49).file)),
         ("a key of its own", lambda file: file.update(Cabal(coalition_keys=["00" * 32] * 21).file)),
         ("weak", lambda file: file["terms"]["members"][0]["workers"][0].update(link_key="00" * 32)),

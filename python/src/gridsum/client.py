@@ -9,7 +9,7 @@ from typing import Literal, Self
 import pandas as pd
 import requests
 
-from . import clock, cover
+from . import cover
 from .audit import Audit, Auditor
 from .committee import Committee
 from .epochs import Epochs
@@ -172,8 +172,7 @@ class Client:
         stop = None if end is None else schedule.first_from(to_ms(end))
         self._source.follow_epochs()
         # A range that is wholly due does not depend on what is latest, so history can be read during an outage.
-        due = schedule.last_due(clock.now_ms())
-        newest = stop - 1 if stop is not None and stop - 1 <= due else self._source.latest()
+        newest = stop - 1 if stop is not None and self._source.epochs.is_overdue(stop - 1) else self._source.latest()
         # Refused here, a doubtful epoch cannot pass for a gap.
         self._source.in_charge(newest)
         intervals = range(newest + 1)[first:stop]

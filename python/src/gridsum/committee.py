@@ -17,7 +17,6 @@ from .hashing import digest
 Refusal = Literal["too_few_meters", "low_coverage"]
 
 _CLOSING_MS = 60_000
-_CLOCK_ERROR_MS = 60_000
 
 
 class _Closed(Record):
@@ -30,6 +29,7 @@ class Schedule(_Closed):
     first_close_ms: U64
     interval_ms: U64
     cutoff_ms: U64
+    window_ms: U64
 
     def start_ms(self, interval: int) -> int:
         """An interval's energy flows before its close, so interval 0 starts before `first_close_ms`."""
@@ -43,16 +43,12 @@ class Schedule(_Closed):
         """Negative before the first close."""
         return (time_ms - self.first_close_ms) // self.interval_ms
 
-    def last_due(self, time_ms: int) -> int:
-        """The last interval whose totals are overdue if they are not out."""
-        return self.last_closed(time_ms - self.cutoff_ms - min(_CLOSING_MS, self.interval_ms) - 1)
-
-    def fresh(self, time_ms: int) -> range:
-        """The intervals that can be the latest at a time."""
-        return range(max(0, self.last_due(time_ms)), self.last_closed(time_ms + _CLOCK_ERROR_MS) + 1)
+    def due_ms(self, interval: int) -> int:
+        """After this time its totals are overdue. Ask the committee in charge of it: a handover can move the cutoff."""
+        return self.start_ms(interval + 1) + self.cutoff_ms + min(_CLOSING_MS, self.interval_ms)
 
     def encode(self) -> bytes:
-        return u64(self.first_close_ms) + u64(self.interval_ms) + u64(self.cutoff_ms)
+        return u64(self.first_close_ms) + u64(self.interval_ms) + u64(self.cutoff_ms) + u64(self.window_ms)
 
 
 class Worker(_Closed):
@@ -140,7 +136,7 @@ class Committee(_Closed):
             "meters_min": reader.number(4),
             "coverage_min_percent": reader.number(1),
             "coalition_keys": reader.sequence(lambda it: it.hex(32)),
-            "schedule": {"first_close_ms": reader.u64(), "interval_ms": reader.u64(), "cutoff_ms": reader.u64()},
+            "schedule": {name: reader.u64() for name in ("first_close_ms", "interval_ms", "cutoff_ms", "window_ms")},
             "members": reader.sequence(member),
         }
         return cls.parse({"signatures": signatures, "terms": terms})
@@ -199,6 +195,7 @@ class Committee(_Closed):
         require(terms.coverage_min_percent <= 100, "coverage_min_percent is above 100")
         periods = (terms.notice_intervals, terms.schedule.interval_ms, terms.schedule.cutoff_ms)
         require(all(periods), "notice_intervals, interval_ms or cutoff_ms is 0")
+        require(terms.schedule.window_ms < terms.schedule.cutoff_ms, "window_ms is not below cutoff_ms")
         alike = all(len(member.workers) == self.slices for member in terms.members)
         require(alike and 1 <= self.slices <= 64, "all members must have the same number of workers, from 1 to 64")
 

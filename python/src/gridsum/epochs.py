@@ -1,5 +1,7 @@
 """Which committee is in charge of which interval."""
 
+from operator import attrgetter
+
 from . import clock
 from .amendments import Place
 from .committee import Committee
@@ -8,6 +10,8 @@ from .encoding import Record, Signature, u64
 from .errors import require
 from .hashing import digest
 from .totals import SignedSummary
+
+_CLOCK_ERROR_MS = 60_000
 
 
 class Epochs:
@@ -34,6 +38,13 @@ class Epochs:
     def in_charge(self, interval: int) -> Committee:
         """The only committee whose word counts for an interval. A retired one's keys may have leaked since."""
         return next(committee for first, committee in reversed(self._reigns) if first <= max(0, interval))
+
+    def is_overdue(self, interval: int) -> bool:
+        """Whether a committee that is well has published the interval by now."""
+        return clock.now_ms() > self.in_charge(interval).terms.schedule.due_ms(interval)
+
+    def may_have_closed(self, interval: int) -> bool:
+        return interval <= self.newest.terms.schedule.last_closed(clock.now_ms() + _CLOCK_ERROR_MS)
 
     def operator_at(self, url: str) -> bytes | None:
         """The key of the operator at a URL. None in the interval in which it passes from one to another."""
@@ -76,6 +87,6 @@ class Handover(Record):
         self.adoption.verify(outgoing)
         require(self.adoption.summary.amendment == self.digest, "the operators adopted another amendment")
         require((new.epoch, new.previous) == (old.epoch + 1, outgoing.fingerprint), "the committee is not the next")
-        for fixed in ("schedule", "notice_intervals", "first_roster"):
-            require(getattr(new, fixed) == getattr(old, fixed), f"the new committee changes {fixed}")
+        for fixed in ("schedule.first_close_ms", "schedule.interval_ms", "notice_intervals", "first_roster"):
+            require(attrgetter(fixed)(new) == attrgetter(fixed)(old), f"the new committee changes {fixed}")
         require(set(new.coalition_keys).isdisjoint(old.coalition_keys), "the new committee keeps a coalition key")

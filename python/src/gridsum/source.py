@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 from functools import partial
 from typing import TypeVar
 
-from . import clock, lists
+from . import lists
 from .amendments import ADOPTION_BYTES_MAX, Adoption, Consent
 from .committee import Committee
 from .encoding import Record
@@ -68,13 +68,12 @@ class Source:
             return self._verified(SignedTotal.parse(body)).signed.summary.interval
 
         for interval in self._transport.verified(committee.urls(), request, verify, troubles, at_once=True):
-            fresh = committee.terms.schedule.fresh(clock.now_ms())
-            if interval in fresh:
-                intervals.append(interval)
-            elif interval < fresh.start:
-                troubles.append(f"an operator gave interval {interval}, but {fresh.start} is due by this clock")
-            else:
+            if self.epochs.is_overdue(interval + 1):
+                troubles.append(f"an operator gave interval {interval}, but the next is overdue by this clock")
+            elif not self.epochs.may_have_closed(interval):
                 troubles.append(f"an operator gave interval {interval}, which is yet to close: is this clock slow?")
+            else:
+                intervals.append(interval)
             if len(intervals) == committee.quorum:
                 break
         if len(intervals) <= committee.faults:
