@@ -1,13 +1,13 @@
 //! Bringing the outcomes of a fleet's parts to one machine, over plain HTTP.
 //!
-//! A part is one `PUT /outcomes/I` whose body is its `outcomes-I.csv`. There is no authentication: like all of
-//! the lab, this is for a network of your own.
+//! A part is one `PUT /outcomes/I` whose body is its `outcomes-I.csv`, with its other figures as JSON in a header.
+//! There is no authentication: like all of the lab, this is for a network of your own.
 
-use crate::record::{FleetFigures, OUTCOMES_HEADER, Percentiles};
+use crate::record::{FleetFigures, OUTCOMES_HEADER, OwnFigures, Percentiles};
 use anyhow::{Context, Result, ensure};
 use axum::body::Body;
 use axum::extract::{Path as Segment, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use futures::StreamExt;
 use gridsum_client::access::Access;
 use std::collections::BTreeMap;
@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+const FIGURES_HEADER: &str = "gridsum-figures";
 const PART_BYTES_MAX: usize = 16 << 30;
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -32,7 +33,7 @@ struct Inbox {
     folder: PathBuf,
     parts: usize,
     /// Keyed by the part's number modulo `parts`, since 0 and `parts` name the same one.
-    received: watch::Sender<BTreeMap<usize, PathBuf>>,
+    received: watch::Sender<BTreeMap<usize, (PathBuf, Option<OwnFigures>)>>,
 }
 
 impl Gatherer {
@@ -62,10 +63,12 @@ impl Gatherer {
         (1..=self.inbox.parts).filter(|part| !received.contains_key(&(part % self.inbox.parts))).collect()
     }
 
-    /// The figures that follow from the outcomes received.
+    /// The figures of the parts received, taken together.
     pub fn figures(&self) -> Result<FleetFigures> {
         let (mut readings, mut waits) = (0, Vec::new());
-        for path in self.inbox.received.borrow().values() {
+        let mut own = Some(OwnFigures::default());
+        for (path, figures) in self.inbox.received.borrow().values() {
+            own = own.zip(figures.clone()).map(|(sum, figures)| sum + figures);
             for row in csv::Reader::from_path(path)?.deserialize::<Timing>() {
                 let row = row.with_context(|| path.display().to_string())?;
                 readings += 1;
@@ -76,7 +79,7 @@ impl Gatherer {
                 );
             }
         }
-        Ok(FleetFigures { readings, saved: waits.len(), ack_ms: Percentiles::of(waits), own: None })
+        Ok(FleetFigures { readings, saved: waits.len(), ack_ms: Percentiles::of(waits), own })
     }
 }
 
@@ -90,16 +93,18 @@ struct Timing {
 async fn receive(
     State(inbox): State<Arc<Inbox>>,
     Segment(part): Segment<usize>,
+    headers: HeaderMap,
     body: Body,
 ) -> (StatusCode, String) {
-    match inbox.store(part, body).await {
+    let figures = headers.get(FIGURES_HEADER).and_then(|json| serde_json::from_slice(json.as_bytes()).ok());
+    match inbox.store(part, figures, body).await {
         Ok(()) => (StatusCode::OK, String::new()),
         Err(error) => (StatusCode::BAD_REQUEST, format!("{error:#}")),
     }
 }
 
 impl Inbox {
-    async fn store(&self, part: usize, body: Body) -> Result<()> {
+    async fn store(&self, part: usize, figures: Option<OwnFigures>, body: Body) -> Result<()> {
         ensure!(part <= self.parts, "there is no part {part} of {}", self.parts);
         let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
         let (mut chunks, mut bytes, mut head) = (body.into_data_stream(), 0, Vec::<u8>::new());
@@ -112,19 +117,20 @@ impl Inbox {
         ensure!(head == OUTCOMES_HEADER.as_bytes(), "this is not a table of outcomes");
         let path = self.folder.join(format!("outcomes-{part}.csv"));
         draft.persist(&path)?;
-        self.received.send_modify(|received| _ = received.insert(part % self.parts, path));
+        self.received.send_modify(|received| _ = received.insert(part % self.parts, (path, figures)));
         Ok(())
     }
 }
 
 /// Sends a part's outcomes to the gatherer at `url`, retrying for a while if it cannot be reached.
-pub async fn upload(url: &str, part: usize, file: &Path) -> Result<()> {
+pub async fn upload(url: &str, part: usize, file: &Path, figures: &OwnFigures) -> Result<()> {
     let (http, body) =
         (Access::default().client()?.build()?, bytes::Bytes::from(tokio::fs::read(file).await?));
     let url = format!("{}/outcomes/{part}", url.trim_end_matches('/'));
     let deadline = Instant::now() + UPLOAD_PATIENCE;
     loop {
-        match http.put(&url).body(body.clone()).timeout(UPLOAD_PATIENCE).send().await {
+        let request = http.put(&url).header(FIGURES_HEADER, serde_json::to_string(figures)?);
+        match request.body(body.clone()).timeout(UPLOAD_PATIENCE).send().await {
             Ok(response) if response.status().is_success() => return Ok(()),
             Ok(response) => anyhow::bail!("{url} refused the outcomes: {}", response.text().await?),
             Err(error) if Instant::now() > deadline => {

@@ -1,7 +1,8 @@
 //! The lab: everything that is needed to put a committee to work, and to make its life hard.
 //!
 //! A [`scenario`] says what meters do and which faults strike; [`generate`] makes one. From one seed come all
-//! the [`keys`], and from those the nodes' [`provisions`] and the reports of a [`fleet`]. A [`testbed`] runs the
+//! the [`keys`], and from those the nodes' [`provisions`] and the reports of a [`fleet`], which
+//! sends them by some [`transport`], perhaps through [`gateways`]. A [`testbed`] runs the
 //! nodes, each in its [`folder`], and strikes them; those that skew or lie are [`tapped`]. An [`observer`]
 //! fetches the totals, and what happened goes in a [`record`].
 //!
@@ -13,7 +14,9 @@ pub mod demo;
 pub mod fleet;
 pub mod flood;
 pub mod folder;
+pub mod gateways;
 pub mod gather;
+mod gauge;
 pub mod generate;
 pub mod keys;
 pub mod observer;
@@ -24,3 +27,4 @@ pub mod run;
 pub mod scenario;
 pub mod tapped;
 pub mod testbed;
+pub mod transport;

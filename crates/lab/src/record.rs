@@ -6,7 +6,7 @@ use crate::scenario::digits;
 use anyhow::{Context, Result};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::{Hash, Interval, MeterId, OperatorSet};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -57,7 +57,7 @@ pub struct Summary {
 }
 
 /// What a fleet saw.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct FleetFigures {
     /// Distinct readings sent.
     pub readings: usize,
@@ -65,22 +65,66 @@ pub struct FleetFigures {
     pub saved: usize,
     /// From the first send to the fifth ack.
     pub ack_ms: Percentiles,
-    /// What cannot be worked out from the outcomes, so is missing if they were gathered from other machines.
+    /// What cannot be worked out from the outcomes, so is missing if some part did not tell it.
     #[serde(flatten)]
     pub own: Option<OwnFigures>,
 }
 
 /// What a fleet knows of itself.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct OwnFigures {
     /// The furthest that a send fell behind its time. If this is large, the fleet needs more machine.
     pub send_lag_ms_max: Ms,
+    /// The longest that a meter's final answer waited to be verified. No time in the record includes that wait.
+    pub verify_lag_ms_max: Ms,
     /// Reports that were both saved and rejected, on different sends. Any is a broken promise.
     pub contradictions: usize,
-    /// Bytes from meters to aggregators.
+    /// Bytes that meters sent. Those of datagrams include the headers of IP and UDP.
     pub meter_bytes_out: u64,
-    /// Bytes from aggregators to meters.
+    /// Bytes that reached meters, counted in the same way.
     pub meter_bytes_in: u64,
+    /// The meters' datagrams.
+    pub datagrams: DatagramCounts,
+    /// What each gateway used. Its bytes are those to and from the aggregators.
+    pub gateways: Vec<Usage>,
+}
+
+impl std::ops::Add for OwnFigures {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let (ours, theirs) = (self.datagrams, other.datagrams);
+        Self {
+            send_lag_ms_max: self.send_lag_ms_max.max(other.send_lag_ms_max),
+            verify_lag_ms_max: self.verify_lag_ms_max.max(other.verify_lag_ms_max),
+            contradictions: self.contradictions + other.contradictions,
+            meter_bytes_out: self.meter_bytes_out + other.meter_bytes_out,
+            meter_bytes_in: self.meter_bytes_in + other.meter_bytes_in,
+            datagrams: DatagramCounts {
+                sent: ours.sent + theirs.sent,
+                polls: ours.polls + theirs.polls,
+                resends: ours.resends + theirs.resends,
+                received: ours.received + theirs.received,
+                dropped: ours.dropped + theirs.dropped,
+            },
+            gateways: [self.gateways, other.gateways].concat(),
+        }
+    }
+}
+
+/// How many datagrams meters sent and received.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DatagramCounts {
+    /// All that they sent.
+    pub sent: u64,
+    /// Those of them that asked for an answer, and carried no report.
+    pub polls: u64,
+    /// Those that carried a report again.
+    pub resends: u64,
+    /// All that reached them.
+    pub received: u64,
+    /// Lost at the fleet's own sockets, either way. If there are any, the fleet needs more machine.
+    pub dropped: u64,
 }
 
 /// The spread of some waits. All zero if there are none.
@@ -104,19 +148,21 @@ impl Percentiles {
     }
 }
 
-/// What one aggregator used, over all its workers and restarts.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+/// What one gateway used, or one aggregator over all its workers and restarts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// Processor time after time zero.
     pub cpu_s: f64,
     /// The sum of its workers' peaks.
     pub peak_rss_mb: f64,
-    /// Received over TCP after time zero.
+    /// Received after time zero, without the headers of IP, TCP and UDP.
     pub bytes_in: u64,
-    /// Sent over TCP after time zero.
+    /// Sent, counted in the same way.
     pub bytes_out: u64,
     /// The sum of the largest sizes of its data folders.
     pub disk_bytes: u64,
+    /// Datagrams that the kernel dropped at its sockets.
+    pub datagrams_dropped: u64,
 }
 
 impl std::ops::Add for Usage {
@@ -130,6 +176,7 @@ impl std::ops::Add for Usage {
             bytes_in: self.bytes_in + other.bytes_in,
             bytes_out: self.bytes_out + other.bytes_out,
             disk_bytes: self.disk_bytes + other.disk_bytes,
+            datagrams_dropped: self.datagrams_dropped + other.datagrams_dropped,
         }
     }
 }
@@ -156,7 +203,7 @@ pub struct Struck {
 /// Makes a folder for a record. An earlier record in it is removed, lest it pass for that of a run that fails.
 pub fn begin(folder: &Path) -> Result<()> {
     fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
-    for name in ["outcomes.csv", "totals.jsonl", "included.csv", "summary.json"] {
+    for name in ["outcomes.csv", "totals.jsonl", "included.csv", "summary.json", "committee.toml"] {
         let _ = fs::remove_file(folder.join(name));
     }
     Ok(())

@@ -2,8 +2,9 @@
 
 use crate::cache::Cache;
 use crate::clock::{Clock, Ms};
-use crate::fleet::{Fleet, Part, Sortie};
+use crate::fleet::{Fleet, Network, Part, Route, Sortie};
 use crate::folder::{Addresses, NodeFolder};
+use crate::gateways::Gateways;
 use crate::gather::{self, Gatherer};
 use crate::keys::Keys;
 use crate::observer::{Observed, Observer};
@@ -11,6 +12,7 @@ use crate::provisions::Provisions;
 use crate::record::{self, FleetFigures, Summary};
 use crate::run::Ending;
 use crate::scenario::Scenario;
+use crate::transport::Transport;
 use anyhow::{Context, Result, ensure};
 use gridsum_ceremony::files::read_committee;
 use gridsum_client::access::Access;
@@ -127,8 +129,12 @@ pub struct Detachment<'a> {
     pub scenario: &'a Scenario,
     /// Which part, unless it is the whole.
     pub part: Option<Part>,
-    /// How its gateway gathers reports into uploads, if it has one.
-    pub batching: Option<Batching>,
+    /// How its meters reach the committee. Any gateways are its own.
+    pub transport: Transport,
+    /// How reports are gathered, if they share uploads.
+    pub batching: Batching,
+    /// The `gridsum` program.
+    pub program: &'a Path,
     /// The gatherer's URL, if there is one.
     pub upload: Option<&'a str>,
 }
@@ -141,20 +147,41 @@ impl Detachment<'_> {
             tracing::warn!("time zero was {} ms ago, so the first sends are behind their time", clock.now());
         }
         fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
-        let sortie = Sortie::launch(fleet, committee, self.batching)?;
+        let part = self.part.unwrap_or(Part::WHOLE);
+        let file = tempfile::NamedTempFile::new()?;
+        fs::write(&file, committee.to_toml())?;
+        let (logs, count) = (out.join(format!("logs-{}", part.index)), self.transport.gateway_count());
+        let mut gateways = Gateways::start(self.program, file.path(), &logs, count, fleet.readings())?;
+        gateways.ready().await?;
+        let route = if self.transport.uses_datagrams() {
+            let (gateways, lossy) = (gateways.addresses(), self.transport.lossy);
+            Route::Datagrams(Network { gateways, lossy, ..Network::of(&committee)? })
+        } else {
+            Route::Batched(self.batching)
+        };
+        let mut sortie = Sortie::launch(fleet, committee, route)?;
         if timeout(clock.until(self.scenario.deadline_ms()), sortie.finished()).await.is_err() {
             tracing::warn!("some meters had no final answer by the deadline");
         }
+        sortie.stop()?;
         let path =
             out.join(self.part.map_or("outcomes.csv".into(), |part| format!("outcomes-{}.csv", part.index)));
         record::write_outcomes(&path, sortie.outcomes())?;
-        if let Some(url) = self.upload {
+        if self.upload.is_some() {
             // Any sooner, it would compete with what is being measured.
             clock.sleep_until(self.scenario.last_work_ms() + UPLOAD_DELAY_MS).await;
-            gather::upload(url, self.part.unwrap_or(Part::WHOLE).index, &path).await?;
+        } else if count > 0 {
+            // A gateway may still owe slow operators their copies.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        let mut figures = sortie.figures();
+        let own = figures.own.get_or_insert_default();
+        own.gateways = gateways.stop()?;
+        if let Some(url) = self.upload {
+            gather::upload(url, part.index, &path, own).await?;
         }
         let _ = timeout(STRAGGLERS, sortie.idle()).await;
-        Ok(sortie.figures())
+        Ok(figures)
     }
 }
 

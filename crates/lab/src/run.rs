@@ -2,13 +2,14 @@
 
 use crate::cache::Cache;
 use crate::clock::{Clock, Ms, seconds};
-use crate::fleet::{Fleet, Part, Sortie};
+use crate::fleet::{Fleet, Part, Route, Sortie};
 use crate::keys::Keys;
 use crate::observer::{Observed, Observer};
 use crate::provisions::Provisions;
 use crate::record::{self, Summary};
 use crate::scenario::{Fault, FaultKind, Scenario};
 use crate::testbed::{Setting, Testbed};
+use crate::transport::Transport;
 use anyhow::Result;
 use gridsum_client::now_ms;
 use gridsum_protocol::{OperatorSet, Slice};
@@ -33,8 +34,8 @@ pub struct Run {
     pub workers: Slice,
     /// Threads for each worker, if not the node's own default.
     pub threads: Option<usize>,
-    /// Whether each report goes to each operator as a request of its own.
-    pub direct: bool,
+    /// How meters reach the committee.
+    pub transport: Transport,
     /// Keeps what is slow to make, for later runs.
     pub state: Option<PathBuf>,
 }
@@ -75,12 +76,14 @@ impl Run {
             logs: out.join("logs"),
             threads: self.threads,
             tapped: OperatorSet::default(),
+            gateways: self.transport.gateway_count(),
         };
         let mut testbed = Testbed::start(&setting, &provisions, &script).await?;
         let (committee, clock) = (testbed.committee().clone(), testbed.clock());
         fs::write(out.join("committee.toml"), committee.to_toml())?;
         let observer = Observer::start(committee.clone(), script.intervals)?;
-        let sortie = Sortie::launch(fleet, committee, (!self.direct).then(Default::default))?;
+        let network = self.transport.uses_datagrams().then(|| testbed.network(self.transport.lossy));
+        let mut sortie = Sortie::launch(fleet, committee, network.map(Route::Datagrams).unwrap_or_default())?;
 
         let mut complete = false;
         let play = async {
@@ -94,12 +97,15 @@ impl Run {
             () = testbed.failed() => {}
         }
         let accounts = testbed.stop()?;
+        sortie.stop()?;
 
-        let observed = observer.finish();
+        let (observed, mut fleet) = (observer.finish(), sortie.figures());
+        fleet.own.get_or_insert_default().gateways = accounts.gateways;
+        let aggregators = keys.threshold.operators().zip(accounts.aggregators);
         let summary = Summary {
-            fleet: sortie.figures(),
+            fleet,
             publish_ms: observed.iter().map(Observed::publish_ms).collect(),
-            aggregators: accounts.aggregators,
+            aggregators: aggregators.map(|(operator, usage)| usage + sortie.datagrams_at(operator)).collect(),
             setup_s: seconds(Clock { zero: started }.at(clock.zero)),
             faults: accounts.faults,
         };

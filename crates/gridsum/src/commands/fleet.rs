@@ -6,6 +6,7 @@ use gridsum_lab::cache::Cache;
 use gridsum_lab::fleet::{Fleet, Part};
 use gridsum_lab::remote::{self, Detachment};
 use gridsum_lab::scenario::Scenario;
+use gridsum_lab::transport::Transport;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -32,11 +33,10 @@ pub struct Args {
     /// Also send the outcomes to `gridsum lab observe --gather` at this URL
     #[arg(long, value_name = "URL")]
     upload: Option<String>,
-    /// Send each report to each aggregator as a request of its own, with no gateway to batch them
-    #[arg(long)]
-    direct: bool,
-    /// How long the gateway gathers reports for one upload. A part with few meters needs longer to fill one
-    #[arg(long, value_name = "MS", default_value_t = 5, conflicts_with = "direct")]
+    #[command(flatten)]
+    transport: Transport,
+    /// How long reports are gathered for one upload. A part with few meters needs longer to fill one
+    #[arg(long, value_name = "MS", default_value_t = 5, conflicts_with = "datagrams")]
     linger_ms: u64,
     #[command(flatten)]
     keys: KeyArgs,
@@ -57,8 +57,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let upload = args.upload.as_deref();
     let batching = Batching { linger: Duration::from_millis(args.linger_ms), ..Batching::default() };
-    let batching = (!args.direct).then_some(batching);
-    let detachment = Detachment { scenario: &scenario, part: args.part, batching, upload };
+    let (program, transport) = (&std::env::current_exe()?, args.transport);
+    let detachment =
+        Detachment { scenario: &scenario, part: args.part, transport, batching, program, upload };
     lab::until_interrupted(async {
         let figures = detachment.play(fleet, remote::committee(committee).await?, out).await?;
         if args.json {

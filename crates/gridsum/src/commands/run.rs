@@ -2,6 +2,7 @@
 
 use crate::lab::{self, KeyArgs};
 use gridsum_lab::run::Run;
+use gridsum_lab::transport::Transport;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -21,9 +22,8 @@ pub struct Args {
     /// Threads for each of those processes [default: the node's own]
     #[arg(long)]
     threads: Option<usize>,
-    /// Send each report to each aggregator as a request of its own, with no gateway to batch them
-    #[arg(long)]
-    direct: bool,
+    #[command(flatten)]
+    transport: Transport,
     #[command(flatten)]
     keys: KeyArgs,
     /// Print the summary as JSON
@@ -34,8 +34,9 @@ pub struct Args {
 /// Succeeds whenever the record is written. What the record shows is for `gridsum check` to judge.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     lab::log();
-    let Args { scenario_dir, out, state, workers, threads, direct, keys, json } = args;
-    let run = Run { program: std::env::current_exe()?, keys: keys.keys()?, workers, threads, direct, state };
+    let Args { scenario_dir, out, state, workers, threads, transport, keys, json } = args;
+    let run =
+        Run { program: std::env::current_exe()?, keys: keys.keys()?, workers, threads, transport, state };
     lab::until_interrupted(async {
         lab::print_ending(&run.play(&scenario_dir, &out).await?, json)?;
         Ok(ExitCode::SUCCESS)

@@ -69,7 +69,7 @@ fn real_homes_give_exact_totals() {
 #[test]
 fn four_operators_are_a_committee() {
     let played = Played::generate("--meters 200 --all-behaviours --operators 4");
-    played.run("--operators 4 --direct").assert_exact();
+    played.run("--operators 4").assert_exact();
     assert_eq!(played.servers(0), [1, 2, 3, 4]);
 }
 

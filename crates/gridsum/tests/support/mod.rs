@@ -6,7 +6,7 @@
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
 use gridsum_lab::cache::Cache;
-use gridsum_lab::fleet::{Fleet, Part, Sortie};
+use gridsum_lab::fleet::{Fleet, Part, Route, Sortie};
 use gridsum_lab::keys::Keys;
 use gridsum_lab::provisions::Provisions;
 use gridsum_lab::scenario::{Behaviour, Meter, Row, Scenario, Script};
@@ -131,11 +131,12 @@ impl Running {
             logs: folder.path().join("logs"),
             threads: Some(2),
             tapped: OperatorSet::default(),
+            gateways: 0,
         };
         let runtime = Runtime::new().unwrap();
         let (testbed, sortie) = runtime.block_on(async {
             let testbed = Testbed::start(&setting, &provisions, &scenario.script).await.unwrap();
-            let sortie = Sortie::launch(fleet, testbed.committee().clone(), None).unwrap();
+            let sortie = Sortie::launch(fleet, testbed.committee().clone(), Route::default()).unwrap();
             (testbed, sortie)
         });
         let reader = Reader::new(testbed.committee().clone(), &Access::default()).unwrap();

@@ -9,7 +9,7 @@ pub use town::{Prepared, Town};
 
 use crate::cache::Cache;
 use crate::clock::Ms;
-use crate::fleet::Sortie;
+use crate::fleet::{Route, Sortie};
 use crate::provisions::Provisions;
 use crate::record::FleetFigures;
 use crate::scenario::{Fault, FaultKind, Script};
@@ -68,7 +68,8 @@ impl Demo {
         let provisions =
             spawn_blocking(move || Provisions::prepare(&scenario, keys, 1, None, &cache)).await??;
         let (path, logs) = (folder.path().to_owned(), folder.path().join("logs"));
-        let setting = Setting { program, folder: path, logs, threads: Some(2), tapped: Self::VICTIMS };
+        let setting =
+            Setting { program, folder: path, logs, threads: Some(2), tapped: Self::VICTIMS, gateways: 0 };
         let testbed = Testbed::start(&setting, &provisions, &script).await?;
         let reader = Reader::new(testbed.committee().clone(), &Access::default())?;
         let visitor = Visitor::welcome(folder.path(), &setting.program, &town, testbed.committee())?;
@@ -106,7 +107,7 @@ impl Demo {
         let (readings, clock) = (fleet.readings(), self.testbed.clock());
         let close_ms = scenario.script.close_ms(interval);
         let cutoff_ms = close_ms + scenario.script.cutoff_ms;
-        let sortie = Sortie::launch(fleet, self.testbed.committee().clone(), Some(Default::default()))?;
+        let sortie = Sortie::launch(fleet, self.testbed.committee().clone(), Route::default())?;
         let report_progress = async {
             clock.sleep_until(close_ms).await;
             while clock.now() < cutoff_ms + PATIENCE.as_millis() as Ms {

@@ -9,14 +9,20 @@ mod snapshot;
 mod supervisor;
 mod switch;
 mod tether;
-mod traffic;
 
 pub use ports::Port;
 pub use supervisor::Accounts;
 pub use tether::tether;
 
+pub(crate) use process::tail;
+pub(crate) use proxy::Link;
+pub(crate) use tether::tethered;
+
 use crate::clock::Clock;
+use crate::fleet::{Lossy, Network};
 use crate::folder::{Addresses, NodeFolder};
+use crate::gateways::Gateways;
+use crate::gauge;
 use crate::provisions::Provisions;
 use crate::scenario::{Fault, Script};
 use anyhow::{Context, Result, anyhow, bail};
@@ -25,8 +31,7 @@ use gridsum_client::now_ms;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, OperatorSet, Slice, UnixMs};
 use process::Process;
-use proxy::{Link, Proxies};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use proxy::Proxies;
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
@@ -48,6 +53,7 @@ pub struct Testbed {
     supervisor: Option<JoinHandle<Result<Accounts>>>,
     active: watch::Receiver<Vec<Fault>>,
     sites: BTreeMap<(Operator, Slice), Site>,
+    gateways: Gateways,
     _proxies: Proxies,
 }
 
@@ -64,6 +70,8 @@ pub struct Setting {
     pub threads: Option<usize>,
     /// Operators that may be made to skew or lie by a fault that is not in the script.
     pub tapped: OperatorSet,
+    /// How many gateways to start beside the nodes.
+    pub gateways: usize,
 }
 
 /// Where one worker lives.
@@ -79,15 +87,14 @@ impl Testbed {
     /// Time zero is signed into the committee file, so it must be guessed before the nodes start. If they turn
     /// out to need longer, they are started afresh for a later one.
     pub async fn start(setting: &Setting, provisions: &Provisions, script: &Script) -> Result<Self> {
-        // Each proxied link takes several files, and the usual soft limit is 1,024.
-        let files = getrlimit(Resource::Nofile).maximum;
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files });
+        gauge::allow_many_files();
         let mut lead = Duration::from_millis(2500) + Duration::from_micros(5) * provisions.meters as u32;
         loop {
             let started = Instant::now();
             let zero = now_ms() + lead.as_millis() as UnixMs;
             let mut testbed = Self::spawn(setting, provisions, script, zero).await?;
             testbed.ready(setting, READY_PATIENCE + 4 * lead).await?;
+            testbed.gateways.ready().await?;
             let needed = started.elapsed() + MARGIN;
             if needed <= lead {
                 tracing::info!("the committee is ready; time zero is in {:.1?}", testbed.clock().until(0));
@@ -114,6 +121,17 @@ impl Testbed {
         self.sites.get(&(operator, slice)).map(|site| &site.folder)
     }
 
+    /// How meters reach the workers and gateways with datagrams.
+    pub fn network(&self, lossy: Lossy) -> Network {
+        Network {
+            workers: self.sites.values().map(|site| Some(site.http.address())).collect(),
+            slices: self.committee.slices(),
+            gateways: self.gateways.addresses(),
+            faults: self.active.clone(),
+            lossy,
+        }
+    }
+
     /// Schedules more faults. Only the links and nodes that were prepared at the start can be cut or tapped.
     pub fn strike(&self, faults: Vec<Fault>) {
         // If the supervisor is gone, `failed` says why.
@@ -131,11 +149,13 @@ impl Testbed {
         while active.changed().await.is_ok() {}
     }
 
-    /// Kills the nodes.
+    /// Kills the nodes and the gateways.
     pub fn stop(&mut self) -> Result<Accounts> {
+        let gateways = self.gateways.stop();
         self.orders = None;
         let supervisor = self.supervisor.take().context("the nodes were stopped already")?;
-        supervisor.join().map_err(|_| anyhow!("the supervisor panicked"))?
+        let accounts = supervisor.join().map_err(|_| anyhow!("the supervisor panicked"))??;
+        Ok(Accounts { gateways: gateways?, ..accounts })
     }
 
     async fn spawn(
@@ -181,14 +201,25 @@ impl Testbed {
             fs::write(&log, "")?;
             processes.push(Process::new(worker, site.folder.clone(), setting.program.clone(), tapped, log));
         }
-        fs::write(setting.folder.join("committee.toml"), committee.to_toml())?;
+        let file = setting.folder.join("committee.toml");
+        fs::write(&file, committee.to_toml())?;
+        let gateways =
+            Gateways::start(&setting.program, &file, &setting.logs, setting.gateways, provisions.meters)?;
 
         let supervisor = Supervisor::new(processes, slices, Clock { zero }, announce)?;
         let (orders, inbox) = mpsc::channel();
         let supervisor =
             std::thread::Builder::new().name("supervisor".into()).spawn(move || supervisor.run(&inbox))?;
         let (orders, supervisor) = (Some(orders), Some(supervisor));
-        Ok(Self { committee: Arc::new(committee), orders, supervisor, active, sites, _proxies: proxies })
+        Ok(Self {
+            committee: Arc::new(committee),
+            orders,
+            supervisor,
+            active,
+            sites,
+            gateways,
+            _proxies: proxies,
+        })
     }
 
     async fn ready(&mut self, setting: &Setting, patience: Duration) -> Result<()> {
@@ -202,7 +233,7 @@ impl Testbed {
                     return self.stop().map(drop);
                 }
                 if Instant::now() > deadline {
-                    let log = process::tail(&log_path(&setting.logs, worker));
+                    let log = tail(&log_path(&setting.logs, worker));
                     bail!("{} was not ready after {patience:.0?}. {log}", name(worker));
                 }
             }

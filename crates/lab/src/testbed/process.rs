@@ -2,14 +2,13 @@
 
 use super::snapshot::{self, Snapshot};
 use super::switch::Switch;
-use super::tether;
-use super::traffic::Connections;
+use super::tether::tethered;
 use crate::folder::NodeFolder;
+use crate::gauge::{Gauge, Sockets};
 use crate::record::Usage;
 use anyhow::{Context, Result, anyhow};
 use gridsum_protocol::{Operator, Slice};
 use rustix::process::Signal;
-use std::collections::HashMap;
 use std::fs::{self, File};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
@@ -38,8 +37,7 @@ pub(super) struct Process {
 /// One run of the program, and its counters at the last sample.
 struct Life {
     child: Child,
-    cpu_s: f64,
-    connections: HashMap<u64, [u64; 2]>,
+    gauge: Gauge,
 }
 
 impl Process {
@@ -72,11 +70,11 @@ impl Process {
             return Ok(());
         }
         let log = File::options().create(true).append(true).open(&self.log)?;
-        let mut command = tether::command(&self.program);
+        let mut command = tethered(&self.program);
         command.arg(if self.tapped { "lab-node" } else { "node" }).arg("--config").arg(self.folder.config());
         let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
         let child = child.with_context(|| format!("cannot start {}", self.program.display()))?;
-        let life = self.life.insert(Life { child, cpu_s: 0.0, connections: HashMap::new() });
+        let life = self.life.insert(Life { gauge: Gauge::new(child.id()), child });
         self.switch.attach(&life.child)
     }
 
@@ -88,7 +86,7 @@ impl Process {
         // This fails only if it is gone already.
         let _ = life.child.kill();
         // Its CPU time can still be read, though its memory and connections cannot.
-        self.sample(&Connections::default(), self.counting);
+        self.sample(&Sockets::default(), self.counting);
         match self.life.take().and_then(|mut life| life.child.wait().ok()) {
             Some(status) if status.signal() != Some(Signal::KILL.as_raw()) => Err(self.died(status)),
             _ => Ok(()),
@@ -113,7 +111,7 @@ impl Process {
     /// Copies the data folder, once every thread has obeyed the switch's hold.
     pub fn snapshot(&self, name: &str) -> Result<Snapshot> {
         let patience = Instant::now() + Duration::from_secs(5);
-        while self.life.as_ref().is_some_and(|life| !life.is_still()) && Instant::now() < patience {
+        while self.life.as_ref().is_some_and(|life| !life.gauge.is_still()) && Instant::now() < patience {
             std::thread::sleep(Duration::from_millis(1));
         }
         let snapshot = Snapshot::take(&self.folder.data(), self.folder.path().join(name));
@@ -132,22 +130,14 @@ impl Process {
     }
 
     /// Adds what was used since the last sample, if that was `after_zero` too.
-    pub fn sample(&mut self, connections: &Connections, after_zero: bool) {
+    pub fn sample(&mut self, sockets: &Sockets, after_zero: bool) {
         let counted = std::mem::replace(&mut self.counting, after_zero);
         self.usage.disk_bytes = self.usage.disk_bytes.max(snapshot::size(&self.folder.data()));
         let Some(life) = &mut self.life else { return };
-        self.usage.peak_rss_mb = self.usage.peak_rss_mb.max(life.peak_rss_mb().unwrap_or_default());
-        let cpu_s = life.cpu_s().unwrap_or(life.cpu_s);
-        let mut spent =
-            Usage { cpu_s: cpu_s - std::mem::replace(&mut life.cpu_s, cpu_s), ..Usage::default() };
-        for (inode, [received, sent]) in connections.of(life.child.id()) {
-            let [received_before, sent_before] =
-                life.connections.insert(inode, [received, sent]).unwrap_or_default();
-            spent.bytes_in += received.saturating_sub(received_before);
-            spent.bytes_out += sent.saturating_sub(sent_before);
-        }
+        let spent = life.gauge.read(sockets);
+        self.usage.peak_rss_mb = self.usage.peak_rss_mb.max(spent.peak_rss_mb);
         if counted {
-            self.usage = self.usage + spent;
+            self.usage = self.usage + Usage { peak_rss_mb: 0.0, ..spent };
         }
     }
 
@@ -162,37 +152,10 @@ impl Drop for Process {
     }
 }
 
-impl Life {
-    fn cpu_s(&self) -> Option<f64> {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.child.id())).ok()?;
-        let user_and_system = stat_fields(&stat).skip(11).take(2);
-        let ticks: u64 = user_and_system.filter_map(|ticks| ticks.parse::<u64>().ok()).sum();
-        Some(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
-    }
-
-    fn peak_rss_mb(&self) -> Option<f64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).ok()?;
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-        Some(line.split_whitespace().next()?.parse::<f64>().ok()? / 1024.0)
-    }
-
-    /// A thread in the middle of a write finishes it before it stops.
-    fn is_still(&self) -> bool {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.child.id())).into_iter().flatten().flatten();
-        let mut stats = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
-        stats.all(|stat| matches!(stat_fields(&stat).next(), Some("T" | "Z")))
-    }
-}
-
 /// The last lines of a log, for an error message.
-pub(super) fn tail(path: &Path) -> String {
+pub(crate) fn tail(path: &Path) -> String {
     let log = String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
     let lines: Vec<_> = log.lines().collect();
     let tail = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
     format!("The end of {}:\n{tail}", path.display())
-}
-
-/// The fields after the program's name, which may itself hold spaces.
-fn stat_fields(stat: &str) -> impl Iterator<Item = &str> {
-    stat.rsplit(')').next().unwrap_or_default().split_whitespace()
 }

@@ -1,4 +1,6 @@
 //! Faults of the network, without root: a TCP proxy on each link that some fault touches, and on no other.
+//!
+//! Meters' datagrams go around the proxies, and their senders act the faults out: see [`crate::fleet::Network`].
 
 use crate::scenario::{Fault, FaultKind};
 use bytes::{Bytes, BytesMut};
@@ -19,7 +21,7 @@ const CHUNKS_IN_FLIGHT: usize = 1024;
 
 /// The way to one worker from another, or with no `from` from meters and readers.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Link {
+pub(crate) struct Link {
     pub from: Option<(Operator, Slice)>,
     pub to: (Operator, Slice),
     pub slices: Slice,
@@ -41,11 +43,11 @@ impl Link {
         }
     }
 
-    fn is_cut(&self, active: &[Fault]) -> bool {
+    pub fn is_cut(&self, active: &[Fault]) -> bool {
         active.iter().any(|fault| !matches!(fault.kind, FaultKind::Slow(_)) && self.is_touched(fault))
     }
 
-    fn delay(&self, active: &[Fault]) -> Duration {
+    pub fn delay(&self, active: &[Fault]) -> Duration {
         let delay = |fault: &Fault| match fault.kind {
             FaultKind::Slow(ms) if self.is_touched(fault) => Duration::from_millis(ms.cast_unsigned()),
             _ => Duration::ZERO,

@@ -1,8 +1,8 @@
 //! The thread that measures what the processes use. On a starved machine one sample can take seconds.
 
 use super::process::Process;
-use super::traffic::Connections;
 use crate::clock::{Clock, Ms};
+use crate::gauge::Sockets;
 use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
@@ -26,9 +26,9 @@ impl Sampler {
                 // One sample falls on time zero, to tell set-up from work.
                 let next_ms = (sampled_ms.div_euclid(SAMPLE_MS) + 1) * SAMPLE_MS;
                 goes_on = stop.recv_timeout(clock.until(next_ms)) == Err(RecvTimeoutError::Timeout);
-                let connections = Connections::sample();
+                let sockets = Sockets::sample();
                 sampled_ms = clock.now();
-                processes.iter().for_each(|process| process.lock().sample(&connections, sampled_ms >= 0));
+                processes.iter().for_each(|process| process.lock().sample(&sockets, sampled_ms >= 0));
             }
         })?;
         Ok(Self { running, thread })

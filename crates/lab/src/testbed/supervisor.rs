@@ -25,6 +25,8 @@ pub struct Accounts {
     pub aggregators: Vec<Usage>,
     /// In the order in which they were given.
     pub faults: Vec<Struck>,
+    /// One for each gateway.
+    pub gateways: Vec<Usage>,
 }
 
 pub(super) struct Supervisor {
@@ -165,7 +167,7 @@ impl Supervisor {
             lies_heard: score(index, fault).map(|score| score.heard),
         };
         let faults = self.faults.iter().enumerate().map(struck).collect();
-        Ok(Accounts { aggregators: operators.map(usage).collect(), faults })
+        Ok(Accounts { aggregators: operators.map(usage).collect(), faults, gateways: Vec::new() })
     }
 }
 

@@ -10,7 +10,7 @@ use std::process::Command;
 /// A command that runs `program` with the arguments still to be added, and dies with the calling thread.
 ///
 /// It gets a process group of its own, so that Ctrl-C reaches only the run, which then cleans up in order.
-pub(super) fn command(program: &Path) -> Command {
+pub(crate) fn tethered(program: &Path) -> Command {
     let mut command = Command::new(program);
     command.args(["lab", "tether", &std::process::id().to_string(), "--"]).process_group(0);
     command

@@ -1,26 +1,39 @@
-//! Bytes on a process's TCP connections, as the kernel counts them (`sock_diag`, which needs no root).
+//! The kernel's counters for each socket: bytes for TCP (`sock_diag`, which needs no root), and drops for UDP.
 //!
-//! A connection's counters vanish with it, so what it carried after the last sample is missed.
+//! A socket's counters vanish with it, so what it carried after the last sample is missed.
 
 use std::collections::HashMap;
 use std::io;
 
-/// Bytes received and sent so far by each open connection on this machine, by inode.
+/// Each open socket on this machine, by inode.
 #[derive(Debug, Default)]
-pub(super) struct Connections(HashMap<u64, [u64; 2]>);
+pub(crate) struct Sockets(HashMap<u64, Counters>);
 
-impl Connections {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Counters {
+    pub bytes_in: u64,
+    pub bytes_out: u64,
+    pub dropped: u64,
+}
+
+impl Sockets {
     /// Empty where the kernel will not say.
     pub fn sample() -> Self {
-        let mut connections = Self::default();
-        if let Err(error) = dump(&mut connections) {
+        let mut sockets = Self::default();
+        if let Err(error) = dump(&mut sockets) {
             tracing::debug!("cannot count bytes on sockets: {error}");
         }
-        connections
+        let table = std::fs::read_to_string("/proc/net/udp").unwrap_or_default();
+        sockets.0.extend(table.lines().filter_map(|line| {
+            let mut columns = line.split_whitespace();
+            let (inode, dropped) = (columns.nth(9)?.parse().ok()?, columns.nth(2)?.parse().ok()?);
+            Some((inode, Counters { dropped, ..Counters::default() }))
+        }));
+        sockets
     }
 
     /// Those that a process has open.
-    pub fn of(&self, pid: u32) -> impl Iterator<Item = (u64, [u64; 2])> {
+    pub fn of(&self, pid: u32) -> impl Iterator<Item = (u64, Counters)> {
         std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().filter_map(|entry| {
             let link = std::fs::read_link(entry.ok()?.path()).ok()?;
             let inode = link.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()?;
@@ -30,13 +43,13 @@ impl Connections {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn dump(_: &mut Connections) -> io::Result<()> {
+fn dump(_: &mut Sockets) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
 /// The layouts are those of `linux/netlink.h`, `linux/inet_diag.h` and `linux/tcp.h`.
 #[cfg(target_os = "linux")]
-fn dump(connections: &mut Connections) -> io::Result<()> {
+fn dump(sockets: &mut Sockets) -> io::Result<()> {
     use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
     const SOCK_DIAG_BY_FAMILY: u16 = 20;
     const REQUEST_DUMP: u16 = 0x301;
@@ -48,7 +61,7 @@ fn dump(connections: &mut Connections) -> io::Result<()> {
         bytes.get(offset..)?.first_chunk().copied()
     }
 
-    fn counters(message: &[u8]) -> Option<(u64, [u64; 2])> {
+    fn counters(message: &[u8]) -> Option<(u64, Counters)> {
         let inode = u32::from_ne_bytes(field(message, 84)?);
         let mut attribute = message.get(88..)?;
         while u16::from_ne_bytes(field(attribute, 2)?) != INET_DIAG_INFO {
@@ -56,7 +69,7 @@ fn dump(connections: &mut Connections) -> io::Result<()> {
             attribute = attribute.get(length.max(4).next_multiple_of(4)..)?;
         }
         let [received, acked] = [128, 120].map(|offset| field(attribute, 4 + offset).map(u64::from_ne_bytes));
-        Some((inode.into(), [received?, acked?]))
+        Some((inode.into(), Counters { bytes_in: received?, bytes_out: acked?, dropped: 0 }))
     }
 
     let (family, protocol) = (AddressFamily::NETLINK, Some(netlink::SOCK_DIAG));
@@ -84,7 +97,7 @@ fn dump(connections: &mut Connections) -> io::Result<()> {
             if field(message, 4).map(u16::from_ne_bytes) != Some(SOCK_DIAG_BY_FAMILY) {
                 return Ok(());
             }
-            connections.0.extend(counters(message));
+            sockets.0.extend(counters(message));
         }
     }
 }
@@ -93,7 +106,7 @@ fn dump(connections: &mut Connections) -> io::Result<()> {
 mod tests {
     use super::*;
     use std::io::{Read, Write};
-    use std::net::{TcpListener, TcpStream};
+    use std::net::{TcpListener, TcpStream, UdpSocket};
 
     #[test]
     fn the_kernel_counts_what_a_connection_received() {
@@ -102,10 +115,22 @@ mod tests {
         let (mut far, _) = listener.accept().unwrap();
         near.write_all(&[0; 12_345]).unwrap();
         far.read_exact(&mut [0; 12_345]).unwrap();
-        let connections = Connections::sample();
-        if connections.0.is_empty() {
+        let sockets = Sockets::sample();
+        if dump(&mut Sockets::default()).is_err() {
             return eprintln!("skipped: this kernel has no sock_diag");
         }
-        assert!(connections.of(std::process::id()).any(|(_, counters)| counters == [12_345, 0]));
+        assert!(
+            sockets
+                .of(std::process::id())
+                .any(|(_, counters)| counters == Counters { bytes_in: 12_345, ..Counters::default() })
+        );
+    }
+
+    #[test]
+    fn the_kernel_counts_what_a_full_socket_dropped() {
+        let (near, far) = (UdpSocket::bind("127.0.0.1:0").unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        rustix::net::sockopt::set_socket_recv_buffer_size(&far, 0).unwrap();
+        (0..100).for_each(|_| _ = near.send_to(&[0; 1000], far.local_addr().unwrap()).unwrap());
+        assert!(Sockets::sample().of(std::process::id()).any(|(_, counters)| counters.dropped > 90));
     }
 }

@@ -1,0 +1,185 @@
+//! One send of one meter: the meter library's exchange, and the signed answers that wait to be verified.
+
+use super::network::Server;
+use super::wire::{Arrival, Wire};
+use crate::fleet::fates::Fates;
+use crate::fleet::plan::{Flaw, Manner, Send};
+use bytes::Bytes;
+use gridsum_meter::exchange::{Direct, Relayed, Token};
+use gridsum_protocol::datagram::Response;
+use gridsum_protocol::receipt::Votes;
+use gridsum_protocol::{Operator, OperatorSet, Slice, Threshold, UnixMs, coap};
+
+/// How long a meter that does not retry listens.
+const LISTEN_MS: u64 = 10_000;
+/// Meters that send one after another share a port in runs of this many, so that one system call carries them.
+const MATES: usize = 8;
+
+pub(super) struct Flight {
+    pub send: Send,
+    /// Its position in its shard, which is also its token.
+    pub slot: usize,
+    exchange: Exchange,
+    report: Bytes,
+    /// If it does not retry: whom it still waits for, and until when.
+    once: Option<(Vec<Server>, UnixMs)>,
+    /// Signed answers, at most one from each server, in the order in which they came.
+    unverified: Vec<Arrival>,
+    /// The votes, if those all verify.
+    claimed: Votes,
+    /// When the last verified answer came.
+    pub answered_ms: UnixMs,
+}
+
+enum Exchange {
+    Direct(Direct, Slice),
+    Relayed(Relayed, Server),
+}
+
+impl Flight {
+    /// Sends the first datagrams.
+    pub fn start(fates: &Fates, send: Send, slot: usize, wire: &mut Wire, now: UnixMs) -> Self {
+        let (committee, token) = (fates.committee.clone(), (slot as u32).to_le_bytes());
+        let (reading, signed) = (&fates.fleet.readings[send.reading], &fates.fleet.reports[send.reading]);
+        let first_sent_ms = fates.begin(send, now);
+        let only = match send.manner {
+            Manner::Persistent => None,
+            Manner::Once(operators) | Manner::Dying(operators) => Some(operators),
+        };
+        // A gateway sends to all, so a meter that picks its operators has to go to them itself.
+        let gateway =
+            wire.network.gateway(reading.meter).filter(|_| only.is_none() || reading.flaw == Flaw::Forged);
+        let exchange = match gateway {
+            Some(gateway) => {
+                Exchange::Relayed(Relayed::new(committee, signed.parcel.clone(), token, now), gateway)
+            }
+            None => {
+                let slice = committee.slice_of(reading.meter);
+                Exchange::Direct(
+                    Direct::new(committee, &signed.parcel, &signed.keys, token, first_sent_ms, now),
+                    slice,
+                )
+            }
+        };
+        let mut flight = Self {
+            send,
+            slot,
+            exchange,
+            report: signed.parcel.report().clone(),
+            once: only.map(|_| (Vec::new(), now + LISTEN_MS)),
+            unverified: Vec::new(),
+            claimed: Votes::default(),
+            answered_ms: now,
+        };
+        let is_chosen = |operator| only.is_none_or(|only: OperatorSet| only.contains(operator));
+        while let Some((server, datagram)) = flight.poll_transmit(wire, now) {
+            if wire.network.operator(server).is_none_or(is_chosen) {
+                flight.once.iter_mut().for_each(|(awaited, _)| awaited.push(server));
+                wire.tally.figures.datagrams.polls += u64::from(!datagram.ends_with(&flight.report));
+                wire.send(slot / MATES, server, datagram, now);
+            }
+        }
+        flight
+    }
+
+    /// Which flight of its shard a datagram is for.
+    pub fn slot_of(datagram: &[u8]) -> Option<usize> {
+        let token: &Token = coap::token(datagram)?.first_chunk()?;
+        Some(u32::from_le_bytes(*token) as usize)
+    }
+
+    /// Sends what is due. A real meter would have verified the answers that it holds, and not ask for those again.
+    pub fn retransmit(&mut self, wire: &mut Wire, now: UnixMs) {
+        while self.once.is_none()
+            && let Some((server, datagram)) = self.poll_transmit(wire, now)
+        {
+            if !self.unverified.iter().any(|arrival| arrival.from == server) {
+                let counts = &mut wire.tally.figures.datagrams;
+                *(if datagram.ends_with(&self.report) { &mut counts.resends } else { &mut counts.polls }) +=
+                    1;
+                wire.send(self.slot / MATES, server, datagram, now);
+            }
+        }
+    }
+
+    /// Takes a notice at once, and puts a signed answer by. `operator` is its sender, unless a gateway is.
+    pub fn receive(&mut self, arrival: Arrival, operator: Option<Operator>) {
+        let Some((_, response)) = coap::read_response(&arrival.bytes) else { return };
+        self.once.iter_mut().for_each(|(awaited, _)| awaited.retain(|server| *server != arrival.from));
+        match (response, operator) {
+            _ if self.unverified.iter().any(|earlier| earlier.from == arrival.from) => return,
+            (Response::Verdict(verdict), Some(operator)) => self.claimed.add(operator, verdict.verdict),
+            (Response::Receipt(_), None) => {}
+            (Response::Verdict(_) | Response::Receipt(_), _) => return,
+            _ => return self.handle(&arrival),
+        }
+        self.unverified.push(arrival);
+    }
+
+    /// Whether the answers that it holds would end it, if they are good.
+    pub fn seems_decided(&self, threshold: Threshold) -> bool {
+        self.has_unverified()
+            && (matches!(self.exchange, Exchange::Relayed(..)) || self.claimed.is_conclusive(threshold))
+    }
+
+    pub fn has_unverified(&self) -> bool {
+        !self.unverified.is_empty()
+    }
+
+    /// The slow part. As in a real meter, answers that come after the final one are not looked at.
+    pub fn verify(&mut self) {
+        for arrival in std::mem::take(&mut self.unverified) {
+            let before = self.votes();
+            self.handle(&arrival);
+            if self.votes() != before {
+                self.answered_ms = self.answered_ms.max(arrival.time);
+            }
+        }
+        self.claimed = self.votes();
+    }
+
+    /// When it next has something to do, or `None` if it is over.
+    pub fn next_due(&self, now: UnixMs) -> Option<UnixMs> {
+        let due = match &self.exchange {
+            Exchange::Direct(direct, _) => direct.poll_timeout(),
+            Exchange::Relayed(relayed, _) => relayed.poll_timeout(),
+        }?;
+        match &self.once {
+            Some((awaited, until)) => Some(*until).filter(|until| now < *until && !awaited.is_empty()),
+            None => Some(due),
+        }
+    }
+
+    /// Those that have been verified.
+    pub fn votes(&self) -> Votes {
+        match &self.exchange {
+            Exchange::Direct(direct, _) => direct.votes(),
+            Exchange::Relayed(relayed, _) => {
+                let (mut votes, receipt) = (Votes::default(), relayed.outcome().map(|(_, receipt)| receipt));
+                let placements = receipt.into_iter().flat_map(|receipt| &receipt.placements);
+                placements
+                    .flat_map(|it| &it.verdicts)
+                    .for_each(|signed| votes.add(signed.operator, signed.verdict));
+                votes
+            }
+        }
+    }
+
+    fn poll_transmit(&mut self, wire: &Wire, now: UnixMs) -> Option<(Server, Vec<u8>)> {
+        match &mut self.exchange {
+            Exchange::Direct(direct, slice) => direct
+                .poll_transmit(now)
+                .map(|(operator, datagram)| (wire.network.worker(operator, *slice), datagram)),
+            Exchange::Relayed(relayed, gateway) => {
+                relayed.poll_transmit(now).map(|datagram| (*gateway, datagram))
+            }
+        }
+    }
+
+    fn handle(&mut self, Arrival { time, bytes, .. }: &Arrival) {
+        match &mut self.exchange {
+            Exchange::Direct(direct, _) => direct.handle(*time, bytes),
+            Exchange::Relayed(relayed, _) => relayed.handle(*time, bytes),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Meters that each send their own datagrams, keep their own timers and verify their own acks.
+//!
+//! A real meter has a processor to itself. Here millions share a few, and verifying five signatures costs ten times
+//! as much as all the rest. So the work is split in two. [`Shard`]s send, receive and keep time, and never touch a
+//! signature. When a meter holds enough verdicts to be done, its [`Flight`] goes to a verifier, where it may wait
+//! for a core without holding up any send. Its answer is dated by when the datagram came.
+
+mod flight;
+mod network;
+mod shard;
+mod wire;
+
+pub use network::{Lossy, Network};
+pub(super) use wire::{Tally, Wire};
+
+use super::fates::Fates;
+use crate::gauge::{self, Gauge, Sockets};
+use anyhow::{Result, anyhow};
+use flight::Flight;
+use gridsum_udp::Socket;
+use shard::{Shard, Verifiers};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+/// One shard plays some 25,000 direct meters a second. More than this many would only make batches smaller.
+const SHARDS_MAX: usize = 16;
+/// A fleet this small needs one thread of each kind.
+const SENDS_A_THREAD: usize = 1000;
+/// A node's kernel shares senders among its sockets by their ports, so it takes many to share them evenly.
+const PORTS: usize = 512;
+const PORTS_A_SHARD_MAX: usize = 64;
+
+/// The threads that play a fleet's sends as datagrams.
+pub(super) struct Datagrams {
+    shards: Vec<JoinHandle<Tally>>,
+    /// Kept open, since the kernel's count of what it dropped goes with the socket.
+    _sockets: Vec<Socket>,
+}
+
+impl Datagrams {
+    pub fn launch(fates: &Arc<Fates>, network: &Network) -> Result<Self> {
+        gauge::allow_many_files();
+        let (cores, sends) = (thread::available_parallelism()?.get(), fates.fleet.sends.len());
+        let threads = |most: usize| most.min(sends / SENDS_A_THREAD).max(1);
+        let (count, verifiers) = (threads((cores / 2).min(SHARDS_MAX)), Verifiers::start(threads(cores))?);
+        let (mut shards, mut sockets) = (Vec::new(), Vec::new());
+        for index in 0..count {
+            let wire = Wire::open(network, (PORTS / count).min(PORTS_A_SHARD_MAX))?;
+            sockets.extend_from_slice(wire.sockets());
+            let sends = fates.fleet.sends.iter().copied().skip(index).step_by(count).collect();
+            let shard = Shard::new(fates.clone(), sends, wire, verifiers.clone());
+            shards.push(thread::Builder::new().name("meters".into()).spawn(move || shard.run())?);
+        }
+        Ok(Self { shards, _sockets: sockets })
+    }
+
+    /// Waits for the threads of a sortie that has been stopped.
+    pub fn join(mut self) -> Result<Tally> {
+        let mut tally = Tally::default();
+        for shard in self.shards.drain(..) {
+            tally = tally + shard.join().map_err(|_| anyhow!("a thread of the fleet panicked"))?;
+        }
+        let dropped = &mut tally.figures.datagrams.dropped;
+        *dropped += Gauge::new(std::process::id()).read(&Sockets::sample()).datagrams_dropped;
+        if *dropped > 0 {
+            tracing::warn!(
+                "the fleet's own sockets dropped {dropped} datagrams; give it more cores, or raise net.core.rmem_max"
+            );
+        }
+        Ok(tally)
+    }
+}

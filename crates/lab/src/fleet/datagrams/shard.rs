@@ -1,0 +1,226 @@
+//! A thread that plays its share of the meters: first sends, then answers, then timers, a few of each in turn.
+
+use super::Flight;
+use super::wire::{Arrival, Tally, Wire};
+use crate::clock::Ms;
+use crate::fleet::fates::Fates;
+use crate::fleet::plan::Send;
+use anyhow::Result;
+use gridsum_client::now_ms;
+use gridsum_protocol::UnixMs;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+/// The most meters that are started, or woken, in one turn. It takes about two milliseconds.
+const WAVE_METERS: usize = 64;
+/// A shard that has caught up rests this long, so that it finds datagrams in batches.
+const TICK: Duration = Duration::from_millis(1);
+/// How soon an idle shard notices that it is stopped, or that a verifier is done.
+const IDLE_MS: u64 = 10;
+/// With fewer flights than this at the verifiers, one more is soon back.
+const BACKLOG_SHORT: usize = 16;
+/// What is kept of the datagrams that come for a flight while it is at a verifier.
+const MISSED_MAX: usize = 16;
+
+pub(super) struct Shard {
+    fates: Arc<Fates>,
+    /// In order of time.
+    sends: Vec<Send>,
+    /// One for each send that has started.
+    slots: Vec<Slot>,
+    /// A flight may also have stale entries, which are skipped.
+    timers: BinaryHeap<Reverse<(UnixMs, usize)>>,
+    wire: Wire,
+    verifiers: Verifiers,
+    verified: (mpsc::Sender<Box<Flight>>, mpsc::Receiver<Box<Flight>>),
+    /// How many flights are at the verifiers.
+    backlog: usize,
+}
+
+enum Slot {
+    /// With the time of its entry among the timers.
+    Flying(Box<Flight>, UnixMs),
+    /// With what has come meanwhile.
+    Verifying(Vec<Arrival>),
+    Done,
+}
+
+/// Threads that yield to the aggregators, which in real life would not pay for meters' verifications.
+#[derive(Clone)]
+pub(super) struct Verifiers(Arc<ThreadPool>);
+
+impl Verifiers {
+    pub fn start(threads: usize) -> Result<Self> {
+        let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "verify".into());
+        Ok(Self(Arc::new(pool.start_handler(|_| _ = rustix::process::nice(10)).build()?)))
+    }
+}
+
+impl Shard {
+    pub fn new(fates: Arc<Fates>, sends: Vec<Send>, wire: Wire, verifiers: Verifiers) -> Self {
+        let (slots, timers) = (Vec::with_capacity(sends.len()), BinaryHeap::new());
+        Self { fates, sends, slots, timers, wire, verifiers, verified: mpsc::channel(), backlog: 0 }
+    }
+
+    /// Runs until the sortie is stopped.
+    pub fn run(mut self) -> Tally {
+        crate::fleet::be_punctual();
+        let mut timeout = Duration::ZERO;
+        while !self.fates.stopped.load(Relaxed) {
+            let arrivals = self.wire.receive(timeout, now_ms);
+            let received = arrivals.len();
+            let started = self.start_due();
+            arrivals.into_iter().for_each(|arrival| self.receive(arrival));
+            let woken = self.wake_due();
+            let returned = self.take_back();
+            timeout = Duration::ZERO;
+            match [started, received, woken, returned].into_iter().max().unwrap_or(0) {
+                0 => timeout = self.idle_time(),
+                WAVE_METERS.. => {}
+                _ => std::thread::sleep(TICK),
+            }
+        }
+        self.wind_up()
+    }
+
+    fn start_due(&mut self) -> usize {
+        let before = self.slots.len();
+        while let Some(&send) = self.sends.get(self.slots.len())
+            && self.slots.len() - before < WAVE_METERS
+            && let now = now_ms()
+            && send.at_ms <= self.fates.clock.at(now)
+        {
+            let flight = Flight::start(&self.fates, send, self.slots.len(), &mut self.wire, now);
+            self.slots.push(Slot::Done);
+            self.place(Box::new(flight), None, now);
+        }
+        self.wire.flush();
+        self.slots.len() - before
+    }
+
+    fn receive(&mut self, arrival: Arrival) {
+        let Some(slot) = Flight::slot_of(&arrival.bytes).and_then(|slot| self.slots.get_mut(slot)) else {
+            return;
+        };
+        match std::mem::replace(slot, Slot::Done) {
+            Slot::Flying(mut flight, armed) => {
+                let (operator, now) = (self.wire.network.operator(arrival.from), arrival.time);
+                flight.receive(arrival, operator);
+                self.place(flight, Some(armed), now);
+            }
+            Slot::Verifying(mut missed) => {
+                missed.extend(Some(arrival).filter(|_| missed.len() < MISSED_MAX));
+                *slot = Slot::Verifying(missed);
+            }
+            Slot::Done => {}
+        }
+    }
+
+    fn wake_due(&mut self) -> usize {
+        let (now, mut woken) = (now_ms(), 0);
+        while let Some(&Reverse((due, slot))) = self.timers.peek()
+            && due <= now
+            && woken < WAVE_METERS
+        {
+            self.timers.pop();
+            match std::mem::replace(&mut self.slots[slot], Slot::Done) {
+                Slot::Flying(mut flight, armed) if armed == due => {
+                    woken += 1;
+                    flight.retransmit(&mut self.wire, now);
+                    // One of the answers that it holds may be bad, and then that operator must be asked again.
+                    if flight.has_unverified() && self.backlog < BACKLOG_SHORT {
+                        self.verify(flight);
+                    } else {
+                        self.place(flight, None, now);
+                    }
+                }
+                other => self.slots[slot] = other,
+            }
+        }
+        self.wire.flush();
+        woken
+    }
+
+    fn take_back(&mut self) -> usize {
+        let flights: Vec<_> = self.verified.1.try_iter().take(4 * WAVE_METERS).collect();
+        let count = flights.len();
+        flights.into_iter().for_each(|flight| self.resume(flight));
+        count
+    }
+
+    fn resume(&mut self, mut flight: Box<Flight>) {
+        let now = now_ms();
+        self.backlog -= 1;
+        let lag_ms_max = &mut self.wire.tally.figures.verify_lag_ms_max;
+        match std::mem::replace(&mut self.slots[flight.slot], Slot::Done) {
+            Slot::Verifying(missed) if flight.next_due(now).is_some() => {
+                for arrival in missed {
+                    let operator = self.wire.network.operator(arrival.from);
+                    flight.receive(arrival, operator);
+                }
+            }
+            _ => *lag_ms_max = (*lag_ms_max).max(now.saturating_sub(flight.answered_ms) as Ms),
+        }
+        self.place(flight, None, now);
+    }
+
+    /// Puts a flight where it belongs after a change. `armed` is the time of its live timer, if it has one.
+    fn place(&mut self, flight: Box<Flight>, armed: Option<UnixMs>, now: UnixMs) {
+        let due = flight.next_due(now).filter(|_| !self.fates.stopped.load(Relaxed));
+        match due {
+            _ if flight.seems_decided(self.fates.committee.threshold()) => self.verify(flight),
+            None if flight.has_unverified() => self.verify(flight),
+            None => self.fates.end(flight.send, flight.votes(), flight.answered_ms),
+            // Waking early does no harm, so a timer is set again only to bring it forward.
+            Some(due) => {
+                let slot = flight.slot;
+                let armed = armed.filter(|armed| *armed <= due).unwrap_or_else(|| {
+                    self.timers.push(Reverse((due, slot)));
+                    due
+                });
+                self.slots[slot] = Slot::Flying(flight, armed);
+            }
+        }
+    }
+
+    fn verify(&mut self, mut flight: Box<Flight>) {
+        let back = self.verified.0.clone();
+        self.slots[flight.slot] = Slot::Verifying(Vec::new());
+        self.backlog += 1;
+        self.verifiers.0.spawn_fifo(move || {
+            flight.verify();
+            let _ = back.send(flight);
+        });
+    }
+
+    fn idle_time(&self) -> Duration {
+        let send = self
+            .sends
+            .get(self.slots.len())
+            .map(|send| self.fates.clock.zero.saturating_add_signed(send.at_ms));
+        let timer = self.timers.peek().map(|Reverse((due, _))| *due);
+        let now = now_ms();
+        let due = [send, timer, self.wire.next_due()].into_iter().flatten().fold(now + IDLE_MS, UnixMs::min);
+        Duration::from_millis(due.saturating_sub(now))
+    }
+
+    /// Ends every flight with the answers that it has.
+    fn wind_up(mut self) -> Tally {
+        for slot in 0..self.slots.len() {
+            match std::mem::replace(&mut self.slots[slot], Slot::Done) {
+                Slot::Flying(flight, _) => self.place(flight, None, now_ms()),
+                other => self.slots[slot] = other,
+            }
+        }
+        while self.backlog > 0
+            && let Ok(flight) = self.verified.1.recv()
+        {
+            self.resume(flight);
+        }
+        self.wire.close()
+    }
+}

@@ -1,0 +1,100 @@
+//! Real `gridsum gateway` processes on this machine.
+
+use crate::gauge::{Gauge, Sockets};
+use crate::record::Usage;
+use crate::testbed::{Port, tail, tethered};
+use anyhow::{Context, Result, bail, ensure};
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+use tokio::net::TcpStream;
+
+const READY_PATIENCE: Duration = Duration::from_secs(60);
+/// The gateway's own default.
+const REPORTS_MAX_LEAST: usize = 100_000;
+
+/// Running gateways. Dropping it kills them, and so does the death of this process.
+pub struct Gateways {
+    gateways: Vec<Gateway>,
+    /// Keeps alive the thread that they are tethered to.
+    _anchor: mpsc::Sender<()>,
+}
+
+struct Gateway {
+    child: Child,
+    port: Port,
+    log: PathBuf,
+}
+
+impl Gateways {
+    /// Starts `count` of them, each with room for its share of this many meters.
+    pub fn start(program: &Path, committee: &Path, logs: &Path, count: usize, meters: usize) -> Result<Self> {
+        // Shares are not exactly equal, and a meter may have two reports under way.
+        let reports_max = (2 * meters / count.max(1)).max(REPORTS_MAX_LEAST).to_string();
+        let mut commands = Vec::new();
+        for number in 1..=count {
+            fs::create_dir_all(logs)?;
+            let (port, log) = (Port::reserve()?, logs.join(format!("gateway-{number}.log")));
+            let (mut command, file) = (tethered(program), File::create(&log)?);
+            command.arg("gateway").arg("--committee").arg(committee);
+            command.args(["--listen", &port.address().to_string(), "--reports-max", &reports_max]);
+            command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
+            commands.push((command, port, log));
+        }
+        let ((anchor, dropped), (started, outcome)) = (mpsc::channel(), mpsc::channel());
+        std::thread::Builder::new().name("gateways".into()).spawn(move || {
+            let spawn = |(mut command, port, log): (std::process::Command, _, _)| {
+                command.spawn().map(|child| Gateway { child, port, log })
+            };
+            let _ = started.send(commands.into_iter().map(spawn).collect::<Result<Vec<_>, _>>());
+            let _ = dropped.recv();
+        })?;
+        let gateways = outcome.recv()?.with_context(|| format!("cannot start {}", program.display()))?;
+        Ok(Self { gateways, _anchor: anchor })
+    }
+
+    /// Waits until all listen.
+    pub async fn ready(&mut self) -> Result<()> {
+        let deadline = Instant::now() + READY_PATIENCE;
+        for gateway in &mut self.gateways {
+            while TcpStream::connect(gateway.port.address()).await.is_err() {
+                gateway.check()?;
+                ensure!(Instant::now() < deadline, "a gateway does not listen. {}", tail(&gateway.log));
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Where meters reach them.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.gateways.iter().map(|gateway| gateway.port.address()).collect()
+    }
+
+    /// Kills them, and returns what each has used. Fails, with its log, if one had exited by itself.
+    pub fn stop(&mut self) -> Result<Vec<Usage>> {
+        let sockets = Sockets::sample();
+        let stop =
+            |mut gateway: Gateway| gateway.check().map(|()| Gauge::new(gateway.child.id()).read(&sockets));
+        self.gateways.drain(..).map(stop).collect()
+    }
+}
+
+impl Gateway {
+    fn check(&mut self) -> Result<()> {
+        match self.child.try_wait()? {
+            Some(status) => bail!("a gateway exited by itself ({status}). {}", tail(&self.log)),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
