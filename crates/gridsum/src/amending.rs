@@ -1,4 +1,4 @@
-//! What the utility's commands have in common: signing changes, handing them in, and seeing them adopted.
+//! What the commands that amend have in common: signing changes, handing them in, and seeing them adopted.
 
 use crate::remote::Connection;
 use anyhow::{Context, bail, ensure};
@@ -18,11 +18,17 @@ const SPREAD_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Amending {
-    #[command(flatten)]
-    pub connection: Connection,
     /// The utility's key, from `gridsum ceremony plan`
     #[arg(long, value_name = "FILE", env = "GRIDSUM_UTILITY_KEY")]
     utility_key: PathBuf,
+    #[command(flatten)]
+    pub adoption: Adoption,
+}
+
+#[derive(clap::Args)]
+pub struct Adoption {
+    #[command(flatten)]
+    pub connection: Connection,
     /// How long to wait for the committee to adopt it [default: three intervals and a minute]
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
@@ -50,7 +56,20 @@ impl Amending {
             place = amendment.next_place();
             run.push(amendment);
         }
-        match reader.submit(&run).await {
+        self.adoption.pursue(reader, history, &run).await
+    }
+}
+
+impl Adoption {
+    /// Hands in a run of amendments that follows `history`, and waits.
+    pub async fn pursue(
+        &self,
+        reader: &Reader,
+        history: History,
+        run: &[Amendment],
+    ) -> anyhow::Result<ExitCode> {
+        let ours = run.last().context("there is nothing to hand in")?;
+        match reader.submit(run).await {
             Err(errors) if refusals(&errors) >= reader.committee().threshold().witnesses() => {
                 return refused(&errors);
             }
@@ -62,7 +81,7 @@ impl Amending {
         let wait_ms =
             self.wait.map_or(schedule.interval_ms.saturating_mul(3) + 60_000, |s| u64::from(s) * 1000);
         let (start, mut history, mut asked) = (Instant::now(), history, reader.clone());
-        while history.next_place().sequence < place.sequence {
+        while may_be_adopted(ours, &history) {
             if start.elapsed() >= Duration::from_millis(wait_ms) {
                 bail!(
                     "it is not adopted yet, and still may be; see `gridsum history`, and the operators' logs"
@@ -77,28 +96,43 @@ impl Amending {
                 }
             }
         }
-        // Otherwise the utility's next command might ask only those who are a moment behind.
+        // Otherwise the next command might ask only those who are a moment behind.
         let last = history.adoptions().len().saturating_sub(1);
         if tokio::time::timeout(SPREAD_PATIENCE, asked.await_spread(last)).await.is_err() {
             eprintln!("Few operators have the change so far, so `gridsum history` may not show it yet.");
         }
-        let has_ours = |amendments: &[_]| {
-            amendments.iter().any(|a: &std::sync::Arc<Amendment>| a.digest() == place.previous)
+        self.report(&history, ours)
+    }
+
+    /// Says when an amendment was adopted, or that it never will be.
+    pub fn report(&self, history: &History, ours: &Amendment) -> anyhow::Result<ExitCode> {
+        let is_ours = |a: &Amendment| {
+            a.digest() == ours.digest() || (a.consent().is_some() && a.consent() == ours.consent())
         };
-        let Some(adoption) = history.adoptions().iter().rfind(|adoption| has_ours(&adoption.amendments))
-        else {
+        let adopted = history.adoptions().iter().rev().find_map(|adoption| {
+            adoption.amendments.iter().find(|a| is_ours(a)).map(|amendment| (adoption, amendment.digest()))
+        });
+        let Some((adoption, digest)) = adopted else {
             return refused(&"another amendment was adopted in its place; run this again");
         };
         let (interval, from) = (adoption.interval(), history.holds_from(adoption));
         if self.json {
-            println!("{}", json!({ "digest": place.previous, "adopted_in": interval, "holds_from": from }));
+            println!("{}", json!({ "digest": digest, "adopted_in": interval, "holds_from": from }));
         } else {
             println!(
                 "Adopted in interval {interval}. It holds from interval {from}, which starts at {}.",
-                utc(schedule.start(from))
+                utc(history.charter().trusted().schedule().start(from))
             );
         }
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// The utility's amendment is good for one place. Operators move a consent along until it is adopted.
+fn may_be_adopted(amendment: &Amendment, history: &History) -> bool {
+    match amendment.consent() {
+        Some(consent) => history.check_consent(consent).is_ok(),
+        None => history.next_place().sequence <= amendment.place().sequence,
     }
 }
 
@@ -107,7 +141,7 @@ fn refusals(errors: &Unanswered) -> usize {
     errors.0.iter().filter(|error| matches!(error.failure, Failure::Refused(422, _))).count()
 }
 
-fn refused(why: &dyn std::fmt::Display) -> anyhow::Result<ExitCode> {
+pub fn refused(why: &dyn std::fmt::Display) -> anyhow::Result<ExitCode> {
     eprintln!("refused: {why}");
     Ok(ExitCode::FAILURE)
 }

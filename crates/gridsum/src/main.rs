@@ -2,6 +2,7 @@
 
 mod amending;
 mod commands;
+mod exposure;
 mod files;
 mod lab;
 mod remote;

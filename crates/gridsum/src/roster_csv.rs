@@ -3,10 +3,8 @@
 use anyhow::{Context, ensure};
 use gridsum_crypto::Point;
 use gridsum_protocol::MeterId;
-use gridsum_protocol::amendment::RosterChange;
 use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, District, Enrolment, Roster};
 use rayon::prelude::*;
-use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -39,6 +37,10 @@ impl Row {
             exchange_key: key(self.exchange_key, old.map(|old| old.exchange_key), "exchange_key")?,
         };
         Ok((self.district.as_deref().or(district).with_context(|| missing("district"))?, enrolment))
+    }
+
+    pub fn has_district_and_keys(&self) -> bool {
+        self.district.is_some() && self.signing_key.is_some() && self.exchange_key.is_some()
     }
 
     fn check(&self) -> anyhow::Result<()> {
@@ -86,58 +88,6 @@ pub fn read_rows(path: &Path) -> anyhow::Result<Vec<Row>> {
         Ok(rows)
     };
     read().with_context(|| format!("cannot use {}", path.display()))
-}
-
-/// How many meters a change affects in each way.
-#[derive(Default, serde::Serialize)]
-pub struct Tally {
-    pub added: usize,
-    pub removed: usize,
-    moved: usize,
-    reclassed: usize,
-    rekeyed: usize,
-}
-
-impl std::fmt::Display for Tally {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { added, removed, moved, reclassed, rekeyed } = self;
-        write!(
-            f,
-            "{added} added, {removed} removed, {moved} moved, {reclassed} in another class, {rekeyed} with new keys"
-        )
-    }
-}
-
-/// What it takes to bring a roster into line with these rows. Rows that it meets already are left out, so
-/// handing in the same files twice does no harm.
-pub fn changes(roster: &Roster, enrol: &[Row], remove: &[Row]) -> anyhow::Result<(Vec<RosterChange>, Tally)> {
-    let mut named = HashSet::new();
-    if let Some(row) = enrol.iter().chain(remove).find(|row| !named.insert(row.meter)) {
-        anyhow::bail!("meter {} is named twice", row.meter);
-    }
-    let enrolled = roster.districts().iter().flat_map(District::enrolments);
-    let old: HashMap<_, _> =
-        enrolled.filter(|(_, e)| named.contains(&e.meter)).map(|old| (old.1.meter, old)).collect();
-    let removals: Vec<_> =
-        remove.iter().map(|row| row.meter).filter(|meter| old.contains_key(meter)).collect();
-    let (mut tally, mut enrolments) = (Tally { removed: removals.len(), ..Tally::default() }, Vec::new());
-    for row in enrol {
-        let was = old.get(&row.meter).copied();
-        let (district, new) = row.resolve(was)?;
-        match was {
-            Some(was) if was == (district, &new) => continue,
-            Some((old_district, old)) => {
-                tally.moved += usize::from(old_district != district);
-                tally.reclassed += usize::from(old.class != new.class);
-                tally.rekeyed +=
-                    usize::from((old.signing_key, old.exchange_key) != (new.signing_key, new.exchange_key));
-            }
-            None => tally.added += 1,
-        }
-        enrolments.push((district, new));
-    }
-    enrolments.sort_by_key(|(district, enrolment)| (*district, enrolment.meter));
-    Ok((RosterChange::split(&removals, enrolments), tally))
 }
 
 /// Prints a roster in the form that [`read_roster`] reads.

@@ -22,13 +22,15 @@ pub struct Registry<'a> {
     applied: u64,
 }
 
+/// What is known of one number.
 #[derive(Clone, Copy, Debug)]
-struct Record<'a> {
-    district: &'a str,
+pub struct Record<'a> {
+    /// Where it belongs, even while it is removed.
+    pub district: &'a str,
     /// `None` while it is removed.
-    row: Option<&'a Enrolment>,
+    pub row: Option<&'a Enrolment>,
     /// The utility's latest row for it, if that is for another district.
-    moving: Option<(&'a str, &'a Enrolment)>,
+    pub moving: Option<(&'a str, &'a Enrolment)>,
     /// Whether it counts towards its district's size.
     approved: bool,
     /// Implies that it is approved and has a row.
@@ -89,6 +91,16 @@ impl<'a> Registry<'a> {
         Roster::named(by_name.into_values().filter_map(finish).take(DISTRICTS_MAX).collect())
     }
 
+    /// Finds a number that was ever enrolled.
+    pub fn find(&self, meter: MeterId) -> Option<Record<'a>> {
+        self.records.get(&meter).copied().or_else(|| {
+            let position = self.index.binary_search_by_key(&meter, |(meter, _)| *meter).ok()?;
+            let home = &self.first.districts()[self.index[position].1];
+            let (district, row) = (home.name.as_str(), home.find(meter));
+            Some(Record { district, row, moving: None, approved: true, vouched: true, named_by: None })
+        })
+    }
+
     /// The size of each district that has ever had a meter, whether or not the roster has room for it.
     pub fn sizes(&self) -> BTreeMap<&'a str, u64> {
         let untouched =
@@ -123,7 +135,7 @@ impl<'a> Registry<'a> {
             }
         }
         for (district, row) in change.enrolments() {
-            let record = match self.record(row.meter).copied() {
+            let record = match self.find(row.meter) {
                 None => Record {
                     district,
                     row: Some(row),
@@ -164,15 +176,8 @@ impl<'a> Registry<'a> {
     }
 
     fn record(&mut self, meter: MeterId) -> Option<&mut Record<'a>> {
-        if !self.records.contains_key(&meter) {
-            let position = self.index.binary_search_by_key(&meter, |(meter, _)| *meter).ok()?;
-            let home = &self.first.districts()[self.index[position].1];
-            let (district, row) = (home.name.as_str(), home.find(meter));
-            let record =
-                Record { district, row, moving: None, approved: true, vouched: true, named_by: None };
-            self.records.insert(meter, record);
-        }
-        self.records.get_mut(&meter)
+        let record = self.find(meter)?;
+        Some(self.records.entry(meter).or_insert(record))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::ceremony::Folder;
 use crate::amending::Amending;
+use crate::exposure;
 use crate::files::read_committee;
 use gridsum_protocol::Hash;
 use gridsum_protocol::amendment::Change;
@@ -39,11 +40,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.command {
         Command::Propose { next, amending } => tokio::runtime::Runtime::new()?.block_on(async {
             let change = Change::Committee(Box::new(read_committee(&next)?.file().clone()));
-            let (reader, history) = amending.connection.history().await?;
+            let (reader, history) = amending.adoption.connection.history().await?;
             amending.amend(&reader, history, vec![change]).await
         }),
         Command::Approve { next, fingerprint, folder } => {
             let (committee, keys) = (read_committee(&next)?, folder.keys());
+            exposure::warn_of(committee.terms());
             if committee.fingerprint() != fingerprint {
                 eprintln!("refused: {} has another fingerprint", next.display());
                 return Ok(ExitCode::FAILURE);

@@ -55,6 +55,10 @@ impl Deployment {
 
     /// Holds the first ceremony, and starts no node.
     pub fn found(operators: &[usize], meters: String, schedule: &str) -> Self {
+        Self::found_with_workers(operators, 1, meters, schedule)
+    }
+
+    pub fn found_with_workers(operators: &[usize], workers: usize, meters: String, schedule: &str) -> Self {
         let (_turn, folder, runtime) = (Turn::wait(), tempfile::tempdir().unwrap(), Runtime::new().unwrap());
         let (nodes, ports, liars) = Default::default();
         let mut it = Self { runtime, nodes, ports, liars, folder, _turn };
@@ -64,7 +68,7 @@ impl Deployment {
         it.ceremony(
             "epoch0",
             operators,
-            1,
+            workers,
             &format!("--meters meters.csv --first-close {first_close} {schedule}"),
         );
         it
@@ -157,6 +161,15 @@ impl Deployment {
         self.json(&format!("{arguments} --utility-key utility.key --wait 180"))["holds_from"]
             .as_u64()
             .unwrap()
+    }
+
+    /// Drafts a consent to all that waits, in the folder `exchange`, and has these operators sign it in turn.
+    /// Returns what the last of them was told.
+    pub fn consent(&self, exchange: &str, operators: &[usize]) -> serde_json::Value {
+        let review = self.json(&format!("roster review --exchange {exchange}"));
+        let fingerprint = review["fingerprint"].as_str().unwrap();
+        let consent = format!("roster consent --exchange {exchange} --fingerprint {fingerprint} --wait 180");
+        operators.iter().map(|op| self.json(&format!("{consent} --dir op{op}"))).fold(review, |_, told| told)
     }
 
     /// Sends reports once their interval is open.

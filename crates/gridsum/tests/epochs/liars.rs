@@ -27,7 +27,7 @@ fn the_same_with_any_strategy_at_any_size() {
     assert_eq!(late, 0, "this machine cannot make so many reports in time");
 }
 
-/// The roster triples. Then operator 8 replaces 7 and all get a second worker, and then they drop it again.
+/// The roster triples, and the operators consent. Then operator 8 replaces 7 and all get a second worker, and then they drop it again.
 ///
 /// With each change an honest node is killed, so for a while three are faulty and nothing may be decided.
 /// Returns how many readings the test was too slow to send.
@@ -57,6 +57,7 @@ fn upheaval(strategy: &str, size: MeterId, schedule: &str) -> u64 {
         eventually("the roster's change", || {
             it.run(0, "roster show").lines().count() > town.enrolled_at_last()
         });
+        it.consent("consent", &[1, 2, 3, 5, 7]);
 
         next.into_iter().for_each(|operator| it.start_node((operator, 1)));
         it.start_node((8, 0));
@@ -74,6 +75,7 @@ fn upheaval(strategy: &str, size: MeterId, schedule: &str) -> u64 {
     assert_eq!(enrolled, town.enrolled_at_last());
     let last = town.end.load(Relaxed) - 1;
     assert_eq!(it.publication(last).signed.summary.epoch, 2);
+    assert!(it.publication(last).districts().iter().all(|d| d.vouched == d.counted && d.size == d.enrolled));
     it.run(0, &format!("audit --interval {last}"));
     assert_lies_were_heard_and_blamed_on_liars(&it);
     town.late.into_inner()

@@ -2,10 +2,12 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
+mod consent;
 mod deployment;
 mod handing_in;
 mod liars;
 mod outages;
+mod privacy;
 mod refusals;
 #[path = "../support/mod.rs"]
 mod support;

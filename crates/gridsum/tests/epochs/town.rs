@@ -77,9 +77,10 @@ impl Town {
                     unread += 1;
                 }
                 let committee = history.charter().committee_at(interval).clone();
-                let homes = self.homes(&history.roster_at(first_roster.clone(), interval));
+                let roster = history.roster_at(first_roster.clone(), interval);
+                let homes = self.homes(&roster);
                 let reports = reports(&committee, interval, &homes);
-                intervals.push(scope.spawn(move || self.play(committee, interval, &homes, reports)));
+                intervals.push(scope.spawn(move || self.play(committee, interval, &roster, &homes, reports)));
             }
             intervals.into_iter().map(|interval| interval.join().unwrap()).fold(0, |_, counted| counted)
         })
@@ -121,6 +122,7 @@ impl Town {
         &self,
         committee: Arc<Committee>,
         interval: Interval,
+        roster: &Roster,
         homes: &[Home],
         reports: Vec<Parcel>,
     ) -> usize {
@@ -160,7 +162,15 @@ impl Town {
             [&mut listed, &mut saved].into_iter().for_each(|entries| entries.sort());
             assert!(listed == saved, "interval {interval}: {} listed, {} saved", listed.len(), saved.len());
             let sum = saved.iter().map(|(meter, _)| reading(*meter, interval)).sum();
-            assert_eq!(statement.wh(), (saved.len() >= 50).then_some(sum), "interval {interval}");
+            let district = &roster.districts()[position];
+            let vouched = saved.iter().filter(|(meter, _)| district.unvouched.binary_search(meter).is_err());
+            let vouched = vouched.count() as u64;
+            let has_cover = vouched >= 50 && 4 * vouched >= district.size;
+            assert_eq!(
+                (statement.vouched, statement.wh()),
+                (vouched, has_cover.then_some(sum)),
+                "interval {interval}"
+            );
             counted += listed.len();
         }
         assert!(saved.is_empty(), "interval {interval} lacks a district");

@@ -1,5 +1,6 @@
 //! `gridsum ceremony plan`.
 
+use crate::exposure::{self, Weakest};
 use crate::roster_csv;
 use anyhow::{Context, ensure};
 use gridsum_ceremony::{Card, Exchange, Plan, files};
@@ -42,12 +43,15 @@ pub struct Args {
     /// How many intervals after its adoption a change takes effect. Also how many may be undecided at once
     #[arg(long, value_name = "INTERVALS", default_value_t = 12)]
     notice: Interval,
-    /// The fewest meters that a total may cover [default: 50, or as in the epoch before]
+    /// The fewest vouched meters that a total may cover [default: 50, or as in the epoch before]
     #[arg(long, value_name = "N")]
     meters_min: Option<u32>,
-    /// The share of a district's enrolled meters that its total must cover [default: 0, or as in the epoch before]
+    /// The share of its size that a district must count in vouched meters, to be in any total [default: 25, or as in the epoch before]
     #[arg(long, value_name = "PERCENT")]
     coverage_min: Option<u8>,
+    /// Allow a coverage below 25%, which lets fewer meters single out a home. Every operator is warned of it
+    #[arg(long)]
+    allow_low_coverage: bool,
     #[command(flatten)]
     step: super::Step,
 }
@@ -63,10 +67,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     plan.meters_min = args.meters_min.unwrap_or(plan.meters_min);
     plan.coverage_min_percent = args.coverage_min.unwrap_or(plan.coverage_min_percent);
     plan.check()?;
+    exposure::warn_of(&plan.draft()?);
+    ensure!(
+        plan.coverage_min_percent >= COVERAGE_DEFAULT_PERCENT || args.allow_low_coverage,
+        "a coverage below {COVERAGE_DEFAULT_PERCENT}% needs --allow-low-coverage"
+    );
     let (path, fingerprint) = (exchange.put_plan(&plan, &roster, &earlier)?, plan.fingerprint());
     args.step.print(
-        json!({ "epoch": plan.epoch, "fingerprint": fingerprint, "file": path }),
-        format!("{}\nSend {} to every operator.", describe(&plan, earlier.last())?, exchange.0.display()),
+        json!({ "epoch": plan.epoch, "fingerprint": fingerprint, "file": path, "weakest": weakest(&plan, &roster)? }),
+        format!("{}\nSend {} to every operator.", describe(&plan, &roster, earlier.last())?, exchange.0.display()),
     );
     Ok(())
 }
@@ -126,7 +135,7 @@ fn keep_places(mut cards: Vec<Card>, members: &[Member]) -> Vec<Card> {
 }
 
 /// The plan as an operator should read it before taking part.
-pub fn describe(plan: &Plan, previous: Option<&Committee>) -> anyhow::Result<String> {
+pub fn describe(plan: &Plan, roster: &Roster, previous: Option<&Committee>) -> anyhow::Result<String> {
     let Plan { epoch, schedule, notice_intervals, meters_min, coverage_min_percent, .. } = plan;
     let duration = |ms: u64| SignedDuration::from_millis(ms as i64);
     let note = |changed: bool| if changed && previous.is_some() { "  NEW" } else { "" };
@@ -141,7 +150,10 @@ pub fn describe(plan: &Plan, previous: Option<&Committee>) -> anyhow::Result<Str
         "  cutoff      {cutoff:#} after each close; meters send in the first {window:#}{retimed}"
     )?;
     writeln!(text, "  notice      {notice_intervals} intervals")?;
-    writeln!(text, "  minimum     {meters_min} meters, and {coverage_min_percent}% of those enrolled")?;
+    writeln!(
+        text,
+        "  minimum     {meters_min} vouched meters, and {coverage_min_percent}% of a district's size"
+    )?;
     let new_utility = previous.is_none_or(|previous| previous.terms().utility != plan.utility);
     writeln!(text, "  utility     {}{}", hex::encode(plan.utility.0), note(new_utility))?;
     for (number, Member { name, key, workers }) in (1..).zip(plan.cards.iter().map(|card| &card.member)) {
@@ -151,5 +163,13 @@ pub fn describe(plan: &Plan, previous: Option<&Committee>) -> anyhow::Result<Str
     for gone in before.iter().filter(|member| plan.cards.iter().all(|card| card.member.key != member.key)) {
         writeln!(text, "  LEAVES      {}  {:?}", hex::encode(gone.key.0), gone.name)?;
     }
+    writeln!(text, "{}", weakest(plan, roster)?)?;
+    if previous.is_some() {
+        writeln!(text, "Those are the first roster's sizes. `gridsum roster review` gives today's.")?;
+    }
     Ok(text)
+}
+
+fn weakest(plan: &Plan, roster: &Roster) -> anyhow::Result<Weakest> {
+    Ok(Weakest::of(plan.draft()?.rule(), roster.districts().iter().map(|d| (d.name.as_str(), d.size))))
 }

@@ -1,6 +1,7 @@
 //! `gridsum ceremony contribute` and `sign`.
 
 use super::{Folder, Step};
+use crate::exposure;
 use gridsum_ceremony::CeremonyError;
 use gridsum_protocol::Hash;
 use serde_json::json;
@@ -31,9 +32,10 @@ pub fn contribute(args: ContributeArgs) -> anyhow::Result<()> {
     if let Some(previous) = earlier.last() {
         plan.draft()?.may_follow(previous).map_err(CeremonyError::from)?;
     }
+    exposure::warn_of(&plan.draft()?);
     // Whoever could pass off cards of its own as other operators' would be given their secrets.
     if args.fingerprint != Some(plan.fingerprint()) {
-        eprintln!("{}", super::plan::describe(&plan, earlier.last())?);
+        eprintln!("{}", super::plan::describe(&plan, &exchange.roster(&plan)?, earlier.last())?);
         return Err(CeremonyError::Unconfirmed.into());
     }
     let contribution = participant.contribute(&plan)?;
@@ -51,6 +53,7 @@ pub fn sign(args: SignArgs) -> anyhow::Result<()> {
     // Its own contribution is among those checked, and is signed for the plan that this operator confirmed.
     let (terms, secrets, assent) = participant.assent(&plan, &exchange.contributions(&plan)?)?;
     exchange.roster(&plan)?;
+    exposure::warn_of(&terms);
     // The secrets are safe before anything says that this operator has them.
     let key_file = keys.keep_secrets(&terms, &secrets)?;
     let (path, count) = (exchange.put_assent(participant.place(&plan)?, &assent)?, secrets.coalitions.len());

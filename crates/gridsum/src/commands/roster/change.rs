@@ -1,0 +1,116 @@
+//! `gridsum roster change`.
+
+use crate::amending::Amending;
+use crate::roster_csv::{self, Row};
+use anyhow::{bail, ensure};
+use gridsum_protocol::amendment::{Change, RosterChange};
+use gridsum_protocol::cover::{Count, Fate, Rule};
+use gridsum_protocol::registry::Registry;
+use gridsum_protocol::roster::{District, Roster, RosterError};
+use std::collections::{BTreeSet, HashSet};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("rows").required(true).multiple(true))]
+pub struct Args {
+    /// A CSV of `meter,district,class,signing_key,exchange_key`. For an enrolled meter, an empty field keeps its value
+    #[arg(long, value_name = "FILE", group = "rows")]
+    enrol: Option<PathBuf>,
+    /// A CSV whose first column is the meters to remove
+    #[arg(long, value_name = "FILE", group = "rows")]
+    remove: Option<PathBuf>,
+    /// Only say what would change
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    amending: Amending,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let read = |path: &Option<PathBuf>| path.as_deref().map_or(Ok(Vec::new()), roster_csv::read_rows);
+    let (enrol, remove) = (read(&args.enrol)?, read(&args.remove)?);
+    let (reader, history, first) = super::fetch(&args.amending.adoption.connection).await?;
+    let mut registry = history.registry(&first, u64::MAX);
+    let (before, (changes, tally)) = (registry.roster(), changes(&registry, &enrol, &remove)?);
+    changes.iter().for_each(|change| registry.apply(change));
+    let after = registry.roster();
+
+    let meters = |roster: &Roster| roster.districts().iter().map(|d| d.meters.len()).sum::<usize>();
+    ensure!(meters(&after) + tally.removed == meters(&before) + tally.added, RosterError::TooLarge);
+    eprintln!("{tally}. The roster will have {} meters.", meters(&after));
+    if !changes.is_empty() {
+        eprintln!("Moves wait, and new or changed meters give no cover, until the operators consent.");
+    }
+    let rule = history.charter().newest().terms().rule();
+    for name in without_cover(rule, &after).difference(&without_cover(rule, &before)) {
+        eprintln!("warning: until then {name:?} is in no total, however many of its meters report");
+    }
+    if args.dry_run || changes.is_empty() {
+        if args.amending.adoption.json {
+            println!("{}", serde_json::to_string(&tally)?);
+        }
+        return Ok(ExitCode::SUCCESS);
+    }
+    args.amending.amend(&reader, history, changes).await
+}
+
+/// What it takes to bring the registry into line with these rows. Rows that it meets already are left out, so
+/// handing in the same files twice does no harm.
+fn changes(registry: &Registry, enrol: &[Row], remove: &[Row]) -> anyhow::Result<(Vec<Change>, Tally)> {
+    let mut named = HashSet::new();
+    if let Some(row) = enrol.iter().chain(remove).find(|row| !named.insert(row.meter)) {
+        bail!("meter {} is named twice", row.meter);
+    }
+    let (mut tally, mut removals, mut enrolments) = (Tally::default(), Vec::new(), Vec::new());
+    for (row, old) in remove.iter().filter_map(|row| Some((row, registry.find(row.meter)?))) {
+        tally.removed += usize::from(old.row.is_some());
+        removals.extend((old.row.is_some() || old.moving.is_some()).then_some(row.meter));
+    }
+    for row in enrol {
+        let old = registry.find(row.meter);
+        let enrolled = old.and_then(|old| Some((old.district, old.row?)));
+        let (district, new) = row.resolve(enrolled)?;
+        if old.and_then(|old| old.moving).or(enrolled) == Some((district, &new)) {
+            continue;
+        }
+        match (old, enrolled) {
+            (Some(old), _) if old.district != district => tally.moved += 1,
+            (_, Some((_, old))) => {
+                tally.reclassed += usize::from(old.class != new.class);
+                tally.rekeyed +=
+                    usize::from((old.signing_key, old.exchange_key) != (new.signing_key, new.exchange_key));
+            }
+            (_, None) => tally.added += 1,
+        }
+        enrolments.push((district, new));
+    }
+    enrolments.sort_by_key(|(district, enrolment)| (*district, enrolment.meter));
+    Ok((RosterChange::split(&removals, enrolments).into_iter().map(Change::Roster).collect(), tally))
+}
+
+/// The districts whose meters would be in no total even if all of them reported.
+fn without_cover(rule: Rule, roster: &Roster) -> BTreeSet<&str> {
+    let at_best = |d: &District| Count { vouched: (d.meters.len() - d.unvouched.len()) as u64, ..d.count() };
+    let fates = rule.apply(roster.districts().iter().map(at_best)).fates;
+    let dark = |(d, fate): &(&District, Fate)| !d.meters.is_empty() && !fate.is_in_system_total();
+    roster.districts().iter().zip(fates).filter(dark).map(|(district, _)| district.name.as_str()).collect()
+}
+
+/// How many meters a change affects in each way.
+#[derive(Default, serde::Serialize)]
+struct Tally {
+    added: usize,
+    removed: usize,
+    moved: usize,
+    reclassed: usize,
+    rekeyed: usize,
+}
+
+impl std::fmt::Display for Tally {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { added, removed, moved, reclassed, rekeyed } = self;
+        write!(f, "{added} added, {removed} removed, {moved} to move, ")?;
+        write!(f, "{reclassed} in another class, {rekeyed} with new keys")
+    }
+}

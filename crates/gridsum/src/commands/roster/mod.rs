@@ -1,0 +1,65 @@
+//! `gridsum roster`.
+
+mod change;
+mod consent;
+mod draft;
+mod register;
+mod review;
+
+use crate::remote::Connection;
+use crate::roster_csv;
+use anyhow::Context;
+use gridsum_client::reader::Reader;
+use gridsum_protocol::Interval;
+use gridsum_protocol::history::History;
+use gridsum_protocol::roster::Roster;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// The utility: add, re-key, re-class or remove meters, or ask to move them, in bulk and without a restart.
+    Change(change::Args),
+    /// An operator: see the rows that wait for consent, and what they would do to each district's privacy.
+    Review(review::Args),
+    /// An operator: sign the rows that you have reviewed. The signature that makes a quorum hands them in.
+    Consent(consent::Args),
+    /// Anyone: print the roster as CSV, verified from the first committee file.
+    Show(ShowArgs),
+}
+
+#[derive(clap::Args)]
+struct ShowArgs {
+    #[command(flatten)]
+    connection: Connection,
+    /// The roster of this interval. By default, with every change that has been adopted
+    #[arg(long, value_name = "K")]
+    interval: Option<Interval>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    tokio::runtime::Runtime::new()?.block_on(async {
+        match args.command {
+            Command::Change(args) => change::run(args).await,
+            Command::Review(args) => review::run(args).await,
+            Command::Consent(args) => consent::run(args).await,
+            Command::Show(args) => {
+                let (_, history, first) = fetch(&args.connection).await?;
+                let roster = history.roster_at(first, args.interval.unwrap_or(Interval::MAX));
+                roster_csv::print(&roster).map(|()| ExitCode::SUCCESS)
+            }
+        }
+    })
+}
+
+/// The whole history, and the roster that it starts from.
+async fn fetch(connection: &Connection) -> anyhow::Result<(Reader, History, Roster)> {
+    let (reader, history) = connection.history().await?;
+    let first = reader.first_roster().await.context("cannot fetch the first roster")?;
+    Ok((reader, history, first))
+}
