@@ -1,8 +1,9 @@
-//! Changing the roster: the utility's part, and the part that a real node's usher plays with its files.
+//! Changing the roster: the utility's and the operators' part, and the part that a real node's usher plays with its files.
 
 use crate::machine::Machine;
 use crate::plan::Plan;
-use crate::stock::{Stock, Term};
+use crate::stock::Stock;
+use crate::town::Term;
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use gridsum_node::worker::Worker;
 use std::collections::BTreeSet;
@@ -12,7 +13,8 @@ use std::time::Duration;
 /// Long enough that a restarted worker is without its roster for a moment, while rounds are due.
 const PERIOD: Duration = Duration::from_millis(400);
 
-/// Keeps a worker in its seats. If it is the one that the utility talks to, also hands it the amendment.
+/// Keeps a worker in its seats. If it is the one that the utility talks to, also hands it the change, and then
+/// the consent.
 pub(crate) fn start(
     machine: &Machine,
     plan: &Plan,
@@ -21,18 +23,23 @@ pub(crate) fn start(
     worker: &Arc<Worker<Machine>>,
 ) {
     let (peer, stock, worker) = (plan.hosts[host], stock.clone(), worker.clone());
-    let mut unsubmitted = plan.amendment_to == Some(host);
+    let mut submitted = if plan.amendment_to == Some(host) { 0 } else { stock.amendments.len() };
     machine.child("usher").spawn(async move |machine| {
         let mut seated = BTreeSet::from([0]);
         loop {
             machine.sleep(PERIOD).await;
             let needed = worker.terms_needed();
             for &term in needed.difference(&seated) {
-                worker.take_seat(term, stock.seat(peer, if term == 0 { Term::First } else { Term::Amended }));
+                let history = worker.standing().history;
+                let holding =
+                    history.adoptions().iter().filter(|adoption| history.holds_from(adoption) <= term);
+                worker.take_seat(term, stock.seat(peer, Term::after(holding.count())));
             }
             seated.difference(&needed).for_each(|&term| worker.leave_seat(term));
             seated = needed;
-            unsubmitted = unsubmitted && worker.submit(stock.amendment.clone()).await.is_err();
+            if let Some(next) = stock.amendments.get(submitted) {
+                submitted += usize::from(worker.submit(next.clone()).await.is_ok());
+            }
         }
     });
 }

@@ -20,6 +20,7 @@ mod meters;
 mod network;
 mod plan;
 mod stock;
+mod town;
 mod waking;
 mod world;
 

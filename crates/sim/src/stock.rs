@@ -1,12 +1,14 @@
 //! What all seeds share, because it costs more to make than a run does: keys, pads and reports.
 
 use crate::machine::ORIGIN_MS;
+use crate::town::{DISTRICTS, LEAVER, METERS, MOVER, NEWCOMER, RETURNERS, SILENT, SILENT_LEAVERS, Term};
 use gridsum_aggregator::{Peer, Seat};
 use gridsum_crypto::{Scalar, Share, ShareKey};
 use gridsum_lab::fleet::{Flaw, Maker, Reading, Signed};
 use gridsum_lab::keys::Keys;
-use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange, Rows};
+use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange, Warrant};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::consent::Consent;
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::registry::Registry;
 use gridsum_protocol::report::Report;
@@ -15,21 +17,9 @@ use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, Slice, Threshold, wire};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-/// One district that can just reach the minimum of 50, two that can only as a pool, and one lone home.
-pub(crate) const DISTRICTS: [(&str, Range<MeterId>); 4] =
-    [("Abbey", 0..54), ("Brook", 54..84), ("Croft", 84..107), ("Dale", 107..109)];
-
-/// The first roster has the meters below this number.
-pub(crate) const METERS: MeterId = NEWCOMER;
-
-/// The amendment enrols one meter and removes another, whose going moves nearly every meter's slot.
-pub(crate) const NEWCOMER: MeterId = 108;
-pub(crate) const LEAVER: MeterId = 1;
-
-/// How many intervals after its adoption the amendment holds.
+/// How many intervals after its adoption an amendment holds.
 pub(crate) const NOTICE_INTERVALS: Interval = 12;
 
 /// In a run's own time.
@@ -39,26 +29,14 @@ pub(crate) const SCHEDULE: Schedule =
 /// A committee of one shape.
 pub(crate) struct Stock {
     pub committee: Arc<Committee>,
-    pub amendment: Amendment,
+    /// The utility's change, and the operators' consent to it.
+    pub amendments: [Amendment; 2],
     pub secrets: Vec<OperatorSecrets>,
     /// By term.
-    rosters: [Roster; 2],
+    rosters: [Roster; 3],
     seats: Memo<(Peer, Term), Seat>,
     maker: Maker,
     reports: Memo<Pick, Made>,
-}
-
-/// Which roster holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Term {
-    First,
-    Amended,
-}
-
-impl Term {
-    pub fn enrols(self, meter: MeterId) -> bool {
-        meter != if self == Self::First { NEWCOMER } else { LEAVER }
-    }
 }
 
 /// Names a report of the stock.
@@ -98,27 +76,40 @@ impl Stock {
     fn new(threshold: Threshold, workers: Slice) -> Self {
         let keys = Keys { seed: 0, threshold };
         let enrol = |meter| keys.meter(meter).enrolment(meter, class(meter));
-        let meters = DISTRICTS.into_iter().flat_map(|(name, meters)| meters.map(move |meter| (name, meter)));
-        let meters = meters.filter(|(_, meter)| Term::First.enrols(*meter));
-        let first = Roster::new(meters.map(|(name, meter)| (name, enrol(meter))))
-            .expect("the districts share no meter");
+        let row = |term: Term, meter| (DISTRICTS[term.district_of(meter)].0, enrol(meter));
+        let first = Roster::new((0..METERS).chain(SILENT).map(|meter| row(Term::First, meter)));
+        let first = first.expect("the districts share no meter");
         let mut rehearsal = keys.rehearsal(first.digest(), workers, |_, _| Default::default());
         rehearsal.terms.notice_intervals = NOTICE_INTERVALS;
-        rehearsal.terms.coverage_min_percent = 0;
         rehearsal.terms.schedule =
             Schedule { first_close_ms: ORIGIN_MS + SCHEDULE.first_close_ms, ..SCHEDULE };
         let committee = Arc::new(rehearsal.sign().expect("the terms keep every rule"));
-        let joining = Rows { name: DISTRICTS[3].0.into(), meters: vec![enrol(NEWCOMER)] };
-        let change = Change::Roster(RosterChange { remove: vec![LEAVER], enrol: vec![joining] });
+
+        let remove: Vec<_> = SILENT_LEAVERS.chain([LEAVER]).chain(RETURNERS).collect();
+        let rows = RETURNERS.into_iter().chain([MOVER, NEWCOMER]).map(|meter| row(Term::Consented, meter));
+        let change = Change::Roster(RosterChange::split(&remove, rows).remove(0));
+        let amendment = Amendment::sign(
+            Place { sequence: 0, previous: committee.fingerprint() },
+            change,
+            &rehearsal.utility,
+        );
         let mut registry = Registry::new(&first);
-        registry.apply(&change);
+        registry.apply(amendment.change());
         let amended = registry.roster();
-        let place = Place { sequence: 0, previous: committee.fingerprint() };
+
+        let place = amendment.next_place();
+        let consent = Consent::to(registry.waiting().filter(|row| row.meter != RETURNERS[0]), place);
+        let signers = threshold.operators().zip(&rehearsal.operators).take(threshold.quorum());
+        let signatures =
+            signers.map(|(operator, secrets)| consent.sign(operator, &secrets.signing)).collect();
+        let consent = Amendment::new(place, Change::Consent(consent), Warrant::Operators(signatures));
+        registry.apply(consent.change());
+        let consented = registry.roster();
         Self {
             committee,
-            amendment: Amendment::sign(place, change, &rehearsal.utility),
+            amendments: [amendment, consent],
             secrets: rehearsal.operators,
-            rosters: [first, amended],
+            rosters: [first, amended, consented],
             seats: Memo::new(),
             maker: Maker::new(keys).expect("the terms keep every rule"),
             reports: Memo::new(),

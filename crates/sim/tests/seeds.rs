@@ -45,8 +45,10 @@ const PATHS: &[&str] = &[
     "round.wrong_guesses",
     "store.files_refetched",
     "store.write_failures",
+    "totals.after_a_consent",
     "totals.districts_opened",
     "totals.pools_opened",
+    "totals.refused_for_coverage",
     "totals.under_a_new_roster",
 ];
 

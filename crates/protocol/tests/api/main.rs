@@ -3,9 +3,11 @@
 #![allow(clippy::unwrap_used)]
 
 mod committee;
+mod consent;
 mod decoders;
 mod evidence;
 mod history;
+mod privacy;
 mod receipts;
 mod totals;
 mod vectors;

@@ -3,14 +3,14 @@
 use super::{Judge, Rule};
 use crate::log;
 use crate::plan::{REPORTS_KEPT_FOR_GOOD, Role};
-use crate::stock::{DISTRICTS, NOTICE_INTERVALS, Pick, Term};
+use crate::stock::{NOTICE_INTERVALS, Pick};
+use crate::town::{DISTRICTS, Term};
 use gridsum_aggregator::{List, Peer};
-use gridsum_protocol::cover::METERS_MIN;
 use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::list::Part;
 use gridsum_protocol::report::Stub;
-use gridsum_protocol::totals::{Publication, SignedSummary};
-use gridsum_protocol::{Interval, OperatorSet, Slice};
+use gridsum_protocol::totals::{Publication, SignedSummary, Statement};
+use gridsum_protocol::{Interval, MeterId, OperatorSet, Slice};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -26,7 +26,7 @@ pub(super) struct Totals {
 }
 
 impl Totals {
-    /// The intervals that adopted the amendment.
+    /// The intervals that adopted an amendment.
     fn adoptions(&self) -> impl Iterator<Item = Interval> {
         let summaries = self.publications.values().map(|totals| &totals.signed.summary);
         summaries.filter(|summary| summary.amendment.is_some()).map(|summary| summary.interval)
@@ -74,12 +74,12 @@ impl Judge {
         }
     }
 
-    /// What is still owed: to the utility its amendment, and to auditors `f + 1` honest operators that serve
+    /// What is still owed: to the utility its change and the consent to it, and to auditors `f + 1` honest operators that serve
     /// every listed report.
     pub fn debt(&self) -> Option<String> {
         let totals = self.totals.lock();
-        if self.plan.amendment_to.is_some() && totals.adoptions().next().is_none() {
-            return Some("the amendment is not adopted".into());
+        if self.plan.amendment_to.is_some() && totals.adoptions().count() < self.stock.amendments.len() {
+            return Some("an amendment is not adopted".into());
         }
         let keepers = |part: &(_, _)| totals.keepers.get(part).map_or(0, |keepers| keepers.len());
         let (interval, slice) = (0..self.plan.intervals)
@@ -115,11 +115,7 @@ impl Judge {
     /// Which roster holds in an interval, by the totals before it.
     pub(super) fn term(&self, interval: Interval) -> Term {
         let holds = |adopted: &Interval| adopted + NOTICE_INTERVALS <= interval;
-        if self.totals.lock().adoptions().any(|adopted| holds(&adopted)) {
-            Term::Amended
-        } else {
-            Term::First
-        }
+        Term::after(self.totals.lock().adoptions().filter(holds).count())
     }
 
     pub(super) fn published(&self) -> Vec<Interval> {
@@ -128,16 +124,18 @@ impl Judge {
 
     /// The reports on an interval's list, if all of it has been served.
     pub(super) fn counted(&self, interval: Interval) -> Option<BTreeSet<Pick>> {
+        let term = self.term(interval);
         let (totals, readings) = (self.totals.lock(), self.readings.lock());
         let sent = readings.picks().filter(|pick| pick.interval == interval);
         let sent: BTreeMap<_, _> = sent.map(|pick| (self.stock.report(pick).report.id(), pick)).collect();
         let mut counted = BTreeMap::new();
         for slice in 0..self.plan.workers {
-            for ((_, entries), (_, meters)) in
-                totals.lists.get(&(interval, slice))?.districts().iter().zip(DISTRICTS)
+            for (district, (_, entries)) in
+                totals.lists.get(&(interval, slice))?.districts().iter().enumerate()
             {
                 for listed in entries {
-                    let belongs = |pick: &&Pick| pick.meter == listed.meter && meters.contains(&pick.meter);
+                    let belongs =
+                        |pick: &&Pick| pick.meter == listed.meter && term.district_of(pick.meter) == district;
                     let pick = sent.get(&listed.report).filter(belongs);
                     if pick.is_none_or(|pick| counted.insert(pick.meter, *pick).is_some()) {
                         let meter = listed.meter;
@@ -154,22 +152,26 @@ impl Judge {
 
     pub(super) fn check_totals(&self, interval: Interval, counted: &BTreeSet<Pick>) {
         let sum = |set: &[Pick]| set.iter().map(|pick| self.stock.report(*pick).wh).sum::<i64>();
-        let districts = by_district(counted);
-        let covered = openable(counted).concat();
-        let mut expected: Vec<_> =
-            districts.iter().map(|set| (set.len() as u64, is_large(set).then(|| sum(set)))).collect();
-        expected.push((covered.len() as u64, is_large(&covered).then(|| sum(&covered))));
-        let Publication { signed, statements } = self.totals.lock().publications[&interval].clone();
         let term = self.term(interval);
+        let (districts, opened) = (by_district(term, counted), openable(term, counted));
+        let (alone, pool) = term.openable(&meters_of(&districts));
+        let total = |(district, set): (usize, &Vec<Pick>)| {
+            (set.len() as u64, alone.contains(&district).then(|| sum(set)))
+        };
+        let mut expected: Vec<_> = districts.iter().enumerate().map(total).collect();
+        let covered = opened.concat();
+        expected.push((covered.len() as u64, (!opened.is_empty()).then(|| sum(&covered))));
+        let Publication { signed, statements } = self.totals.lock().publications[&interval].clone();
         if signed.summary.roster != self.stock.roster(term).digest()
-            || self.totals.lock().adoptions().count() > 1
+            || self.totals.lock().adoptions().count() > self.stock.amendments.len()
         {
             self.fail(
                 Rule::Agreement,
-                format!("interval {interval}'s roster does not follow from one adoption"),
+                format!("interval {interval}'s roster does not follow from the adoptions"),
             );
         }
         log::count("totals.under_a_new_roster", u64::from(term == Term::Amended));
+        log::count("totals.after_a_consent", u64::from(term == Term::Consented));
         let published: Vec<_> =
             statements.iter().map(|statement| (statement.counted, statement.wh())).collect();
         if published != expected {
@@ -178,25 +180,29 @@ impl Judge {
                 format!("interval {interval} has (meters, Wh) {published:?}, not {expected:?}"),
             );
         }
-        let opened = districts.iter().filter(|set| is_large(set)).count();
+        let is_dark = |statement: &&Statement| statement.vouched >= 50 && statement.wh().is_none();
         log::count("totals.intervals", 1);
-        log::count("totals.districts_opened", opened as u64);
-        log::count("totals.pools_opened", (openable(counted).len() - opened) as u64);
+        log::count("totals.districts_opened", alone.len() as u64);
+        log::count("totals.pools_opened", u64::from(pool.is_some()));
         log::count("totals.refused_at_49", districts.iter().filter(|set| set.len() == 49).count() as u64);
+        log::count("totals.refused_for_coverage", statements.iter().filter(is_dark).count() as u64);
     }
 }
 
-/// The sets whose sums may be known: each large district, and then the pool of the others if that is large.
-pub(super) fn openable(counted: &BTreeSet<Pick>) -> Vec<Vec<Pick>> {
-    let (mut sets, small): (Vec<_>, Vec<_>) = by_district(counted).into_iter().partition(|set| is_large(set));
-    sets.extend(Some(small.concat()).filter(|pool| is_large(pool)));
-    sets
+/// The sets whose sums may be known: each district that has cover, and then the pool if that has.
+pub(super) fn openable(term: Term, counted: &BTreeSet<Pick>) -> Vec<Vec<Pick>> {
+    let districts = by_district(term, counted);
+    let (alone, pool) = term.openable(&meters_of(&districts));
+    let sets = alone.into_iter().map(|district| vec![district]).chain(pool);
+    sets.map(|set| set.into_iter().flat_map(|district| districts[district].clone()).collect()).collect()
 }
 
-pub(super) fn by_district(counted: &BTreeSet<Pick>) -> [Vec<Pick>; DISTRICTS.len()] {
-    DISTRICTS.map(|(_, meters)| counted.iter().copied().filter(|pick| meters.contains(&pick.meter)).collect())
+pub(super) fn by_district(term: Term, counted: &BTreeSet<Pick>) -> [Vec<Pick>; DISTRICTS.len()] {
+    std::array::from_fn(|district| {
+        counted.iter().copied().filter(|pick| term.district_of(pick.meter) == district).collect()
+    })
 }
 
-fn is_large(set: &[Pick]) -> bool {
-    set.len() >= METERS_MIN as usize
+fn meters_of(districts: &[Vec<Pick>]) -> Vec<Vec<MeterId>> {
+    districts.iter().map(|picks| picks.iter().map(|pick| pick.meter).collect()).collect()
 }

@@ -131,7 +131,7 @@ impl Judge {
 
     /// Partial sums must be over exactly the sets that the final list allows.
     pub(super) fn check_sums(&self, interval: Interval, counted: &BTreeSet<Pick>) {
-        let sets = openable(counted);
+        let sets = openable(self.term(interval), counted);
         for (_, operator, shares) in self.wire.lock().sums.iter().filter(|(during, ..)| *during == interval) {
             log::count("privacy.sums_checked", shares.len() as u64);
             if !sets.iter().map(|set| self.sum(*operator, set).to_bytes()).eq(shares.iter().copied()) {
@@ -146,9 +146,10 @@ impl Judge {
     /// district, or of one worker's part of a district.
     pub(super) fn check_leaks(&self) {
         let mut sets: Vec<_> = self.readings.lock().picks().map(|pick| vec![pick]).collect();
-        for counted in self.published().into_iter().filter_map(|interval| self.counted(interval)) {
-            let allowed = openable(&counted);
-            for district in by_district(&counted) {
+        for interval in self.published() {
+            let (term, Some(counted)) = (self.term(interval), self.counted(interval)) else { continue };
+            let allowed = openable(term, &counted);
+            for district in by_district(term, &counted) {
                 let on = |slice| {
                     district.iter().filter(move |pick| self.stock.committee.slice_of(pick.meter) == slice)
                 };

@@ -2,7 +2,8 @@
 //! which takes more coincidences than chance supplies, and draw only the cast and the timing.
 
 use super::{Cue, Draft, Effect, Hosts, Loss, Role, Start, UNREAD_MS, one_of, weighted};
-use crate::stock::{Kind, LEAVER, METERS, NEWCOMER, NOTICE_INTERVALS, Pick, SCHEDULE};
+use crate::stock::{Kind, NOTICE_INTERVALS, Pick, SCHEDULE};
+use crate::town::{LEAVER, METERS, NEWCOMER};
 use gridsum_liars::Strategy;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -69,7 +70,8 @@ impl Draft {
         self.strike(hosts, Effect::Kill(Loss::Unsynced), start, Some(down_ms));
     }
 
-    /// The utility changes the roster. Faults strike while that is adopted, and when it comes to hold.
+    /// The utility changes the roster, and the operators consent. Faults strike while those are adopted, and when
+    /// they come to hold.
     fn new_roster(&mut self) {
         (self.plan.intervals, self.quiet) = (NOTICE_INTERVALS + 2, 1..NOTICE_INTERVALS);
         (self.plan.tuning.tick_ms, self.plan.tuning.status_ms) = (100, 400);
@@ -91,6 +93,7 @@ impl Draft {
             self.plan.reports_kept = 1;
             self.strike(everyone, Effect::Kill(Loss::Memory), done, Some(100));
         }
+        (NOTICE_INTERVALS..self.plan.intervals).for_each(|interval| self.add_meters_at_the_bound(interval));
     }
 
     /// Every host loses power while it writes the totals to a slow disk.

@@ -1,7 +1,8 @@
 //! What meters send, and how a seed draws it.
 
 use super::{Draft, Hosts, one_of, weighted};
-use crate::stock::{DISTRICTS, Kind, METERS, Pick, SCHEDULE};
+use crate::stock::{Kind, Pick, SCHEDULE};
+use crate::town::{DISTRICTS, METERS, MOVER, RETURNERS};
 use gridsum_protocol::{Interval, MeterId};
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -64,6 +65,19 @@ impl Draft {
             self.send_to_all(at_ms, interval, reports);
         }
         hostile.into_iter().for_each(|meter| self.misbehave(interval, meter));
+    }
+
+    /// Has about as many meters report as a sum needs, so that it matters which of them the changes have left vouched.
+    pub(super) fn add_meters_at_the_bound(&mut self, interval: Interval) {
+        let [abbey, brook, croft, _] = DISTRICTS.map(|(_, meters)| meters);
+        let crowd = one_of(&mut self.rng, &[(RETURNERS[0] + 1, abbey.end), (brook.start, croft.end)]);
+        let count = self.rng.random_range(46..=50);
+        let mut meters = (crowd.0..crowd.1).sample(&mut self.rng, count);
+        meters.extend(RETURNERS.into_iter().chain([MOVER]));
+        meters.sort_unstable();
+        meters.dedup();
+        let reports = meters.into_iter().map(|meter| Pick { interval, meter, kind: Kind::Honest });
+        self.send_to_all(SCHEDULE.close(interval), interval, reports.collect());
     }
 
     pub(super) fn hostile_meters(&mut self, count: usize) -> Vec<MeterId> {

@@ -1,0 +1,73 @@
+//! The meters of every run, how their roster changes, and which of their sums may be opened.
+//!
+//! The judge's view of all that is written out by hand, so that it shares no mistake with the code that it judges.
+
+use gridsum_protocol::MeterId;
+use std::ops::Range;
+
+/// One district that can just reach its coverage, two that can be opened only as a pool, and one lone home.
+pub(crate) const DISTRICTS: [(&str, Range<MeterId>); 4] =
+    [("Abbey", 0..54), ("Brook", 54..84), ("Croft", 84..107), ("Dale", 107..109)];
+/// More meters of Abbey, which never report. With them it needs 51 vouched meters, where 50 would otherwise do.
+pub(crate) const SILENT: Range<MeterId> = 1000..1148;
+/// Of the meters that report, the first roster has those below this number.
+pub(crate) const METERS: MeterId = NEWCOMER;
+
+/// The utility enrols this one.
+pub(crate) const NEWCOMER: MeterId = 108;
+/// It removes this one, whose going moves nearly every meter's slot.
+pub(crate) const LEAVER: MeterId = 1;
+/// It removes these too, which would lower what Abbey needs if they stopped counting towards its size.
+pub(crate) const SILENT_LEAVERS: Range<MeterId> = 1000..1020;
+/// It removes these and enrols them again. The operators consent to every change but the first of these.
+pub(crate) const RETURNERS: [MeterId; 2] = [2, 55];
+/// It asks to move this one to Abbey.
+pub(crate) const MOVER: MeterId = 84;
+
+/// Which roster holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Term {
+    First,
+    Amended,
+    Consented,
+}
+
+impl Term {
+    /// The term once so many adoptions hold.
+    pub fn after(adoptions: usize) -> Self {
+        [Self::First, Self::Amended, Self::Consented][adoptions.min(2)]
+    }
+
+    pub fn enrols(self, meter: MeterId) -> bool {
+        meter != if self == Self::First { NEWCOMER } else { LEAVER }
+    }
+
+    /// A position in [`DISTRICTS`].
+    pub fn district_of(self, meter: MeterId) -> usize {
+        let moved = self == Self::Consented && meter == MOVER;
+        DISTRICTS.iter().position(|(_, meters)| meters.contains(&meter) && !moved).unwrap_or(0)
+    }
+
+    /// Given each district's counted meters, the sets of districts whose sums may be known: each that has cover by
+    /// itself, and then the pool if that has.
+    pub fn openable(self, counted: &[Vec<MeterId>]) -> (Vec<usize>, Option<Vec<usize>>) {
+        let vouched =
+            |district: usize| counted[district].iter().filter(|meter| self.vouches(**meter)).count();
+        let covered =
+            (0..DISTRICTS.len()).filter(|&district| 4 * vouched(district) >= self.sizes()[district]);
+        let (alone, pool): (Vec<_>, Vec<_>) = covered.partition(|&district| vouched(district) >= 50);
+        (alone, (pool.iter().map(|&district| vouched(district)).sum::<usize>() >= 50).then_some(pool))
+    }
+
+    fn vouches(self, meter: MeterId) -> bool {
+        match self {
+            Self::First => true,
+            Self::Amended => meter != NEWCOMER && !RETURNERS.contains(&meter),
+            Self::Consented => meter != RETURNERS[0],
+        }
+    }
+
+    fn sizes(self) -> [usize; DISTRICTS.len()] {
+        if self == Self::Consented { [182, 30, 22, 2] } else { [202, 30, 23, 1] }
+    }
+}
