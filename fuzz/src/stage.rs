@@ -5,6 +5,7 @@ use gridsum_aggregator::message::Message;
 use gridsum_aggregator::*;
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::evidence::{Culprit, Evidence};
+use gridsum_protocol::lane::Entry;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::upload::Upload;
@@ -64,10 +65,18 @@ impl Stage {
     }
 
     pub fn submit(&mut self, to: Operator, upload: Upload) {
-        let ticket = Ticket(self.uploads.len() as u64);
+        let (request, seat) = (RequestId(self.uploads.len() as u64), self.world.seat(to));
         let id = |report: &Option<Report>| report.as_ref().map(Report::id).unwrap_or_default();
         self.uploads.push(upload.reports.iter().map(id).collect());
-        self.tell(to, Event::Upload(ticket, Source::default(), upload));
+        // Tickets are not checked, as if every meter were hacked.
+        let arrival = |(report, position): (Option<Report>, u16)| {
+            let report = report?;
+            let entry = Entry { slot: seat.screen(0, report.header()).ok()?, id: report.id() };
+            let (asker, report) = (Asker::new(request, position), Some(report.bytes().clone()));
+            Some(Arrival { asker, entry, report, on_time: self.now <= CUTOFF_MS, waits: true })
+        };
+        let arrivals = upload.reports.into_iter().zip(0..).filter_map(arrival).collect();
+        self.tell(to, Event::Arrived(arrivals, 0));
     }
 
     pub fn deliver(&mut self, from: Operator, to: Operator, message: Message) {
@@ -87,7 +96,10 @@ impl Stage {
             self.deliver(from, to, message);
         }
         self.now += TICK_MS;
-        self.honest().for_each(|operator| self.tell(operator, Event::Tick));
+        for operator in self.honest() {
+            self.tell(operator, Event::Arrived(Vec::new(), self.now));
+            self.tell(operator, Event::Tick);
+        }
     }
 
     /// Asks every operator's opinion of the ballot. The absent ones approve of anything if `with_liars`.

@@ -1,7 +1,7 @@
-//! The order in which held reports are judged.
+//! The order in which stored reports are judged.
 //!
-//! A range proof is most of the cost, and `f + 1` passes prove that an honest operator checked it. So for
-//! each meter the operators stand in a line. The first `f + 1` check the proof at once. The rest check only
+//! A range proof is most of the cost, and `f + 1` passes prove that an honest operator checked it, and the
+//! signature too. So for each meter the operators stand in a line. The first `f + 1` check the proof at once. The rest check only
 //! their share when those passes arrive; if they do not, each in turn loses patience and checks the proof.
 //! Without faults that is 3/7 of the proofs each, and no operator has to decide that another is faulty.
 
@@ -59,11 +59,7 @@ impl Agenda {
     pub fn take(&mut self, now: UnixMs, table: &mut Table, tuning: &Tuning) -> Option<(Vec<Key>, bool)> {
         let witnesses = self.threshold.witnesses();
         let wanted = |table: &Table, key: Key, proofs: bool| {
-            let candidate = &table[key];
-            candidate.judgement == Judgement::None
-                && candidate.is_held()
-                && (candidate.passes.len() < witnesses) == proofs
-                && !table.has_passed(candidate.slot)
+            table.needs_judging(key) && (table[key].passes.len() < witnesses) == proofs
         };
         for queue in &mut self.by_turn {
             while queue.pop_front_if(|(key, _)| !wanted(table, *key, true)).is_some() {}

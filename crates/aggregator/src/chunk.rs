@@ -15,11 +15,11 @@ pub type ChunkId = u32;
 pub struct Chunk(pub Bytes);
 
 impl Chunk {
-    pub(crate) fn new<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> Self {
-        let mut bytes = Vec::with_capacity(reports.clone().map(|report| 2 + report.bytes().len()).sum());
+    pub(crate) fn new<'a>(reports: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+        let mut bytes = Vec::with_capacity(reports.clone().map(|report| 2 + report.len()).sum());
         for report in reports {
-            bytes.extend_from_slice(&(report.bytes().len() as u16).to_le_bytes());
-            bytes.extend_from_slice(report.bytes());
+            bytes.extend_from_slice(&(report.len() as u16).to_le_bytes());
+            bytes.extend_from_slice(report);
         }
         Self(bytes.into())
     }

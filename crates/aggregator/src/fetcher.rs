@@ -4,7 +4,7 @@
 
 use crate::message::FETCH_REPORTS_MAX;
 use crate::table::{Key, Table};
-use gridsum_protocol::UnixMs;
+use gridsum_protocol::{Operator, UnixMs};
 use std::collections::{BTreeMap, VecDeque};
 
 const OVERDUE_MAX: usize = 64;
@@ -14,6 +14,9 @@ const PATIENCE_MS_MAX: u64 = 30_000;
 #[derive(Default)]
 pub(crate) struct Fetcher {
     wants: VecDeque<Want>,
+    /// Wants that have waited long enough. The newest is asked for first: on a link that is behind, the oldest
+    /// reports are the next to come from their meters, and so the two streams meet without overlapping.
+    ripe: Vec<Key>,
     /// Wants that had to wait. They have their own queue, so that they hold up no new ones.
     retries: VecDeque<Want>,
     requests: BTreeMap<u32, Request>,
@@ -44,6 +47,7 @@ pub(crate) struct Pace {
     pub requests_max: usize,
     /// After the decision, nothing else matters.
     pub listed_only: bool,
+    pub me: Operator,
 }
 
 impl Fetcher {
@@ -58,14 +62,19 @@ impl Fetcher {
             return None;
         }
         let needed = |table: &Table, key: Key| {
-            table[key].is_lacking() && (table.marks(key).listed || !pace.listed_only)
+            let is_of_use = || !pace.listed_only && !table.has_enough(table[key].slot, pace.me);
+            table[key].is_lacking() && ((pace.listed_only && table.marks(key).listed) || is_of_use())
         };
+        while let Some(Want { key, .. }) = self.wants.pop_front_if(|want| want.since + pace.delay_ms <= now) {
+            self.ripe.extend(needed(table, key).then_some(key));
+        }
         let mut keys = Vec::new();
         while keys.len() < FETCH_REPORTS_MAX
-            && let Some(Want { key, .. }) = self.wants.pop_front_if(|want| want.since + pace.delay_ms <= now)
+            && let Some(key) = self.ripe.pop()
         {
-            // Another peer gets one chance to deliver. Only one: it may be a liar that never will.
-            match (needed(table, key), table[key].asked) {
+            // Another peer gets one chance to deliver, this report or one that makes it needless. Only one: it may
+            // be a liar that never will.
+            match (needed(table, key), table.of(table[key].slot).any(|candidate| candidate.asked)) {
                 (true, true) => self.retries.push_back(Want { key, since: now }),
                 (true, false) => keys.push(key),
                 (false, _) => {}
@@ -98,6 +107,11 @@ impl Fetcher {
             self.overdue.push_front((number, sent));
             self.finish(now, number, table);
         }
+    }
+
+    /// How long this peer's last reply took.
+    pub fn reply_ms(&self) -> u64 {
+        self.reply_ms
     }
 
     /// Stops asking a peer that served a forgery. No honest one does, and they are slow to refuse.

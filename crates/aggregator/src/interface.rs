@@ -1,15 +1,14 @@
 //! What a round is told, and what it asks for.
 
 use crate::message::Message;
-use crate::{Chunk, ChunkId, Done, List};
+use crate::{Asker, Chunk, ChunkId, Done, List};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::{Batch, Entry, Proposal};
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::upload::Upload;
-use gridsum_protocol::{Hash, Operator, Slice};
+use gridsum_protocol::{Hash, Operator, Slice, UnixMs};
 use std::sync::Arc;
 
 /// Something that has happened.
@@ -17,10 +16,8 @@ use std::sync::Arc;
 pub enum Event {
     /// Time has passed. Due every [`crate::Tuning::tick_ms`].
     Tick,
-    /// Reports have arrived. Each is answered at most once, under the ticket.
-    Upload(Ticket, Source, Upload),
-    /// Uploads have arrived that are being kept waiting, and may be on time.
-    Queue,
+    /// These have arrived, and so has all else that reached this machine before this time. Due with every tick.
+    Arrived(Vec<Arrival>, UnixMs),
     /// A peer has sent a message over an authenticated link.
     Message(Peer, Message),
     /// A job has finished.
@@ -40,6 +37,21 @@ pub enum Event {
     },
 }
 
+/// A report, or a question about one, that came with its meter's ticket. It is answered at most once.
+#[derive(Clone, Debug)]
+pub struct Arrival {
+    /// Where the answer goes.
+    pub asker: Asker,
+    /// Which report. The slot is one of the seat's.
+    pub entry: Entry,
+    /// The report, if it came too. It has passed [`crate::Seat::screen`], and has the entry's id.
+    pub report: Option<Bytes>,
+    /// Whether it reached this machine by the cutoff.
+    pub on_time: bool,
+    /// Whether the asker waits for a verdict. If not, it gets a notice when there is none yet.
+    pub waits: bool,
+}
+
 /// Something to do.
 ///
 /// **No action may take effect until every [`Action::Spool`] and [`Action::Record`] before it is synced.**
@@ -54,8 +66,8 @@ pub enum Action {
     Send(Vec<Peer>, Message),
     /// Send a new batch, as [`Message::announcing`] words it.
     Announce(Vec<Peer>, Batch),
-    /// Answer the reports at these positions of an upload.
-    Answer(Ticket, Vec<(u16, Answer)>),
+    /// Answer the reports at these positions of a request.
+    Answer(RequestId, Vec<(u16, Answer)>),
     /// Start the engine for this interval: there is something to decide on.
     StartEngine,
     /// Reply to [`Event::Lead`].
@@ -83,8 +95,10 @@ pub enum Record {
     Spooled {
         /// The chunk.
         chunk: ChunkId,
-        /// Whether its reports came while the door was open, so that the lane must not end before they are judged.
-        on_time: bool,
+        /// Where its reports came from.
+        origin: Origin,
+        /// Whether they came before admission ended, so that the lane must not end before they are judged.
+        due: bool,
         /// Its reports, in order.
         reports: Vec<Entry>,
     },
@@ -126,15 +140,15 @@ pub struct Peer {
     pub slice: Slice,
 }
 
-/// Names an upload until it is answered.
+/// Names an upload, or some datagrams that were read together, until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+pub struct RequestId(pub u64);
 
-/// Where an upload came from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Source {
-    /// Whoever pays for forgeries: the holder of a token, or an address. A new connection costs nothing.
-    pub party: u64,
-    /// Which of the party's queues it joins. Queues take turns.
-    pub queue: u64,
+/// Where a stored report came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Origin {
+    /// With a ticket, which does not show that it is signed.
+    Meter,
+    /// On request, and with its signature checked.
+    Peer,
 }

@@ -1,7 +1,6 @@
 //! The heavy arithmetic, packed so that it can run on any thread.
 
 use crate::chunk::Place;
-use crate::door::Arrival;
 use crate::table::Key;
 use crate::tally::{Sheet, Sum};
 use crate::{Chunk, ChunkId, Seat};
@@ -13,12 +12,8 @@ use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::{Interval, Operator};
 use rand_chacha::ChaCha20Rng;
-use rand_core::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-
-/// A job this large first tries one signature alone, at random, to see whether it is mostly forgeries.
-const SAMPLED_REPORTS_MIN: usize = 128;
 
 /// Work that a round wants done. Every job must be run, and its result handed back as [`crate::Event::Done`].
 pub struct Job {
@@ -30,11 +25,9 @@ pub struct Job {
 }
 
 pub(crate) enum Task {
-    /// Check the signatures of reports at the door.
-    Admit { arrivals: Vec<Arrival>, suspects: bool },
     /// Check the signatures of reports from a peer.
     Receive { from: Operator, request: u32, reports: Vec<Bytes> },
-    /// Check shares, and perhaps proofs, and add the good reports to the sheet.
+    /// Check shares, and perhaps signatures and proofs, and add the good reports to the sheet.
     Judge { reports: Vec<Located>, proofs: bool, outlook: Outlook, sheet: Sheet },
     /// Extract shares and commitments from reports that the sums should, or should not, have.
     Weigh(Vec<Located>),
@@ -44,12 +37,25 @@ pub(crate) enum Task {
     Serve { to: Operator, request: u32, reports: Vec<Located> },
 }
 
-/// A held report.
+/// A stored report.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Located {
     pub key: Key,
     pub entry: Entry,
     pub place: Place,
+    pub signed: bool,
+}
+
+type Loaded = (Located, Report);
+
+/// What judging made of a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Opinion {
+    Unreadable,
+    Forged,
+    /// Signed, with a bad proof or share.
+    Bad,
+    Good,
 }
 
 /// The result of a [`Job`].
@@ -62,29 +68,11 @@ pub struct Done {
 
 #[derive(Debug)]
 pub(crate) enum Outcome {
-    Admitted {
-        arrivals: Vec<Arrival>,
-        signed: Vec<bool>,
-        suspects: bool,
-    },
-    Received {
-        from: Operator,
-        request: u32,
-        reports: Vec<(Slot, Report)>,
-        signed: Vec<bool>,
-    },
-    /// Whether each report is good, if it could be read.
-    Judged {
-        opinions: Vec<(Key, Option<bool>)>,
-        sheet: Sheet,
-    },
+    Received { from: Operator, request: u32, reports: Vec<(Slot, Report)>, signed: Vec<bool> },
+    Judged { opinions: Vec<(Key, Opinion)>, sheet: Sheet },
     Weighed(Vec<(Key, Option<Sum>)>),
     Exposed(Option<Evidence>),
-    Served {
-        to: Operator,
-        request: u32,
-        reports: Vec<Bytes>,
-    },
+    Served { to: Operator, request: u32, reports: Vec<Bytes> },
 }
 
 impl Job {
@@ -93,24 +81,11 @@ impl Job {
         self.task.located().iter().map(|located| located.place.chunk()).collect()
     }
 
-    /// Whether reports wait for it that are not yet on disk, and that a crash would therefore lose.
-    pub fn is_urgent(&self) -> bool {
-        matches!(self.task, Task::Admit { suspects: false, .. })
-    }
-
     /// Does the work. A chunk that could not be read is simply left out: its reports will be fetched again.
     pub fn run(self, chunks: &BTreeMap<ChunkId, Chunk>) -> Done {
         let Self { seat, interval, task, mut rng } = self;
         let (loaded, unreadable) = load(task.located(), chunks);
         let outcome = match task {
-            Task::Admit { arrivals, suspects } => {
-                let signed = authenticate(
-                    &seat,
-                    arrivals.iter().map(|arrival| (arrival.slot, &arrival.report)),
-                    &mut rng,
-                );
-                Outcome::Admitted { arrivals, signed, suspects }
-            }
             Task::Receive { from, request, reports } => {
                 let screened = |report: Report| Some((seat.screen(interval, report.header()).ok()?, report));
                 let reports: Vec<_> =
@@ -120,10 +95,13 @@ impl Job {
                 Outcome::Received { from, request, reports, signed }
             }
             Task::Judge { proofs, outlook, mut sheet, .. } => {
-                let mut opinions: Vec<_> = unreadable.iter().map(|located| (located.key, None)).collect();
+                let (loaded, forged) = sift(&seat, loaded, &mut rng);
+                let mut opinions: Vec<_> =
+                    unreadable.iter().map(|it| (it.key, Opinion::Unreadable)).collect();
+                opinions.extend(forged.iter().map(|(located, _)| (located.key, Opinion::Forged)));
                 let sums = judge(&seat, &loaded, proofs, outlook, &mut rng);
                 for ((key, sum), (located, _)) in sums.iter().zip(&loaded) {
-                    opinions.push((*key, Some(sum.is_some())));
+                    opinions.push((*key, if sum.is_some() { Opinion::Good } else { Opinion::Bad }));
                     sum.iter().for_each(|sum| sheet[seat.roll.district_of(located.entry.slot)] += sum);
                 }
                 Outcome::Judged { opinions, sheet }
@@ -149,13 +127,13 @@ impl Task {
             | Self::Weigh(reports)
             | Self::Expose(reports)
             | Self::Serve { reports, .. } => reports,
-            Self::Admit { .. } | Self::Receive { .. } => &[],
+            Self::Receive { .. } => &[],
         }
     }
 }
 
 /// Checks each report against its id, so that a bad disk is never blamed on a meter.
-fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<(Located, Report)>, Vec<Located>) {
+fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<Loaded>, Vec<Located>) {
     let (mut loaded, mut unreadable) = (Vec::with_capacity(wanted.len()), Vec::new());
     for located in wanted {
         let report =
@@ -175,18 +153,20 @@ fn authenticate<'a>(
 ) -> Vec<bool> {
     let claims: Vec<_> =
         reports.map(|(slot, report)| report.claim(seat.roll.meter(slot).signing_key)).collect();
-    let keyset = seat.committee.keyset();
-    // Picking many forgeries out of a batch costs several times as much as checking each report alone.
-    let mut is_forged = || !claims[rng.next_u32() as usize % claims.len()].verify(&keyset);
-    if claims.len() >= SAMPLED_REPORTS_MIN && is_forged() && is_forged() {
-        return claims.iter().map(|claim| claim.verify(&keyset)).collect();
-    }
-    schnorr::verify_all(&keyset, &claims, rng)
+    schnorr::verify_all(&seat.committee.keyset(), &claims, rng)
 }
 
-fn weigh(seat: &Seat, reports: &[(Located, Report)]) -> Vec<(Key, Option<Sum>)> {
+/// Parts the reports that their meters signed from the rest. Only those not known to be signed are checked.
+fn sift(seat: &Seat, reports: Vec<Loaded>, rng: &mut ChaCha20Rng) -> (Vec<Loaded>, Vec<Loaded>) {
+    let doubtful = reports.iter().filter(|(located, _)| !located.signed);
+    let doubtful = doubtful.map(|(located, report)| (located.entry.slot, report));
+    let mut signed = authenticate(seat, doubtful, rng).into_iter();
+    reports.into_iter().partition(|(located, _)| located.signed || signed.next() == Some(true))
+}
+
+fn weigh(seat: &Seat, reports: &[Loaded]) -> Vec<(Key, Option<Sum>)> {
     let points: Vec<_> = reports.iter().map(|(_, report)| &report.header().commitments[..]).collect();
-    let sum = |((located, report), commitments): (&(Located, Report), _)| {
+    let sum = |((located, report), commitments): (&Loaded, _)| {
         let parts = seat.extract(located.entry.slot, report.header()).zip(commitments);
         (located.key, parts.map(|(share, commitments)| Sum { share, commitments }))
     };
@@ -195,7 +175,7 @@ fn weigh(seat: &Seat, reports: &[(Located, Report)]) -> Vec<(Key, Option<Sum>)> 
 
 fn judge(
     seat: &Seat,
-    reports: &[(Located, Report)],
+    reports: &[Loaded],
     proofs: bool,
     outlook: Outlook,
     rng: &mut ChaCha20Rng,

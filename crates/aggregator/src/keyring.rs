@@ -1,13 +1,25 @@
-//! The pads that a worker shares with its meters.
+//! The pads and ticket keys that a worker shares with its meters.
 
 use crate::Seat;
 use gridsum_crypto::pad::{Pad, operator_pads};
 use gridsum_protocol::lane::Slot;
+use gridsum_protocol::ticket::TicketKey;
 use std::sync::OnceLock;
 
 /// Each meter's pads, derived on first use. Deriving costs ten times as much as judging a report, so the
 /// node fills this ahead of time and keeps a copy on disk.
-pub struct Keyring(Vec<OnceLock<Box<[Pad]>>>);
+pub struct Keyring(Vec<OnceLock<MeterKeys>>);
+
+struct MeterKeys {
+    pads: Box<[Pad]>,
+    ticket_key: TicketKey,
+}
+
+impl From<Box<[Pad]>> for MeterKeys {
+    fn from(pads: Box<[Pad]>) -> Self {
+        Self { ticket_key: TicketKey::new(&pads), pads }
+    }
+}
 
 impl Keyring {
     pub(crate) fn new(meters: usize) -> Self {
@@ -16,18 +28,23 @@ impl Keyring {
 
     /// A meter's pads, if they are known. They are empty if its key is not a group element.
     pub fn get(&self, slot: Slot) -> Option<&[Pad]> {
-        self.0.get(slot as usize)?.get().map(|pads| &**pads)
+        self.0.get(slot as usize)?.get().map(|keys| &*keys.pads)
+    }
+
+    /// The key of a meter's tickets, if its pads are known.
+    pub fn ticket_key(&self, slot: Slot) -> Option<TicketKey> {
+        self.0.get(slot as usize)?.get().filter(|keys| !keys.pads.is_empty()).map(|keys| keys.ticket_key)
     }
 
     /// Supplies pads that were derived earlier, for the same meter key and the same keyset.
     pub fn restore(&self, slot: Slot, pads: Box<[Pad]>) {
         if let Some(cell) = self.0.get(slot as usize) {
-            cell.get_or_init(|| pads);
+            cell.get_or_init(|| pads.into());
         }
     }
 
     pub(crate) fn pads(&self, seat: &Seat, slot: Slot) -> Option<&[Pad]> {
-        let pads = self.0.get(slot as usize)?.get_or_init(|| {
+        let MeterKeys { pads, .. } = self.0.get(slot as usize)?.get_or_init(|| {
             let meter = seat.roll.meter(slot);
             operator_pads(
                 &seat.committee.keyset(),
@@ -36,6 +53,7 @@ impl Keyring {
                 &seat.secrets.coalitions,
             )
             .unwrap_or_default()
+            .into_boxed_slice()
             .into()
         });
         (!pads.is_empty()).then_some(pads)

@@ -7,14 +7,14 @@
 //!
 //! With seven operators, of which two may be faulty:
 //!
-//! 1. **Intake** (`round/intake.rs`). The report waits its turn at the door, has its signature checked, and
-//!    is spooled to disk.
-//! 2. **Vouching** (`round/vouching.rs`). If its range proof and this operator's share are good, the operator
-//!    *passes* it in its lane: one report for each meter, ever. Three passes include an honest one, so a
-//!    report that has three needs no further proof check. Five passes *certify* it, and it is acked.
+//! 1. **Admission** (`round/intake.rs`). The report, whose ticket the caller has checked, is spooled to disk if it
+//!    arrived by the cutoff and is its meter's first.
+//! 2. **Vouching** (`round/vouching.rs`). If its signature, its range proof and this operator's share are good, the
+//!    operator *passes* it in its lane: one report for each meter, ever. Three passes include an honest one, so a
+//!    report that has three needs only its share checked. Five passes *certify* it, and it is acked.
 //!    A report that a peer mentions and this operator lacks is fetched and judged too (`round/fetching.rs`).
 //!    Passes travel without their ids, which the receiver puts back (`short.rs`, `round/guessing.rs`).
-//! 3. **Closing** (`round/closing.rs`). After the cutoff the door shuts and the lane *ends*. Once five lanes
+//! 3. **Closing** (`round/closing.rs`). When all that arrived by the cutoff is judged, the lane *ends*. Once five lanes
 //!    have ended and every pass in them is settled, the operator *seals*: it signs the head of each lane.
 //! 4. **Deciding** (`round/deciding.rs`). The engine agrees on five seals. An operator votes only when it has
 //!    every batch that they reach (`reach/`). Limits on how fast a lane may grow keep that small (`round/pacing.rs`).
@@ -27,7 +27,6 @@
 
 mod agenda;
 mod chunk;
-mod door;
 mod draft;
 mod fetcher;
 mod interface;
@@ -51,7 +50,7 @@ mod waiters;
 mod waiting;
 
 pub use chunk::{Chunk, ChunkId};
-pub use interface::{Action, Counted, Decision, Event, Peer, Record, Source, Ticket};
+pub use interface::{Action, Arrival, Counted, Decision, Event, Origin, Peer, Record, RequestId};
 pub use job::{Done, Job};
 pub use keyring::Keyring;
 pub use list::List;
@@ -60,3 +59,4 @@ pub use round::Round;
 pub use seat::{Roll, Seat};
 pub use short::ShortBatch;
 pub use tuning::Tuning;
+pub use waiters::Asker;

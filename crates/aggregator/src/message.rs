@@ -149,8 +149,6 @@ pub fn page(head: &Head) -> u64 {
 pub struct Status {
     /// The head of each lane as the sender follows it.
     pub heads: Vec<Head>,
-    /// How many meters it has heard from.
-    pub meters: u32,
     /// Whether it has the decision.
     pub decided: bool,
     /// The operators whose sums it has.

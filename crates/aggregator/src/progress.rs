@@ -12,6 +12,8 @@ pub struct Progress {
     pub waiting_for: OperatorSet,
     /// Reports that have arrived and are not yet judged.
     pub backlog: usize,
+    /// About how many meters wait for a verdict.
+    pub unanswered: usize,
     /// The length of each lane, in entries, as this worker follows it.
     pub lane_entries: Vec<u32>,
     /// What has happened so far.
@@ -21,11 +23,11 @@ pub struct Progress {
 /// Running counts for one round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
-    /// Signed reports that came through the door.
+    /// Reports that came with their tickets, and were stored.
     pub admitted: u64,
     /// Signed reports that came from peers.
     pub fetched: u64,
-    /// Reports whose signatures did not verify.
+    /// Admitted reports whose signatures did not verify.
     pub forged: u64,
     /// Range proofs checked here, and not taken on the word of other passers.
     pub proofs_checked: u64,

@@ -79,15 +79,16 @@ impl Seat {
         if header.epoch != self.committee.terms().epoch {
             return Err(Notice::WrongEpoch);
         }
-        let Some(slot) = self.roll.slot(header.meter) else {
-            let slice = self.committee.slice_of(header.meter);
-            return Err(if slice == self.me.slice {
-                Notice::UnknownMeter
-            } else {
-                Notice::WrongWorker(slice)
-            });
-        };
+        let slot = self.find(header.meter)?;
         if self.roll.meter(slot).class == header.class { Ok(slot) } else { Err(Notice::WrongClass) }
+    }
+
+    /// Finds a meter that this worker serves.
+    pub fn find(&self, meter: MeterId) -> Result<Slot, Notice> {
+        self.roll.slot(meter).ok_or_else(|| match self.committee.slice_of(meter) {
+            slice if slice == self.me.slice => Notice::UnknownMeter,
+            slice => Notice::WrongWorker(slice),
+        })
     }
 
     /// Derives a meter's pads now, if they are not yet known, so that its report need not wait for it.

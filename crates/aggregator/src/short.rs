@@ -51,7 +51,7 @@ impl ShortBatch {
 
     /// Puts back as many ids as can be worked out. Returns `None` if the sizes are impossible.
     ///
-    /// A report that is not held may be a liar's invention, and is considered only if it has `passes_min` passes.
+    /// A report that is not stored may be a liar's invention, and is considered only if it has `passes_min` passes.
     pub(crate) fn guess(&self, author: Operator, table: &Table, passes_min: usize) -> Option<Guess> {
         let Self { previous, slot_mask, passes: shortened, mut parities, fails, signature } = self.clone();
         let grid = Grid::new(shortened.len());
@@ -62,9 +62,9 @@ impl ShortBatch {
         let (mut passes, mut gaps) = (Vec::with_capacity(shortened.len()), Vec::new());
         for (position, pass) in shortened.into_iter().enumerate() {
             let slot = pass & slot_mask;
-            let credible = table.of(slot).filter(|it| it.is_held() || it.passes.len() >= passes_min);
+            let credible = table.of(slot).filter(|it| it.is_stored() || it.passes.len() >= passes_min);
             let fitting = credible.filter(|it| shorten(&it.entry(), slot_mask, &signature) == pass);
-            let id = fitting.max_by_key(|candidate| candidate.is_held()).map(|candidate| candidate.id);
+            let id = fitting.max_by_key(|candidate| candidate.is_stored()).map(|candidate| candidate.id);
             match id {
                 Some(id) => grid.toggle(&mut parities, position, id),
                 None => gaps.push(position as u16),

@@ -1,9 +1,9 @@
 //! All that a round knows about each report that it has heard of.
 
 use crate::chunk::Place;
-use crate::waiters::Sender;
+use crate::waiters::Asker;
 use gridsum_protocol::lane::{Entry, Slot};
-use gridsum_protocol::{Hash, OperatorSet, Threshold};
+use gridsum_protocol::{Hash, Operator, OperatorSet, Threshold};
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
@@ -19,19 +19,21 @@ pub(crate) struct Key(pub u32);
 pub(crate) struct Candidate {
     pub id: Hash,
     pub slot: Slot,
-    /// Where it is on disk. Only reports that their meter signed for this interval are held.
+    /// Where it is on disk.
     pub place: Option<Place>,
+    /// Its meter signed it: that was checked here, or by one of `f + 1` passers. The id covers the signature.
+    pub signed: bool,
     /// Who passed it, on the branches that this operator follows.
     pub passes: OperatorSet,
     /// Who failed it, likewise.
     pub fails: OperatorSet,
     pub judgement: Judgement,
-    /// It came while the door was open, and the lane may not end until it is judged.
+    /// It came before admission ended, and the lane may not end until it is judged.
     pub due: bool,
     /// Some peer has been asked for it.
     pub asked: bool,
-    /// The first sender to wait for its verdict. Any others are with the [`crate::waiters::Waiters`].
-    pub waiter: Option<Sender>,
+    /// The first asker to wait for its verdict. Any others are with the [`crate::waiters::Waiters`].
+    pub waiter: Option<Asker>,
     known: bool,
     /// The same meter's next candidate.
     next: Option<NonZeroU32>,
@@ -44,13 +46,18 @@ impl Candidate {
         Entry { slot: self.slot, id: self.id }
     }
 
-    pub fn is_held(&self) -> bool {
+    pub fn is_stored(&self) -> bool {
         self.place.is_some()
+    }
+
+    /// A hacked meter can ticket junk. So only a signed copy supports a conflict or evidence, or is served to a peer.
+    pub fn is_held(&self) -> bool {
+        self.is_stored() && self.signed
     }
 
     /// Worth asking a peer for.
     pub fn is_lacking(&self) -> bool {
-        !self.is_held() && self.judgement != Judgement::Forged
+        !self.is_stored() && self.judgement != Judgement::Forged
     }
 
     /// A quorum passed it, so it is valid, can be fetched, and is its meter's only such report.
@@ -160,7 +167,7 @@ impl Table {
     }
 
     /// The keys of one meter's candidates.
-    pub fn keys_of(&self, slot: Slot) -> impl Iterator<Item = Key> {
+    pub fn keys_of(&self, slot: Slot) -> impl Iterator<Item = Key> + Clone {
         let first = self.firsts.get(slot as usize).filter(|first| first.known).map(|_| Key(slot));
         std::iter::successors(first, |&key| self.after(key))
     }
@@ -175,9 +182,9 @@ impl Table {
         self.keys_of(slot).map(|key| &self[key])
     }
 
-    /// Whether this operator holds a report that the meter signed.
-    pub fn holds_any(&self, slot: Slot) -> bool {
-        self.of(slot).any(Candidate::is_held)
+    /// Whether the meter's place is taken.
+    pub fn stores_any(&self, slot: Slot) -> bool {
+        self.of(slot).any(Candidate::is_stored)
     }
 
     /// Whether this operator holds two reports that the meter signed.
@@ -188,6 +195,22 @@ impl Table {
     /// Whether this operator has used its one pass for the meter.
     pub fn has_passed(&self, slot: Slot) -> bool {
         self.of(slot).any(|candidate| candidate.judgement == Judgement::Passed)
+    }
+
+    /// Whether a stored report is still to be judged. After its meter's pass, only to see if it proves a conflict.
+    pub fn needs_judging(&self, key: Key) -> bool {
+        let candidate = &self[key];
+        candidate.judgement == Judgement::None
+            && candidate.is_stored()
+            && !(candidate.signed && self.has_passed(candidate.slot))
+    }
+
+    /// Whether the meter's other reports are of no use before the decision.
+    ///
+    /// Two that it signed settle every pass here. Peers get their second from the one that `me` has mentioned.
+    pub fn has_enough(&self, slot: Slot, me: Operator) -> bool {
+        let mentioned = |it: &Candidate| it.judgement == Judgement::Passed || it.fails.contains(me);
+        self.has_conflict(slot) && self.of(slot).any(mentioned)
     }
 
     /// Whether nothing more need be learnt about a pass before sealing.

@@ -15,14 +15,6 @@ pub struct Tuning {
     pub patience_ms: u64,
     /// How long a report that a peer mentions may take to arrive from its meter, before it is fetched.
     pub fetch_delay_ms: u64,
-    /// The door shuts after the first stretch this long, past the cutoff, in which few new reports came. It
-    /// takes a longer one if reports have been slow to come.
-    pub lull_ms: u64,
-    /// Without a lull, the door shuts this long after the cutoff...
-    pub overtime_ms: u64,
-    /// ...and a part of this later: the share of all meters that it has let in since the cutoff. Past a half,
-    /// each meter counts five times.
-    pub earned_overtime_ms: u64,
     /// How long to wait, once five lanes are settled, for the lanes of other peers that show signs of life.
     pub grace_ms: u64,
 }
@@ -44,9 +36,6 @@ impl Default for Tuning {
             linger_ms: 20,
             patience_ms: 250,
             fetch_delay_ms: 1_000,
-            lull_ms: 200,
-            overtime_ms: 20_000,
-            earned_overtime_ms: 60_000,
             grace_ms: 150,
         }
     }

@@ -1,8 +1,8 @@
 //! What an operator may tell a meter, and when.
 
-use crate::table::Table;
+use crate::table::{Judgement, Table};
 use gridsum_protocol::Threshold;
-use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::answer::{Answer, Notice, Verdict};
 use gridsum_protocol::lane::Entry;
 
 /// How far a round has got, as far as meters are concerned.
@@ -19,8 +19,16 @@ pub(crate) enum Stage {
 }
 
 impl Stage {
-    /// The final answer on a report, if one can be given yet. A rejection is only for what can never count.
-    pub fn verdict(self, table: &Table, entry: &Entry, threshold: Threshold) -> Option<Verdict> {
+    /// The final answer on a report, if one can be given yet.
+    pub fn answer(self, table: &Table, entry: &Entry, threshold: Threshold) -> Option<Answer> {
+        if table.find(entry).is_some_and(|key| table[key].judgement == Judgement::Forged) {
+            return Some(Answer::Notice(Notice::BadSignature));
+        }
+        self.verdict(table, entry, threshold).map(Answer::Verdict)
+    }
+
+    /// A rejection is only for what can never count.
+    fn verdict(self, table: &Table, entry: &Entry, threshold: Threshold) -> Option<Verdict> {
         let key = table.find(entry);
         let candidate = key.map(|key| &table[key]);
         let mut rivals = table.keys_of(entry.slot).filter(|rival| Some(*rival) != key);

@@ -1,9 +1,9 @@
-//! Senders waiting for a verdict, and answers waiting to go out.
+//! Askers waiting for a verdict, and answers waiting to go out.
 
-use crate::Ticket;
+use crate::RequestId;
 use crate::table::Table;
 use gridsum_protocol::Hash;
-use gridsum_protocol::answer::{Answer, Notice, Verdict};
+use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::lane::{Entry, Slot};
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
@@ -11,67 +11,73 @@ use std::num::NonZeroU16;
 /// Room for a retry, a reboot and a second gateway. One more, and the oldest is told to ask again.
 const EXTRAS_PER_METER: usize = 3;
 
-/// Where an answer goes: one report of one upload.
+/// Where an answer goes: one report of one request.
 #[derive(Clone, Copy, Debug)]
 #[repr(Rust, packed(2))]
-pub(crate) struct Sender {
-    ticket: Ticket,
-    /// Counted from 1, which leaves zero to stand for no sender.
+pub struct Asker {
+    request: RequestId,
+    /// Counted from 1, which leaves zero to stand for no asker.
     ordinal: NonZeroU16,
 }
 
-impl Sender {
-    pub fn new(ticket: Ticket, position: u16) -> Self {
-        Self { ticket, ordinal: NonZeroU16::MIN.saturating_add(position) }
+impl Asker {
+    /// The report at this position of a request.
+    pub fn new(request: RequestId, position: u16) -> Self {
+        Self { request, ordinal: NonZeroU16::MIN.saturating_add(position) }
+    }
+
+    /// That position.
+    pub fn position(self) -> u16 {
+        self.ordinal.get() - 1
     }
 }
 
 /// A known report's first waiter is kept in its candidate, where it costs no search. The rest are here.
 #[derive(Default)]
 pub(crate) struct Waiters {
-    extras: BTreeMap<Slot, Vec<(Sender, Hash)>>,
-    answers: BTreeMap<Ticket, Vec<(u16, Answer)>>,
+    extras: BTreeMap<Slot, Vec<(Asker, Hash)>>,
+    answers: BTreeMap<RequestId, Vec<(u16, Answer)>>,
 }
 
 impl Waiters {
-    pub fn answer(&mut self, Sender { ticket, ordinal }: Sender, answer: Answer) {
-        self.answers.entry(ticket).or_default().push((ordinal.get() - 1, answer));
+    pub fn answer(&mut self, asker: Asker, answer: Answer) {
+        self.answers.entry(asker.request).or_default().push((asker.position(), answer));
     }
 
-    pub fn wait(&mut self, sender: Sender, entry: Entry, table: &mut Table) {
+    pub fn wait(&mut self, asker: Asker, entry: Entry, table: &mut Table) {
         if let Some(key) = table.find(&entry).filter(|&key| table[key].waiter.is_none()) {
-            table[key].waiter = Some(sender);
+            table[key].waiter = Some(asker);
             return;
         }
         let extras = self.extras.entry(entry.slot).or_default();
-        extras.push((sender, entry.id));
+        extras.push((asker, entry.id));
         if extras.len() > EXTRAS_PER_METER {
             let (oldest, _) = extras.remove(0);
             self.answer(oldest, Answer::Notice(Notice::Pending));
         }
     }
 
-    /// Answers those of a meter's waiters for whom there now is a verdict.
+    /// Answers those of a meter's waiters for whom there now is a final answer.
     pub fn review(
         &mut self,
         slot: Slot,
         table: &mut Table,
-        verdict: impl Fn(&Table, &Entry) -> Option<Verdict>,
+        final_answer: impl Fn(&Table, &Entry) -> Option<Answer>,
     ) {
         let mut next = table.keys_of(slot).next();
         while let Some(key) = next {
-            if let Some(sender) = table[key].waiter
-                && let Some(verdict) = verdict(table, &table[key].entry())
+            if let Some(asker) = table[key].waiter
+                && let Some(answer) = final_answer(table, &table[key].entry())
             {
                 table[key].waiter = None;
-                self.answer(sender, Answer::Verdict(verdict));
+                self.answer(asker, answer);
             }
             next = table.after(key);
         }
-        for (sender, id) in self.extras.remove(&slot).unwrap_or_default() {
-            match verdict(table, &Entry { slot, id }) {
-                Some(verdict) => self.answer(sender, Answer::Verdict(verdict)),
-                None => self.extras.entry(slot).or_default().push((sender, id)),
+        for (asker, id) in self.extras.remove(&slot).unwrap_or_default() {
+            match final_answer(table, &Entry { slot, id }) {
+                Some(answer) => self.answer(asker, answer),
+                None => self.extras.entry(slot).or_default().push((asker, id)),
             }
         }
     }
@@ -82,7 +88,7 @@ impl Waiters {
         firsts.map(|candidate| candidate.slot).chain(self.extras.keys().copied()).collect()
     }
 
-    pub fn take_answers(&mut self) -> BTreeMap<Ticket, Vec<(u16, Answer)>> {
+    pub fn take_answers(&mut self) -> BTreeMap<RequestId, Vec<(u16, Answer)>> {
         std::mem::take(&mut self.answers)
     }
 }

@@ -34,7 +34,7 @@ pub(crate) enum Unread {
 pub(crate) enum Delay {
     /// It has not come.
     Missing,
-    /// It has come, and has been put off.
+    /// It has come, and has not been read yet.
     Unread,
     /// Its ids have been awaited since this time.
     Asked(UnixMs),

@@ -4,6 +4,7 @@ use crate::Strategy;
 use crate::plot::Plot;
 use crate::scene::RUN_BATCHES;
 use crate::strategies::{Attack, Fate};
+use gridsum_aggregator::Arrival;
 use gridsum_aggregator::Seat;
 use gridsum_aggregator::message::Message;
 use gridsum_node::Tap;
@@ -11,7 +12,6 @@ use gridsum_node::net::{Envelope, Transport};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::lane::{Batch, Body};
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, Operator, UnixMs};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -154,10 +154,10 @@ impl Tap for Liar {
         self.facing(from, envelope, |active, from| active.inbound(from, envelope))
     }
 
-    fn upload(&self, upload: &mut Upload) -> Vec<(u16, Answer)> {
+    fn arrivals(&self, interval: Interval, arrivals: &[Arrival]) -> Vec<(u16, Answer)> {
         let mut state = self.state.lock();
-        let Some(Active { attack, plot, .. }) = state.active(upload.interval) else { return Vec::new() };
-        let answers = attack.upload(plot, upload);
+        let Some(Active { attack, plot, .. }) = state.active(interval) else { return Vec::new() };
+        let answers = attack.arrivals(plot, interval, arrivals);
         plot.score.sent += u64::from(!answers.is_empty());
         answers
     }

@@ -23,7 +23,7 @@ pub struct Config {
     /// Which of the operator's workers this is.
     #[serde(default)]
     pub worker: Slice,
-    /// Where to listen for meters and readers.
+    /// Where to listen for meters, over UDP, and for gateways and readers, over TCP.
     pub listen: SocketAddr,
     /// Where to listen for other workers.
     pub peer_listen: SocketAddr,

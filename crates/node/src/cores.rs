@@ -4,19 +4,12 @@ use std::num::NonZeroUsize;
 use tokio::sync::oneshot;
 
 /// Runs heavy work away from the tasks that move messages.
-pub struct Cores(Option<Pools>);
-
-struct Pools {
-    /// Yields to the rest of the machine, so that a backlog never makes a report late.
-    patient: rayon::ThreadPool,
-    /// Does not, as its work stands between a report and the disk.
-    urgent: rayon::ThreadPool,
-}
+pub struct Cores(Option<rayon::ThreadPool>);
 
 impl Cores {
-    /// Starts this many threads for each kind of work.
+    /// Starts this many threads. They yield to the rest of the machine, so a backlog never keeps a socket from being read.
     pub fn threads(count: NonZeroUsize) -> Result<Self, rayon::ThreadPoolBuildError> {
-        Ok(Self(Some(Pools { patient: pool("judge", count, 10)?, urgent: pool("door", count, 0)? })))
+        Ok(Self(Some(pool("judge", count, 10)?)))
     }
 
     /// Runs work on the caller's thread, as a deterministic simulation needs.
@@ -25,17 +18,12 @@ impl Cores {
     }
 
     pub(crate) fn count(&self) -> usize {
-        self.0.as_ref().map_or(1, |pools| pools.patient.current_num_threads())
+        self.0.as_ref().map_or(1, rayon::ThreadPool::current_num_threads)
     }
 
-    pub(crate) async fn run<T: Send + 'static>(
-        &self,
-        urgent: bool,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let Some(pools) = &self.0 else { return work() };
+    pub(crate) async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let Some(pool) = &self.0 else { return work() };
         let (sender, receiver) = oneshot::channel();
-        let pool = if urgent { &pools.urgent } else { &pools.patient };
         pool.spawn_fifo(move || drop(sender.send(work())));
         receiver.await.expect("the pool runs all work, and aborts the process if any panics")
     }

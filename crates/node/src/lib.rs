@@ -3,7 +3,7 @@
 //! - [`worker`] opens a round for each interval and drives it. It is written against a [`Runtime`], so the
 //!   same code runs on real sockets and disks, and in a deterministic simulation.
 //! - [`store`] is the disk, [`net`] the links to peers, and `engine` the BFT agreement.
-//! - `http` is the door for meters and the window for readers, and serves the `metrics`.
+//! - `udp` takes meters' datagrams. `http` takes gateways' uploads, and serves readers and the `metrics`.
 //! - `usher` gives the worker its keys, roster and [`pads`] for each term, and erases them afterwards.
 //! - [`serve()`] puts them together from a [`Config`].
 
@@ -19,6 +19,7 @@ mod rosters;
 mod serve;
 pub mod store;
 mod tap;
+mod udp;
 mod usher;
 pub mod worker;
 

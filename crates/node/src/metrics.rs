@@ -30,6 +30,39 @@ const ANSWERS: [&str; 17] = [
     "missing",
 ];
 
+/// What became of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DatagramFate {
+    /// A meter's first report.
+    First,
+    Poll,
+    Replay,
+    /// A question about an interval that has its list.
+    Past,
+    /// These three got no answer, for want of room.
+    PollShed,
+    ReplayShed,
+    PastShed,
+    BadTicket,
+    /// Its ticket could not be checked: another interval, epoch or worker, an unknown meter, or no pads yet.
+    Misplaced,
+    Malformed,
+}
+
+/// In the order of [`DatagramFate`].
+const FATES: [&str; 10] = [
+    "first",
+    "poll",
+    "replay",
+    "past",
+    "poll_shed",
+    "replay_shed",
+    "past_shed",
+    "bad_ticket",
+    "misplaced",
+    "malformed",
+];
+
 /// One worker's counters. Labels are resolved at the start, so that counting is one atomic addition.
 pub(crate) struct Metrics {
     pub registry: Registry,
@@ -39,6 +72,7 @@ pub(crate) struct Metrics {
     pub disk_errors: IntCounter,
     pub sync_seconds: Histogram,
     answers: [IntCounter; ANSWERS.len()],
+    datagrams: [IntCounter; FATES.len()],
     events: Vec<IntCounter>,
     accusations: IntCounterVec,
     close_seconds: Histogram,
@@ -54,7 +88,8 @@ impl Metrics {
             let options = HistogramOpts::from(about(name, help)).buckets(buckets.into());
             register(&registry, Histogram::with_opts(options))
         };
-        let answers = family("answers_total", "Answers sent, one for each report in an upload.", "answer");
+        let answers = family("answers_total", "Answers sent, one for each report or poll.", "answer");
+        let datagrams = family("datagrams_total", "Datagrams read, by what became of them.", "fate");
         let events = family("round_events_total", "What has happened to reports and lanes.", "event");
         let steps = about("last_close_step_seconds", "Time after the cutoff in each step of the last close.");
         Self {
@@ -68,6 +103,7 @@ impl Metrics {
                 &[0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0],
             ),
             answers: ANSWERS.map(|answer| answers.with_label_values(&[answer])),
+            datagrams: FATES.map(|fate| datagrams.with_label_values(&[fate])),
             events: named(&Counters::default())
                 .map(|(event, _)| events.with_label_values(&[event]))
                 .collect(),
@@ -88,6 +124,10 @@ impl Metrics {
 
     pub fn note_answers(&self, answer: Answer, reports: u32) {
         self.answers[answer_position(answer)].inc_by(reports.into());
+    }
+
+    pub fn note_datagram(&self, fate: DatagramFate) {
+        self.datagrams[fate as usize].inc();
     }
 
     pub fn note_counters(&self, before: &Counters, now: &Counters) {

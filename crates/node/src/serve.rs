@@ -4,7 +4,7 @@ use crate::net::Inbox;
 use crate::net::links::Links;
 use crate::usher::Usher;
 use crate::worker::{Parts, Worker};
-use crate::{Config, Cores, Tap, data_dir, http};
+use crate::{Config, Cores, Tap, data_dir, http, udp};
 use anyhow::{Context as _, bail};
 use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
 use gridsum_aggregator::Tuning;
@@ -19,6 +19,7 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
     let threads = config.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);
     let (usher, post) = Usher::new(config, threads)?;
     let listeners = http::Listeners::bind(config, post.first.schedule())?;
+    let sockets = udp::Sockets::bind(config.listen, threads).context("cannot take UDP on `listen`")?;
     let runtime = runtime::Config::new()
         .with_storage_directory(config.data_dir.join("store"))
         .with_worker_threads(threads.get().clamp(2, 8))
@@ -59,6 +60,7 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
         // Nothing that was promised is only in memory, so stopping owes callers no more than their last answers.
         tokio::select! {
             served = listeners.serve(node, stop) => served.context("the HTTP server failed"),
+            served = sockets.serve(context.child("udp"), &worker) => served.context("a UDP socket failed"),
             () = receive => bail!("the links to peers failed"),
             _ = tasks => bail!("a task of the worker failed"),
         }

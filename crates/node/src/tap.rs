@@ -1,11 +1,10 @@
 //! The boundary between a worker and the world, where a test can listen in or interfere.
 
 use crate::net::Envelope;
-use gridsum_aggregator::Seat;
+use gridsum_aggregator::{Arrival, Seat};
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::keys::PublicKey;
-use gridsum_protocol::upload::Upload;
 use std::sync::Arc;
 
 /// Sees everything that crosses the boundary. By default it changes nothing.
@@ -29,8 +28,8 @@ pub trait Tap: Send + Sync + 'static {
         true
     }
 
-    /// May edit an upload, and answer some of its reports in the worker's place.
-    fn upload(&self, _upload: &mut Upload) -> Vec<(u16, Answer)> {
+    /// May answer some of a request's arrivals in the worker's place, by their positions.
+    fn arrivals(&self, _interval: Interval, _arrivals: &[Arrival]) -> Vec<(u16, Answer)> {
         Vec::new()
     }
 }

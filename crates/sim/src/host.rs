@@ -22,6 +22,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// How long a host that has lost its pad cache takes to make it again.
+const DERIVING: Duration = Duration::from_millis(400);
+
 /// How often a reader asks each worker for what is new.
 const READ_PERIOD: Duration = Duration::from_millis(250);
 
@@ -182,6 +185,14 @@ impl Host {
         if self.plan.amendment_to.is_some() {
             amending::start(machine, &self.plan, &self.stock, self.index, &worker);
         }
+        // As a real node does, in the background. Until then it cannot check tickets.
+        let deriver = worker.clone();
+        machine.child("pads").spawn(async move |machine| {
+            machine.sleep(DERIVING).await;
+            let seat = deriver.seat(deriver.oldest_live());
+            seat.iter()
+                .for_each(|seat| (0..seat.roll.meters().len() as u32).for_each(|slot| seat.warm(slot)));
+        });
         let (judge, archive) = (&self.network.judge, worker.archive());
         let (mut served, mut audited, mut rounds) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         if elapsed_ms(machine.world()) > 0 {

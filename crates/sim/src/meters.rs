@@ -7,7 +7,6 @@ use crate::plan::{Plan, Sending};
 use crate::stock::{Pick, Stock};
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use gridsum_aggregator::Source;
 use gridsum_meter::{Attempt, Tracker};
 use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS};
 use gridsum_protocol::upload::Upload;
@@ -28,7 +27,6 @@ const SPOOLED: Duration = Duration::from_millis(800);
 
 /// One slice's part of a sending.
 pub(crate) struct Shipment {
-    source: Source,
     interval: Interval,
     sent_ms: u64,
     persistent: bool,
@@ -55,7 +53,6 @@ pub(crate) fn start(
         let names: Vec<_> =
             reports.iter().map(|pick| (pick.meter, stock.report(*pick).report.id())).collect();
         let shipment = Arc::new(Shipment {
-            source: Source { party: shipments.len() as u64, queue: 0 },
             interval,
             sent_ms: at_ms,
             persistent,
@@ -134,7 +131,7 @@ impl Shipment {
         machine.spawn(async move |machine| {
             let taken = Mutex::new(health.is_some());
             let answer = async {
-                let mut reply = worker.upload(shipment.source, upload).await;
+                let mut reply = worker.upload(worker.stamp(), upload).await;
                 while let Some(frames) = reply.next().await {
                     let put_off =
                         |frame: &Frame| matches!(frame.body, FrameBody::Notice(n) if n.is_passing());

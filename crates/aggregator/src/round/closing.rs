@@ -1,26 +1,20 @@
 //! From the cutoff to the seal.
 
 use super::Round;
-use crate::door::Backlog;
 use crate::lanes::Lane;
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::lane::Body;
 
 impl Round {
-    pub(super) fn watch_door(&mut self) {
-        let cutoff = self.seat.committee.schedule().cutoff(self.scope.interval);
+    /// Admission ends at the cutoff, and nothing that a sender says or does comes into it.
+    pub(super) fn end_admission_if_due(&mut self, arrived_until: UnixMs) {
         // Among `2f` ended lanes some are honest, so the cutoff has passed whatever this clock says.
         if self.lanes.those(Lane::has_ended).len() >= 2 * self.threshold.faults() {
             self.others_ended_at.get_or_insert(self.now);
         }
-        // Passes add up across peers that have different meters, but are seen late while lanes are put off.
-        self.overtime.note_witnessed(self.meters_passed.max(self.witnessed(|status| status.meters) as usize));
-        let backlog = Backlog { unchecked: self.door.unchecked(), unjudged: self.due };
-        if let Some(overtime_ms) = self.schedule_time().and_then(|time| time.checked_sub(cutoff))
-            && self.overtime.is_over(self.now, overtime_ms, backlog, &self.tuning)
-        {
-            self.door.shut();
-        }
+        let unread_ms = self.wall.unwrap_or_default().saturating_sub(arrived_until);
+        let cutoff = self.seat.committee.schedule().cutoff(self.scope.interval);
+        self.admitting &= self.schedule_time().unwrap_or_default().saturating_sub(unread_ms) <= cutoff;
     }
 
     /// The wall clock, unless the ends of other lanes show that it is slow.
@@ -32,9 +26,9 @@ impl Round {
     pub(super) fn advance_close(&mut self) {
         let ended = self.lanes.those(Lane::has_ended);
         if ended.contains(self.me) || self.vote.decision.is_some() {
-            self.door.shut();
+            self.admitting = false;
         }
-        if !self.door.is_shut() || !self.recovered || self.vote.decision.is_some() {
+        if self.admitting || !self.recovered || self.vote.decision.is_some() {
             return;
         }
         // Every message now lies on the way to the totals, so none waits for a tick.
@@ -42,7 +36,7 @@ impl Round {
             self.flush_judgements();
         }
         if !ended.contains(self.me) {
-            if self.door.len() > 0 || self.due > 0 {
+            if self.due > 0 {
                 return;
             }
             self.append(Body::End);

@@ -24,7 +24,7 @@ pub(super) struct Count {
     shifts: Vec<i64>,
     /// How many candidates are listed but not summed, or summed but not listed.
     mismatched: usize,
-    /// Those of them that are held, and not yet in a job.
+    /// Those of them that are stored, and not yet in a job.
     queue: Vec<Key>,
     /// The tally, and when to send it to the lead worker again.
     tally: Option<(Tally, UnixMs)>,
@@ -47,7 +47,7 @@ impl Round {
     pub(super) fn draft_list(&mut self) {
         let cutoff = self.seat.committee.schedule().cutoff(self.scope.interval);
         let near = self.wall.is_some_and(|wall| wall + DRAFT_LEAD_MS >= cutoff);
-        if near && self.count.is_none() && self.door.len() + self.due == 0 && !self.vote.started {
+        if near && self.count.is_none() && self.due == 0 && !self.vote.started {
             self.draft
                 .step(&self.seat.roll, &mut self.table, |table, key| table[key].is_certified(self.threshold));
         }
@@ -112,14 +112,14 @@ impl Round {
         }
         let Some(count) = &mut self.count else { return };
         count.mismatched = mismatched.len();
-        count.queue = mismatched.into_iter().filter(|&key| self.table[key].is_held()).collect();
+        count.queue = mismatched.into_iter().filter(|&key| self.table[key].is_stored()).collect();
         count.queue.sort_by_cached_key(|&key| self.table[key].place);
     }
 
     /// A report that must come out of the sums, but is unreadable and may exist nowhere else.
     fn is_stuck(&self, key: Key) -> bool {
         let Marks { summed, listed } = self.table.marks(key);
-        self.count.is_some() && summed && !listed && !self.table[key].is_held()
+        self.count.is_some() && summed && !listed && !self.table[key].is_stored()
     }
 
     /// Starts the sums afresh if they cannot be corrected.

@@ -39,11 +39,8 @@ impl Round {
         }
         self.obtain_proposal();
         self.reaches.advance(&self.lanes);
-        // On a full link, a liar's early seal would bring whole the very batches that were put off.
-        if self.behind_ms().is_none() {
-            for (peer, request) in self.reaches.requests(self.now, self.tuning.retry_ms, &self.lanes) {
-                self.send(peer, request);
-            }
+        for (peer, request) in self.reaches.requests(self.now, self.tuning.retry_ms, &self.lanes) {
+            self.send(peer, request);
         }
         if !self.recovered || self.vote.decision.is_some() {
             return;

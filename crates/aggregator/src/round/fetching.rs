@@ -1,15 +1,16 @@
 //! Getting reports from peers, and giving them.
 
 use super::Round;
+use crate::Origin;
 use crate::fetcher::Pace;
 use crate::job::{Located, Task};
-use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, Message};
+use crate::message::{FETCH_REQUESTS_MAX, Message};
 use crate::table::{Judgement, Key};
 use bytes::Bytes;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::{Operator, OperatorSet};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 impl Round {
     /// Notes that a peer's lane mentions a report, in case it does not come from its meter.
@@ -23,22 +24,14 @@ impl Round {
         peers.iter().for_each(|peer| self.want_from(peer, key));
     }
 
-    /// How far the open door is behind the meters, if it is enough to show that this operator's link is full.
-    pub(super) fn behind_ms(&self) -> Option<u64> {
-        self.overtime.inflow.behind_ms(self.now, self.tuning.fetch_delay_ms).filter(|_| !self.door.is_shut())
-    }
-
     pub(super) fn request_reports(&mut self) {
-        // The report is probably on its way, and the link is needed for that.
-        if self.behind_ms().is_some() {
-            return;
-        }
-        let patient = !self.door.is_shut() || self.door.len() > FETCH_REPORTS_MAX;
+        let patient = self.admitting;
         let pace = Pace {
             delay_ms: if patient { self.tuning.fetch_delay_ms } else { 0 },
             retry_ms: self.tuning.retry_ms,
             requests_max: if patient { 1 } else { FETCH_REQUESTS_MAX },
             listed_only: self.count.is_some(),
+            me: self.me,
         };
         for peer in self.seat.counterparts().map(|peer| peer.operator) {
             while let Some((request, keys)) =
@@ -71,20 +64,13 @@ impl Round {
             let key =
                 self.table.find(&Entry { slot, id: report.id() }).filter(|&key| self.table[key].is_lacking());
             match key {
-                Some(key) if signed => drop(fresh.insert(key, report)),
+                Some(key) if signed => drop(fresh.insert(key, report.bytes().clone())),
                 Some(key) => self.table[key].judgement = Judgement::Forged,
                 None => {}
             }
         }
         self.counters.fetched += fresh.len() as u64;
-        // A lane can mention two reports of one meter.
-        let meters: BTreeSet<_> = fresh.keys().map(|&key| self.table[key].slot).collect();
-        for _ in meters.into_iter().filter(|&slot| !self.table.holds_any(slot)) {
-            self.overtime.inflow.note_meter(self.now);
-        }
-        // The door passes over what is held already, so a copy that may yet come on time must be judged as one.
-        let on_time = !self.door.is_shut() || self.door.len() > 0;
-        self.spool(fresh.into_iter().collect(), on_time);
+        self.spool(fresh.into_iter().collect(), Origin::Peer);
         self.peers[from.index()].fetcher.finish(self.now, request, &mut self.table);
     }
 
@@ -102,9 +88,10 @@ impl Round {
     pub(super) fn serve_next(&mut self, to: Operator) {
         // Votes run against timeouts, and need no reports.
         let voting = self.vote.started && self.vote.decision.is_none();
-        let busy = voting || self.door.len() + self.due > 0;
+        let busy = voting || self.due > 0;
         if let Some((request, entries)) = self.peers[to.index()].supplier.take(self.now, busy) {
-            let reports = self.locate(entries.iter().filter_map(|entry| self.table.find(entry)));
+            let keys = entries.iter().filter_map(|entry| self.table.find(entry));
+            let reports = self.locate(keys.filter(|&key| self.table[key].is_held()));
             self.peers[to.index()].supplier.charge(self.now, &reports);
             self.services.push_back(Task::Serve { to, request, reports });
         }
@@ -117,7 +104,7 @@ impl Round {
         let current = candidate.place.filter(|current| *current != place);
         candidate.place = current;
         if let Some(current) = current {
-            return self.hold(key, current, false);
+            return self.store(key, current, false);
         }
         let mentioners = OperatorSet(candidate.passes.0 | candidate.fails.0);
         self.counters.unreadable += 1;

@@ -10,10 +10,6 @@ use crate::waiting::{Delay, Unread};
 use gridsum_protocol::lane::Batch;
 use gridsum_protocol::{Hash, Operator};
 
-/// While the link is behind, a peer is asked for one id for every so many meters heard from. That adds a hundredth
-/// to the bytes of the uploads.
-const METERS_PER_ID: usize = 4;
-
 impl Round {
     pub(super) fn receive_short(&mut self, from: Operator, short: ShortBatch) {
         if !self.lanes.lane(from).frozen {
@@ -66,26 +62,14 @@ impl Round {
     }
 
     /// Every batch is asked about as it comes, so a lane that has gaps throughout is one round trip late, no more.
-    ///
-    /// But on a full link the missing ids are those of reports that are on their way, and asking delays them. There
-    /// a batch is put off until enough of its reports have come. Returns whether one was read.
+    /// Returns whether one was read.
     fn read_next(&mut self, from: Operator, followed: u32) -> bool {
-        let is_behind = self.behind_ms().is_some();
-        let peer = &self.peers[from.index()];
-        let guess = match peer.waiting.next_unread(followed) {
+        let guess = match self.peers[from.index()].waiting.next_unread(followed) {
             Some(Unread::Whole(batch)) => Some(Guess { batch: batch.clone(), gaps: Vec::new() }),
-            Some(Unread::Short(short)) if !is_behind || self.now >= peer.next_guess => {
-                self.guess(from, short)
-            }
-            _ => return false,
+            Some(Unread::Short(short)) => self.guess(from, short),
+            None => return false,
         };
-        let peer = &mut self.peers[from.index()];
         if let Some(Guess { batch, gaps }) = guess.as_ref().filter(|guess| !guess.gaps.is_empty()) {
-            if is_behind && peer.ids_spent + gaps.len() > self.overtime.inflow.heard() / METERS_PER_ID {
-                peer.next_guess = self.now + self.tuning.status_ms;
-                return false;
-            }
-            peer.ids_spent += if is_behind { gaps.len() } else { 0 };
             self.counters.ids_asked += gaps.len() as u64;
             self.send(from, Message::WantIds { after: batch.previous.batches, positions: gaps.clone() });
         }
@@ -106,7 +90,7 @@ impl Round {
     pub(super) fn should_pull(&self, from: Operator, author: Operator) -> bool {
         match self.peers[author.index()].waiting.delay(self.lanes.lane(author).head().batches) {
             Delay::Unread => false,
-            Delay::Asked(since) if self.now < since + self.reply_wait_ms() => false,
+            Delay::Asked(since) if self.now < since + self.reply_wait_ms(author) => false,
             Delay::Asked(_) => author == from || !self.alive().contains(author),
             Delay::Missing => author == from || author == self.me,
         }

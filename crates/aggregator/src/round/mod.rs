@@ -12,7 +12,6 @@ mod syncing;
 mod vouching;
 
 use crate::agenda::Agenda;
-use crate::door::{Door, Overtime};
 use crate::draft::Draft;
 use crate::job::{Outcome, Task};
 use crate::lanes::Lanes;
@@ -45,20 +44,20 @@ pub struct Round {
     actions: VecDeque<Action>,
     counters: Counters,
 
-    door: Door,
-    overtime: Overtime,
+    /// True until all that arrived by the cutoff has been admitted.
+    admitting: bool,
     waiters: Waiters,
     /// Every waiter is to be looked at again. That is left to the next tick, as the totals come first.
     review_due: bool,
     table: Table,
     next_chunk: ChunkId,
     agenda: Agenda,
+    /// How many reports are stored.
+    stored: usize,
     /// How many candidates are `due`.
     due: usize,
     /// Counts jobs, so that work for peers gets one in five.
     turn: u8,
-    /// Whether the door has had its turn with a core, and wasted it on reports that were no use.
-    door_yields: bool,
     /// Judgements for the next batch of this operator's lane.
     passes: Vec<Entry>,
     fails: Vec<Entry>,
@@ -76,8 +75,6 @@ pub struct Round {
     recovered: bool,
     next_status: UnixMs,
 
-    /// How many meters have a report with `f + 1` passes.
-    meters_passed: usize,
     /// When enough other lanes had ended to show that the cutoff has passed.
     others_ended_at: Option<UnixMs>,
     /// When a quorum of lanes was first found settled.
@@ -113,16 +110,15 @@ impl Round {
             now: 0,
             actions: VecDeque::new(),
             counters: Counters::default(),
-            door: Door::default(),
-            overtime: Overtime::new(meters),
+            admitting: true,
             waiters: Waiters::default(),
             review_due: false,
             table: Table::new(meters),
             next_chunk: 0,
             agenda: Agenda::new(threshold, me, interval),
+            stored: 0,
             due: 0,
             turn: 0,
-            door_yields: false,
             passes: Vec::new(),
             fails: Vec::new(),
             sheets: Sheets::new(seat.roll.districts().len()),
@@ -132,7 +128,6 @@ impl Round {
             services: VecDeque::new(),
             recovered: !restarted,
             next_status: 0,
-            meters_passed: 0,
             others_ended_at: None,
             settled_at: None,
             vote: deciding::Vote::default(),
@@ -148,7 +143,9 @@ impl Round {
     pub fn replay(&mut self, record: Record) {
         self.recovered = false;
         match record {
-            Record::Spooled { chunk, on_time, reports } => self.replay_chunk(chunk, on_time, &reports),
+            Record::Spooled { chunk, origin, due, reports } => {
+                self.replay_chunk(chunk, origin, due, &reports)
+            }
             Record::Followed(batch) if self.lanes.is_well_formed(&batch) => {
                 if self.lanes.lane(batch.author).head() == batch.previous {
                     self.apply(batch.head(&self.scope), &batch);
@@ -167,9 +164,10 @@ impl Round {
     pub fn handle(&mut self, now: UnixMs, event: Event) {
         self.set_clock(now);
         match event {
-            // An upload changes nothing until its signatures are checked, and there may be millions.
-            Event::Upload(ticket, source, upload) => return self.receive_upload(ticket, source, upload),
-            Event::Queue => return self.overtime.note_queue(self.now, &self.tuning),
+            Event::Arrived(arrivals, until) => {
+                self.admit(arrivals);
+                self.end_admission_if_due(until);
+            }
             Event::Tick => self.tick(),
             Event::Message(from, message) => self.receive(from, message),
             Event::Done(done) => self.finish(done),
@@ -188,11 +186,6 @@ impl Round {
         }
     }
 
-    /// Whether uploads should be left unread for now.
-    pub fn is_crowded(&self) -> bool {
-        self.door.is_crowded()
-    }
-
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
@@ -205,9 +198,6 @@ impl Round {
         let task = (self.errands.pop_front())
             .or_else(|| self.next_weighing())
             .or_else(|| self.services.pop_front_if(|_| self.turn == 0))
-            // The door comes before judging, since what is on disk can wait. A flood gets every other job.
-            .or_else(|| if std::mem::take(&mut self.door_yields) { self.next_judging() } else { None })
-            .or_else(|| self.next_admission())
             .or_else(|| self.next_judging())
             .or_else(|| self.services.pop_front())?;
         let rng = ChaCha20Rng::from_rng(&mut self.rng);
@@ -224,7 +214,6 @@ impl Round {
         self.flush_judgements();
         self.threshold.operators().for_each(|peer| self.follow_waiting(peer));
         self.lanes.settle(&self.table);
-        self.watch_door();
         self.request_reports();
         self.threshold.operators().for_each(|peer| self.serve_next(peer));
         self.send_status();
@@ -232,8 +221,8 @@ impl Round {
         if std::mem::take(&mut self.review_due) {
             self.review_all();
         }
-        for (ticket, answers) in self.waiters.take_answers() {
-            self.actions.push_back(Action::Answer(ticket, answers));
+        for (request, answers) in self.waiters.take_answers() {
+            self.actions.push_back(Action::Answer(request, answers));
         }
     }
 
@@ -274,7 +263,6 @@ impl Round {
 
     fn finish(&mut self, Done { outcome, unreadable }: Done) {
         match outcome {
-            Outcome::Admitted { arrivals, signed, suspects } => self.admit(arrivals, &signed, suspects),
             Outcome::Received { from, request, reports, signed } => {
                 self.take_fetched(from, request, reports, &signed)
             }

@@ -13,10 +13,17 @@ impl Round {
         Progress {
             phase,
             waiting_for: self.threshold.operators().filter(|&operator| !done.contains(operator)).collect(),
-            backlog: self.door.len() + self.due,
+            backlog: self.due,
+            unanswered: self.unanswered(),
             lane_entries: self.lanes.heads().iter().map(|head| head.entries).collect(),
             counters: self.counters,
         }
+    }
+
+    /// After the cutoff, any meter may be waiting to hear that it is late.
+    fn unanswered(&self) -> usize {
+        let asking = if self.admitting { self.stored } else { self.seat.roll.len() };
+        asking.saturating_sub(self.counters.certified as usize)
     }
 
     /// The current step, and the operators that have done their part in it.
@@ -33,7 +40,7 @@ impl Round {
             _ if self.vote.started => (Phase::Deciding, self.alive()),
             _ if mine.sealed => (Phase::Sealed, self.lanes.those(|lane| lane.sealed)),
             _ if mine.has_ended() => (Phase::Settling, self.lanes.those(Lane::is_settled)),
-            _ if self.door.is_shut() => (Phase::Judging, others),
+            _ if !self.admitting => (Phase::Judging, others),
             _ => (Phase::Collecting, everyone),
         }
     }

@@ -11,15 +11,15 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::{Batch, Head, Link, Proposal};
 use gridsum_protocol::{Operator, OperatorSet, UnixMs};
 
+/// A liar chooses how slow its replies are, and its lane may be needed from another peer.
+const REPLY_WAIT_MS_MAX: u64 = 5_000;
+
 /// What is known of the same slice's worker at another operator.
 #[derive(Default)]
 pub(super) struct Counterpart {
     pub fetcher: Fetcher,
     pub supplier: Supplier,
     pub waiting: Waiting,
-    /// How many ids it has been asked for while the link was behind, and when to see if more can be afforded.
-    pub ids_spent: usize,
-    pub next_guess: UnixMs,
     /// The last proposal that it sent, in case the engine asks about it.
     pub proposal: Option<(gridsum_protocol::Hash, Proposal)>,
     /// The first status that it sent to this run: what a restarted worker has to catch up with.
@@ -37,8 +37,8 @@ impl Round {
         }
         self.next_status = self.now + self.tuning.status_ms;
         let (sums, endorsements) = self.opening.as_ref().map(Opening::heard).unwrap_or_default();
-        let (heads, meters) = (self.lanes.heads(), self.overtime.inflow.heard() as u32);
-        let status = Status { heads, meters, decided: self.vote.decision.is_some(), sums, endorsements };
+        let (heads, decided) = (self.lanes.heads(), self.vote.decision.is_some());
+        let status = Status { heads, decided, sums, endorsements };
         self.broadcast(Message::Status(status));
     }
 
@@ -119,7 +119,7 @@ impl Round {
     /// Asks a peer for what this worker has missed of that peer's lane, or forgotten of its own.
     fn pull(&mut self, from: Operator) {
         let peer = &self.peers[from.index()];
-        let is_due = peer.pulled_at.is_none_or(|at| self.now >= at + self.reply_wait_ms());
+        let is_due = peer.pulled_at.is_none_or(|at| self.now >= at + self.reply_wait_ms(from));
         let Some((status, _)) = peer.latest.as_ref().filter(|_| is_due) else { return };
         let behind = |author: &Operator| {
             self.may_follow(*author)
@@ -131,9 +131,9 @@ impl Round {
         }
     }
 
-    /// How long to wait for ids or batches. On a full link they are slow and not lost, and asking again fills it more.
-    pub(super) fn reply_wait_ms(&self) -> u64 {
-        self.behind_ms().unwrap_or(self.tuning.retry_ms)
+    /// How long to wait for a peer's ids or batches. On a full link they are slow and not lost, and asking again fills it more.
+    pub(super) fn reply_wait_ms(&self, from: Operator) -> u64 {
+        (2 * self.peers[from.index()].fetcher.reply_ms()).min(REPLY_WAIT_MS_MAX).max(self.tuning.retry_ms)
     }
 
     pub(super) fn request_lane(&mut self, from: Operator, author: Operator) {

@@ -2,7 +2,7 @@
 
 use super::Round;
 use crate::chunk::Place;
-use crate::job::{Located, Task};
+use crate::job::{Located, Opinion, Task};
 use crate::message::Message;
 use crate::table::{Judgement, Key};
 use crate::{Action, Record};
@@ -14,29 +14,34 @@ use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head, Slot};
 const CONFLICTS_EXPOSED_MAX: u64 = 64;
 
 impl Round {
-    /// Notes that a signed report is on disk.
-    pub(super) fn hold(&mut self, key: Key, place: Place, on_time: bool) {
-        let open =
-            self.table[key].judgement == Judgement::None && !self.table.has_passed(self.table[key].slot);
-        let candidate = &mut self.table[key];
-        candidate.place = Some(place);
+    /// Notes that a report is on disk. If it is `due`, the lane may not end before it is judged.
+    pub(super) fn store(&mut self, key: Key, place: Place, due: bool) {
+        self.stored += usize::from(self.table[key].place.replace(place).is_none());
         if let Some(count) = &mut self.count {
             count.enqueue(key, &self.table);
-        } else if open {
-            if on_time && !std::mem::replace(&mut candidate.due, true) {
+        } else if self.table.needs_judging(key) {
+            let due = due && !self.table.has_passed(self.table[key].slot);
+            if due && !std::mem::replace(&mut self.table[key].due, true) {
                 self.due += 1;
             }
             self.agenda.push(self.now, key, &self.table);
         }
     }
 
-    /// If a report that was just spooled is its meter's second, has the pair turned into evidence.
+    fn note_signed(&mut self, key: Key) {
+        // What the ledger replays was exposed the first time.
+        if !std::mem::replace(&mut self.table[key].signed, true) && self.wall.is_some() {
+            self.expose_conflict(key);
+        }
+    }
+
+    /// If a report has just come to be held, and is its meter's second, has the pair turned into evidence.
     pub(super) fn expose_conflict(&mut self, key: Key) {
-        let slot = self.table[key].slot;
-        if self.table.has_conflict(slot) {
+        let held = self.table.keys_of(self.table[key].slot).filter(|&key| self.table[key].is_held());
+        if self.table[key].is_held() && held.clone().count() == 2 {
             self.counters.conflicts += 1;
             if self.counters.conflicts <= CONFLICTS_EXPOSED_MAX {
-                self.errands.push_back(Task::Expose(self.locate(self.table.keys_of(slot))));
+                self.errands.push_back(Task::Expose(self.locate(held)));
             }
         }
     }
@@ -51,27 +56,38 @@ impl Round {
         Some(Task::Judge { reports: self.locate(keys), proofs, outlook, sheet: self.sheets.lend() })
     }
 
-    /// Where those of these candidates are that are held.
+    /// Where those of these candidates are that are stored.
     pub(super) fn locate(&self, keys: impl IntoIterator<Item = Key>) -> Vec<Located> {
-        let located =
-            |key: Key| Some(Located { key, entry: self.table[key].entry(), place: self.table[key].place? });
+        let located = |key: Key| {
+            let candidate = &self.table[key];
+            Some(Located { key, entry: candidate.entry(), place: candidate.place?, signed: candidate.signed })
+        };
         keys.into_iter().filter_map(located).collect()
     }
 
-    pub(super) fn take_judgements(&mut self, opinions: Vec<(Key, Option<bool>)>) {
+    pub(super) fn take_judgements(&mut self, opinions: Vec<(Key, Opinion)>) {
         self.table.prefetch(opinions.iter().map(|(key, _)| key.0));
-        for (key, good) in opinions {
+        for (key, opinion) in opinions {
             let slot = self.table[key].slot;
             self.table[key].judgement = Judgement::None;
-            self.table.marks_mut(key).summed = good == Some(true);
-            match good {
-                None => {}
-                Some(true) if self.table.has_passed(slot) => {}
-                Some(true) => {
+            self.table.marks_mut(key).summed = opinion == Opinion::Good;
+            if matches!(opinion, Opinion::Good | Opinion::Bad) {
+                self.note_signed(key);
+            }
+            match opinion {
+                Opinion::Unreadable => {}
+                Opinion::Forged => {
+                    self.counters.forged += 1;
+                    self.table[key].judgement = Judgement::Forged;
+                    self.excuse(key);
+                    self.review(slot);
+                }
+                Opinion::Good if self.table.has_passed(slot) => {}
+                Opinion::Good => {
                     self.choose(key);
                     self.passes.push(self.table[key].entry());
                 }
-                Some(false) => {
+                Opinion::Bad => {
                     self.counters.invalid += 1;
                     self.table[key].judgement = Judgement::Bad;
                     self.excuse(key);
@@ -98,8 +114,8 @@ impl Round {
         let previous = self.lanes.lane(self.me).head();
         let (batch, head) = Batch::sign(&self.scope, self.me, previous, body, &self.seat.secrets.signing);
         self.follow(head, batch.clone());
-        // Once the door is shut, a request for ids would delay the totals.
-        if self.door.is_shut() {
+        // For the last batches, a request for ids would delay the totals.
+        if !self.admitting && self.due == 0 {
             self.broadcast(Message::Batches(vec![batch]));
         } else {
             self.actions.push_back(Action::Announce(self.seat.counterparts().collect(), batch));
@@ -137,18 +153,17 @@ impl Round {
         }
         self.table[key].passes.insert(author);
         if author == self.me {
+            self.note_signed(key);
             self.choose(key);
         }
         self.want_from(author, key);
         self.fail_if_passed(key);
-        let candidate = &self.table[key];
-        let passes = candidate.passes.len();
+        let passes = self.table[key].passes.len();
         if passes == self.threshold.witnesses() {
-            if candidate.is_held() && candidate.judgement == Judgement::None {
+            self.note_signed(key);
+            if self.table.needs_judging(key) {
                 self.agenda.push(self.now, key, &self.table);
             }
-            let is_first = self.table.of(slot).filter(|other| other.passes.len() >= passes).count() == 1;
-            self.meters_passed += usize::from(is_first);
         }
         if passes == self.threshold.quorum() {
             self.counters.certified += 1;

@@ -9,11 +9,11 @@ use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::lane::Entry;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::roster::{Class, Roster};
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Hash, Operator, Threshold};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -50,6 +50,8 @@ pub struct Node {
     pub deposed: Vec<u8>,
     /// How far its clock is behind.
     pub slow_ms: u64,
+    /// How long reports lie in its sockets.
+    pub unread_ms: u64,
     voting: bool,
     approved: bool,
     has_list: bool,
@@ -87,6 +89,7 @@ impl Bench {
                 evidence,
                 deposed: Vec::new(),
                 slow_ms: 0,
+                unread_ms: 0,
                 totals: None,
                 voting: false,
                 approved: false,
@@ -131,19 +134,35 @@ impl Bench {
         self.deliver(reports, to, self.now);
     }
 
-    /// Has reports arrive now that were sent earlier.
-    pub fn deliver(&mut self, reports: &[Report], to: &[u8], sent_ms: u64) {
-        let ticket = Ticket(self.uploads.len() as u64);
+    /// Hands over now, in one request, reports that arrived at this time.
+    pub fn deliver(&mut self, reports: &[Report], to: &[u8], arrived_ms: u64) {
+        let arrivals = self.arrivals(reports, arrived_ms);
+        to.iter().for_each(|&operator| self.tell(operator, Event::Arrived(arrivals.clone(), 0)));
+    }
+
+    /// Asks one operator about a report, without sending it.
+    pub fn poll(&mut self, report: &Report, to: u8) -> Answer {
+        let arrival = self.arrivals(std::slice::from_ref(report), self.now).remove(0);
+        self.node(to).answers.remove(&report.id());
+        self.tell(to, Event::Arrived(vec![Arrival { report: None, waits: false, ..arrival }], 0));
+        self.tell(to, Event::Tick);
+        self.node(to).answers[&report.id()]
+    }
+
+    pub fn arrivals(&mut self, reports: &[Report], arrived_ms: u64) -> Vec<Arrival> {
+        let request = RequestId(self.uploads.len() as u64);
         self.uploads.push(reports.iter().map(Report::id).collect());
-        let upload = Upload {
-            interval: 0,
-            late: sent_ms > CUTOFF_MS,
-            tickets: Vec::new(),
-            reports: reports.iter().cloned().map(Some).collect(),
+        let arrival = |(report, position): (&Report, u16)| Arrival {
+            asker: Asker::new(request, position),
+            entry: Entry {
+                slot: self.nodes[0].seat.screen(0, report.header()).expect("enrolled"),
+                id: report.id(),
+            },
+            report: Some(report.bytes().clone()),
+            on_time: arrived_ms <= CUTOFF_MS,
+            waits: true,
         };
-        to.iter().for_each(|&operator| {
-            self.tell(operator, Event::Upload(ticket, Source::default(), upload.clone()))
-        });
+        reports.iter().zip(0..).map(arrival).collect()
     }
 
     /// How many operators gave this verdict on a report.
@@ -182,7 +201,11 @@ impl Bench {
             for (from, to, message) in std::mem::take(&mut self.in_flight) {
                 self.tell(to.operator.0, Event::Message(from, message));
             }
-            ALL.iter().for_each(|&operator| self.tell(operator, Event::Tick));
+            for &operator in ALL {
+                let behind_ms = self.node(operator).slow_ms + self.node(operator).unread_ms;
+                self.tell(operator, Event::Arrived(Vec::new(), CLOSE_MS + self.now - behind_ms));
+                self.tell(operator, Event::Tick);
+            }
             self.agree();
         }
     }
@@ -220,8 +243,8 @@ impl Bench {
                             peers.into_iter().filter(|to| (self.link)(operator, to.operator.0, &message));
                         self.in_flight.extend(reached.map(|to| (node.seat.me, to, message.clone())));
                     }
-                    Action::Answer(ticket, answers) => {
-                        let ids = &self.uploads[ticket.0 as usize];
+                    Action::Answer(request, answers) => {
+                        let ids = &self.uploads[request.0 as usize];
                         node.answers
                             .extend(answers.into_iter().map(|(at, answer)| (ids[usize::from(at)], answer)));
                     }

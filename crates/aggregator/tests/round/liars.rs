@@ -2,10 +2,9 @@
 
 use crate::bench::{Bench, CUTOFF_MS};
 use gridsum_aggregator::message::Message;
-use gridsum_aggregator::{Event, Record, Source, Ticket};
+use gridsum_aggregator::{Event, Record};
 use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Hash, Operator};
 
 const LIAR: u8 = 7;
@@ -40,22 +39,16 @@ fn followed(bench: &mut Bench, by: u8) -> usize {
 #[test]
 fn requests_for_reports_cannot_take_every_core() {
     let mut bench = bench(50);
-    let reports: Vec<_> = (0..50).map(|meter| Some(bench.report(meter, 1))).collect();
+    let reports: Vec<_> = (0..50).map(|meter| bench.report(meter, 1)).collect();
+    let arrivals = bench.arrivals(&reports, 0);
     let (liar, round) = (bench.node(LIAR).seat.me, bench.nodes[0].round.as_mut().expect("it is up"));
-    round.handle(
-        0,
-        Event::Upload(
-            Ticket(0),
-            Source::default(),
-            Upload { interval: 0, late: false, reports, tickets: Vec::new() },
-        ),
-    );
+    round.handle(0, Event::Arrived(arrivals, 0));
     for now in 100..110 {
         round.handle(now, Event::Message(liar, Message::Fetch { request: 0, entries: Vec::new() }));
         let job = round.poll_job(now).expect("there is always a request to serve");
         round.handle(now, Event::Done(job.run(&Default::default())));
     }
-    assert_eq!(bench.counters(1).admitted, 50);
+    assert!(bench.counters(1).proofs_checked >= 50 * 3 / 7, "its own duty is done");
 }
 
 #[test]
@@ -118,34 +111,6 @@ fn a_peer_that_serves_a_forgery_is_asked_no_more() {
         true
     };
     bench.finish();
-}
-
-#[test]
-fn a_hacked_meter_holds_the_door_only_once_though_a_liar_serves_two_of_its_reports() {
-    let mut bench = bench(50);
-    // One meter short of a crowd.
-    let reports = [1, 2].map(|wh| (0..15).map(|meter| bench.report(meter, wh)).collect::<Vec<_>>());
-    let [passes, fails] = reports.each_ref().map(|reports| {
-        reports.iter().zip(0..).map(|(report, slot)| Entry { slot, id: report.id() }).collect()
-    });
-    bench.link = |_, _, _| false;
-    bench.run_until(CUTOFF_MS - 1_500);
-    hand(
-        &mut bench,
-        1,
-        [Body::Judged { passes, fails: Vec::new() }, Body::Judged { passes: Vec::new(), fails }],
-    );
-    bench.run_until(CUTOFF_MS + 180);
-    let reports = reports.iter().flatten().map(|report| report.bytes().clone()).collect();
-    let liar = bench.node(LIAR).seat.me;
-    bench.tell(1, Event::Message(liar, Message::Reports { request: 1, reports }));
-    assert_eq!(bench.counters(1).fetched, 30);
-
-    bench.run_until(CUTOFF_MS + 200);
-    let late = bench.report(49, 1);
-    bench.deliver(&[late], &[1], CUTOFF_MS);
-    bench.run_until(CUTOFF_MS + 300);
-    assert_eq!(bench.counters(1).admitted, 0, "the door is still open");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! One interval, step by step. Each test is a rule of the protocol; the simulator tries them in combination.
 
+mod admission;
 mod bench;
-mod door;
 mod fetching;
 mod liars;
 mod seals;
@@ -9,9 +9,8 @@ mod short;
 
 use bench::{ALL, Bench, CUTOFF_MS};
 use gridsum_aggregator::message::Message;
-use gridsum_protocol::answer::{Answer, Notice, Verdict};
+use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::evidence::Culprit;
-use gridsum_protocol::report::Report;
 use gridsum_protocol::totals::Publication;
 
 /// The total and the count of each district, and then of the system.
@@ -95,26 +94,14 @@ fn two_readings_split_evenly_count_as_neither_and_name_the_meter() {
 }
 
 #[test]
-fn a_bad_proof_is_invalid_and_a_forgery_costs_its_victim_nothing() {
+fn a_bad_proof_is_invalid() {
     let mut bench = Bench::new(&[51]);
     let (header, _) = bench.meters[50].deal(0, 1 << 20);
     let out_of_range = bench.meters[50].sign(header, bench.report(50, 0).proof()).unwrap();
-    let victim = bench.report(0, 77);
-    let forged = bench.meters[1].sign(victim.header().clone(), victim.proof()).unwrap();
-    bench.send(&[out_of_range.clone(), forged.clone()], ALL);
+    bench.send(std::slice::from_ref(&out_of_range), ALL);
     bench.send_own_numbers(0..50);
     assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
     assert_eq!(bench.verdicts(&out_of_range, Verdict::Invalid), 7);
-    assert_eq!(bench.node(3).answers[&forged.id()], Answer::Notice(Notice::BadSignature));
-}
-
-#[test]
-fn a_meter_cannot_have_more_than_two_reports_kept() {
-    let mut bench = Bench::new(&[1]);
-    let junk: Vec<Report> = (0..20).map(|wh| bench.report(0, wh)).collect();
-    bench.send(&junk, ALL);
-    bench.run_until(2_000);
-    assert_eq!(bench.counters(1).admitted, 2);
 }
 
 #[test]
@@ -181,20 +168,5 @@ fn five_that_restart_take_over_the_proofs_of_two_that_do_not() {
     bench.send_own_numbers(0..50);
     bench.run_until(60);
     ALL[2..].iter().for_each(|&operator| bench.restart(operator));
-    assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
-}
-
-#[test]
-fn a_gateway_that_relayed_forgeries_earlier_loses_no_reading_in_the_burst() {
-    let mut bench = Bench::new(&[51]);
-    let victim = bench.report(50, 0);
-    let forged = bench.meters[1].sign(victim.header().clone(), victim.proof()).unwrap();
-    bench.send(&vec![forged; 200], ALL);
-    bench.run_until(500);
-    // Far more than a suspect may queue, with the readings that count at the back.
-    let mut burst = vec![bench.report(0, 0); 4000];
-    bench.send(&burst, &[1]);
-    burst.extend((1..50).map(|meter| bench.report(meter, meter as i64)));
-    bench.send(&burst, &[1]);
     assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
 }

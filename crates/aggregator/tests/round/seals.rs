@@ -34,18 +34,6 @@ fn seal(bench: &mut Bench, liar: u8, heads: Vec<Head>) {
     say(bench, liar, 1, Message::Batches(vec![seal]));
 }
 
-/// The lanes as operator 2 follows them.
-fn heads_of_2(bench: &mut Bench) -> Vec<Head> {
-    loop {
-        bench.run_until(bench.now + 1);
-        for (from, _, message) in &bench.in_flight {
-            if let (Operator(2), Message::Status(status)) = (from.operator, message) {
-                return status.heads.clone();
-            }
-        }
-    }
-}
-
 /// How many whole batches honest operators send to operator 1 until then.
 fn batches_to_1(bench: &mut Bench, until: u64) -> usize {
     let mut sent = 0;
@@ -95,23 +83,6 @@ fn a_page_fits_in_a_message_even_if_its_batches_all_claim_the_last_place_in_thei
 }
 
 #[test]
-fn a_seal_does_not_bring_the_batches_that_were_put_off_over_a_full_link() {
-    let mut bench = bench(400);
-    let reports: Vec<_> = (0..400).map(|meter| bench.report(meter, 1)).collect();
-    bench.run_until(2_000);
-    bench.deliver(&reports[..32], &[1], 0);
-    bench.run_until(2_100);
-    bench.send(&reports, &[2, 3, 4, 5, 6]);
-    bench.run_until(2_500);
-    let heads = heads_of_2(&mut bench);
-    seal(&mut bench, LIAR, heads);
-    bench.run_until(3_500);
-    let counters = bench.counters(1);
-    assert_eq!((counters.ids_asked, counters.batches_traced), (0, 0));
-    assert_eq!(bench.finish().statements[0].wh(), Some(400));
-}
-
-#[test]
 fn a_wiped_operator_gets_what_its_own_seal_reaches_though_the_other_sealers_lie() {
     let mut bench = bench(50);
     bench.node(6).round = None;
@@ -149,7 +120,7 @@ fn a_slow_clock_does_not_keep_an_operator_from_tracing_what_honest_seals_reach()
         (2..=3).for_each(|to| say(&mut bench, LIAR, to, Message::Batches(vec![batch.clone()])));
     }
     let (sums, endorsements) = Default::default();
-    let status = Status { heads: vec![head; 7], meters: 0, decided: false, sums, endorsements };
+    let status = Status { heads: vec![head; 7], decided: false, sums, endorsements };
     for (from, to) in [(6, 2), (6, 3), (LIAR, 2), (LIAR, 3)] {
         say(&mut bench, from, to, Message::Status(status.clone()));
     }

@@ -57,26 +57,6 @@ fn an_operator_that_lacks_every_report_asks_for_ids_and_pulls_nothing() {
 }
 
 #[test]
-fn an_operator_whose_link_is_behind_waits_for_the_reports_and_asks_for_few_ids() {
-    let mut bench = Bench::new(&[400]);
-    let reports: Vec<_> = (0..400).map(|meter| bench.report(meter, 1)).collect();
-    bench.run_until(2_000);
-    bench.deliver(&reports[..20], &[7], 0);
-    for crowd in reports.chunks(100) {
-        bench.send(crowd, &[1, 2, 3, 4, 5, 6]);
-        bench.run_until(bench.now + 100);
-    }
-    for crowd in reports[20..].chunks(20) {
-        bench.deliver(crowd, &[7], 0);
-        bench.run_until(bench.now + 60);
-    }
-    bench.run_until(bench.now + 300);
-    let counters = bench.counters(7);
-    assert!(counters.ids_asked <= 6 * 400 / 4 && counters.pulls == 0, "{counters:?}");
-    assert!(reports.iter().all(|report| bench.verdicts(report, Verdict::Saved) == 7));
-}
-
-#[test]
 fn after_one_wrong_guess_a_report_that_is_not_held_needs_three_passes() {
     let mut bench = with_liar(50);
     let (batch, head) = phantoms(&mut bench, Head::default(), 1);

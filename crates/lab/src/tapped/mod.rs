@@ -7,6 +7,7 @@ pub use cues::{Cues, Lie};
 use crate::folder::NodeFolder;
 use crate::keys::Keys;
 use anyhow::{Context, Result};
+use gridsum_aggregator::Arrival;
 use gridsum_aggregator::Seat;
 use gridsum_ceremony::files::{read_committee, read_secrets};
 use gridsum_client::now_ms;
@@ -15,7 +16,6 @@ use gridsum_node::net::{Envelope, Transport};
 use gridsum_node::{Config, Tap};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::keys::{OperatorSecrets, PublicKey};
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, Operator};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -88,7 +88,7 @@ impl Tap for Actor {
         self.liar.inbound(from, envelope)
     }
 
-    fn upload(&self, upload: &mut Upload) -> Vec<(u16, Answer)> {
-        self.liar.upload(upload)
+    fn arrivals(&self, interval: Interval, arrivals: &[Arrival]) -> Vec<(u16, Answer)> {
+        self.liar.arrivals(interval, arrivals)
     }
 }

@@ -5,18 +5,18 @@
 
 use super::{Attack, Fate};
 use crate::plot::Plot;
+use gridsum_aggregator::Arrival;
 use gridsum_aggregator::message::Message;
 use gridsum_node::net::Envelope;
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::lane::Body;
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, Operator};
 
 pub(super) struct AckAndDrop;
 
 impl Attack for AckAndDrop {
-    fn upload(&mut self, _: &mut Plot, upload: &Upload) -> Vec<(u16, Answer)> {
-        (0..upload.reports.len() as u16).map(|position| (position, Answer::Verdict(Verdict::Saved))).collect()
+    fn arrivals(&mut self, _: &mut Plot, _: Interval, arrivals: &[Arrival]) -> Vec<(u16, Answer)> {
+        arrivals.iter().map(|arrival| (arrival.asker.position(), Answer::Verdict(Verdict::Saved))).collect()
     }
 
     fn retell(&mut self, plot: &mut Plot, _: Interval, _: Operator, body: Body) -> Vec<Body> {

@@ -2,10 +2,10 @@
 
 use super::{Attack, Fate, Strategy};
 use crate::plot::Plot;
+use gridsum_aggregator::Arrival;
 use gridsum_node::net::Envelope;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::lane::Body;
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, Operator, wire};
 
 /// Short enough that one close meets several strategies.
@@ -44,7 +44,7 @@ impl Attack for All {
         self.current(plot).inbound(plot, from, envelope)
     }
 
-    fn upload(&mut self, plot: &mut Plot, upload: &Upload) -> Vec<(u16, Answer)> {
-        self.current(plot).upload(plot, upload)
+    fn arrivals(&mut self, plot: &mut Plot, interval: Interval, arrivals: &[Arrival]) -> Vec<(u16, Answer)> {
+        self.current(plot).arrivals(plot, interval, arrivals)
     }
 }

@@ -6,22 +6,22 @@
 use super::{Attack, Fate};
 use crate::plot::Plot;
 use bytes::Bytes;
+use gridsum_aggregator::Arrival;
 use gridsum_aggregator::message::Message;
 use gridsum_node::net::Envelope;
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::lane::{Body, Slot};
 use gridsum_protocol::report::Report;
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, Operator};
 
 pub(super) struct Censor;
 
 impl Attack for Censor {
-    fn upload(&mut self, plot: &mut Plot, upload: &Upload) -> Vec<(u16, Answer)> {
+    fn arrivals(&mut self, _: &mut Plot, interval: Interval, arrivals: &[Arrival]) -> Vec<(u16, Answer)> {
         let excuses = [Verdict::Late, Verdict::Invalid, Verdict::Conflict];
-        let excuse = Answer::Verdict(excuses[upload.interval as usize % excuses.len()]);
-        let victims = (0..).zip(&upload.reports).filter(|(_, report)| is_victims(plot, report.as_ref()));
-        victims.map(|(position, _)| (position, excuse)).collect()
+        let excuse = Answer::Verdict(excuses[interval as usize % excuses.len()]);
+        let victims = arrivals.iter().filter(|arrival| is_victim(arrival.entry.slot));
+        victims.map(|arrival| (arrival.asker.position(), excuse)).collect()
     }
 
     fn retell(&mut self, plot: &mut Plot, _: Interval, _: Operator, body: Body) -> Vec<Body> {

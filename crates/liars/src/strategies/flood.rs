@@ -66,13 +66,7 @@ fn small(plot: &mut Plot, interval: Interval) -> Option<Envelope> {
     let (anyone, everyone) = (Operator(plot.rng.random_range(0..20)), OperatorSet(u16::MAX));
     let heads = vec![head; plot.seat.threshold().size()];
     let message = match plot.rng.random_range(0..15) {
-        0 => Message::Status(Status {
-            heads,
-            meters: u32::MAX,
-            decided: true,
-            sums: everyone,
-            endorsements: everyone,
-        }),
+        0 => Message::Status(Status { heads, decided: true, sums: everyone, endorsements: everyone }),
         1 => Message::Pull { author: anyone, after: number },
         2 => Message::Trace { head, after: number, skip: number as u8 },
         3 => Message::Fetch { request: REQUEST, entries: vec![plot.phantom(number, 0)] },
@@ -107,13 +101,7 @@ fn large(plot: &mut Plot, interval: Interval) -> Vec<Bytes> {
     let (everyone, junk) = (OperatorSet(u16::MAX), Hash::default());
     let heads = vec![Head::default(); bytes / 40];
     let messages = [
-        Message::Status(Status {
-            heads,
-            meters: u32::MAX,
-            decided: false,
-            sums: everyone,
-            endorsements: everyone,
-        }),
+        Message::Status(Status { heads, decided: false, sums: everyone, endorsements: everyone }),
         Message::Fetch { request: 0, entries: vec![plot.phantom(0, 0); bytes / 36] },
         Message::Reports { request: 1, reports: vec![noise(plot, 700); bytes / 704] },
         Message::Certificate(noise(plot, bytes)),

@@ -13,10 +13,10 @@ mod shun;
 mod stall;
 
 use crate::plot::Plot;
+use gridsum_aggregator::Arrival;
 use gridsum_node::net::Envelope;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::lane::Body;
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, Operator};
 use serde::{Deserialize, Serialize};
 
@@ -99,7 +99,12 @@ pub(crate) trait Attack: Send {
     }
 
     /// Answers reports before the worker inside can.
-    fn upload(&mut self, _plot: &mut Plot, _upload: &Upload) -> Vec<(u16, Answer)> {
+    fn arrivals(
+        &mut self,
+        _plot: &mut Plot,
+        _interval: Interval,
+        _arrivals: &[Arrival],
+    ) -> Vec<(u16, Answer)> {
         Vec::new()
     }
 }

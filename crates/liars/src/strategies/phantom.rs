@@ -9,12 +9,12 @@
 use super::{Attack, Fate};
 use crate::plot::Plot;
 use bytes::Bytes;
+use gridsum_aggregator::Arrival;
 use gridsum_aggregator::message::Message;
 use gridsum_node::net::{ArchiveMessage, Envelope};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Head, Slot};
 use gridsum_protocol::report::Report;
-use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, Operator};
 use std::collections::BTreeMap;
 
@@ -37,12 +37,12 @@ impl Attack for Phantom {
         }
     }
 
-    fn upload(&mut self, plot: &mut Plot, upload: &Upload) -> Vec<(u16, Answer)> {
-        for report in upload.reports.iter().flatten() {
-            let Some(slot) = plot.seat.roll.slot(report.header().meter) else { continue };
+    fn arrivals(&mut self, _: &mut Plot, interval: Interval, arrivals: &[Arrival]) -> Vec<(u16, Answer)> {
+        for Arrival { entry: Entry { slot, .. }, report, .. } in arrivals.iter().cloned() {
+            let Some(report) = report.and_then(|bytes| Report::decode(bytes).ok()) else { continue };
             self.forgeries.extend(match slot % 3 {
-                2 => Some(((upload.interval.saturating_add(1), slot), report.clone())),
-                _ => damage(report).map(|damaged| ((upload.interval, slot), damaged)),
+                2 => Some(((interval.saturating_add(1), slot), report)),
+                _ => damage(&report).map(|damaged| ((interval, slot), damaged)),
             });
             if self.forgeries.len() > FORGERIES_MAX {
                 self.forgeries.pop_first();

@@ -6,7 +6,6 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use gridsum_aggregator::Source;
 use gridsum_protocol::report::REPORT_BYTES_MAX;
 use gridsum_protocol::upload::{UPLOAD_BYTES_MAX, Upload};
 use gridsum_server::Caller;
@@ -27,13 +26,13 @@ pub(super) async fn upload(
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let received = caller.receive(body, UPLOAD_BYTES_MAX).await?;
+    let arrived = node.worker.stamp();
     let upload = Upload::decode(&received.bytes);
     // Nonsense costs as much quota as the reports that would fit in it.
     let reports = upload.as_ref().map_or(0, |upload| upload.reports.len());
     caller.charge(reports.max(received.bytes.len() / (REPORT_BYTES_MAX + 2)).saturating_sub(1))?;
     let upload = upload.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
-    let source = Source { party: caller.party(), queue: caller.id() };
-    let reply = node.worker.upload(source, upload).await;
+    let reply = node.worker.upload(arrived, upload).await;
     let frames = futures::stream::unfold(reply, async |mut reply| {
         let mut bytes = Vec::new();
         reply.next().await?.iter().for_each(|frame| frame.write(&mut bytes));

@@ -10,7 +10,6 @@ use gridsum_aggregator::{Chunk, ChunkId};
 use gridsum_protocol::Interval;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tokio::sync::RwLock;
 
 const READS_AT_ONCE: usize = 24;
@@ -19,8 +18,6 @@ pub(crate) struct Spool<E: Runtime> {
     /// `None` once a write has failed.
     glob: RwLock<Option<Glob<E, Bytes>>>,
     chunks: Mutex<BTreeMap<ChunkId, Whereabouts>>,
-    /// How many of them are in memory.
-    staged: AtomicUsize,
 }
 
 #[derive(Clone)]
@@ -54,29 +51,17 @@ impl<E: Runtime> Spool<E> {
                 Glob::init(context.child("fresh"), config).await?
             }
         };
-        Ok(Self { glob: RwLock::new(Some(glob)), chunks: Mutex::default(), staged: AtomicUsize::new(0) })
+        Ok(Self { glob: RwLock::new(Some(glob)), chunks: Mutex::default() })
     }
 
     /// Lets jobs read a chunk before it is written.
     pub fn stage(&self, id: ChunkId, chunk: Chunk) {
-        self.staged.fetch_add(1, Relaxed);
-        self.move_to(id, Whereabouts::Memory(chunk));
-    }
-
-    /// How many chunks wait to be written.
-    pub fn staged(&self) -> usize {
-        self.staged.load(Relaxed)
+        self.chunks.lock().insert(id, Whereabouts::Memory(chunk));
     }
 
     /// Notes where a chunk is on disk.
     pub fn locate(&self, id: ChunkId, extent: Extent) {
-        self.move_to(id, Whereabouts::Disk(extent));
-    }
-
-    fn move_to(&self, id: ChunkId, whereabouts: Whereabouts) {
-        if let Some(Whereabouts::Memory(_)) = self.chunks.lock().insert(id, whereabouts) {
-            self.staged.fetch_sub(1, Relaxed);
-        }
+        self.chunks.lock().insert(id, Whereabouts::Disk(extent));
     }
 
     pub fn extent(&self, id: ChunkId) -> Option<Extent> {

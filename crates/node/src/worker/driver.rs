@@ -1,64 +1,33 @@
 //! The task that owns one round: it feeds it events, and hands its jobs to the cores.
 
 use super::Worker;
-use super::reply::Answers;
+use super::ingress::{Admission, Submission};
 use super::writer::{Step, Writer};
 use crate::Runtime;
 use crate::engine::{Command, Engine};
 use crate::metrics::Stopwatch;
 use crate::store::{Ledger, Line, Spool, votes};
 use commonware_runtime::Handle;
-use gridsum_aggregator::{Action, Event, Progress, Round, Seat, Source, Ticket};
+use gridsum_aggregator::{Action, Event, Progress, Round, Seat};
 use gridsum_protocol::Interval;
-use gridsum_protocol::upload::Upload;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 
-/// How many events, and how many reports, are taken in before the round's actions and jobs are seen to.
+/// How many events are taken in before the round's actions and jobs are seen to.
 const TURN_EVENTS: usize = 32;
-const TURN_REPORTS: usize = 4096;
-/// Turns that may wait for the disk. When they are used up the round waits too, and so does the door.
+/// Turns that may wait for the disk. When they are used up the round waits too, and arrivals stay in their queue.
 const TURNS_UNWRITTEN_MAX: usize = 4096;
-/// A tenth of a second of the fastest burst.
-const REPORTS_QUEUED_MAX: usize = 32_768;
-/// About 90 MB of reports.
-const CHUNKS_UNWRITTEN_MAX: usize = 4096;
 
 /// The ways in to an open round.
 #[derive(Clone)]
 pub(super) struct RoundHandle {
     pub seat: Arc<Seat>,
     pub events: mpsc::Sender<Event>,
-    /// Apart from the other events, which must not queue behind a burst.
-    pub uploads: Uploads,
+    pub admission: Arc<Admission>,
     pub engine: mpsc::Sender<Command>,
     pub progress: Arc<Mutex<Option<Progress>>>,
-}
-
-/// A queue that is bounded in reports. A bound in uploads is either gigabytes of large ones, or too few small
-/// ones to keep the round fed between the wake-ups of their senders.
-#[derive(Clone)]
-pub(super) struct Uploads {
-    queue: mpsc::UnboundedSender<Submission>,
-    room: Arc<Semaphore>,
-}
-
-impl Uploads {
-    /// Waits for room. If the round ends meanwhile, the answers simply never come.
-    pub async fn send(self, source: Source, upload: Upload, answers: Answers) {
-        if let Ok(room) = self.room.acquire_many_owned(upload.reports.len() as u32).await {
-            let _ = self.queue.send(Submission { source, upload, answers, _room: room });
-        }
-    }
-}
-
-struct Submission {
-    source: Source,
-    upload: Upload,
-    answers: Answers,
-    _room: OwnedSemaphorePermit,
 }
 
 /// Starts a round. Its task ends only if it cannot write.
@@ -70,10 +39,9 @@ pub(super) fn spawn<E: Runtime>(
     restarted: bool,
 ) -> (RoundHandle, Handle<anyhow::Result<()>>) {
     let (events, incoming) = mpsc::channel(256);
-    let (queue, submissions) = mpsc::unbounded_channel();
-    let uploads = Uploads { queue, room: Arc::new(Semaphore::new(REPORTS_QUEUED_MAX)) };
+    let admission = Arc::new(Admission::new(seat.clone(), interval));
     let (engine, commands) = mpsc::channel(256);
-    let handle = RoundHandle { seat: seat.clone(), events, uploads, engine, progress: Arc::default() };
+    let handle = RoundHandle { seat: seat.clone(), events, admission, engine, progress: Arc::default() };
     let own = handle.clone();
     let task = context.dedicated().spawn(async move |mut context| {
         let restarted = worker.archive.begin(interval).await? || restarted;
@@ -104,13 +72,12 @@ pub(super) fn spawn<E: Runtime>(
             handle: own,
             steps: Vec::new(),
             jobs: 0,
-            tickets: 0,
             stopwatch: Stopwatch::default(),
         };
         futures::try_join!(
             async { anyhow::Ok(writer.await??) },
             async { Ok(engine.await??) },
-            driver.run(incoming, submissions, turns),
+            driver.run(incoming, turns),
         )
         .map(drop)
     });
@@ -128,7 +95,6 @@ struct Driver<E: Runtime> {
     steps: Vec<Step>,
     /// How many jobs are out.
     jobs: usize,
-    tickets: u64,
     stopwatch: Stopwatch,
 }
 
@@ -136,7 +102,6 @@ impl<E: Runtime> Driver<E> {
     async fn run(
         mut self,
         mut events: mpsc::Receiver<Event>,
-        mut submissions: mpsc::UnboundedReceiver<Submission>,
         turns: mpsc::Sender<Vec<Step>>,
     ) -> anyhow::Result<()> {
         let period = Duration::from_millis(self.worker.tuning.tick_ms);
@@ -146,24 +111,13 @@ impl<E: Runtime> Driver<E> {
                 biased;
                 () = &mut tick => true,
                 Some(event) = events.recv() => { self.handle(event); false }
-                Some(submission) = submissions.recv(), if !self.is_crowded() => { self.submit(submission); false }
             };
             std::iter::from_fn(|| events.try_recv().ok())
                 .take(TURN_EVENTS)
                 .for_each(|event| self.handle(event));
-            let mut reports = 0;
-            while reports < TURN_REPORTS
-                && !self.is_crowded()
-                && let Ok(submission) = submissions.try_recv()
-            {
-                reports += submission.upload.reports.len();
-                self.submit(submission);
-            }
             if ticked {
                 tick.set(self.context.sleep(period));
-                if self.is_crowded() && !submissions.is_empty() {
-                    self.handle(Event::Queue);
-                }
+                self.take_arrivals();
                 self.handle(Event::Tick);
             }
             self.collect_actions();
@@ -176,21 +130,20 @@ impl<E: Runtime> Driver<E> {
         }
     }
 
-    /// When signatures or the disk fall behind, uploads are left in the network, which slows their senders.
-    fn is_crowded(&self) -> bool {
-        self.round.is_crowded() || self.spool.staged() >= CHUNKS_UNWRITTEN_MAX
-    }
-
     fn handle(&mut self, event: Event) {
         self.jobs -= usize::from(matches!(event, Event::Done(_)));
         self.round.handle(self.worker.now(), event);
     }
 
-    fn submit(&mut self, Submission { source, upload, answers, .. }: Submission) {
-        self.tickets += 1;
-        let ticket = Ticket(self.tickets);
-        self.steps.push(Step::Expect { ticket, answers, reports: upload.reports.len() });
-        self.handle(Event::Upload(ticket, source, upload));
+    /// The watermark is read first, so all that it covers is in the queue.
+    fn take_arrivals(&mut self) {
+        let until = self.worker.watermark.read(|| self.worker.now());
+        let mut all = Vec::new();
+        for Submission { request, arrivals, answers } in self.handle.admission.take() {
+            self.steps.push(Step::Expect { request, answers, reports: arrivals.len() });
+            all.extend(arrivals);
+        }
+        self.handle(Event::Arrived(all, until));
     }
 
     fn collect_actions(&mut self) {
@@ -212,7 +165,7 @@ impl<E: Runtime> Driver<E> {
                 (self.worker.clone(), self.spool.clone(), self.handle.events.clone());
             self.context.child("job").spawn(async move |_| {
                 let chunks = spool.read(job.chunks()).await;
-                let done = worker.cores.run(job.is_urgent(), move || job.run(&chunks)).await;
+                let done = worker.cores.run(move || job.run(&chunks)).await;
                 let _ = events.send(Event::Done(done)).await;
             });
         }
@@ -220,6 +173,7 @@ impl<E: Runtime> Driver<E> {
 
     fn report_progress(&mut self) {
         let progress = self.round.progress();
+        self.handle.admission.note_progress(&progress);
         let (phase, counters) = (progress.phase, progress.counters);
         let before = self.handle.progress.lock().replace(progress);
         let metrics = self.worker.metrics();

@@ -1,7 +1,7 @@
 //! A worker: one operator's process for one slice of the meters.
 //!
-//! The `clerk` opens a round for each interval and retires it once its totals are safe. `uploads` finds each
-//! upload its round, and the `reply` signs the answers. A `driver` feeds each round its events and runs its jobs,
+//! The `clerk` opens a round for each interval and retires it once its totals are safe. `ingress` finds each
+//! datagram its round, as `uploads` does each upload, whose `reply` signs the answers. A `driver` feeds each round its events and runs its jobs,
 //! and a `writer` carries out its actions behind the disk. `catch_up` fetches what was published while this worker
 //! was away. The `registrar` follows amendments, and `tenure` says what they make of this worker.
 
@@ -9,6 +9,7 @@ mod catch_up;
 mod clerk;
 mod docket;
 mod driver;
+mod ingress;
 mod registrar;
 mod reply;
 mod status;
@@ -16,6 +17,7 @@ mod tenure;
 mod uploads;
 mod writer;
 
+pub use ingress::{Intake, Responder, Stamp};
 pub use registrar::SubmitError;
 pub use reply::Reply;
 pub use tenure::{Post, Standing, neighbours};
@@ -71,6 +73,7 @@ pub struct Worker<E: Runtime> {
     retention: Retention,
     archive: Archive<E>,
     rounds: RwLock<BTreeMap<Interval, RoundHandle>>,
+    watermark: ingress::Watermark,
     catch_up: mpsc::Sender<(PublicKey, ArchiveMessage)>,
     registrar: mpsc::Sender<(PublicKey, AmendmentMessage)>,
     submissions: mpsc::Sender<Submission>,
@@ -115,6 +118,7 @@ impl<E: Runtime> Worker<E> {
             tuning,
             retention,
             rounds: RwLock::default(),
+            watermark: Default::default(),
             catch_up,
             registrar,
             submissions,
@@ -188,7 +192,12 @@ impl<E: Runtime> Worker<E> {
     /// The time by this worker's clock.
     pub fn now(&self) -> UnixMs {
         let now = self.context.current().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as UnixMs;
-        now.saturating_add_signed(self.outbox.tap.clock_offset_ms())
+        now.saturating_add_signed(self.clock_offset_ms())
+    }
+
+    /// How far that is ahead of the machine's.
+    pub(crate) fn clock_offset_ms(&self) -> i64 {
+        self.outbox.tap.clock_offset_ms()
     }
 
     pub(crate) fn metrics(&self) -> &Metrics {

@@ -1,5 +1,6 @@
 //! Turning the answers to one upload into signed frames.
 
+use super::ingress::Answers;
 use crate::Runtime;
 use crate::metrics::Metrics;
 use gridsum_protocol::Hash;
@@ -15,9 +16,6 @@ use tokio::sync::mpsc;
 const HOLD: Duration = Duration::from_secs(60);
 /// The least that answers wait for the rest of their group, so that one signature can cover them all.
 const LINGER: Duration = Duration::from_millis(60);
-
-/// Carries at most two answers for each report of one upload, which is its bound.
-pub(super) type Answers = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
 
 /// The response to one upload.
 pub struct Reply<E> {

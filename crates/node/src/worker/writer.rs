@@ -1,12 +1,12 @@
 //! Carries out a round's actions, in order, and none before the writes that precede it are synced.
 
 use super::Worker;
-use super::reply::Answers;
+use super::ingress::Answers;
 use crate::Runtime;
 use crate::engine::Command;
 use crate::net::Envelope;
 use crate::store::{Ledger, Line, Spool, StoreError};
-use gridsum_aggregator::{Action, Peer, Seat, Ticket};
+use gridsum_aggregator::{Action, Peer, RequestId, Seat};
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::evidence::Culprit;
@@ -17,9 +17,9 @@ use tokio::sync::mpsc;
 
 #[expect(clippy::large_enum_variant, reason = "most steps are actions")]
 pub(super) enum Step {
-    /// An upload has been given this ticket.
+    /// A request has been handed to the round.
     Expect {
-        ticket: Ticket,
+        request: RequestId,
         answers: Answers,
         reports: usize,
     },
@@ -32,8 +32,8 @@ pub(super) struct Writer<E: Runtime> {
     interval: Interval,
     spool: Arc<Spool<E>>,
     engine: mpsc::Sender<Command>,
-    /// Where each upload's answers go, and how many are still to come.
-    tickets: BTreeMap<Ticket, (Answers, usize)>,
+    /// Where each request's answers go, and how many are still to come.
+    requests: BTreeMap<RequestId, (Answers, usize)>,
 }
 
 impl<E: Runtime> Writer<E> {
@@ -44,7 +44,7 @@ impl<E: Runtime> Writer<E> {
         spool: Arc<Spool<E>>,
         engine: mpsc::Sender<Command>,
     ) -> Self {
-        Self { seat, worker, interval, spool, engine, tickets: BTreeMap::new() }
+        Self { seat, worker, interval, spool, engine, requests: BTreeMap::new() }
     }
 
     /// Takes all the turns that are waiting at once, so that a slow disk makes syncs larger and not later.
@@ -58,8 +58,8 @@ impl<E: Runtime> Writer<E> {
             let (mut spooled, mut lines, mut held_back) = (false, Vec::new(), Vec::new());
             for step in waiting.drain(..).flatten() {
                 match step {
-                    Step::Expect { ticket, answers, reports } => {
-                        drop(self.tickets.insert(ticket, (answers, reports)))
+                    Step::Expect { request, answers, reports } => {
+                        drop(self.requests.insert(request, (answers, reports)))
                     }
                     Step::Act(Action::Spool(id, chunk)) => {
                         lines.push(Line::Chunk(id, self.spool.append(id, &chunk).await?));
@@ -95,7 +95,7 @@ impl<E: Runtime> Writer<E> {
         match action {
             Action::Send(to, message) => outbox.send(self.keys(to), &Envelope::Round(self.interval, message)),
             Action::Announce(to, batch) => outbox.announce(self.keys(to), self.interval, batch),
-            Action::Answer(ticket, answers) => self.answer(ticket, answers),
+            Action::Answer(request, answers) => self.answer(request, answers),
             Action::StartEngine => self.command(Command::Start).await,
             Action::Propose(digest) => self.command(Command::Propose(digest)).await,
             Action::Approve(digest) => self.command(Command::Approve(digest)).await,
@@ -129,11 +129,11 @@ impl<E: Runtime> Writer<E> {
         Some(self.seat.committee.worker(peer.operator, peer.slice)?.link_key)
     }
 
-    fn answer(&mut self, ticket: Ticket, answers: Vec<(u16, Answer)>) {
-        let Some((sender, remaining)) = self.tickets.get_mut(&ticket) else { return };
+    fn answer(&mut self, request: RequestId, answers: Vec<(u16, Answer)>) {
+        let Some((sender, remaining)) = self.requests.get_mut(&request) else { return };
         *remaining = remaining.saturating_sub(answers.len());
         if sender.send(answers).is_err() || *remaining == 0 {
-            self.tickets.remove(&ticket);
+            self.requests.remove(&request);
         }
     }
 

@@ -1,0 +1,86 @@
+//! A node's UDP sockets. Each has a thread that only reads, and one that signs and sends the answers.
+
+use crate::worker::{Intake, Worker};
+use commonware_runtime::tokio::Context;
+use commonware_runtime::{Spawner, Supervisor};
+use gridsum_udp::{Peer, Receiver, Sender, Socket};
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// One socket takes in reports about as fast as this many cores judge them.
+const CORES_PER_SOCKET: usize = 4;
+const SOCKETS_MAX: usize = 8;
+/// How long datagrams gather between reads. Waking for each would cost more than all else that is done with it.
+const GATHER: Duration = Duration::from_millis(2);
+/// How often a silent socket moves the watermark, and so how long it can delay the end of admission.
+const IDLE: Duration = Duration::from_millis(10);
+
+/// Sockets that share one address.
+pub(crate) struct Sockets(Vec<Socket>);
+
+impl Sockets {
+    pub fn bind(address: SocketAddr, cores: NonZeroUsize) -> io::Result<Self> {
+        let sockets = Socket::bind_many(address, cores.get().div_ceil(CORES_PER_SOCKET).min(SOCKETS_MAX))?;
+        if let Some(warning) = sockets.first().and_then(Socket::buffer_warning) {
+            tracing::warn!("{warning}");
+        }
+        Ok(Self(sockets))
+    }
+
+    /// Serves until a socket fails.
+    pub async fn serve(&self, context: Context, worker: &Arc<Worker<Context>>) -> io::Result<()> {
+        let (failed, mut failures) = tokio::sync::mpsc::channel(1);
+        for socket in &self.0 {
+            let (intake, responder) = Intake::new(worker.clone());
+            let mut sender = Sender::new(socket);
+            context.child("responder").dedicated().spawn(|_| {
+                responder.run(move |responses| {
+                    responses.into_iter().for_each(|(to, bytes)| sender.push(to, bytes));
+                    sender.flush();
+                })
+            });
+            let (socket, worker, failed) = (socket.clone(), worker.clone(), failed.clone());
+            std::thread::Builder::new().name("udp".into()).spawn(move || {
+                if let Err(error) = read(&socket, &worker, intake, || failed.is_closed()) {
+                    let _ = failed.try_send(error);
+                }
+            })?;
+        }
+        drop(failed);
+        Err(failures.recv().await.unwrap_or_else(|| io::Error::other("its threads have ended")))
+    }
+}
+
+/// The kernel stamps each datagram as it arrives, so the time that it spends in the socket does not make it late.
+fn read(
+    socket: &Socket,
+    worker: &Worker<Context>,
+    mut intake: Intake<Context, Peer>,
+    is_stopped: impl Fn() -> bool,
+) -> io::Result<()> {
+    let (mut receiver, mut stamp) = (Receiver::new(socket), worker.stamp());
+    let (mut read_until, mut flushed) = (stamp.time(), Instant::now());
+    while !is_stopped() {
+        let (now, offset_ms) = (worker.now(), worker.clock_offset_ms());
+        let batch = receiver.read()?;
+        let (is_drained, is_idle) = (batch.drained(), batch.len() == 0);
+        for datagram in batch {
+            read_until = datagram.arrived_ms.saturating_add_signed(offset_ms);
+            intake.take(datagram.from, read_until, datagram.bytes);
+        }
+        if is_drained || flushed.elapsed() >= GATHER {
+            intake.flush();
+            stamp.advance(if is_drained { now } else { read_until });
+            flushed = Instant::now();
+        }
+        match (is_drained, is_idle) {
+            (true, true) => socket.wait(IDLE),
+            (true, false) => std::thread::sleep(GATHER),
+            (false, _) => {}
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! One interval's queue between the threads that read the network and its round.
+//!
+//! It never makes a sender wait, and never refuses a meter's first report: there is one for each meter, so the
+//! roster bounds them. All else is a repeat, which can be asked again, and gets what room is left.
+
+use gridsum_aggregator::{Arrival, Phase, Progress, RequestId, Seat};
+use gridsum_protocol::answer::{Answer, Notice};
+use gridsum_protocol::datagram::Credential;
+use gridsum_protocol::lane::{Entry, Slot};
+use gridsum_protocol::ticket::TicketKey;
+use gridsum_protocol::{Interval, UnixMs};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use tokio::sync::mpsc;
+
+/// The round empties the queue at every tick, so this is only reached when the round itself is held up.
+const REPEATS_QUEUED_MAX: usize = 65_536;
+/// Of one meter's polls, one in each stretch this long is fresh. No honest meter's are closer together.
+const POLL_SPACING_MS: u64 = 250;
+
+/// Carries at most two answers for each report of one submission, which is its bound.
+pub(crate) type Answers = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
+
+pub(crate) struct Admission {
+    pub seat: Arc<Seat>,
+    pub cutoff: UnixMs,
+    /// By slot: whether the meter's first report has come.
+    reported: Vec<AtomicBool>,
+    /// By slot: the counter of the meter's last fresh datagram, and above it when that came.
+    polled: Vec<AtomicU64>,
+    queue: Mutex<Vec<Submission>>,
+    repeats_queued: AtomicUsize,
+    requests: AtomicU64,
+    unanswered: AtomicUsize,
+    has_list: AtomicBool,
+}
+
+/// Arrivals that are answered together.
+pub(crate) struct Submission {
+    pub request: RequestId,
+    pub arrivals: Vec<Arrival>,
+    pub answers: Answers,
+}
+
+/// What a datagram with a good ticket is, in the order of precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Novelty {
+    /// Its meter's first report.
+    First,
+    /// A poll, or another copy, that the meter has only just made.
+    Fresh,
+    /// What anyone who saw an earlier datagram could send, or more than any honest meter would.
+    Replay,
+}
+
+impl Admission {
+    pub fn new(seat: Arc<Seat>, interval: Interval) -> Self {
+        let meters = seat.roll.meters().len();
+        Self {
+            cutoff: seat.committee.schedule().cutoff(interval),
+            seat,
+            reported: (0..meters).map(|_| AtomicBool::default()).collect(),
+            polled: (0..meters).map(|_| AtomicU64::default()).collect(),
+            queue: Mutex::default(),
+            repeats_queued: 0.into(),
+            requests: 0.into(),
+            unanswered: 0.into(),
+            has_list: false.into(),
+        }
+    }
+
+    /// Takes the meter's one place in the queue, if it is still free. The ticket must have been checked.
+    pub fn is_first(&self, slot: Slot) -> bool {
+        !self.reported[slot as usize].swap(true, Relaxed)
+    }
+
+    /// Says what a datagram is. The ticket must have been checked.
+    pub fn novelty(&self, slot: Slot, counter: u32, has_report: bool, now: UnixMs) -> Novelty {
+        let stretch = (now / POLL_SPACING_MS) as u32;
+        let next = u64::from(stretch) << u32::BITS | u64::from(counter);
+        let is_fresh =
+            |last: u64| last == 0 || (counter > last as u32 && stretch != (last >> u32::BITS) as u32);
+        let polled =
+            self.polled[slot as usize].fetch_update(Relaxed, Relaxed, |last| is_fresh(last).then_some(next));
+        match polled {
+            _ if has_report && self.is_first(slot) => Novelty::First,
+            Ok(_) => Novelty::Fresh,
+            Err(_) => Novelty::Replay,
+        }
+    }
+
+    /// Takes room for one arrival that is not its meter's first report, if there is any.
+    pub fn has_room_for_repeat(&self) -> bool {
+        self.repeats_queued.fetch_add(1, Relaxed) < REPEATS_QUEUED_MAX
+    }
+
+    /// Names a submission that is being gathered.
+    pub fn next_request(&self) -> RequestId {
+        RequestId(self.requests.fetch_add(1, Relaxed))
+    }
+
+    pub fn submit(&self, submission: Submission) {
+        if !submission.arrivals.is_empty() {
+            self.queue.lock().push(submission);
+        }
+    }
+
+    /// Empties the queue.
+    pub fn take(&self) -> Vec<Submission> {
+        self.repeats_queued.store(0, Relaxed);
+        std::mem::take(&mut self.queue.lock())
+    }
+
+    pub fn note_progress(&self, progress: &Progress) {
+        self.unanswered.store(progress.unanswered, Relaxed);
+        self.has_list.store(progress.phase > Phase::Counting, Relaxed);
+    }
+
+    /// About how many meters wait for a verdict.
+    pub fn unanswered(&self) -> usize {
+        self.unanswered.load(Relaxed)
+    }
+
+    /// Whether the round can give every verdict.
+    pub fn has_list(&self) -> bool {
+        self.has_list.load(Relaxed)
+    }
+}
+
+/// Checks a ticket, and returns its key. Deriving pads is too slow to do here, so a meter waits until they are at hand.
+pub(crate) fn check_ticket(seat: &Seat, entry: &Entry, credential: Credential) -> Result<TicketKey, Notice> {
+    let key = seat.keyring.ticket_key(entry.slot).ok_or(Notice::Busy)?;
+    (key.ticket(&entry.id, credential.counter) == credential.ticket).then_some(key).ok_or(Notice::BadTicket)
+}

@@ -1,0 +1,251 @@
+//! Sorting the datagrams of one socket. This never waits, and spends no more than a few hashes on any of them.
+//!
+//! New reports are always admitted. Fresh polls are while there is room. Replays, questions about past intervals
+//! and junk each have an allowance, beyond which they get no answer.
+
+use super::admission::Novelty;
+use super::responder::{Mail, Question, Questions, Responder};
+use super::{Admission, Route, Submission, check_ticket};
+use crate::Runtime;
+use crate::metrics::DatagramFate;
+use crate::worker::Worker;
+use gridsum_aggregator::{Arrival, Asker, RequestId, Seat};
+use gridsum_protocol::answer::Notice;
+use gridsum_protocol::coap::{self, Caller};
+use gridsum_protocol::datagram::{Credential, Request, Response, Subject};
+use gridsum_protocol::lane::Entry;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::ticket::TicketKey;
+use gridsum_protocol::{Interval, UnixMs};
+use std::collections::btree_map::{self, BTreeMap};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// A batch is handed over at this size, if not before.
+const BATCH_QUESTIONS_MAX: usize = 1024;
+/// Enough for what a network duplicates, and for CoAP clients that send the same bytes again.
+const REPLAYS_PER_S: u32 = 5_000;
+/// Each costs two small reads from the disk.
+const LOOKUPS_PER_S: u32 = 10_000;
+/// Answers to datagrams that nothing vouches for.
+const HINTS_PER_S: u32 = 1_000;
+
+/// Takes the datagrams of one socket. `A` is an address.
+pub struct Intake<E: Runtime, A> {
+    worker: Arc<Worker<E>>,
+    responder: mpsc::Sender<Mail<A>>,
+    /// What has been taken since the last flush.
+    batches: BTreeMap<Interval, Batch<A>>,
+    hints: Vec<(A, Vec<u8>)>,
+    replays: Allowance,
+    lookups: Allowance,
+    strangers: Allowance,
+}
+
+/// Requests about one interval.
+struct Batch<A> {
+    target: Target,
+    questions: Vec<Question<A>>,
+}
+
+enum Target {
+    Round {
+        admission: Arc<Admission>,
+        request: RequestId,
+        arrivals: Vec<Arrival>,
+    },
+    /// The seat is gone once the interval's term is over.
+    List {
+        seat: Option<Arc<Seat>>,
+    },
+}
+
+/// A report or a poll.
+struct Incoming {
+    credential: Credential,
+    subject: Subject,
+    report: Option<Report>,
+}
+
+impl<E: Runtime, A: Copy> Intake<E, A> {
+    /// Makes both halves of a socket's work. The responder must be run, and is best given a thread of its own.
+    pub fn new(worker: Arc<Worker<E>>) -> (Self, Responder<E, A>) {
+        let (mailbox, responder) = Responder::new(worker.clone());
+        let intake = Self {
+            worker,
+            responder: mailbox,
+            batches: BTreeMap::new(),
+            hints: Vec::new(),
+            replays: Allowance::new(REPLAYS_PER_S),
+            lookups: Allowance::new(LOOKUPS_PER_S),
+            strangers: Allowance::new(HINTS_PER_S),
+        };
+        (intake, responder)
+    }
+
+    /// Takes a datagram that arrived at this time by the worker's clock. [`Self::flush`] must soon follow.
+    pub fn take(&mut self, from: A, arrived_ms: UnixMs, datagram: &[u8]) {
+        let fate = match coap::read_request(datagram) {
+            Ok((caller, request)) => self.sort(from, caller, request, arrived_ms).unwrap_or_else(|notice| {
+                self.hint(from, arrived_ms, || caller.respond(&Response::Hint { notice, wait_ms: 0 }));
+                if notice == Notice::BadTicket { DatagramFate::BadTicket } else { DatagramFate::Misplaced }
+            }),
+            Err(refusal) => {
+                self.hint(from, arrived_ms, || refusal);
+                DatagramFate::Malformed
+            }
+        };
+        self.worker.metrics().note_datagram(fate);
+    }
+
+    /// Hands over all that has been taken.
+    pub fn flush(&mut self) {
+        while let Some((interval, batch)) = self.batches.pop_first() {
+            self.hand_over(interval, batch);
+        }
+        if !self.hints.is_empty() {
+            let _ = self.responder.try_send(Mail::Hints(std::mem::take(&mut self.hints)));
+        }
+    }
+
+    fn sort(
+        &mut self,
+        from: A,
+        caller: Caller,
+        request: Request,
+        now: UnixMs,
+    ) -> Result<DatagramFate, Notice> {
+        let (credential, subject, report) = match request {
+            Request::Report(credential, report) => (credential, Subject::from(&report), Some(report)),
+            Request::Poll(credential, subject) => (credential, subject, None),
+            Request::Relay(_) | Request::RelayPoll(_) => return Err(Notice::Malformed),
+        };
+        let incoming = Incoming { credential, subject, report };
+        let Batch { target, questions } = match self.batches.entry(subject.interval) {
+            btree_map::Entry::Occupied(batch) => batch.into_mut(),
+            btree_map::Entry::Vacant(place) => place.insert(Batch {
+                target: Target::new(&self.worker, subject.interval)?,
+                questions: Vec::new(),
+            }),
+        };
+        let (key, fate) = match target {
+            Target::Round { admission, request, arrivals } => {
+                let (entry, key) = incoming.check(&admission.seat)?;
+                let fate =
+                    match admission.novelty(entry.slot, credential.counter, incoming.report.is_some(), now) {
+                        Novelty::First => DatagramFate::First,
+                        Novelty::Fresh if admission.has_room_for_repeat() => DatagramFate::Poll,
+                        Novelty::Replay if self.replays.take(now) && admission.has_room_for_repeat() => {
+                            DatagramFate::Replay
+                        }
+                        Novelty::Fresh => return Ok(DatagramFate::PollShed),
+                        Novelty::Replay => return Ok(DatagramFate::ReplayShed),
+                    };
+                arrivals.push(Arrival {
+                    asker: Asker::new(*request, questions.len() as u16),
+                    entry,
+                    report: incoming.report.map(|report| report.bytes().clone()),
+                    on_time: now <= admission.cutoff,
+                    waits: fate == DatagramFate::First,
+                });
+                (Some(key), fate)
+            }
+            Target::List { seat } => {
+                let key = incoming.check_past(&self.worker, seat.as_deref())?;
+                let allowance = if key.is_some() { &mut self.lookups } else { &mut self.strangers };
+                if !allowance.take(now) {
+                    return Ok(DatagramFate::PastShed);
+                }
+                (key, DatagramFate::Past)
+            }
+        };
+        let Subject { interval, meter, id } = subject;
+        questions.push(Question { from, caller, meter, id, key, counter: credential.counter });
+        if questions.len() == BATCH_QUESTIONS_MAX
+            && let Some(batch) = self.batches.remove(&interval)
+        {
+            self.hand_over(interval, batch);
+        }
+        Ok(fate)
+    }
+
+    /// If the responder is too far behind, the meters hear nothing and ask again. Their reports are admitted all the same.
+    fn hand_over(&self, interval: Interval, Batch { target, questions }: Batch<A>) {
+        if questions.is_empty() {
+            return;
+        }
+        let (answers, answered) = mpsc::unbounded_channel();
+        let questions = Questions::new(interval, questions, answered);
+        let _ = self.responder.try_send(match target {
+            Target::Round { admission, request, arrivals } => {
+                let _ = answers.send(self.worker.outbox.tap.arrivals(interval, &arrivals));
+                admission.submit(Submission { request, arrivals, answers });
+                Mail::Open(questions, admission)
+            }
+            Target::List { .. } => Mail::Past(questions, answers),
+        });
+    }
+
+    fn hint(&mut self, to: A, now: UnixMs, hint: impl FnOnce() -> Option<Vec<u8>>) {
+        if self.strangers.take(now) {
+            self.hints.extend(hint().map(|hint| (to, hint)));
+        }
+    }
+}
+
+impl Target {
+    fn new<E: Runtime>(worker: &Worker<E>, interval: Interval) -> Result<Self, Notice> {
+        Ok(match worker.route(interval)? {
+            Route::Round(admission) => {
+                Self::Round { request: admission.next_request(), admission, arrivals: Vec::new() }
+            }
+            Route::List => Self::List { seat: worker.seat(interval) },
+        })
+    }
+}
+
+impl Incoming {
+    fn check(&self, seat: &Seat) -> Result<(Entry, TicketKey), Notice> {
+        let slot = match &self.report {
+            Some(report) => seat.screen(self.subject.interval, report.header())?,
+            None => seat.find(self.subject.meter)?,
+        };
+        let entry = Entry { slot, id: self.subject.id };
+        Ok((entry, check_ticket(seat, &entry, self.credential)?))
+    }
+
+    /// Old keys are erased, and a meter that asks late is then answered as a stranger would be.
+    fn check_past<E: Runtime>(
+        &self,
+        worker: &Worker<E>,
+        seat: Option<&Seat>,
+    ) -> Result<Option<TicketKey>, Notice> {
+        let epoch = || worker.committee_at(self.subject.interval).terms().epoch;
+        match (seat, &self.report) {
+            (Some(seat), _) => Ok(Some(self.check(seat)?.1)),
+            (None, Some(report)) if report.header().epoch != epoch() => Err(Notice::WrongEpoch),
+            (None, _) => Ok(None),
+        }
+    }
+}
+
+/// So many a second, given out in tenths of a second.
+struct Allowance {
+    per_tenth: u32,
+    tenth: u64,
+    taken: u32,
+}
+
+impl Allowance {
+    fn new(per_s: u32) -> Self {
+        Self { per_tenth: per_s / 10, tenth: 0, taken: 0 }
+    }
+
+    fn take(&mut self, now: UnixMs) -> bool {
+        if std::mem::replace(&mut self.tenth, now / 100) != now / 100 {
+            self.taken = 0;
+        }
+        self.taken = self.taken.saturating_add(1);
+        self.taken <= self.per_tenth
+    }
+}

@@ -1,0 +1,79 @@
+//! How reports get from the network to their round, and answers back.
+//!
+//! Whichever thread reads a report checks its ticket and hands it to the interval's `admission` queue, at once and
+//! without waiting for anything. A `watermark` tells the round when all that arrived by the cutoff is in that queue.
+//! `datagrams` are answered by a `responder`, and uploads by their own reply.
+
+mod admission;
+mod datagrams;
+mod responder;
+mod watermark;
+
+pub(super) use admission::{Admission, Answers, Submission, check_ticket};
+pub use datagrams::Intake;
+pub use responder::Responder;
+pub use watermark::Stamp;
+pub(super) use watermark::Watermark;
+
+use super::Worker;
+use crate::Runtime;
+use gridsum_protocol::Interval;
+use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::datagram::Subject;
+use std::sync::Arc;
+
+/// Who can answer for an interval.
+pub(super) enum Route {
+    Round(Arc<Admission>),
+    List,
+}
+
+impl<E: Runtime> Worker<E> {
+    /// Notes that something has arrived, or may from now on. Admission cannot end at a later time while the stamp lasts.
+    pub fn stamp(&self) -> Stamp {
+        self.watermark.stamp(|| self.now())
+    }
+
+    /// A round answers from memory. But if peers have published without it, it may never have the list.
+    pub(super) fn route(&self, interval: Interval) -> Result<Route, Notice> {
+        let admission = self.rounds.read().get(&interval).map(|round| round.admission.clone());
+        match admission {
+            Some(admission) if admission.has_list() => Ok(Route::Round(admission)),
+            None if self.archive.has_list(interval) => Ok(Route::List),
+            None => Err(self.excuse(interval)),
+            Some(_) if self.archive.is_published(interval) && self.archive.has_list(interval) => {
+                Ok(Route::List)
+            }
+            Some(admission) => Ok(Route::Round(admission)),
+        }
+    }
+
+    /// The list is public, so what it says of a report is true whoever asks, and needs no roster and no key.
+    pub(super) async fn verdict_from_list(&self, subject: Subject) -> Result<Verdict, Notice> {
+        let Subject { interval, meter, id } = subject;
+        let slice = self.committee_at(interval).slice_of(meter);
+        if slice != self.slice() {
+            return Err(Notice::WrongWorker(slice));
+        }
+        match self.archive.lists().listed(interval, meter).await.or(Err(Notice::Busy))? {
+            Some(listed) if listed == id => Ok(Verdict::Saved),
+            Some(_) => Ok(Verdict::Conflict),
+            None => Ok(Verdict::Late),
+        }
+    }
+
+    /// Why there is neither a round nor a list for an interval.
+    fn excuse(&self, interval: Interval) -> Notice {
+        if self.tenure.opening(interval) > self.now() {
+            Notice::Future
+        } else if self.is_pruned(interval) {
+            Notice::Unknown
+        } else if interval < self.standing().horizon()
+            && self.place_in(&self.committee_at(interval)).is_none()
+        {
+            Notice::WrongEpoch
+        } else {
+            Notice::Busy
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! How far the threads that read the network have got.
+//!
+//! A report is on time if it reached this machine by the cutoff, however busy the machine is. So a round goes by
+//! this watermark and not by its clock. Senders cannot hold it back: only what has wholly arrived is stamped.
+
+use gridsum_protocol::UnixMs;
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub(crate) struct Watermark(Arc<Mutex<Stamps>>);
+
+#[derive(Default)]
+struct Stamps {
+    /// Each with a serial number.
+    live: BTreeSet<(UnixMs, u64)>,
+    issued: u64,
+}
+
+impl Watermark {
+    /// The clock is read under the lock, so that no stamp is earlier than a watermark that has been given out.
+    pub fn stamp(&self, now: impl FnOnce() -> UnixMs) -> Stamp {
+        let mut stamps = self.0.lock();
+        stamps.issued += 1;
+        let key = (now(), stamps.issued);
+        stamps.live.insert(key);
+        Stamp { stamps: self.0.clone(), key }
+    }
+
+    /// All that arrived before this time has been handed to its round.
+    pub fn read(&self, now: impl FnOnce() -> UnixMs) -> UnixMs {
+        let stamps = self.0.lock();
+        stamps.live.first().map_or(UnixMs::MAX, |(time, _)| *time).min(now())
+    }
+}
+
+/// Stands for what arrived at some time or later, and has not been handed to its round yet.
+pub struct Stamp {
+    stamps: Arc<Mutex<Stamps>>,
+    key: (UnixMs, u64),
+}
+
+impl Stamp {
+    /// That time, by the worker's clock.
+    pub fn time(&self) -> UnixMs {
+        self.key.0
+    }
+
+    /// Says that all that arrived before `time` has now been handed over.
+    pub fn advance(&mut self, time: UnixMs) {
+        let mut stamps = self.stamps.lock();
+        stamps.live.remove(&self.key);
+        self.key.0 = time;
+        stamps.live.insert(self.key);
+    }
+}
+
+impl Drop for Stamp {
+    fn drop(&mut self) {
+        self.stamps.lock().live.remove(&self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_oldest_stamp_holds_the_watermark() {
+        let watermark = Watermark::default();
+        let (mut socket, upload) = (watermark.stamp(|| 10), watermark.stamp(|| 10));
+        socket.advance(30);
+        assert_eq!(watermark.read(|| 50), 10);
+        drop(upload);
+        assert_eq!(watermark.read(|| 50), 30);
+        drop(socket);
+        assert_eq!(watermark.read(|| 50), 50);
+    }
+}
