@@ -20,6 +20,7 @@ pub fn path(leaves: &[Hash], index: usize) -> Vec<Hash> {
 }
 
 /// Every level of a tree, from the leaves up, for when many paths are wanted.
+#[derive(Debug)]
 pub struct Tree(Vec<Vec<Hash>>);
 
 impl Tree {

@@ -4,10 +4,12 @@ use gridsum_client::{Courier, Follower};
 use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-/// Late reports may still come for the epoch before. Any other's courier is made again if it is ever needed.
-const COURIERS_MAX: usize = 3;
+/// Making a courier reads files, so a failure stands for this long, however many parcels come.
+const FAILURE_STANDS: Duration = Duration::from_secs(1);
 
 /// Makes a courier, or says why it cannot.
 pub type MakeCourier = Box<dyn Fn(Arc<Committee>) -> Result<Courier, String> + Send + Sync>;
@@ -16,8 +18,11 @@ pub type MakeCourier = Box<dyn Fn(Arc<Committee>) -> Result<Courier, String> + S
 pub struct Couriers {
     pub(crate) follower: Follower,
     make: MakeCourier,
-    made: Mutex<Vec<Courier>>,
+    /// By epoch. One that is not used has no connections, and costs next to nothing.
+    made: Mutex<BTreeMap<u32, Made>>,
 }
+
+type Made = (Instant, Result<Courier, String>);
 
 impl Couriers {
     /// `make` is called with an epoch's first report, so it can read a newcomer's token as late as possible.
@@ -27,22 +32,20 @@ impl Couriers {
 
     /// The courier to the committee of an interval.
     pub fn to(&self, interval: Interval) -> Result<Courier, String> {
-        let committee = self.follower.charter().committee_at(interval).clone();
-        let mut made = self.made.lock();
-        if let Some(courier) = made.iter().find(|c| c.committee().fingerprint() == committee.fingerprint()) {
-            return Ok(courier.clone());
+        let charter = self.follower.charter();
+        let committee = charter.committee_at(interval);
+        let (epoch, mut made) = (committee.terms().epoch, self.made.lock());
+        let stands = |(when, result): &&Made| result.is_ok() || when.elapsed() < FAILURE_STANDS;
+        if let Some((_, result)) = made.get(&epoch).filter(stands) {
+            return result.clone();
         }
-        let courier = (self.make)(committee).inspect_err(|error| tracing::error!("{error}"))?;
-        if made.len() == COURIERS_MAX {
-            made.pop();
-        }
-        made.push(courier.clone());
-        made.sort_by_key(|courier| std::cmp::Reverse(courier.committee().terms().epoch));
-        Ok(courier)
+        let result = (self.make)(committee.clone()).inspect_err(|error| tracing::error!("{error}"));
+        made.insert(epoch, (Instant::now(), result.clone()));
+        result
     }
 
     /// The newest epoch's first.
     pub(crate) fn all(&self) -> Vec<Courier> {
-        self.made.lock().clone()
+        self.made.lock().values().rev().filter_map(|(_, result)| result.clone().ok()).collect()
     }
 }

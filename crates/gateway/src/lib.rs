@@ -1,22 +1,31 @@
-//! A gateway: takes one upload from each meter, batches them to the operators, and hands back receipts.
+//! A gateway: takes one parcel from each meter, batches them to the operators, and hands back receipts.
 //!
 //! It holds no secret of a meter's and keeps nothing on disk. A meter keeps its own report until it has verified
 //! the receipt, so a gateway that crashes or lies can cost time and nothing else.
+//!
+//! Meters speak CoAP to the `desk`, or HTTP where UDP is blocked. Either way the parcel goes through `gateway` to a courier.
 
+mod admin;
 mod couriers;
-mod relay;
-mod server;
+mod desk;
+mod gateway;
+mod http;
+mod listeners;
+mod metrics;
+mod rations;
+mod serve;
 
 pub use couriers::{Couriers, MakeCourier};
-pub use server::serve;
+pub use listeners::Listeners;
+pub use serve::serve;
 
 use std::time::Duration;
 
-/// What a gateway takes on. With its server's limits, these bound its memory.
+/// What a gateway takes on. With its server's limits and its couriers', these bound its memory.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Reports without a final answer yet. More get 503, and their meters try elsewhere.
-    pub reports_max: u32,
-    /// How long one report is pursued before its meter is told to ask again.
+    /// Receipts that are kept in case a meter asks again.
+    pub receipts_max: usize,
+    /// How long an HTTP request is held before its meter is told to ask again.
     pub patience: Duration,
 }

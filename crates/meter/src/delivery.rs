@@ -3,7 +3,7 @@
 use gridsum_crypto::merkle;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::receipt::{Placement, Receipt, SignedVerdict, Votes};
-use gridsum_protocol::{Hash, Interval, MeterId, Operator, OperatorSet, UnixMs};
+use gridsum_protocol::{Hash, Interval, MeterId, Operator, OperatorSet, Threshold, UnixMs};
 use std::sync::Arc;
 
 /// What became of one report. Every vote in it has been verified.
@@ -27,7 +27,7 @@ impl Delivery {
         self.votes.of(Verdict::Saved)
     }
 
-    /// Builds the proof of the outcome, if there is an outcome. This costs some 30 hashes.
+    /// Builds the proof of the outcome, if there is an outcome.
     pub fn receipt(&self) -> Option<Receipt> {
         let saved = self.outcome? == Verdict::Saved;
         let (proof, position) = self.proof.as_ref()?;
@@ -38,8 +38,8 @@ impl Delivery {
         };
         let placement = Placement {
             position: *position,
-            count: names.leaves.len() as u8,
-            path: merkle::path(&names.leaves, usize::from(*position)),
+            count: names.reports.len() as u8,
+            path: names.tree.path(usize::from(*position)),
             verdicts: verdicts.iter().filter(supports).map(|(signed, _)| *signed).collect(),
         };
         Some(Receipt { epoch, meter, interval, report, placements: vec![placement] })
@@ -67,6 +67,15 @@ impl Notices {
         self.refusals().max_by_key(|&notice| self.refusals().filter(|&other| other == notice).count())
     }
 
+    /// The same, if so many refused that an honest operator is among them.
+    pub fn certain_refusal(&self, threshold: Threshold) -> Option<Notice> {
+        self.main_refusal().filter(|_| self.refusals().count() >= threshold.witnesses())
+    }
+
+    pub(crate) fn get(&self, operator: Operator) -> Option<Notice> {
+        *self.0.get(operator.index())?
+    }
+
     pub(crate) fn set(&mut self, operator: Operator, notice: Option<Notice>) {
         if let Some(slot) = self.0.get_mut(operator.index()) {
             *slot = notice;
@@ -88,5 +97,5 @@ pub(crate) struct GroupProof {
 #[derive(Debug)]
 pub(crate) struct GroupNames {
     pub reports: Vec<(MeterId, Hash)>,
-    pub leaves: Vec<Hash>,
+    pub tree: merkle::Tree,
 }

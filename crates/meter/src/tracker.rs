@@ -4,6 +4,7 @@
 //! verdicts from any number of attempts fit one Merkle path, and a receipt never grows.
 
 use crate::delivery::{Delivery, GroupNames, GroupProof, Notices};
+use gridsum_crypto::merkle;
 use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Group, Notice};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::receipt::{SignedVerdict, Votes};
@@ -185,9 +186,10 @@ struct GroupVotes {
 impl GroupVotes {
     fn new(interval: Interval, reports: &[(MeterId, Hash)]) -> Self {
         let leaves: Vec<_> = reports.iter().map(|(meter, id)| Group::leaf(*meter, id)).collect();
+        let tree = merkle::Tree::new(&leaves);
         Self {
-            group: Group::new(interval, &leaves),
-            names: Arc::new(GroupNames { reports: reports.to_vec(), leaves }),
+            group: Group { interval, count: reports.len() as u8, root: tree.root() },
+            names: Arc::new(GroupNames { reports: reports.to_vec(), tree }),
             members: vec![Member::default(); reports.len()],
             open: mask(0..reports.len()),
             verdicts: Vec::new(),
@@ -198,9 +200,13 @@ impl GroupVotes {
         mask(0..self.members.len())
     }
 
-    /// The open members on which this operator has given no verdict. Only its first verdict counts.
+    /// The open members on which this operator has given no verdict. Only its first verdict counts, and a bad
+    /// ticket gets no better for being shown again.
     fn wanted_from(&self, operator: Operator) -> u32 {
-        mask(positions(self.open).filter(|&position| !self.members[position].voters.contains(operator)))
+        mask(positions(self.open).filter(|&position| {
+            let Member { voters, notices, .. } = &self.members[position];
+            !voters.contains(operator) && notices.get(operator) != Some(Notice::BadTicket)
+        }))
     }
 
     fn add_verdict(&mut self, signed: SignedVerdict, news: u32) {

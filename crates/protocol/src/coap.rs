@@ -84,6 +84,14 @@ impl Caller {
         self.reply(ResponseType::Changed, wire::encode_versioned(response))
     }
 
+    /// Writes a response that one more may follow. That is non-confirmable, and has only the bytes that this leaves.
+    pub fn respond_for_now(&mut self, response: &Response) -> Option<Vec<u8>> {
+        let bytes = self.respond(response)?;
+        self.request_bytes -= bytes.len() as u16;
+        (self.confirmable, self.message_id) = (false, !self.message_id);
+        Some(bytes)
+    }
+
     fn reply(&self, code: ResponseType, payload: Vec<u8>) -> Option<Vec<u8>> {
         let kind = if self.confirmable { MessageType::Acknowledgement } else { MessageType::NonConfirmable };
         let mut packet = packet(kind, MessageClass::Response(code), self.message_id);

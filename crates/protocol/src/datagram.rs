@@ -1,7 +1,8 @@
 //! What a meter and an operator, or a gateway, say to each other over UDP. [`crate::coap`] carries it.
 //!
-//! Each request gets at most one response, within about a second, and never a longer one. So nothing is kept
-//! for a meter between its datagrams, and a forged sender address amplifies nothing.
+//! Each request is answered within about a second, and never with more bytes than it had, so a forged sender address
+//! amplifies nothing. An operator keeps nothing for a meter between its datagrams. A gateway that has said "pending"
+//! follows that with the receipt, which still fits.
 
 use crate::answer::{GROUP_REPORTS, Group, Notice, Verdict};
 use crate::keys::Signature;

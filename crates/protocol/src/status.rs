@@ -28,6 +28,41 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
 }
 
+/// What a gateway says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    /// The version of its program.
+    pub version: String,
+    /// Its clock.
+    pub now_ms: UnixMs,
+    /// The operators whose latest request from it failed.
+    pub unreachable: Vec<Operator>,
+    /// Whether reports are queueing on their way to the operators.
+    pub congested: bool,
+    /// What it was too busy to read.
+    pub dropped: Dropped,
+}
+
+/// What the kernel has dropped since a process started, because the process did not read it in time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Dropped {
+    /// Datagrams that found a socket's buffer full.
+    pub datagrams: u64,
+    /// Attempts to connect that found the listener's queue full.
+    pub connections: u64,
+    /// When either count was last seen to rise.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<u64>))]
+    pub last_ms: Option<UnixMs>,
+}
+
+impl Dropped {
+    /// The counts, by their labels in the metrics.
+    pub fn by_kind(&self) -> [(&'static str, u64); 2] {
+        [("datagram", self.datagrams), ("connection", self.connections)]
+    }
+}
+
 /// Where one interval stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

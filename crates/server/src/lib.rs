@@ -10,6 +10,7 @@
 mod caller;
 mod connection;
 mod crowd;
+mod drops;
 mod gate;
 mod refusal;
 mod server;

@@ -2,11 +2,14 @@
 
 use crate::connection::Host;
 use crate::crowd::Crowd;
+use crate::drops::{Drops, Source};
 use crate::gate::{Addresses, Gate};
 use crate::tls::Identity;
 use crate::{Refusal, Settings};
 use anyhow::Context;
 use axum::Router;
+use gridsum_protocol::status::Dropped;
+use gridsum_udp::Socket;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
 use std::net::SocketAddr;
@@ -47,7 +50,20 @@ impl Server {
         let gate = Gate::new(access, limits, interval, counts.clone())?;
         let addresses = Addresses::new(access, limits, interval, counts.clone());
         let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
+        counts.drops.watch(Source::listener(&listener)?);
         Ok(Self { listener, settings, identity, gate, addresses, counts })
+    }
+
+    /// Binds `count` UDP sockets to the same address and port. What the kernel drops on them shows in [`Self::counts`].
+    pub fn bind_datagrams(&self, count: usize) -> anyhow::Result<Vec<Socket>> {
+        let address = self.listener.local_addr()?;
+        let sockets =
+            Socket::bind_many(address, count).with_context(|| format!("cannot bind UDP {address}"))?;
+        if let Some(warning) = sockets.first().and_then(Socket::buffer_warning) {
+            tracing::warn!("{warning}");
+        }
+        sockets.iter().for_each(|socket| self.counts.drops.watch(Source::Datagrams(socket.clone())));
+        Ok(sockets)
     }
 
     /// Where it listens, with its scheme.
@@ -75,6 +91,7 @@ impl Server {
                 next = accept => next,
                 _ = chores.tick() => {
                     addresses.sweep();
+                    counts.dropped();
                     identity.iter_mut().for_each(Identity::refresh);
                     continue;
                 }
@@ -108,6 +125,7 @@ pub struct Counts {
     places: Arc<Semaphore>,
     places_max: u32,
     refusals: [AtomicU64; Refusal::ALL.len()],
+    drops: Drops,
 }
 
 impl Counts {
@@ -116,6 +134,7 @@ impl Counts {
             places: Arc::new(Semaphore::new(places_max as usize)),
             places_max,
             refusals: Default::default(),
+            drops: Drops::default(),
         }
     }
 
@@ -128,6 +147,11 @@ impl Counts {
     /// How often callers were turned away for this reason.
     pub fn refusals(&self, refusal: Refusal) -> u64 {
         self.refusals[refusal as usize].load(Relaxed)
+    }
+
+    /// What the kernel has dropped on its sockets, as of a second ago at most.
+    pub fn dropped(&self) -> Dropped {
+        self.drops.totals()
     }
 
     pub(crate) fn note(&self, refusal: Refusal) -> Refusal {

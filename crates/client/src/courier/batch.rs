@@ -9,12 +9,15 @@ use gridsum_protocol::{Interval, OperatorSet, Slice, UnixMs};
 use std::time::Duration;
 use tokio::sync::oneshot;
 
+/// What counts is arrival at the operators, so a batch waits for at most one part in this many of the time left.
+const LINGER_SHARE: u32 = 32;
+
 pub(super) struct Batch {
     pub key: BatchKey,
-    /// Tells this batch from later ones with the same key.
+    /// Higher in each later batch.
     pub serial: u64,
     pub parcels: Vec<Parcel>,
-    pub replies: Vec<Option<oneshot::Sender<Delivery>>>,
+    pub replies: Vec<Option<Reply>>,
 }
 
 impl Batch {
@@ -22,9 +25,33 @@ impl Batch {
         Self { key, serial, parcels: Vec::new(), replies: Vec::new() }
     }
 
-    pub fn push(&mut self, parcel: Parcel, reply: oneshot::Sender<Delivery>) {
+    pub fn push(&mut self, parcel: Parcel, reply: Reply) {
         self.parcels.push(parcel);
         self.replies.push(Some(reply));
+    }
+}
+
+/// Who is told what became of a report.
+pub(super) enum Reply {
+    /// A caller that may stop waiting.
+    Awaited(oneshot::Sender<Delivery>),
+    /// A function, which is called in any case.
+    Called(Box<dyn FnOnce(Delivery) + Send>),
+}
+
+impl Reply {
+    pub fn send(self, delivery: Delivery) {
+        match self {
+            Self::Awaited(sender) => drop(sender.send(delivery)),
+            Self::Called(call) => call(delivery),
+        }
+    }
+
+    pub fn is_abandoned(&self, out_of_patience: bool) -> bool {
+        match self {
+            Self::Awaited(sender) => sender.is_closed(),
+            Self::Called(_) => out_of_patience,
+        }
     }
 }
 
@@ -52,9 +79,9 @@ impl BatchKey {
         }
     }
 
-    /// How long a batch begun at `now` may wait: the usual time, but an on-time one not past the cutoff.
+    /// How long a batch begun at `now` may wait: the usual time, but less as the cutoff nears.
     pub fn linger(&self, schedule: &Schedule, usual: Duration, now: UnixMs) -> Duration {
         let left = Duration::from_millis(schedule.cutoff(self.interval).saturating_sub(now));
-        if self.late { usual } else { usual.min(left) }
+        if self.late { usual } else { usual.min(left / LINGER_SHARE) }
     }
 }

@@ -19,6 +19,10 @@ pub struct CourierConfig {
     pub straggler_grace: Duration,
     /// The most bytes of such requests to hold for one operator. This is what a paused operator costs.
     pub straggler_bytes_max: usize,
+    /// The most reports that [`Courier::relay`](super::Courier::relay) holds, at about a kilobyte each.
+    pub relayed_reports_max: usize,
+    /// How long it goes on asking again about one.
+    pub relay_patience: Duration,
     /// Certificates, and a token for all operators.
     pub access: Access,
     /// A token for each operator, by its key, in place of the common one. An operator could use a common one at the others.
@@ -32,6 +36,8 @@ impl Default for CourierConfig {
             connections: 4,
             straggler_grace: Duration::from_secs(20),
             straggler_bytes_max: 512 << 20,
+            relayed_reports_max: 500_000,
+            relay_patience: Duration::from_secs(120),
             access: Access::default(),
             tokens: BTreeMap::new(),
         }
@@ -41,7 +47,7 @@ impl Default for CourierConfig {
 /// How reports are gathered into uploads.
 #[derive(Clone, Copy, Debug)]
 pub struct Batching {
-    /// How long the first report waits for others. It is cut short at the cutoff.
+    /// How long the first report waits for others. It shrinks to nothing as the cutoff nears.
     pub linger: Duration,
     /// A batch this large leaves at once.
     pub reports_max: usize,

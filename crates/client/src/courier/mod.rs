@@ -5,19 +5,22 @@
 
 mod batch;
 mod config;
+mod room;
 mod shipment;
 
 pub use config::{Batching, CourierConfig, SendOptions};
 pub use gridsum_meter::{Delivery, Notices};
+pub use room::Full;
 
 use crate::link::{ByteCounter, Link, LinkError, Traffic};
 use crate::now_ms;
-use batch::{Batch, BatchKey};
+use batch::{Batch, BatchKey, Reply};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::upload::UPLOAD_REPORTS_MAX;
 use gridsum_protocol::{Operator, Slice};
 use parking_lot::Mutex;
+use room::{Room, UPLOAD_PLACES};
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::pin::Pin;
@@ -57,7 +60,7 @@ impl Courier {
         }
         let tasks = TaskTracker::new();
         tasks.close();
-        let (batches, batches_begun) = Default::default();
+        let (batches, batches_begun, room) = Default::default();
         let runtime = Handle::current();
         Ok(Self(Arc::new(Depot {
             committee,
@@ -66,6 +69,7 @@ impl Courier {
             counter,
             batches,
             batches_begun,
+            room,
             tasks,
             runtime,
         })))
@@ -75,19 +79,28 @@ impl Courier {
     ///
     /// There is no deadline but the caller's. Dropping the result stops the retries, though not the first send.
     pub fn deliver(&self, parcel: Parcel, options: SendOptions) -> PendingDelivery {
-        let depot = &self.0;
         let (reply, pending) = oneshot::channel();
-        let sent_ms = options.first_sent_ms.unwrap_or_else(now_ms);
-        let key = BatchKey::new(&depot.committee, &parcel, &options, sent_ms);
-        match depot.config.batching {
-            Some(batching) => depot.gather(batching, key, |batch| batch.push(parcel, reply)),
-            None => {
-                let mut batch = Batch::new(key, 0);
-                batch.push(parcel, reply);
-                depot.ship(batch);
-            }
-        }
+        self.0.gather(parcel, &options, Reply::Awaited(reply));
         PendingDelivery(pending)
+    }
+
+    /// Starts to deliver a stranger's report at once, within the bounds in [`CourierConfig`].
+    ///
+    /// `then` is called once, on any thread, and must not block. It gets no outcome if the report was given up on.
+    pub fn relay(&self, parcel: Parcel, then: impl FnOnce(Delivery) + Send + 'static) -> Result<(), Full> {
+        self.0.room.make(self.0.config.relayed_reports_max)?;
+        self.0.gather(parcel, &SendOptions::default(), Reply::Called(Box::new(then)));
+        Ok(())
+    }
+
+    /// Whether reports are queueing on the way out. A few slow or dead operators do not make it so.
+    pub fn is_congested(&self) -> bool {
+        self.0.room.is_congested()
+    }
+
+    /// Roughly how many reports it holds.
+    pub fn backlog(&self) -> usize {
+        self.0.room.places()
     }
 
     /// Waits until nothing is on its way, not even to the slow operators. Call it before the process exits.
@@ -133,26 +146,40 @@ struct Depot {
     counter: Arc<ByteCounter>,
     batches: Mutex<HashMap<BatchKey, Batch>>,
     batches_begun: AtomicU64,
+    room: Room,
     tasks: TaskTracker,
     runtime: Handle,
 }
 
 impl Depot {
-    fn gather(self: &Arc<Self>, batching: Batching, key: BatchKey, push: impl FnOnce(&mut Batch)) {
+    fn gather(self: &Arc<Self>, parcel: Parcel, options: &SendOptions, reply: Reply) {
+        let now = now_ms();
+        let key = BatchKey::new(&self.committee, &parcel, options, options.first_sent_ms.unwrap_or(now));
+        self.room.occupy(1);
+        let Some(batching) = self.config.batching else {
+            let mut batch = self.begin(key);
+            batch.push(parcel, reply);
+            return self.ship(batch);
+        };
         let mut batches = self.batches.lock();
         let mut entry = match batches.entry(key) {
             Entry::Occupied(entry) => entry,
             Entry::Vacant(entry) => {
-                let serial = self.batches_begun.fetch_add(1, Relaxed);
-                let linger = key.linger(self.committee.schedule(), batching.linger, now_ms());
-                self.tasks.spawn_on(self.clone().ship_after(linger, key, serial), &self.runtime);
-                entry.insert_entry(Batch::new(key, serial))
+                let batch = self.begin(key);
+                let linger = key.linger(self.committee.schedule(), batching.linger, now);
+                self.tasks.spawn_on(self.clone().ship_after(linger, key, batch.serial), &self.runtime);
+                entry.insert_entry(batch)
             }
         };
-        push(entry.get_mut());
+        entry.get_mut().push(parcel, reply);
         if entry.get().parcels.len() >= batching.reports_max.min(UPLOAD_REPORTS_MAX) {
             self.ship(entry.remove());
         }
+    }
+
+    fn begin(&self, key: BatchKey) -> Batch {
+        self.room.occupy(UPLOAD_PLACES);
+        Batch::new(key, self.batches_begun.fetch_add(1, Relaxed))
     }
 
     async fn ship_after(self: Arc<Self>, linger: Duration, key: BatchKey, serial: u64) {
@@ -165,6 +192,7 @@ impl Depot {
     }
 
     fn ship(self: &Arc<Self>, batch: Batch) {
+        self.room.note_leaving(batch.serial);
         self.tasks.spawn_on(shipment::run(self.clone(), batch), &self.runtime);
     }
 }

@@ -1,21 +1,21 @@
 //! One upload, from its first send until every report in it has finished.
 
-use super::batch::{Batch, BatchKey};
-use super::{Depot, Route, now_ms};
+use super::batch::{Batch, BatchKey, Reply};
+use super::{Depot, now_ms};
 use crate::link::{LinkError, request_cost};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
-use gridsum_meter::{Attempt, Backoff, Delivery, Tracker};
+use gridsum_meter::{Attempt, Backoff, Tracker};
 use gridsum_protocol::answer::GROUP_REPORTS;
 use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::{UPLOAD_S_MAX, Upload};
-use gridsum_protocol::{Operator, Slice};
+use gridsum_protocol::{Operator, OperatorSet, Slice};
 use parking_lot::Mutex;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{SetOnce, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep, timeout};
 
 /// An upload may take long to arrive, and a node then holds its response open for up to 60 s. Resending in that time
 /// only adds to the load. A dead link is noticed much sooner, by its silence.
@@ -23,16 +23,18 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(UPLOAD_S_MAX as u64 + 60);
 
 pub(super) async fn run(depot: Arc<Depot>, batch: Batch) {
     let (shipment, first_attempts) = Shipment::new(depot, batch);
+    let shipment = Arc::new(shipment);
     let errands = first_attempts.into_iter().map(|(operator, first)| shipment.serve(operator, first));
     // Unlike `join_all`, this frees each errand as it ends, and polls only those that were woken.
     let mut errands: FuturesUnordered<_> = errands.collect();
     while errands.next().await.is_some() {}
-    shipment.update(|open| open.tracker.give_up(|_| true, now_ms()));
+    shipment.give_up();
 }
 
-struct Shipment {
+pub(super) struct Shipment {
     depot: Arc<Depot>,
     key: BatchKey,
+    serial: u64,
     /// Dropped when the last report finishes, so that slow operators hold on to nothing but their request.
     open: Mutex<Option<Open>>,
     done: SetOnce<()>,
@@ -43,7 +45,7 @@ type Request = (Attempt, [Bytes; 2]);
 
 impl Shipment {
     fn new(depot: Arc<Depot>, batch: Batch) -> (Self, Vec<(Operator, Request)>) {
-        let Batch { key, parcels, replies, .. } = batch;
+        let Batch { key, serial, parcels, replies } = batch;
         let names: Vec<_> = parcels.iter().map(|parcel| (parcel.meter(), parcel.id())).collect();
         let tickets = |operator| Upload::encode_tickets(parcels.iter().map(|parcel| parcel.ticket(operator)));
         let open = Open {
@@ -55,20 +57,27 @@ impl Shipment {
             ),
             tickets: depot.committee.threshold().operators().map(tickets).collect(),
             replies,
+            takers: OperatorSet::default(),
+            patient_until: Instant::now() + depot.config.relay_patience,
         };
         let first = |operator| Some((operator, open.request(&key, operator)?));
         let first_attempts = key.targets.iter().filter_map(first).collect();
-        (Self { depot, key, open: Mutex::new(Some(open)), done: SetOnce::new() }, first_attempts)
+        (Self { depot, key, serial, open: Mutex::new(Some(open)), done: SetOnce::new() }, first_attempts)
+    }
+
+    /// Finishes every report as it stands. Requests that are still to arrive go on as stragglers.
+    pub fn give_up(&self) {
+        self.update(|open| open.tracker.give_up(|_| true, now_ms()));
     }
 
     /// Asks one operator until it has given every verdict that is still needed.
-    async fn serve(&self, operator: Operator, first: Request) {
+    async fn serve(self: &Arc<Self>, operator: Operator, first: Request) {
         let route = &self.depot.routes[operator.index()];
         let mut slice = self.key.slice;
         let mut backoff = Backoff::default();
         let mut next = Some(first);
         while let Some((mut attempt, body)) = next {
-            let result = timeout(ATTEMPT_TIMEOUT, self.ask(route, slice, &mut attempt, body)).await;
+            let result = timeout(ATTEMPT_TIMEOUT, self.ask(operator, slice, &mut attempt, body)).await;
             *route.trouble.lock() = result.unwrap_or(Err(LinkError::Timeout)).err();
             if self.key.once || self.update(|open| open.tracker.attempt(operator)).flatten().is_none() {
                 return;
@@ -82,12 +91,13 @@ impl Shipment {
     }
 
     async fn ask(
-        &self,
-        route: &Route,
+        self: &Arc<Self>,
+        operator: Operator,
         slice: Slice,
         attempt: &mut Attempt,
         body: [Bytes; 2],
     ) -> Result<(), LinkError> {
+        let route = &self.depot.routes[operator.index()];
         let Some(link) = route.worker(slice) else { return Ok(()) };
         let grace = self.depot.config.straggler_grace;
         let cost = request_cost(&body);
@@ -104,6 +114,8 @@ impl Shipment {
                 () = out_of_patience => return Err(LinkError::Timeout),
             }
         };
+        drop(body);
+        self.note_taken(operator);
         let mut done = pin!(self.done.wait());
         loop {
             let chunk = tokio::select! {
@@ -118,6 +130,20 @@ impl Shipment {
         Box::pin(timeout(grace, response.whole(cost))).await.map_err(|_| LinkError::Timeout)?.map(drop)
     }
 
+    /// A quorum includes `f + 1` honest operators, and what those have on time is counted.
+    fn note_taken(self: &Arc<Self>, operator: Operator) {
+        self.update(|open| {
+            let threshold = self.depot.committee.threshold();
+            open.takers.insert(operator);
+            if open.takers.len() == threshold.witnesses() {
+                self.depot.room.note_left(self.serial);
+            }
+            if open.takers.len() == threshold.quorum() {
+                self.depot.room.note_taken(self.serial, Arc::downgrade(self));
+            }
+        });
+    }
+
     /// Changes the open state, if there still is any, and tells whoever waits for a report that this finished.
     fn update<T>(&self, change: impl FnOnce(&mut Open) -> T) -> Option<T> {
         let mut state = self.open.lock();
@@ -125,11 +151,11 @@ impl Shipment {
         let result = change(open);
         for (position, delivery) in open.tracker.poll_finished() {
             if let Some(reply) = open.replies[position].take() {
-                // The caller may have stopped waiting.
-                let _ = reply.send(delivery);
+                reply.send(delivery);
             }
         }
         if open.tracker.is_done() {
+            self.depot.room.vacate(self.serial, open.replies.len());
             *state = None;
             let _ = self.done.set(());
         }
@@ -142,13 +168,17 @@ struct Open {
     reports: Bytes,
     /// By operator.
     tickets: Vec<Bytes>,
-    replies: Vec<Option<oneshot::Sender<Delivery>>>,
+    replies: Vec<Option<Reply>>,
+    /// The operators that have read the whole upload.
+    takers: OperatorSet,
+    patient_until: Instant,
 }
 
 impl Open {
     fn retry(&mut self, key: &BatchKey, operator: Operator) -> Option<Request> {
+        let overdue = Instant::now() >= self.patient_until;
         let abandoned =
-            |position: usize| self.replies[position].as_ref().is_none_or(|reply| reply.is_closed());
+            |position: usize| self.replies[position].as_ref().is_none_or(|reply| reply.is_abandoned(overdue));
         self.tracker.give_up(abandoned, now_ms());
         self.request(key, operator)
     }

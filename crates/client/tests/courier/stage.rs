@@ -1,4 +1,4 @@
-//! A committee of actors on real sockets. They sign real answers, but judge nothing.
+//! A committee of actors on real sockets. They sign real answers, but judge nothing except tickets.
 
 use bytes::Bytes;
 use gridsum_client::now_ms;
@@ -188,7 +188,6 @@ impl Actor {
         let reports: Vec<_> = upload.reports.into_iter().flatten().collect();
         let meters: Vec<_> = reports.iter().map(|report| report.header().meter).collect();
         let me = self.committee.operator_of(&self.key.public()).unwrap();
-        assert!(meters.iter().map(|meter| ticket(*meter, me)).eq(upload.tickets));
         let hesitant = |meter| {
             matches!(self.role, Role::Hesitates(only) if only == meter)
                 && !self.uploads.lock().iter().any(|seen| seen.meters.contains(&meter))
@@ -197,6 +196,17 @@ impl Actor {
         for (index, reports) in (0..).zip(reports.chunks(GROUP_REPORTS)) {
             let leaves: Vec<_> = reports.iter().map(|r| Group::leaf(r.header().meter, &r.id())).collect();
             let mut members = u32::MAX >> (GROUP_REPORTS - reports.len());
+            let first = usize::from(index) * GROUP_REPORTS;
+            let is_junk = |at: &usize| upload.tickets[first + at] != ticket(meters[first + at], me);
+            let junk = (0..reports.len()).filter(is_junk).fold(0, |junk, at| junk | 1 << at);
+            if junk != 0 {
+                members ^= junk;
+                Frame { group: index, members: junk, body: FrameBody::Notice(Notice::BadTicket) }
+                    .write(&mut response);
+            }
+            if members == 0 {
+                continue;
+            }
             if let Some(position) = reports.iter().position(|report| hesitant(report.header().meter)) {
                 members ^= 1 << position;
                 Frame { group: index, members: 1 << position, body: FrameBody::Notice(Notice::Pending) }
@@ -236,6 +246,17 @@ pub fn report(meter: MeterId) -> Parcel {
     );
     let tickets = (1..=7).map(|operator| ticket(meter, Operator(operator))).collect();
     Parcel::with_tickets(&Report::decode(bytes.into()).unwrap(), tickets)
+}
+
+/// The same with wrong tickets for some operators. Each `variant` is another parcel.
+#[allow(dead_code, reason = "the gateway's tests use this stage too")]
+pub fn spoiled(meter: MeterId, operators: &[u8], variant: u32) -> Parcel {
+    let wrong = Ticket((u64::from(variant) << 8).to_le_bytes());
+    let ticket = |number| if operators.contains(&number) { wrong } else { ticket(meter, Operator(number)) };
+    Parcel::with_tickets(
+        &Report::decode(report(meter).report().clone()).unwrap(),
+        (1..=7).map(ticket).collect(),
+    )
 }
 
 /// It says whose it is, and for whom.

@@ -2,13 +2,12 @@
 
 use crate::sending::Sending;
 use crate::service::{self, Log};
-use anyhow::Context;
 use clap::value_parser;
 use gridsum_client::courier::Batching;
 use gridsum_client::{Courier, CourierConfig, Follower};
-use gridsum_gateway::{Couriers, Limits};
+use gridsum_gateway::{Couriers, Limits, Listeners};
 use gridsum_protocol::charter::Charter;
-use gridsum_server::{Server, Settings};
+use gridsum_server::Settings;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -18,11 +17,14 @@ use std::time::Duration;
 pub struct Args {
     #[command(flatten)]
     sending: Sending,
-    /// Where meters reach the gateway
+    /// Where meters reach the gateway, by CoAP over UDP and by HTTP
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "0.0.0.0:7300")]
     listen: SocketAddr,
-    /// The most reports that may wait for a final answer
-    #[arg(long, value_name = "N", env = "GRIDSUM_REPORTS_MAX", default_value_t = 100_000)]
+    /// Where /metrics is served, without TLS or tokens [default: 127.0.0.1:7490, or else a free port]
+    #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ADMIN_LISTEN")]
+    admin_listen: Option<SocketAddr>,
+    /// The most reports that may wait for a final answer. Half as many receipts are kept
+    #[arg(long, value_name = "N", env = "GRIDSUM_REPORTS_MAX", default_value_t = 500_000)]
     #[arg(value_parser = value_parser!(u32).range(1..=1 << 28))]
     reports_max: u32,
     /// TOML with [tls], [access] and [limits], as a node has them. GRIDSUM_GATEWAY_LIMITS__IDLE_S sets `limits.idle_s`
@@ -42,24 +44,28 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
     let (committee, config) = args.sending.load()?;
     let batching = Batching { linger: Duration::from_millis(args.linger_ms.into()), ..Batching::default() };
-    let limits = Limits { reports_max: args.reports_max, patience: Duration::from_secs(args.timeout.into()) };
+    let (relayed_reports_max, relay_patience) =
+        (args.reports_max as usize, Duration::from_secs(args.timeout.into()));
+    let limits = Limits { receipts_max: relayed_reports_max.div_ceil(2), patience: relay_patience };
     let mut settings: Settings = gridsum_server::load(args.config.as_deref(), "GRIDSUM_GATEWAY_")?;
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
-    let server = Server::bind(args.listen, settings, Duration::from_millis(committee.schedule().interval_ms))
-        .context("cannot serve meters; check --listen and --config")?;
+    let interval = Duration::from_millis(committee.schedule().interval_ms);
+    let listeners = Listeners::bind(args.listen, args.admin_listen, &settings, interval)?;
     tokio::runtime::Runtime::new()?.block_on(async {
         let follower = Follower::new(Charter::new(committee), &config.access, Vec::new(), true)?;
         let make = move |committee| {
             let (_, config) = args.sending.load().map_err(|error| format!("{error:#}"))?;
-            Courier::new(committee, CourierConfig { batching: Some(batching), ..config })
-                .map_err(|e| e.to_string())
+            let config =
+                CourierConfig { batching: Some(batching), relayed_reports_max, relay_patience, ..config };
+            Courier::new(committee, config).map_err(|e| e.to_string())
         };
         let couriers = Couriers::new(follower, Box::new(make));
         couriers.to(0).map_err(anyhow::Error::msg)?;
         let stop = service::stop_signal()?;
-        println!("listening on {}", server.url()?);
-        gridsum_gateway::serve(server, couriers, limits, stop).await?;
+        println!("listening on {}", listeners.url()?);
+        tracing::info!(admin = listeners.admin_url()?, "serving metrics");
+        gridsum_gateway::serve(listeners, couriers, limits, stop).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -1,52 +1,56 @@
-//! Serving meters.
+//! Starting and stopping.
 
-use crate::relay::Relay;
-use crate::{Couriers, Limits};
-use axum::extract::Path;
-use axum::http::StatusCode;
-use axum::routing::{get, post};
-use axum::{Json, Router};
-use gridsum_api::Problem;
-use gridsum_client::uplink::RELAY_PATH;
-use gridsum_server::Server;
+use crate::desk::Desk;
+use crate::gateway::Gateway;
+use crate::{Couriers, Limits, Listeners, admin, http};
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-/// How long reports whose meters have gone may take to finish when the gateway is stopped.
+/// How long reports under way may take to finish when the gateway is stopped.
 const DRAIN: Duration = Duration::from_secs(2);
 
 /// Serves until `stop` completes, then lets the reports under way finish.
 pub async fn serve(
-    server: Server,
+    Listeners { public, datagrams, admin }: Listeners,
     couriers: Couriers,
     limits: Limits,
     stop: impl Future<Output = ()>,
-) -> std::io::Result<()> {
-    let couriers = Arc::new(couriers);
+) -> io::Result<()> {
     couriers.follower.refresh().await;
-    let shared = couriers.clone();
-    let handover = async move |Path(epoch): Path<u32>| {
-        let handover = shared.follower.charter().handover(epoch).cloned();
-        handover.map(Json).ok_or_else(|| {
-            Problem::new(StatusCode::NOT_FOUND, format!("the gateway knows of no epoch {epoch}"))
-        })
+    let gateway = Arc::new(Gateway::new(couriers, limits, public.counts()));
+    let couriers = &gateway.couriers;
+    let closing = Closing(&gateway);
+    let desk = datagrams.map(|socket| Desk::new(gateway.clone(), socket));
+    // Such a thread is inside the runtime, as it must be to make a new epoch's courier.
+    let desk = spawn_blocking(|| desk.map(|desk| desk.run(DRAIN)));
+    let stop = async move {
+        stop.await;
+        drop(closing);
     };
-    let router = Router::new()
-        .route("/v1/epochs/{epoch}", get(handover))
-        .route(RELAY_PATH, post(Relay::handle))
-        .route("/healthz", get(async || "ok\n"))
-        .fallback(async || Problem::new(StatusCode::NOT_FOUND, format!("a gateway serves POST {RELAY_PATH}")))
-        .with_state(Relay::new(couriers.clone(), &limits));
     tokio::select! {
-        served = server.serve(router, stop) => served?,
-        () = watch_operators(&couriers) => {}
-        () = watch_epochs(&couriers) => {}
+        served = public.serve(http::router(gateway.clone()), stop) => served?,
+        served = admin.serve(admin::router(gateway.clone()), std::future::pending()) => served?,
+        () = watch_operators(couriers) => {}
+        () = watch_epochs(couriers) => {}
     }
     for courier in couriers.all() {
         let _ = timeout(DRAIN, courier.idle()).await;
     }
+    desk.await?;
     Ok(())
+}
+
+/// Stops the desk when it is dropped, however serving ends.
+struct Closing<'a>(&'a Gateway);
+
+impl Drop for Closing<'_> {
+    fn drop(&mut self) {
+        self.0.stopping.store(true, Relaxed);
+    }
 }
 
 /// Logs the operators that cannot be reached, at a pace that a burst does not change.

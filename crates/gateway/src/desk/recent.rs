@@ -1,0 +1,42 @@
+//! Answers that may be asked for again.
+
+use gridsum_protocol::Hash;
+use gridsum_protocol::datagram::Response;
+use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+/// Outlasts the longest wait between a meter's polls, and one of them being lost.
+const KEPT: Duration = Duration::from_secs(60);
+
+/// The latest responses, by parcel. Forgetting one only makes its meter send the parcel again.
+pub(super) struct Recent {
+    responses: HashMap<Hash, Response>,
+    order: VecDeque<(Instant, Hash)>,
+    count_max: usize,
+}
+
+impl Recent {
+    pub fn new(count_max: usize) -> Self {
+        Self { responses: HashMap::new(), order: VecDeque::new(), count_max }
+    }
+
+    pub fn get(&self, digest: &Hash) -> Option<&Response> {
+        self.responses.get(digest)
+    }
+
+    pub fn insert(&mut self, now: Instant, digest: Hash, response: Response) {
+        if self.responses.insert(digest, response).is_none() {
+            self.order.push_back((now + KEPT, digest));
+        }
+        self.prune(now);
+    }
+
+    pub fn prune(&mut self, now: Instant) {
+        while let Some((_, digest)) =
+            self.order.front().filter(|(expiry, _)| *expiry <= now || self.order.len() > self.count_max)
+        {
+            self.responses.remove(digest);
+            self.order.pop_front();
+        }
+    }
+}

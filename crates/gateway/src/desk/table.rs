@@ -1,0 +1,156 @@
+//! Who waits for which parcel, and what each is told. Nothing here does I/O or reads a clock.
+//!
+//! A parcel's sender gets its receipt in the response if that is ready within [`HOLD_MS`]. If not, it is told to wait,
+//! and is sent the receipt unasked: a hint and a receipt together are shorter than a parcel. So a poll is needed
+//! only when that is lost, and the gateway need not guess how long the operators will take.
+
+use super::hint;
+use super::recent::Recent;
+use gridsum_protocol::Hash;
+use gridsum_protocol::answer::Notice;
+use gridsum_protocol::coap::Caller;
+use gridsum_protocol::datagram::{HOLD_MS, Response};
+use gridsum_udp::Peer;
+use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+/// Leaves the desk time to send within [`HOLD_MS`].
+const HOLD: Duration = Duration::from_millis(HOLD_MS - 50);
+/// A meter is told to wait this many times as long as it has so far, within these limits. It then polls about 5, 20,
+/// 50 and 80 s after sending.
+const WAIT_FACTOR: u128 = 3;
+const WAIT_MS_MIN: u128 = 4_000;
+const WAIT_MS_MAX: u128 = 30_000;
+
+/// Where a response goes.
+#[derive(Clone, Copy)]
+pub(super) struct Asker {
+    pub peer: Peer,
+    pub caller: Caller,
+}
+
+pub(super) struct Table {
+    /// One for each parcel that the courier has, which bounds them.
+    waiting: HashMap<Hash, Waiter>,
+    /// When each parcel's sender must be answered, soonest first.
+    holds: VecDeque<(Instant, Hash)>,
+    receipts: Recent,
+    /// Apart from the receipts, so that junk displaces none of those.
+    refusals: Recent,
+    outbox: Vec<(Peer, Vec<u8>)>,
+}
+
+/// The first to send a parcel. Anyone who has overheard it may come later, and must not take its place.
+struct Waiter {
+    asker: Asker,
+    arrived: Instant,
+    told_to_wait: bool,
+}
+
+impl Table {
+    pub fn new(receipts_max: usize) -> Self {
+        Self {
+            waiting: HashMap::new(),
+            holds: VecDeque::new(),
+            receipts: Recent::new(receipts_max),
+            refusals: Recent::new(receipts_max / 8),
+            outbox: Vec::new(),
+        }
+    }
+
+    /// Whether this parcel is on its way or has its receipt, so that a copy is only a poll.
+    pub fn knows(&self, digest: &Hash) -> bool {
+        self.waiting.contains_key(digest) || self.receipts.get(digest).is_some()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Notes a parcel that the courier has taken.
+    pub fn handle_parcel(&mut self, arrived: Instant, asker: Asker, digest: Hash) {
+        self.waiting.insert(digest, Waiter { asker, arrived, told_to_wait: false });
+        self.holds.push_back((arrived + HOLD, digest));
+    }
+
+    pub fn handle_poll(&mut self, now: Instant, Asker { peer, caller }: Asker, digest: &Hash) {
+        let known = self.receipts.get(digest).or_else(|| self.refusals.get(digest));
+        let bytes = match (self.waiting.get(digest), known) {
+            (Some(waiter), _) => caller.respond(&pending(now - waiter.arrived)),
+            (None, Some(response)) => caller.respond(response),
+            (None, None) => caller.respond(&hint(Notice::Missing)),
+        };
+        self.outbox.extend(bytes.map(|bytes| (peer, bytes)));
+    }
+
+    /// Takes a receipt, a refusal, or a passing notice if the courier has given up.
+    pub fn handle_result(&mut self, now: Instant, digest: Hash, response: Response) {
+        let Some(Waiter { asker, told_to_wait, .. }) = self.waiting.remove(&digest) else { return };
+        let is_receipt = matches!(response, Response::Receipt(_));
+        if is_receipt || !told_to_wait {
+            self.outbox.extend(asker.caller.respond(&response).map(|bytes| (asker.peer, bytes)));
+        }
+        match response {
+            Response::Receipt(_) => self.receipts.insert(now, digest, response),
+            Response::Hint { notice, .. } if told_to_wait && !notice.is_passing() => {
+                self.refusals.insert(now, digest, response);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        while let Some((_, digest)) = self.holds.pop_front_if(|(end, _)| *end <= now) {
+            let Some(waiter) = self.waiting.get_mut(&digest).filter(|waiter| !waiter.told_to_wait) else {
+                continue;
+            };
+            let bytes = waiter.asker.caller.respond_for_now(&pending(now - waiter.arrived));
+            self.outbox.extend(bytes.map(|bytes| (waiter.asker.peer, bytes)));
+            waiter.told_to_wait = true;
+        }
+        self.receipts.prune(now);
+        self.refusals.prune(now);
+    }
+
+    pub fn poll_transmit(&mut self) -> impl Iterator<Item = (Peer, Vec<u8>)> {
+        self.outbox.drain(..)
+    }
+}
+
+fn pending(waited: Duration) -> Response {
+    let wait_ms = (WAIT_FACTOR * waited.as_millis()).clamp(WAIT_MS_MIN, WAIT_MS_MAX) as u16;
+    Response::Hint { notice: Notice::Pending, wait_ms }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_protocol::datagram::Request;
+    use gridsum_protocol::{Threshold, coap};
+    use std::error::Error;
+    use std::net::SocketAddr;
+
+    /// The seconds at which a meter that does as it is told polls, in the first two minutes without a receipt.
+    #[test]
+    fn a_meter_is_answered_within_the_hold_and_polls_ever_more_rarely() -> Result<(), Box<dyn Error>> {
+        let (mut table, digest, start) = (Table::new(8), Hash::default(), Instant::now());
+        let request = coap::request(0, &[], Request::relay_poll(&digest, Threshold::new(7)?));
+        let (caller, _) = coap::read_request(&request).or(Err("it is a request"))?;
+        let asker = Asker { peer: SocketAddr::from(([10, 0, 0, 1], 1)).into(), caller };
+        let (mut now, mut polls) = (start + Duration::from_millis(HOLD_MS), Vec::new());
+        table.handle_parcel(start, asker, digest);
+        table.handle_timeout(now);
+        while now - start < Duration::from_secs(100) {
+            let responses: Vec<_> =
+                table.poll_transmit().filter_map(|(_, it)| coap::read_response(&it)).collect();
+            let [(_, Response::Hint { notice: Notice::Pending, wait_ms })] = responses[..] else {
+                return Err(format!("{responses:?}").into());
+            };
+            now += Duration::from_millis(wait_ms.into());
+            polls.push((now - start).as_secs());
+            table.handle_poll(now, asker, &digest);
+        }
+        assert_eq!(polls, [4, 19, 49, 79, 109]);
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! What is done with a parcel, whether it came in a datagram or over HTTP.
+
+use crate::metrics::{Event, Metrics};
+use crate::rations::Rations;
+use crate::{Couriers, Limits};
+use gridsum_client::{Courier, now_ms};
+use gridsum_protocol::answer::Notice;
+use gridsum_protocol::parcel::Parcel;
+use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::status::GatewayStatus;
+use gridsum_server::Counts;
+use parking_lot::Mutex;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Instant;
+use tokio::sync::Semaphore;
+
+/// An HTTP request that waits costs several times the memory of its report, and one connection can carry thousands.
+const REQUESTS_MAX: usize = 100_000;
+
+pub(crate) struct Gateway {
+    pub couriers: Couriers,
+    pub limits: Limits,
+    /// Places for HTTP requests that wait.
+    pub requests: Semaphore,
+    pub callers: Arc<Counts>,
+    pub metrics: Arc<Metrics>,
+    pub stopping: AtomicBool,
+    rations: Mutex<Rations>,
+}
+
+impl Gateway {
+    pub fn new(couriers: Couriers, limits: Limits, callers: Arc<Counts>) -> Self {
+        let (metrics, stopping, rations) = Default::default();
+        Self { couriers, limits, requests: Semaphore::new(REQUESTS_MAX), callers, metrics, stopping, rations }
+    }
+
+    /// Sends a parcel on its way at once, or says why not. It goes on even if its meter has gone to sleep.
+    ///
+    /// `then` gets the receipt, the operators' refusal, or [`Notice::Missing`] if the courier has given up.
+    pub fn relay(
+        &self,
+        parcel: Parcel,
+        from: Option<IpAddr>,
+        then: impl FnOnce(Result<Receipt, Notice>) + Send + 'static,
+    ) -> Result<(), Notice> {
+        let relayed = self.admit(&parcel, from).and_then(|courier| {
+            let (metrics, threshold) = (self.metrics.clone(), courier.committee().threshold());
+            let relayed = courier.relay(parcel, move |delivery| {
+                let (event, result) = match (delivery.receipt(), delivery.notices.certain_refusal(threshold))
+                {
+                    (Some(receipt), _) => (Event::Receipt, Ok(receipt)),
+                    (None, Some(refusal)) => (Event::Refused, Err(refusal)),
+                    (None, None) => (Event::GivenUp, Err(Notice::Missing)),
+                };
+                metrics.note(event);
+                then(result);
+            });
+            relayed.or(Err(Notice::Busy))
+        });
+        self.metrics.note(match relayed {
+            Ok(()) => Event::Relayed,
+            Err(Notice::Busy) => Event::Busy,
+            Err(_) => Event::Screened,
+        });
+        relayed
+    }
+
+    pub fn status(&self) -> GatewayStatus {
+        let courier = self.couriers.all().into_iter().next();
+        GatewayStatus {
+            version: env!("CARGO_PKG_VERSION").into(),
+            now_ms: now_ms(),
+            unreachable: courier.iter().flat_map(Courier::troubles).map(|(operator, _)| operator).collect(),
+            congested: courier.as_ref().is_some_and(Courier::is_congested),
+            dropped: self.callers.dropped(),
+        }
+    }
+
+    fn admit(&self, parcel: &Parcel, from: Option<IpAddr>) -> Result<Courier, Notice> {
+        let courier = self.couriers.to(parcel.interval()).or(Err(Notice::Busy))?;
+        let (schedule, interval, now) = (courier.committee().schedule(), parcel.interval(), now_ms());
+        if parcel.epoch() != courier.committee().terms().epoch {
+            return Err(Notice::WrongEpoch);
+        }
+        if now < schedule.opening(interval) {
+            return Err(Notice::Future);
+        }
+        let is_old = now > schedule.cutoff(interval).max(schedule.opening(interval.saturating_add(1)));
+        let allowed = match from {
+            _ if is_old => self.rations.lock().allow_old(Instant::now()),
+            Some(address) if courier.is_congested() => {
+                self.rations.lock().allow_from(Instant::now(), address)
+            }
+            _ => true,
+        };
+        allowed.then_some(courier).ok_or(Notice::Busy)
+    }
+}

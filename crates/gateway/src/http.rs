@@ -1,0 +1,68 @@
+//! HTTP: the way in where UDP is blocked, and the place to ask for handovers and for the gateway's status.
+
+use crate::gateway::Gateway;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Json, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Router};
+use gridsum_api::Problem;
+use gridsum_client::uplink::RELAY_PATH;
+use gridsum_protocol::answer::Notice;
+use gridsum_protocol::parcel::{PARCEL_BYTES_MAX, Parcel};
+use gridsum_protocol::wire;
+use gridsum_server::Caller;
+use std::sync::Arc;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
+    Router::new()
+        .route(RELAY_PATH, post(relay))
+        .route("/v1/epochs/{epoch}", get(handover))
+        .route("/v1/status", get(async |State(gateway): State<Arc<Gateway>>| Json(gateway.status())))
+        .route("/healthz", get(async || "ok\n"))
+        .fallback(async || Problem::new(StatusCode::NOT_FOUND, format!("a gateway serves POST {RELAY_PATH}")))
+        .with_state(gateway)
+}
+
+/// One parcel in, one receipt out.
+async fn relay(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    let parcel = Parcel::decode(&caller.receive(body, PARCEL_BYTES_MAX).await?.bytes)
+        .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
+
+    let _place = gateway.requests.try_acquire().map_err(|_| problem(Notice::Busy))?;
+    let (reply, result) = oneshot::channel();
+    gateway.relay(parcel, None, move |result| drop(reply.send(result))).map_err(problem)?;
+    let result = timeout(gateway.limits.patience, result).await.ok().and_then(Result::ok);
+    let receipt = result.unwrap_or(Err(Notice::Pending)).map_err(problem)?;
+    let accept = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
+    Ok(match accept {
+        Some(accept) if accept.contains("application/json") => Json(receipt).into_response(),
+        _ => wire::encode_versioned(&receipt).into_response(),
+    })
+}
+
+async fn handover(State(gateway): State<Arc<Gateway>>, Path(epoch): Path<u32>) -> Result<Response, Problem> {
+    let unknown = || Problem::new(StatusCode::NOT_FOUND, format!("the gateway knows of no epoch {epoch}"));
+    Ok(Json(gateway.couriers.follower.charter().handover(epoch).ok_or_else(unknown)?).into_response())
+}
+
+fn problem(notice: Notice) -> Problem {
+    match notice {
+        Notice::Busy => {
+            Problem::new(StatusCode::SERVICE_UNAVAILABLE, "the gateway is full; try again shortly")
+        }
+        Notice::Pending | Notice::Missing => {
+            Problem::new(StatusCode::GATEWAY_TIMEOUT, "the operators have no final answer yet; ask again")
+        }
+        _ if notice.is_passing() => Problem::new(StatusCode::TOO_EARLY, notice.to_string()),
+        _ => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, notice.to_string()),
+    }
+}

@@ -1,0 +1,59 @@
+//! A gateway's sockets: TCP and UDP on one port for meters, and one for its administrator.
+
+use anyhow::Context;
+use gridsum_server::{Server, Settings};
+use gridsum_udp::Socket;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+const ADMIN_PORT: u16 = 7490;
+/// A port that the kernel chooses for TCP is now and then taken for UDP.
+const PORT_TRIES: usize = 8;
+
+/// Where a gateway listens.
+pub struct Listeners {
+    pub(crate) public: Server,
+    pub(crate) datagrams: Option<Socket>,
+    pub(crate) admin: Server,
+}
+
+impl Listeners {
+    /// Without an address of its own, `/metrics` is on loopback: port 7490 or, if that is taken, a free one.
+    pub fn bind(
+        address: SocketAddr,
+        admin: Option<SocketAddr>,
+        settings: &Settings,
+        interval: Duration,
+    ) -> anyhow::Result<Self> {
+        // A datagram has no room for a token.
+        let sockets = usize::from(settings.access.anonymous_uploads);
+        let bind = || {
+            let public = Server::bind(address, settings.clone(), interval)?;
+            anyhow::Ok((public.bind_datagrams(sockets)?.pop(), public))
+        };
+        let retries = if address.port() == 0 { PORT_TRIES } else { 0 };
+        let bound = (0..retries).fold(bind(), |bound, _| bound.or_else(|_| bind()));
+        let (datagrams, public) = bound.context("cannot serve meters; check --listen and --config")?;
+
+        let bind = |address| Server::bind(address, Settings::default(), interval);
+        let loopback = |port| bind((Ipv4Addr::LOCALHOST, port).into());
+        let admin = admin.map_or_else(|| loopback(ADMIN_PORT).or_else(|_| loopback(0)), bind);
+        Ok(Self { public, datagrams, admin: admin.context("cannot serve metrics; check --admin-listen")? })
+    }
+
+    /// Where meters reach it. Datagrams go to the same address.
+    pub fn url(&self) -> io::Result<String> {
+        self.public.url()
+    }
+
+    /// Where its metrics are.
+    pub fn admin_url(&self) -> io::Result<String> {
+        self.admin.url()
+    }
+
+    /// The socket for datagrams, unless meters need tokens.
+    pub fn datagrams(&self) -> Option<&Socket> {
+        self.datagrams.as_ref()
+    }
+}

@@ -1,0 +1,132 @@
+//! A gateway on real sockets, between real meters and operators that are honest, slow or dead.
+#![allow(clippy::unwrap_used)]
+
+mod site;
+#[allow(dead_code, reason = "it is the courier's stage")]
+#[path = "../../../client/tests/courier/stage.rs"]
+mod stage;
+
+use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::datagram::{Request, Response};
+use gridsum_protocol::parcel::Parcel;
+use gridsum_protocol::status::GatewayStatus;
+use site::{Site, Wire, get, until};
+use stage::{ACKS, Role, report, spoiled};
+use std::time::Duration;
+
+const SAVED: Option<Verdict> = Some(Verdict::Saved);
+const EVERYONE: &[u8] = &[1, 2, 3, 4, 5, 6, 7];
+
+fn poll(site: &Site, parcel: &Parcel) -> Vec<u8> {
+    Request::relay_poll(&parcel.digest(), site.stage.committee.threshold())
+}
+
+fn notice(response: Response) -> Option<Notice> {
+    if let Response::Hint { notice, .. } = response { Some(notice) } else { None }
+}
+
+fn verdict(site: &Site, response: Response) -> Option<Verdict> {
+    if let Response::Receipt(receipt) = response { receipt.verify(&site.stage.committee).ok() } else { None }
+}
+
+#[test]
+fn meters_get_receipts_while_one_operator_is_dead_and_one_is_paused() {
+    let site = Site::new([Role::Dead, Role::Paused, ACKS, ACKS, ACKS, ACKS, ACKS]);
+    assert_eq!(site.deliver((0..300).map(report).collect(), |_| {}), [SAVED; 300]);
+    assert_eq!((site.events("relayed"), site.events("receipt")), (300, 300));
+}
+
+#[test]
+fn a_slow_receipt_follows_its_hint_unasked_and_is_kept_for_polls() {
+    let site = Site::new([Role::Slow(Duration::from_secs(2)); 7]);
+    let (mut meter, parcel) = (Wire::to(site.address), report(1));
+    assert_eq!(notice(meter.ask(poll(&site, &parcel))), Some(Notice::Missing));
+    (meter.sent_bytes, meter.received_bytes) = (0, 0);
+    assert_eq!(notice(meter.ask(Request::relay(&parcel))), Some(Notice::Pending));
+    assert_eq!(verdict(&site, meter.response()), SAVED);
+    assert!(meter.received_bytes < meter.sent_bytes);
+    assert_eq!(verdict(&site, meter.ask(poll(&site, &parcel))), SAVED);
+    assert_eq!(verdict(&site, meter.ask(Request::relay(&parcel))), SAVED);
+    assert_eq!(site.stage.seen_by(1).len(), 1);
+}
+
+#[test]
+fn a_refusal_is_passed_on_only_if_an_honest_operator_is_behind_it() {
+    let lies = Role::Notes(Notice::BadTicket);
+    let site = Site::new([lies, lies, ACKS, ACKS, ACKS, ACKS, ACKS]);
+    // Two liars and a spoiled ticket are three refusals. Two liars alone are none.
+    assert_eq!(site.deliver(vec![spoiled(1, &[3], 0), report(1)], |_| {}), [None, SAVED]);
+}
+
+#[test]
+fn junk_and_replays_at_five_times_the_honest_rate_cost_no_receipt_and_draw_fewer_bytes() {
+    let site = Site::new([Role::Dead, Role::Paused, ACKS, ACKS, ACKS, ACKS, ACKS]);
+    let mut attacker = Wire::to(site.address);
+    let outcomes = site.deliver((0..300).map(report).collect(), |number| {
+        // It even knows each report before the meter sends it.
+        let meter = number as u64;
+        (0..3).for_each(|variant| attacker.request(Request::relay(&spoiled(meter, EVERYONE, variant))));
+        attacker.request(Request::relay(&report(meter / 2)));
+        attacker.request(poll(&site, &report(meter / 2)));
+        attacker.arrived();
+    });
+    assert_eq!(outcomes, [SAVED; 300]);
+    until(|| site.metric("gridsum_gateway_backlog_reports") == 0);
+    attacker.arrived();
+    assert!(attacker.received_bytes < attacker.sent_bytes);
+    let forwarded: usize = site.stage.seen_by(3).iter().map(|upload| upload.meters.len()).sum();
+    assert!(forwarded <= 4 * 300, "nothing is sent twice");
+}
+
+#[test]
+fn junk_that_never_gets_a_final_answer_gives_way_to_readings() {
+    let site = Site::with([Role::Dead, ACKS, ACKS, ACKS, ACKS, ACKS, ACKS], 200, |_| {});
+    let (mut attacker, mut variants) = (Wire::to(site.address), 0..);
+    // Four acks, two refusals and one silence.
+    let mut attack = || attacker.request(Request::relay(&spoiled(0, &[2, 3], variants.next().unwrap())));
+    until(|| {
+        (0..50).for_each(|_| attack());
+        site.events("given_up") > 0
+    });
+    assert_eq!(
+        site.deliver((1..=100).map(report).collect(), |_| (0..5).for_each(|_| attack())),
+        [SAVED; 100]
+    );
+    assert!(site.metric("gridsum_gateway_backlog_reports") < 300);
+    assert_eq!(site.events("refused"), 0);
+}
+
+#[test]
+fn a_gateway_that_gets_nothing_through_shares_what_room_it_has_and_then_says_so() {
+    let site = Site::with([Role::Stonewalls; 7], 1000, |_| {});
+    let (mut crowd, mut meters) = (Wire::to(site.address), 0..);
+    let mut next = || Request::relay(&report(meters.next().unwrap()));
+    crowd.request(next());
+    until(|| serde_json::from_str::<GatewayStatus>(&get(site.address, "/v1/status")).unwrap().congested);
+    (0..100).for_each(|_| crowd.request(next()));
+    until(|| site.events("busy") > 0);
+    assert_eq!(notice(Wire::from([127, 0, 0, 2], site.address).ask(next())), Some(Notice::Pending));
+
+    let mut addresses = (0..=u16::MAX).map(u16::to_be_bytes).map(|[high, low]| [127, 1, high, low]);
+    until(|| {
+        addresses.by_ref().take(100).for_each(|address| Wire::from(address, site.address).request(next()));
+        site.metric("gridsum_gateway_backlog_reports") >= 1000
+    });
+    assert_eq!(notice(Wire::from([127, 0, 0, 3], site.address).ask(next())), Some(Notice::Busy));
+}
+
+#[test]
+fn what_the_kernel_drops_shows_in_the_status_and_the_metrics() {
+    let mut dropped = 0;
+    let site = Site::with([ACKS; 7], 1000, |listeners| {
+        let socket = listeners.datagrams().unwrap();
+        socket.set_receive_buffer_bytes(8192).unwrap();
+        let mut crowd = Wire::to(socket.local_addr());
+        (0..200).for_each(|meter| crowd.request(Request::relay(&report(meter))));
+        dropped = socket.dropped().unwrap();
+    });
+    let status: GatewayStatus = serde_json::from_str(&get(site.address, "/v1/status")).unwrap();
+    assert!(dropped > 100 && status.dropped.datagrams == dropped && status.dropped.last_ms.is_some());
+    assert_eq!(site.metric("gridsum_kernel_drops_total{kind=\"datagram\"}"), dropped);
+    until(|| site.events("receipt") + dropped == 200);
+}

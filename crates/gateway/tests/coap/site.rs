@@ -1,0 +1,168 @@
+//! A gateway in front of the stage, and the meters' end of the wire.
+
+use crate::stage::{Role, Stage};
+use gridsum_client::{Courier, CourierConfig, Follower, now_ms};
+use gridsum_gateway::{Couriers, Limits, Listeners};
+use gridsum_meter::exchange::Relayed;
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::charter::Charter;
+use gridsum_protocol::coap;
+use gridsum_protocol::datagram::Response;
+use gridsum_protocol::parcel::Parcel;
+use gridsum_server::Settings;
+use gridsum_udp::{Peer, Receiver, Sender, Socket};
+use std::collections::VecDeque;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+use tokio::runtime::{Builder, Runtime};
+
+/// Only a test that fails waits this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Site {
+    pub stage: Stage,
+    pub address: SocketAddr,
+    pub admin: SocketAddr,
+    _runtime: Runtime,
+}
+
+impl Site {
+    pub fn new(roles: [Role; 7]) -> Self {
+        Self::with(roles, 100_000, |_| {})
+    }
+
+    /// `before` runs when the gateway is bound but not yet reading.
+    pub fn with(roles: [Role; 7], reports_max: usize, before: impl FnOnce(&Listeners)) -> Self {
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let stage = runtime.block_on(Stage::new(roles, 1));
+        let any = SocketAddr::from(([127, 0, 0, 1], 0));
+        let listeners = Listeners::bind(any, Some(any), &Settings::default(), PATIENCE).unwrap();
+        let parse =
+            |url: std::io::Result<String>| url.unwrap().trim_start_matches("http://").parse().unwrap();
+        let (address, admin) = (parse(listeners.url()), parse(listeners.admin_url()));
+        before(&listeners);
+        let config = CourierConfig { relayed_reports_max: reports_max, ..CourierConfig::default() };
+        let follower =
+            Follower::new(Charter::new(stage.committee.clone()), &config.access, Vec::new(), false);
+        let make = move |committee| Ok(Courier::new(committee, config.clone()).unwrap());
+        let couriers = Couriers::new(follower.unwrap(), Box::new(make));
+        let limits = Limits { receipts_max: reports_max, patience: PATIENCE };
+        runtime.spawn(gridsum_gateway::serve(listeners, couriers, limits, std::future::pending()));
+        Self { stage, address, admin, _runtime: runtime }
+    }
+
+    /// Runs a real meter for each parcel until it has its outcome. `beside` is called with each one's first datagram.
+    pub fn deliver(&self, parcels: Vec<Parcel>, mut beside: impl FnMut(usize)) -> Vec<Option<Verdict>> {
+        let (mut wire, deadline) = (Wire::to(self.address), Instant::now() + PATIENCE);
+        let mut waiting = (0u32..).zip(parcels).peekable();
+        let mut meters: Vec<Relayed> = Vec::new();
+        while waiting.peek().is_some() || meters.iter().any(|meter| meter.poll_timeout().is_some()) {
+            assert!(Instant::now() < deadline, "some meters have no answer");
+            for (number, parcel) in waiting.by_ref().take(4) {
+                beside(meters.len());
+                meters.push(Relayed::new(
+                    self.stage.committee.clone(),
+                    parcel,
+                    number.to_le_bytes(),
+                    now_ms(),
+                ));
+            }
+            meters
+                .iter_mut()
+                .filter_map(|meter| meter.poll_transmit(now_ms()))
+                .for_each(|bytes| wire.send(bytes));
+            std::thread::sleep(Duration::from_millis(2));
+            for bytes in wire.arrived() {
+                let number = u32::from_le_bytes(coap::token(&bytes).unwrap().try_into().unwrap());
+                meters[number as usize].handle(now_ms(), &bytes);
+            }
+        }
+        meters.iter().map(|meter| meter.outcome().map(|(verdict, _)| *verdict)).collect()
+    }
+
+    /// The value of one series in `/metrics`.
+    pub fn metric(&self, series: &str) -> u64 {
+        let text = get(self.admin, "/metrics");
+        text.lines().find_map(|line| line.strip_prefix(series)).unwrap().trim().parse().unwrap()
+    }
+
+    pub fn events(&self, event: &str) -> u64 {
+        self.metric(&format!("gridsum_gateway_events_total{{event=\"{event}\"}}"))
+    }
+}
+
+/// A socket that talks to the gateway, and counts the bytes.
+pub struct Wire {
+    socket: Socket,
+    gateway: SocketAddr,
+    inbox: VecDeque<Vec<u8>>,
+    pub sent_bytes: usize,
+    pub received_bytes: usize,
+}
+
+impl Wire {
+    pub fn to(gateway: SocketAddr) -> Self {
+        Self::from([127, 0, 0, 1], gateway)
+    }
+
+    pub fn from(address: [u8; 4], gateway: SocketAddr) -> Self {
+        let socket = Socket::bind((address, 0).into()).unwrap();
+        Self { socket, gateway, inbox: VecDeque::new(), sent_bytes: 0, received_bytes: 0 }
+    }
+
+    pub fn send(&mut self, bytes: Vec<u8>) {
+        self.sent_bytes += bytes.len();
+        let mut sender = Sender::new(&self.socket);
+        sender.push(Peer::from(self.gateway), bytes);
+        sender.flush();
+    }
+
+    pub fn request(&mut self, payload: Vec<u8>) {
+        self.send(coap::request(1, b"test", payload));
+    }
+
+    pub fn ask(&mut self, payload: Vec<u8>) -> Response {
+        self.request(payload);
+        self.response()
+    }
+
+    pub fn response(&mut self) -> Response {
+        let deadline = Instant::now() + PATIENCE;
+        while self.inbox.is_empty() {
+            assert!(Instant::now() < deadline, "the gateway is silent");
+            self.socket.wait(Duration::from_millis(100));
+            self.inbox = self.arrived().into();
+        }
+        coap::read_response(&self.inbox.pop_front().unwrap()).unwrap().1
+    }
+
+    pub fn arrived(&mut self) -> Vec<Vec<u8>> {
+        let (mut receiver, mut all) = (Receiver::new(&self.socket), Vec::new());
+        loop {
+            let batch = receiver.read().unwrap();
+            let drained = batch.drained();
+            all.extend(batch.map(|datagram| datagram.bytes.to_vec()));
+            if drained {
+                self.received_bytes += all.iter().map(Vec::len).sum::<usize>();
+                return all;
+            }
+        }
+    }
+}
+
+/// The body of the response.
+pub fn get(address: SocketAddr, path: &str) -> String {
+    let (mut socket, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(socket, "GET {path} HTTP/1.1\r\nconnection: close\r\n\r\n").unwrap();
+    socket.read_to_string(&mut response).unwrap();
+    response.split_once("\r\n\r\n").unwrap().1.into()
+}
+
+pub fn until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !condition() {
+        assert!(Instant::now() < deadline, "it never came about");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
