@@ -49,11 +49,15 @@ pub trait Archive: Send + Sync + 'static {
     /// The encoded stub of every report on this slice's list, back to back, in any order.
     fn stubs(&self, interval: Interval) -> Result<Pieces, Missing>;
 
-    /// The evidence that this worker holds about these intervals.
-    fn evidence(&self, intervals: RangeInclusive<Interval>) -> Result<Vec<Evidence>, Missing>;
+    /// Those of these intervals about which this worker holds evidence. It does not block.
+    fn intervals_with_evidence(&self, intervals: RangeInclusive<Interval>) -> Vec<Interval>;
+
+    /// The evidence that this worker holds about an interval. It may block.
+    fn evidence(&self, interval: Interval) -> Vec<Evidence>;
 }
 
-/// Bytes that are read as they are asked for, in pieces of any size.
+/// Bytes that are read as they are asked for, in pieces of any size. Between two pieces it holds no file and little
+/// memory, since a reader may stall for as long as it likes.
 pub type Pieces = Box<dyn Iterator<Item = io::Result<Vec<u8>>> + Send>;
 
 /// Why an archive cannot give something.

@@ -3,13 +3,15 @@
 use crate::service::Service;
 use crate::{Archive, Pieces, Problem};
 use axum::Json;
-use axum::extract::{Path, Query, State};
-use axum::response::Response;
+use axum::extract::{Path, Query};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
 use gridsum_protocol::charter::Handover;
 use gridsum_protocol::committee::CommitteeFile;
 use gridsum_protocol::evidence::{Accusation, Labelled};
 use gridsum_protocol::{Hash, Interval, wire};
 use serde::Deserialize;
+use std::iter::once;
 use utoipa::IntoParams;
 
 /// One proof can take 130 KB, and a liar may leave one in every interval.
@@ -22,10 +24,7 @@ const EVIDENCE_INTERVALS: Interval = 96;
     get, path = "/v1/committee", tag = "signed", params(Of),
     responses((status = OK, description = "The file.", body = CommitteeFile)),
 )]
-pub async fn committee(
-    State(service): State<Service>,
-    Query(of): Query<Of>,
-) -> Result<Json<CommitteeFile>, Problem> {
+pub async fn committee(service: Service, Query(of): Query<Of>) -> Result<Json<CommitteeFile>, Problem> {
     let (history, epoch) =
         (service.archive.history(), of.epoch.unwrap_or(service.archive.committee().terms().epoch));
     let found = history.charter().epochs().find(|(_, committee)| committee.terms().epoch == epoch);
@@ -49,10 +48,7 @@ pub struct Of {
     params(("epoch" = u32, Path, description = "From 1.")),
     responses((status = OK, description = "The committee file, and the old committee's signatures.", body = Handover)),
 )]
-pub async fn handover(
-    State(service): State<Service>,
-    Path(epoch): Path<u32>,
-) -> Result<Json<Handover>, Problem> {
+pub async fn handover(service: Service, Path(epoch): Path<u32>) -> Result<Json<Handover>, Problem> {
     let handover = service.archive.history().charter().handover(epoch).cloned();
     handover
         .map(Json)
@@ -67,7 +63,7 @@ pub async fn handover(
     params(("number" = u32, Path, description = "From 0.")),
     responses((status = OK, description = "The adoption.", content_type = "application/octet-stream")),
 )]
-pub async fn adoption(State(service): State<Service>, Path(number): Path<u32>) -> Result<Response, Problem> {
+pub async fn adoption(service: Service, Path(number): Path<u32>) -> Result<Response, Problem> {
     let pieces = move |archive: &dyn Archive| {
         let adoption = archive.history().adoptions().get(number as usize).cloned();
         let adoption =
@@ -88,7 +84,7 @@ pub async fn adoption(State(service): State<Service>, Path(number): Path<u32>) -
     params(("digest" = Hash, Path, description = "As a summary's `roster` gives it.")),
     responses((status = OK, description = "The roster file.", content_type = "application/octet-stream")),
 )]
-pub async fn roster(State(service): State<Service>, Path(digest): Path<Hash>) -> Result<Response, Problem> {
+pub async fn roster(service: Service, Path(digest): Path<Hash>) -> Result<Response, Problem> {
     service
         .download(move |archive| archive.roster(&digest).map_err(|missing| missing.problem("that roster")))
         .await
@@ -101,16 +97,22 @@ pub async fn roster(State(service): State<Service>, Path(digest): Path<Hash>) ->
     get, path = "/v1/evidence", tag = "audit", params(About),
     responses((status = OK, description = "What this worker holds.", body = Vec<Labelled>)),
 )]
-pub async fn evidence(
-    State(service): State<Service>,
-    Query(about): Query<About>,
-) -> Result<Json<Vec<Labelled>>, Problem> {
+pub async fn evidence(service: Service, Query(about): Query<About>) -> impl IntoResponse {
     let recent = service.archive.latest().unwrap_or(0).saturating_sub(EVIDENCE_INTERVALS - 1)..=Interval::MAX;
     let intervals = about.interval.map_or(recent, |interval| interval..=interval);
-    let evidence = service
-        .read(|archive| archive.evidence(intervals).map_err(|missing| missing.problem("evidence")))
-        .await?;
-    Ok(Json(evidence.into_iter().map(Accusation).map(Labelled::from).collect()))
+    let (archive, mut separator) = (service.archive.clone(), "");
+    // One interval at a time, since all of them together can take 100 MB.
+    let items = move |interval| {
+        let mut text = Vec::new();
+        for evidence in archive.evidence(interval) {
+            text.extend(std::mem::replace(&mut separator, ",").as_bytes());
+            serde_json::to_writer(&mut text, &Labelled::from(Accusation(evidence)))?;
+        }
+        Ok(text)
+    };
+    let items = service.archive.intervals_with_evidence(intervals).into_iter().map(items);
+    let pieces = once(Ok(b"[".into())).chain(items).chain(once(Ok(b"]".into())));
+    ([(CONTENT_TYPE, "application/json")], service.stream(Box::new(pieces)))
 }
 
 #[derive(Deserialize, IntoParams)]

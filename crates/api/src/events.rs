@@ -4,14 +4,13 @@ use crate::intervals::{Whose, no_district, signed_total};
 use crate::service::Service;
 use crate::totals::SignedRow;
 use crate::{Archive, Missing, Problem};
-use axum::extract::{Query, State};
+use axum::extract::Query;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::{Stream, StreamExt, stream};
 use gridsum_protocol::Interval;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use tokio::sync::OwnedSemaphorePermit;
 
 /// How far behind the latest interval a stream looks for totals that it has not sent: a day of quarter hours.
 const BACKLOG_MAX: Interval = 96;
@@ -26,7 +25,7 @@ const BACKLOG_MAX: Interval = 96;
     responses((status = OK, description = "An endless stream.", body = String, content_type = "text/event-stream")),
 )]
 pub async fn events(
-    State(service): State<Service>,
+    service: Service,
     headers: HeaderMap,
     Query(whose): Query<Whose>,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Problem> {
@@ -38,16 +37,19 @@ pub async fn events(
     let changes = service.archive.changes();
     let start = received.map_or(service.archive.latest().unwrap_or(0), |received| received.saturating_add(1));
 
-    let _place = service.watcher()?;
     let mut subscriber =
-        Subscriber { service, changes, district: whose.district, start, sent: BTreeSet::new(), _place };
+        Subscriber { service, changes, district: whose.district, start, sent: BTreeSet::new() };
     let first = subscriber.news().await?;
     // On any failure the stream ends, and the client connects again with the last id that it has.
     let later = stream::unfold(subscriber, async |mut subscriber| {
-        subscriber.changes.next().await?;
-        Some((stream::iter(subscriber.news().await.ok()?), subscriber))
+        loop {
+            if let Some(event) = subscriber.news().await.ok()? {
+                return Some((event, subscriber));
+            }
+            subscriber.changes.next().await?;
+        }
     });
-    Ok(Sse::new(stream::iter(first).chain(later.flatten()).map(Ok)).keep_alive(KeepAlive::default()))
+    Ok(Sse::new(stream::iter(first).chain(later).map(Ok)).keep_alive(KeepAlive::default()))
 }
 
 struct Subscriber {
@@ -58,45 +60,52 @@ struct Subscriber {
     start: Interval,
     /// Those sent since then. After a partition, intervals may be published out of order.
     sent: BTreeSet<Interval>,
-    _place: OwnedSemaphorePermit,
 }
 
 impl Subscriber {
-    async fn news(&mut self) -> Result<Vec<Event>, Problem> {
-        let Some(latest) = self.service.archive.latest() else { return Ok(Vec::new()) };
-        self.start = self.start.max(latest.saturating_sub(BACKLOG_MAX - 1));
-        self.sent = self.sent.split_off(&self.start);
-        let unsent: Vec<_> = (self.start..=latest).filter(|interval| !self.sent.contains(interval)).collect();
-        let district = self.district.clone();
-        let news =
-            self.service.read(move |archive| read(archive, &unsent, latest, district.as_deref())).await?;
-        self.sent.extend(news.iter().map(|(interval, _)| interval));
-        Ok(news.into_iter().map(|(_, event)| event).collect())
+    /// One event at a time, so that a subscriber who takes none holds none.
+    async fn news(&mut self) -> Result<Option<Event>, Problem> {
+        while let Some(latest) = self.service.archive.latest() {
+            self.start = self.start.max(latest.saturating_sub(BACKLOG_MAX - 1));
+            self.sent = self.sent.split_off(&self.start);
+            let unsent: Vec<_> =
+                (self.start..=latest).filter(|interval| !self.sent.contains(interval)).collect();
+            if unsent.is_empty() {
+                break;
+            }
+            let district = self.district.clone();
+            let next = self.service.read(move |archive| read(archive, &unsent, latest, district.as_deref()));
+            let Some((interval, event)) = next.await? else { break };
+            self.sent.insert(interval);
+            if event.is_some() {
+                return Ok(event);
+            }
+        }
+        Ok(None)
     }
 }
 
+/// The first of these intervals that is published, with its event if it has the district.
 fn read(
     archive: &dyn Archive,
     intervals: &[Interval],
     latest: Interval,
     district: Option<&str>,
-) -> Result<Vec<(Interval, Event)>, Problem> {
-    let mut events = Vec::new();
+) -> Result<Option<(Interval, Option<Event>)>, Problem> {
     for &interval in intervals {
         let total = match archive.publication(interval) {
             Ok(publication) => signed_total(&publication, district),
             Err(Missing::Absent | Missing::Pruned) => continue,
             Err(missing) => return Err(missing.problem(format_args!("the totals of interval {interval}"))),
         };
-        match total {
-            Some(total) => {
-                let event = Event::default().event("total").id(interval.to_string());
-                let row = SignedRow::new(archive.committee().schedule(), total);
-                events.push((interval, event.json_data(row).map_err(Problem::internal)?));
-            }
-            None if interval == latest => return Err(no_district(district)),
-            None => {}
+        if total.is_none() && interval == latest {
+            return Err(no_district(district));
         }
+        let event = total.map(|total| {
+            let row = SignedRow::new(archive.committee().schedule(), total);
+            Event::default().event("total").id(interval.to_string()).json_data(row)
+        });
+        return Ok(Some((interval, event.transpose().map_err(Problem::internal)?)));
     }
-    Ok(events)
+    Ok(None)
 }

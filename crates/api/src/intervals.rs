@@ -3,7 +3,7 @@
 use crate::service::Service;
 use crate::{Archive, Missing, Problem};
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, Query};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use gridsum_protocol::schedule::Which;
@@ -24,7 +24,7 @@ const WAIT_MS_MAX: u64 = 30_000;
     responses((status = OK, description = "The totals.", body = Publication)),
 )]
 pub async fn publication(
-    State(service): State<Service>,
+    service: Service,
     Path(at): Path<At>,
     Query(wait): Query<Wait>,
 ) -> Result<Response, Problem> {
@@ -32,7 +32,6 @@ pub async fn publication(
     if wait_ms > WAIT_MS_MAX {
         return Err(Problem::bad_request(format!("wait_ms may be at most {WAIT_MS_MAX}")));
     }
-    let _watcher = (wait_ms > 0).then(|| service.watcher()).transpose()?;
     let deadline = Instant::now() + Duration::from_millis(wait_ms);
     let mut changes = service.archive.changes();
     loop {
@@ -53,7 +52,7 @@ pub async fn publication(
     responses((status = OK, description = "The total, or the signed refusal to give it.", body = SignedTotal)),
 )]
 pub async fn total(
-    State(service): State<Service>,
+    service: Service,
     Path(at): Path<At>,
     Query(whose): Query<Whose>,
 ) -> Result<Json<SignedTotal>, Problem> {

@@ -15,12 +15,14 @@ mod service;
 mod totals;
 
 pub use archive::{Archive, Missing, Pieces};
-pub use problem::Problem;
+pub use gridsum_server::Problem;
 
+use axum::body::Bytes;
 use axum::http::Method;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HeaderName, LINK};
-use axum::{Json, Router, middleware, routing};
-use service::Service;
+use axum::{Router, middleware, routing};
+use service::Shared;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tower_http::cors::{Any, CorsLayer};
@@ -29,7 +31,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 /// Serves `archive`, beside the node's `own` routes. Every error of either becomes a [`Problem`].
-pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> Router {
+///
+/// It starts the threads that read the archive, which use the calling runtime for files.
+pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> io::Result<Router> {
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(totals::json))
         .routes(routes!(totals::csv))
@@ -47,14 +51,14 @@ pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> Router {
         .routes(routes!(documents::adoption))
         .routes(routes!(documents::roster))
         .routes(routes!(documents::evidence))
-        .with_state(Service::new(archive))
+        .with_state(Shared::new(archive)?)
         .layer(any_origin())
         .merge(own)
         .split_for_parts();
     problem::document(&mut document);
-    router
-        .route("/openapi.json", routing::get(async || Json(document)).layer(any_origin()))
-        .layer(middleware::map_response(problem::wrap_errors))
+    let document = ([(CONTENT_TYPE, "application/json")], Bytes::from(serde_json::to_vec(&document)?));
+    let router = router.route("/openapi.json", routing::get(document).layer(any_origin()));
+    Ok(router.layer(middleware::map_response(problem::wrap_errors)))
 }
 
 /// Lets a page from any host read. One that verifies totals is best served from a host that its reader trusts,

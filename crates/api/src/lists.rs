@@ -4,7 +4,7 @@ use crate::intervals::{At, no_district};
 use crate::service::Service;
 use crate::{Archive, Missing, Pieces, Problem};
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, Query};
 use axum::response::Response;
 use gridsum_crypto::merkle;
 use gridsum_protocol::list::{PAGE_ENTRIES, Page};
@@ -27,7 +27,7 @@ const PIECE_ENTRIES: usize = 4 * PAGE_ENTRIES;
     responses((status = OK, description = "Up to 256 entries in order of meter, with their proof.", body = Page)),
 )]
 pub async fn page(
-    State(service): State<Service>,
+    service: Service,
     Path(at): Path<At>,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page>, Problem> {
@@ -58,7 +58,7 @@ pub struct PageQuery {
     responses((status = OK, description = "The meter is on the list.", body = Inclusion)),
 )]
 pub async fn inclusion(
-    State(service): State<Service>,
+    service: Service,
     Path((interval, meter)): Path<(Which, MeterId)>,
 ) -> Result<Json<Inclusion>, Problem> {
     let committee = match interval {
@@ -103,7 +103,7 @@ pub struct Inclusion {
         description = "40 bytes for each entry. Districts come in the order of their statements.",
     )),
 )]
-pub async fn entries(State(service): State<Service>, Path(at): Path<At>) -> Result<Response, Problem> {
+pub async fn entries(service: Service, Path(at): Path<At>) -> Result<Response, Problem> {
     let shared = service.archive.clone();
     let open = move |archive: &dyn Archive| {
         let lists = Lists::open(archive, at)?;
@@ -124,7 +124,7 @@ pub async fn entries(State(service): State<Service>, Path(at): Path<At>) -> Resu
     get, path = "/v1/intervals/{interval}/stubs", tag = "audit", params(At),
     responses((status = OK, description = "Stubs back to back, in any order.", content_type = "application/octet-stream")),
 )]
-pub async fn stubs(State(service): State<Service>, Path(at): Path<At>) -> Result<Response, Problem> {
+pub async fn stubs(service: Service, Path(at): Path<At>) -> Result<Response, Problem> {
     let open = move |archive: &dyn Archive| {
         let interval = at.publication(archive)?.interval();
         archive

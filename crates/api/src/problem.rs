@@ -1,60 +1,15 @@
-//! Errors, as problem documents (RFC 9457).
+//! Making every error a [`Problem`].
 
-use crate::Missing;
-use axum::Json;
-use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
+use crate::{Missing, Problem};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use serde::Serialize;
 use std::fmt::Display;
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 
-const MEDIA_TYPE: &str = "application/problem+json";
+const MEDIA_TYPE: &str = Problem::MEDIA_TYPE;
 /// An error's text that is longer than this is dropped.
 const DETAIL_BYTES_MAX: usize = 4096;
-
-/// What went wrong.
-#[derive(Debug, Serialize, utoipa::ToSchema)]
-pub struct Problem {
-    /// The name of the HTTP status.
-    title: &'static str,
-    /// The HTTP status.
-    status: u16,
-    /// What happened and what to do about it, for people.
-    detail: String,
-}
-
-impl Problem {
-    /// A problem with this status.
-    pub fn new(status: StatusCode, detail: impl Into<String>) -> Self {
-        Self {
-            title: status.canonical_reason().unwrap_or("Error"),
-            status: status.as_u16(),
-            detail: detail.into(),
-        }
-    }
-
-    pub(crate) fn not_found(detail: impl Into<String>) -> Self {
-        Self::new(StatusCode::NOT_FOUND, detail)
-    }
-
-    pub(crate) fn bad_request(detail: impl Into<String>) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, detail)
-    }
-
-    pub(crate) fn busy() -> Self {
-        Self::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "too many readers; try again shortly, or ask another operator",
-        )
-    }
-
-    /// The cause goes to the log only: it may name paths on this machine.
-    pub(crate) fn internal(cause: impl Display) -> Self {
-        tracing::error!(%cause, "cannot answer a reader");
-        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "this worker cannot read its data; ask another operator")
-    }
-}
 
 impl Missing {
     /// The problem of a reader who asked for `what`.
@@ -66,14 +21,6 @@ impl Missing {
             Self::Pruned => Problem::new(StatusCode::GONE, format!("this worker no longer keeps {what}")),
             Self::Io(error) => Problem::internal(format_args!("reading {what}: {error}")),
         }
-    }
-}
-
-impl IntoResponse for Problem {
-    fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-        let retry = (status == StatusCode::SERVICE_UNAVAILABLE).then_some([(RETRY_AFTER, "1")]);
-        (status, retry, [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
     }
 }
 

@@ -94,6 +94,12 @@ impl Selection {
         Ok(Totals { totals, next: self.link(path, &schedule, rest) })
     }
 
+    /// How many intervals it covers.
+    pub fn span(&self, archive: &dyn Archive) -> u64 {
+        let intervals = self.intervals(archive.committee().schedule(), archive.latest());
+        intervals.end.saturating_sub(intervals.start)
+    }
+
     fn covers(&self, statement: &Statement) -> bool {
         let scope = if statement.district.is_some() { Scope::Districts } else { Scope::System };
         self.scope.is_none_or(|wanted| wanted == scope)

@@ -1,90 +1,114 @@
-//! The handlers' way to the archive, with the limits that keep readers from slowing a node's real work.
+//! The handlers' way to the archive: threads of low priority, which readers share fairly.
+//!
+//! There are three queues, so that long jobs never stand before short ones, and whoever really takes a download does
+//! not wait for those who only start one.
 
 use crate::{Archive, Pieces, Problem};
 use axum::body::Body;
+use axum::extract::FromRequestParts;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
+use gridsum_server::{Crew, Party, Priority};
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::runtime::Handle;
 
-/// The most threads that work for readers at once.
-const READS_MAX: usize = 4;
-/// A request that has waited this long for one of them is turned away.
-const READ_WAIT_MAX: Duration = Duration::from_secs(10);
-/// The most requests that may be held open: waits for totals, and event streams.
-const WATCHERS_MAX: usize = 4096;
-/// The most downloads at once. Each may keep one list in memory: 80 MB at two million meters.
-const DOWNLOADS_MAX: usize = 16;
-/// A download whose reader takes no chunk for this long gives up its place.
-const STALL_MAX: Duration = Duration::from_secs(30);
-const CHUNK_BYTES: usize = 256 << 10;
+/// How much of a download is read at a time, and so what a stalled one holds.
+const CHUNK_BYTES: usize = 64 << 10;
+/// A caller can have this many chunks read without taking any, as the buffers on their way hold them.
+const OPENING_CHUNKS: usize = 4;
 
+/// What all requests share.
+#[derive(Clone)]
+pub struct Shared {
+    archive: Arc<dyn Archive>,
+    crews: Arc<Crews>,
+}
+
+struct Crews {
+    lookups: Crew,
+    tables: Crew,
+    downloads: Crew,
+}
+
+/// One request's way to the archive.
 #[derive(Clone)]
 pub struct Service {
     pub archive: Arc<dyn Archive>,
-    reads: Arc<Semaphore>,
-    watchers: Arc<Semaphore>,
-    downloads: Arc<Semaphore>,
+    crews: Arc<Crews>,
+    party: Party,
+}
+
+impl Shared {
+    pub fn new(archive: Arc<dyn Archive>) -> io::Result<Self> {
+        let crew = |name, threads| Crew::start(name, threads, Priority::Low, &Handle::current());
+        let crews = Crews {
+            lookups: crew("lookups", 2)?,
+            tables: crew("tables", 1)?,
+            downloads: crew("downloads", 2)?,
+        };
+        Ok(Self { archive, crews: Arc::new(crews) })
+    }
+}
+
+impl FromRequestParts<Shared> for Service {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, shared: &Shared) -> Result<Self, Infallible> {
+        let Shared { archive, crews } = shared.clone();
+        Ok(Self { archive, crews, party: parts.extensions.get().copied().unwrap_or_default() })
+    }
 }
 
 impl Service {
-    pub fn new(archive: Arc<dyn Archive>) -> Self {
-        let [reads, watchers, downloads] =
-            [READS_MAX, WATCHERS_MAX, DOWNLOADS_MAX].map(Semaphore::new).map(Arc::new);
-        Self { archive, reads, watchers, downloads }
-    }
-
-    /// Does work that blocks, or takes long.
+    /// Does a job that takes a few small reads.
     pub async fn read<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&dyn Archive) -> Result<T, Problem> + Send + 'static,
+        job: impl FnOnce(&dyn Archive) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
-        let turn =
-            timeout(READ_WAIT_MAX, self.reads.clone().acquire_owned()).await.map_err(|_| Problem::busy())?;
-        let archive = self.archive.clone();
-        let work = move || {
-            let _turn = turn;
-            work(&*archive)
-        };
-        spawn_blocking(work).await.map_err(Problem::internal)?
+        self.run(&self.crews.lookups, job).await
     }
 
-    /// Leave to hold a request open.
-    pub fn watcher(&self) -> Result<OwnedSemaphorePermit, Problem> {
-        self.watchers.clone().try_acquire_owned().map_err(|_| Problem::busy())
+    /// Does a job that reads the totals of this many intervals.
+    pub async fn read_intervals<T: Send + 'static>(
+        &self,
+        intervals: u64,
+        job: impl FnOnce(&dyn Archive) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        self.run(if intervals <= 1 { &self.crews.lookups } else { &self.crews.tables }, job).await
     }
 
-    /// Streams what `open` returns, no faster than the reader takes it.
+    /// Streams the bytes that `open` returns.
     pub async fn download(
         &self,
         open: impl FnOnce(&dyn Archive) -> Result<Pieces, Problem> + Send + 'static,
     ) -> Result<Response, Problem> {
-        let place = self.downloads.clone().try_acquire_owned().map_err(|_| Problem::busy())?;
-        let pieces = self.read(open).await?;
-        let (sender, mut chunks) = mpsc::channel(1);
-        let sending = tokio::spawn(send(pieces, sender, place));
-        // A body that stops early must end in an error, or the reader would take it for all there is.
-        let end = stream::once(async { sending.await?.map(|()| Vec::new()) });
-        let body = stream::poll_fn(move |context| chunks.poll_recv(context)).map(Ok).chain(end);
-        Ok(([(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(body)).into_response())
+        Ok(([(CONTENT_TYPE, "application/octet-stream")], self.stream(self.read(open).await?))
+            .into_response())
     }
-}
 
-async fn send(
-    mut pieces: Pieces,
-    chunks: mpsc::Sender<Vec<u8>>,
-    _place: OwnedSemaphorePermit,
-) -> io::Result<()> {
-    loop {
-        let chunk;
-        (chunk, pieces) = spawn_blocking(move || (gather(&mut pieces), pieces)).await?;
-        let Some(chunk) = chunk? else { return Ok(()) };
-        chunks.send_timeout(chunk, STALL_MAX).await.map_err(|_| io::ErrorKind::TimedOut)?;
+    /// Reads no further ahead than the reader takes, and holds no place meanwhile. A body that stops early ends in an
+    /// error, or the reader would take it for all there is.
+    pub fn stream(&self, pieces: Pieces) -> Body {
+        let next = async |(service, mut pieces, sent): (Self, Pieces, usize)| {
+            let crew = if sent < OPENING_CHUNKS { &service.crews.lookups } else { &service.crews.downloads };
+            let read = crew.run(service.party, move || (gather(&mut pieces), pieces)).await;
+            let (chunk, pieces) = read.ok_or(io::ErrorKind::TimedOut)?;
+            io::Result::Ok(chunk?.map(|chunk| (chunk, (service, pieces, sent + 1))))
+        };
+        Body::from_stream(stream::try_unfold((self.clone(), pieces, 0), next).boxed())
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        crew: &Crew,
+        job: impl FnOnce(&dyn Archive) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let archive = self.archive.clone();
+        crew.run(self.party, move || job(&*archive)).await.ok_or_else(Problem::busy)?
     }
 }
 
@@ -95,5 +119,6 @@ fn gather(pieces: &mut Pieces) -> io::Result<Option<Vec<u8>>> {
     {
         chunk.extend(piece?);
     }
+    chunk.shrink_to_fit();
     Ok(Some(chunk).filter(|chunk| !chunk.is_empty()))
 }

@@ -4,7 +4,7 @@ use crate::selection::{Scope, Selection, Totals};
 use crate::service::Service;
 use crate::{Archive, Problem};
 use axum::Json;
-use axum::extract::{Query, State};
+use axum::extract::Query;
 use axum::http::Uri;
 use axum::http::header::{CONTENT_TYPE, LINK};
 use axum::response::{IntoResponse, Response};
@@ -23,7 +23,7 @@ use utoipa::ToSchema;
     responses((status = OK, description = "One page of rows.", body = Totals<Row>)),
 )]
 pub async fn json(
-    State(service): State<Service>,
+    service: Service,
     uri: Uri,
     Query(selection): Query<Selection>,
 ) -> Result<Response, Problem> {
@@ -38,7 +38,7 @@ pub async fn json(
     responses((status = OK, description = "A header, and one page of rows.", body = String, content_type = "text/csv")),
 )]
 pub async fn csv(
-    State(service): State<Service>,
+    service: Service,
     uri: Uri,
     Query(selection): Query<Selection>,
 ) -> Result<Response, Problem> {
@@ -59,7 +59,7 @@ pub async fn csv(
     responses((status = OK, description = "One page, as an ESPI feed.", body = String, content_type = "application/atom+xml")),
 )]
 pub async fn green_button(
-    State(service): State<Service>,
+    service: Service,
     uri: Uri,
     Query(selection): Query<Selection>,
 ) -> Result<Response, Problem> {
@@ -78,7 +78,7 @@ pub async fn green_button(
     responses((status = OK, description = "One page of rows with proofs.", body = Totals<SignedRow>)),
 )]
 pub async fn signed(
-    State(service): State<Service>,
+    service: Service,
     uri: Uri,
     Query(mut selection): Query<Selection>,
 ) -> Result<Response, Problem> {
@@ -87,6 +87,7 @@ pub async fn signed(
             "name one district; /v1/intervals/latest proves all of them at once",
         ));
     }
+    let span = selection.span(&*service.archive);
     let answer = move |archive: &dyn Archive| {
         let schedule = *archive.committee().schedule();
         let item = |publication: &Publication, position| {
@@ -95,7 +96,7 @@ pub async fn signed(
         let page = selection.page(archive, uri.path(), item)?;
         Ok((link(&page), Json(page)).into_response())
     };
-    service.read(answer).await
+    service.read_intervals(span, answer).await
 }
 
 /// A row with its proof. Only the proof is signed, so whoever verifies it should read the figures from it too.
@@ -118,6 +119,7 @@ async fn table<R: IntoResponse>(
     selection: Selection,
     render: impl FnOnce(Totals<Row>, &Committee) -> Result<R, Problem> + Send + 'static,
 ) -> Result<Response, Problem> {
+    let span = selection.span(&*service.archive);
     let answer = move |archive: &dyn Archive| {
         let committee = archive.committee();
         let row = |publication: &Publication, position: usize| {
@@ -130,7 +132,7 @@ async fn table<R: IntoResponse>(
         let page = selection.page(archive, uri.path(), row)?;
         Ok((link(&page), render(page, &committee)?).into_response())
     };
-    service.read(answer).await
+    service.read_intervals(span, answer).await
 }
 
 fn link<T>(page: &Totals<T>) -> Option<[(axum::http::HeaderName, String); 1]> {

@@ -4,9 +4,11 @@
 //!   same code runs on real sockets and disks, and in a deterministic simulation.
 //! - [`store`] is the disk, [`net`] the links to peers, and `engine` the BFT agreement.
 //! - `udp` takes meters' datagrams. `http` takes gateways' uploads, and serves readers and the `metrics`.
+//! - [`Aside`] has the threads for what no open interval waits for.
 //! - `usher` gives the worker its keys, roster and [`pads`] for each term, and erases them afterwards.
 //! - [`serve()`] puts them together from a [`Config`].
 
+mod aside;
 mod config;
 mod cores;
 mod data_dir;
@@ -23,6 +25,7 @@ mod udp;
 mod usher;
 pub mod worker;
 
+pub use aside::Aside;
 pub use config::{Config, Retention};
 pub use cores::Cores;
 pub use engine::{LEADER_TIMEOUT, voting_scheme};

@@ -1,10 +1,11 @@
 //! A real node: files, sockets and signals.
 
+use crate::aside::OuterRuntime;
 use crate::net::Inbox;
 use crate::net::links::Links;
 use crate::usher::Usher;
 use crate::worker::{Parts, Worker};
-use crate::{Config, Cores, Tap, data_dir, http, udp};
+use crate::{Aside, Config, Cores, Tap, data_dir, http, udp};
 use anyhow::{Context as _, bail};
 use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
 use gridsum_aggregator::Tuning;
@@ -18,8 +19,9 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
     let _lock = data_dir::claim(&config.data_dir)?;
     let threads = config.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);
     let (usher, post) = Usher::new(config, threads)?;
-    let listeners = http::Listeners::bind(config, post.first.schedule())?;
+    let listeners = http::Listeners::bind(config, post.first.schedule(), threads)?;
     let sockets = udp::Sockets::bind(config.listen, threads).context("cannot take UDP on `listen`")?;
+    let (outer, archive) = OuterRuntime::start(&config.data_dir.join("archive"))?;
     let runtime = runtime::Config::new()
         .with_storage_directory(config.data_dir.join("store"))
         .with_worker_threads(threads.get().clamp(2, 8))
@@ -33,8 +35,9 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
         let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
         let mut links = Links::open(context.child("links"), &post.key.link_key(post.slice), config.peer_listen)?;
         let (transport, cores) = (links.transport.clone(), Cores::threads(threads)?);
-        let parts = Parts { post, transport, cores, tuning: Tuning::default(), retention: config.retention, tap };
-        let (worker, tasks) = Worker::start(context.child("worker"), parts).await?;
+        let (aside, tuning) = (Aside::threads(&outer.handle)?, Tuning::default());
+        let parts = Parts { post, transport, cores, aside, tuning, retention: config.retention, tap };
+        let (worker, tasks) = Worker::start(context.child("worker"), archive.child("archive"), parts).await?;
         let node = http::Node::new(worker.clone(), config, usher.pads_ready.clone(), &listeners);
         usher.start(&worker)?;
         let engine = gridsum_crypto::Engine::fastest().name();
@@ -59,7 +62,7 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
         let stop = gridsum_server::stop_signal()?;
         // Nothing that was promised is only in memory, so stopping owes callers no more than their last answers.
         tokio::select! {
-            served = listeners.serve(node, stop) => served.context("the HTTP server failed"),
+            served = outer.handle.spawn(listeners.serve(node, stop)) => served?.context("the HTTP server failed"),
             served = sockets.serve(context.child("udp"), &worker) => served.context("a UDP socket failed"),
             () = receive => bail!("the links to peers failed"),
             _ = tasks => bail!("a task of the worker failed"),

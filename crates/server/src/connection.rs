@@ -1,18 +1,25 @@
 //! One connection, from its handshake to its end.
 
-use crate::crowd::Guest;
-use crate::gate::Gate;
+use crate::caller::Identity;
+use crate::crowd::{Crowd, Guest};
+use crate::gate::{Gate, is_upload};
+use crate::memory::Pool;
+use crate::response::{Counted, PIECE_BYTES};
+use crate::session::{Session, Streams};
+use crate::valve::{Allowance, Valve};
 use crate::{Caller, Counts, Limits, Refusal};
 use axum::Router;
+use axum::body::Body;
 use axum::response::IntoResponse;
-use futures::future::{Either, ready};
-use hyper::Request;
 use hyper::body::Incoming;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper::{Method, Request, Response};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
-use std::pin::pin;
-use std::sync::Arc;
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -23,89 +30,182 @@ use tower_service::Service;
 
 const HANDSHAKE: Duration = Duration::from_secs(20);
 const HEADERS: Duration = Duration::from_secs(30);
-const HEADER_BYTES_MAX: u32 = 16 << 10;
+const HEADER_BYTES_MAX: usize = 16 << 10;
 /// How long a download or an event stream may go on once its connection takes no more requests.
 const LAST_RESPONSES: Duration = Duration::from_secs(3600);
+/// About what an open request costs before it has any body, and each of its headers besides its text.
+const REQUEST_BYTES: usize = 4096;
+const HEADER_BYTES: usize = 96;
 
 /// What all of a server's connections share.
 pub(crate) struct Host {
     pub stopping: CancellationToken,
     router: Router,
     gate: Gate,
-    http: Builder<TokioExecutor>,
-    idle: Duration,
+    limits: Limits,
+    /// For strangers, then for the holders of tokens.
+    upload_pools: [Arc<Pool>; 2],
+    read_pools: [Arc<Pool>; 2],
+    readers: Arc<Crowd>,
     counts: Arc<Counts>,
 }
 
+/// An accepted connection.
+pub(crate) struct Connection {
+    host: Arc<Host>,
+    /// Who its requests are from if they have no token.
+    stranger: Identity,
+    session: Arc<Session>,
+    guest: Guest,
+    /// Its place among the readers, once it has asked for anything but an upload.
+    reader: OnceLock<Guest>,
+    has_asked: AtomicBool,
+    /// A flag that is looked at now and then costs a request less than a timer that is reset.
+    is_active: AtomicBool,
+}
+
 impl Host {
-    pub fn new(router: Router, gate: Gate, limits: &Limits, counts: Arc<Counts>) -> Self {
-        let mut http = Builder::new(TokioExecutor::new());
-        http.http1().timer(TokioTimer::new()).header_read_timeout(HEADERS).max_buf_size(64 << 10);
+    pub fn new(router: Router, gate: Gate, limits: Limits, readers: Arc<Crowd>, counts: Arc<Counts>) -> Self {
+        let pools = |mib| [(); 2].map(|()| Pool::new(mib, counts.clone()));
+        let (upload_pools, read_pools) = (pools(limits.upload_memory_mib), pools(limits.read_memory_mib));
+        let stopping = CancellationToken::new();
+        Self { stopping, router, gate, limits, upload_pools, read_pools, readers, counts }
+    }
+
+    fn idle(&self) -> Duration {
+        Duration::from_secs(self.limits.idle_s.get().into())
+    }
+
+    fn http(&self, session: Arc<Session>) -> Builder<Streams> {
+        let mut http = Builder::new(Streams(session));
+        http.http1().timer(TokioTimer::new()).header_read_timeout(HEADERS).max_buf_size(HEADER_BYTES_MAX);
         // The windows let one connection carry a gateway's burst across a continent. They hold no memory, as
         // every body is read at once or refused.
         http.http2()
             .timer(TokioTimer::new())
-            .max_concurrent_streams(limits.streams_per_connection.get())
-            .max_header_list_size(HEADER_BYTES_MAX)
+            .max_concurrent_streams(self.limits.streams_per_connection.get())
+            .max_header_list_size(HEADER_BYTES_MAX as u32)
             .initial_stream_window_size(4 << 20)
             .initial_connection_window_size(16 << 20)
-            .max_frame_size(1 << 18)
+            .max_send_buf_size(4 * PIECE_BYTES)
             .keep_alive_interval(Duration::from_secs(30));
-        let idle = Duration::from_secs(limits.idle_s.get().into());
-        Self { stopping: CancellationToken::new(), router, gate, http, idle, counts }
+        http
+    }
+}
+
+impl Connection {
+    pub fn new(host: Arc<Host>, stranger: Identity, session: Arc<Session>, guest: Guest) -> Self {
+        let (reader, has_asked, is_active) = Default::default();
+        Self { host, stranger, session, guest, reader, has_asked, is_active }
     }
 
-    pub async fn welcome(&self, socket: TcpStream, tls: Option<TlsAcceptor>, stranger: Caller, guest: Guest) {
-        tokio::select! {
-            () = self.greet(socket, tls, stranger, &guest) => {}
-            () = guest.evicted() => drop(self.counts.note(Refusal::Evicted)),
-        }
-    }
-
-    async fn greet(&self, socket: TcpStream, tls: Option<TlsAcceptor>, stranger: Caller, guest: &Guest) {
+    pub async fn serve(self, socket: TcpStream, tls: Option<TlsAcceptor>) {
         let _ = socket.set_nodelay(true);
-        let Some(tls) = tls else { return self.converse(socket, stranger, guest).await };
-        match timeout(HANDSHAKE.min(self.idle), tls.accept(socket)).await {
-            Ok(Ok(stream)) => self.converse(stream, stranger, guest).await,
-            _ => drop(self.counts.note(Refusal::Handshake)),
+        // Or the kernel would take megabytes for a caller that reads nothing, where no pool counts them.
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(2 * PIECE_BYTES as u32);
+        tokio::select! {
+            biased;
+            () = self.session.closed() => {}
+            () = self.greet(socket, tls) => {}
         }
     }
 
-    async fn converse(
-        &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        stranger: Caller,
-        guest: &Guest,
-    ) {
-        // A flag that is looked at now and then costs a request less than a timer that is reset.
-        let active = AtomicBool::new(false);
-        let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
-            match self.gate.admit(&request, &stranger) {
-                Ok(caller) => {
-                    active.store(true, Relaxed);
-                    guest.note_request();
-                    request.extensions_mut().insert(caller);
-                    Either::Left(self.router.clone().call(request))
-                }
-                Err(refusal) => Either::Right(ready(Ok(refusal.into_response()))),
-            }
-        });
+    /// The boxes keep a plain connection from paying for the state of an encrypted one.
+    async fn greet(&self, socket: TcpStream, tls: Option<TlsAcceptor>) {
+        let Some(tls) = tls else { return Box::pin(self.converse(socket)).await };
+        let handshake = Box::pin(tls.accept_with(socket, |tls| tls.set_buffer_limit(Some(2 * PIECE_BYTES))));
+        match timeout(HANDSHAKE.min(self.host.idle()), handshake).await {
+            Ok(Ok(stream)) => Box::pin(self.converse(stream)).await,
+            _ => drop(self.host.counts.note(Refusal::Handshake)),
+        }
+    }
+
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
         let idle = async {
-            sleep(self.idle).await;
-            while active.swap(false, Relaxed) {
-                sleep(self.idle).await;
+            sleep(self.host.idle()).await;
+            while self.is_active.swap(false, Relaxed) {
+                sleep(self.host.idle()).await;
             }
         };
         // Polling a token takes its lock, so each connection has its own.
-        let stopping = self.stopping.child_token();
-        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        let stopping = self.host.stopping.child_token();
+        let (http, allowance) = (self.host.http(self.session.clone()), Arc::<Allowance>::default());
+        let service = hyper::service::service_fn(|request| self.answer(request));
+        let mut connection =
+            pin!(http.serve_connection(TokioIo::new(Valve::new(stream, allowance.clone())), service));
         tokio::select! {
             biased;
-            _ = &mut connection => return,
+            () = self.in_turns(&allowance, connection.as_mut()) => return,
             () = idle => {}
             () = stopping.cancelled() => {}
         }
         connection.as_mut().graceful_shutdown();
-        let _ = timeout(LAST_RESPONSES, connection).await;
+        let _ = timeout(LAST_RESPONSES, self.in_turns(&allowance, connection)).await;
     }
+
+    async fn in_turns(&self, allowance: &Allowance, mut connection: Pin<&mut impl Future>) {
+        poll_fn(|context| {
+            let is_reader = self.has_asked.load(Relaxed).then(|| self.session.is_reader());
+            allowance.turn(is_reader, context, |context| connection.as_mut().poll(context).map(drop))
+        })
+        .await;
+    }
+
+    fn answer(
+        &self,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = Result<Response<Counted>, Infallible>> + use<> {
+        let (host, admitted) = (&*self.host, self.host.gate.admit(&request, &self.stranger));
+        let identity = admitted.unwrap_or(&self.stranger).clone();
+        let (party, uploads) = (identity.party, admitted.is_ok() && is_upload(&request));
+        let has_moved = !uploads && self.become_reader();
+        self.has_asked.store(true, Relaxed);
+        self.session.charge_to(party);
+
+        let pool = &if uploads { &host.upload_pools } else { &host.read_pools }[usize::from(party.is_known)];
+        let (claim, fits) = pool.claim(party.id, self.session.clone(), overhead(&request));
+        let posts = request.method() == Method::POST;
+        let admitted = admitted.and_then(|_| fits.then_some(()).ok_or(Refusal::NoRoom));
+        let admitted = admitted.and_then(|()| identity.account.charge(usize::from(posts)));
+        let response = admitted.map_err(|refusal| host.counts.note(refusal)).map(|()| {
+            self.note_request();
+            // A body that nobody reads would sit in the connection's window.
+            let mut request = request.map(|body| if posts { Body::new(body) } else { Body::empty() });
+            let patience = Duration::from_secs(host.limits.upload_s.get().into());
+            let caller = Caller { identity, claim: claim.clone(), patience, counts: host.counts.clone() };
+            request.extensions_mut().insert(caller);
+            request.extensions_mut().insert(party);
+            host.router.clone().call(request)
+        });
+        async move {
+            if has_moved {
+                // The next step is taken on the readers' threads.
+                tokio::task::yield_now().await;
+            }
+            let response = match response {
+                Ok(response) => response.await?,
+                Err(refusal) => refusal.into_response(),
+            };
+            Ok(response.map(|body| Counted::new(body, claim)))
+        }
+    }
+
+    fn become_reader(&self) -> bool {
+        self.reader.get_or_init(|| self.host.readers.join(self.stranger.party.id, self.session.clone()));
+        self.session.become_reader()
+    }
+
+    fn note_request(&self) {
+        self.is_active.store(true, Relaxed);
+        self.reader.get().into_iter().chain([&self.guest]).for_each(Guest::note_request);
+    }
+}
+
+/// One byte on the wire can stand for a whole header. The address is counted twice, as routing copies it.
+fn overhead<B>(request: &Request<B>) -> usize {
+    let headers =
+        request.headers().iter().map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
+    let address = request.uri().path_and_query().map_or(0, |address| address.as_str().len());
+    REQUEST_BYTES + 2 * address + headers.sum::<usize>()
 }

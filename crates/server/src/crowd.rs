@@ -1,21 +1,25 @@
 //! Who holds the open connections, and whose to close when they run short.
 
+use crate::session::Session;
+use crate::{Counts, Refusal};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
-use tokio::sync::Notify;
+use std::time::{Duration, Instant};
 
-/// An address with no more connections than this never loses one. A gateway opens four.
-const FEW: usize = 8;
+/// In a full server, even an address with few connections loses one that has brought no request for this long.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// One place in this many is kept free of hoarders, so that the listener need not wait for each to close.
 const SPARE_SHARES: usize = 16;
 
 /// When the server is nearly full, each new connection closes the idlest of the address that has the most.
 pub(crate) struct Crowd {
     crowded_from: usize,
+    /// An address with no more connections than this loses none to a newcomer.
+    few: usize,
     born: Instant,
+    counts: Arc<Counts>,
     table: Mutex<Table>,
 }
 
@@ -35,40 +39,52 @@ struct Table {
     connections: usize,
 }
 
-#[derive(Default)]
 struct State {
     /// When it opened or last brought a request, in microseconds since the crowd was born.
     active_us: AtomicU64,
-    evicted: Notify,
+    session: Arc<Session>,
 }
 
 impl Crowd {
-    pub fn new(places: usize) -> Arc<Self> {
+    pub fn new(places: usize, few: usize, counts: Arc<Counts>) -> Arc<Self> {
         let crowded_from = places - places / SPARE_SHARES;
-        Arc::new(Self { crowded_from, born: Instant::now(), table: Mutex::default() })
+        Arc::new(Self { crowded_from, few, born: Instant::now(), counts, table: Mutex::default() })
     }
 
     /// Adds a connection, and makes room for the next if it has to.
-    pub fn join(self: &Arc<Self>, party: u64, id: u64) -> Guest {
-        let guest = Guest { crowd: self.clone(), party, id, state: Arc::default() };
+    pub fn join(self: &Arc<Self>, party: u64, session: Arc<Session>) -> Guest {
+        let (id, state) = (session.id, Arc::new(State { active_us: AtomicU64::new(0), session }));
+        let guest = Guest { crowd: self.clone(), party, id, state };
         guest.note_request();
         let mut table = self.table.lock();
         table.change(party, |held| held.insert(id, guest.state.clone()));
         if table.connections >= self.crowded_from {
-            table.evict();
+            table.take_idlest(self.few).inspect(|state| self.evict(state));
         }
         guest
+    }
+
+    /// Makes room in a server that is full though nobody hoards.
+    pub fn sweep(&self) {
+        let (table, silent_us) =
+            (self.table.lock(), self.born.elapsed().saturating_sub(SILENCE_MAX).as_micros());
+        if table.connections >= self.crowded_from {
+            let states = table.parties.values().flat_map(BTreeMap::values);
+            let is_silent = |state: &&Arc<State>| u128::from(state.active_us.load(Relaxed)) < silent_us;
+            states.filter(is_silent).for_each(|state| self.evict(state));
+        }
+    }
+
+    fn evict(&self, state: &State) {
+        if state.session.close() {
+            self.counts.note(Refusal::Evicted);
+        }
     }
 }
 
 impl Guest {
     pub fn note_request(&self) {
         self.state.active_us.store(self.crowd.born.elapsed().as_micros() as u64, Relaxed);
-    }
-
-    /// Completes when the connection must close at once.
-    pub async fn evicted(&self) {
-        self.state.evicted.notified().await;
     }
 }
 
@@ -79,13 +95,12 @@ impl Drop for Guest {
 }
 
 impl Table {
-    fn evict(&mut self) {
-        let Some(&(_, party)) = self.ranking.last().filter(|(held, _)| *held > FEW) else { return };
-        let idlest = self.change(party, |held| {
+    fn take_idlest(&mut self, few: usize) -> Option<Arc<State>> {
+        let &(_, party) = self.ranking.last().filter(|(held, _)| *held > few)?;
+        self.change(party, |held| {
             let (&id, _) = held.iter().min_by_key(|(_, state)| state.active_us.load(Relaxed))?;
             held.remove(&id)
-        });
-        idlest.inspect(|state| state.evicted.notify_one());
+        })
     }
 
     /// Edits one party's connections, and keeps the counts in step.
@@ -106,17 +121,18 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures::FutureExt;
+    use crate::session::Sides;
 
     #[test]
     fn a_thousand_gateways_keep_their_connections_among_a_hundred_hoarders() {
-        let (crowd, mut ids) = (Crowd::new(19_488), 0..);
-        let mut join = |party| crowd.join(party, ids.next().unwrap_or_default());
+        let (crowd, mut ids) = (Crowd::new(19_488, 8, Arc::new(Counts::new(1))), 0..);
+        let session = |id| Session::new(id, Default::default(), Sides::default());
+        let mut join = |party| crowd.join(party, session(ids.next().unwrap_or_default()));
         let mut gateways: Vec<_> = (0..4000).map(|n| join(n % 1000)).collect();
         let hoarders: Vec<_> = (0..40_000).map(|n| join(1000 + n % 100)).collect();
         gateways.extend((0..4000).map(|n| join(n % 1000)));
 
-        let evicted = |guests: &[Guest]| guests.iter().filter_map(|g| g.evicted().now_or_never()).count();
+        let evicted = |guests: &[Guest]| guests.iter().filter(|g| g.state.session.is_closed()).count();
         assert_eq!((evicted(&gateways), 48_000 - evicted(&hoarders)), (0, crowd.crowded_from - 1));
         drop((gateways, hoarders));
         let table = crowd.table.lock();

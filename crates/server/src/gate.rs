@@ -1,7 +1,7 @@
 //! Who a request is from, and whether they may make it.
 
-use crate::caller::{Account, Pool};
-use crate::{Access, Caller, Counts, Limits, Refusal, TokenHash};
+use crate::caller::{Account, Identity};
+use crate::{Access, Limits, Party, Refusal, TokenHash};
 use anyhow::ensure;
 use axum::http::{HeaderValue, Method, Request, header};
 use std::collections::{BTreeMap, HashMap};
@@ -14,25 +14,19 @@ const ADDRESSES_REMEMBERED: usize = 250_000;
 
 pub(crate) struct Gate {
     /// Each client, and whether it may upload. Looking up a hash leaks nothing of a token through timing.
-    clients: BTreeMap<TokenHash, (Caller, bool)>,
+    clients: BTreeMap<TokenHash, (Identity, bool)>,
     anonymous_uploads: bool,
     anonymous_reads: bool,
-    counts: Arc<Counts>,
 }
 
 impl Gate {
-    pub fn new(
-        access: &Access,
-        limits: &Limits,
-        interval: Duration,
-        counts: Arc<Counts>,
-    ) -> anyhow::Result<Self> {
-        let pool = Pool::new(limits, counts.clone());
+    pub fn new(access: &Access, interval: Duration) -> anyhow::Result<Self> {
         let mut clients = BTreeMap::new();
         // Connections are numbered from the other end.
         for ((name, client), id) in access.clients.iter().zip((0..=u64::MAX).rev()) {
-            let account = Account::new(pool.clone(), client.reports_per_interval, interval);
-            let entry = (Caller { id, party: id, account }, client.reports_per_interval.is_some());
+            let (party, account) =
+                (Party { id, is_known: true }, Account::new(client.reports_per_interval, interval));
+            let entry = (Identity { id, party, account }, client.reports_per_interval.is_some());
             let fresh = clients.insert(client.token_sha256, entry).is_none();
             ensure!(fresh, "access.clients.{name} has the same token as another client");
         }
@@ -41,28 +35,35 @@ impl Gate {
             "nobody may upload: set access.anonymous_uploads, or give a client reports_per_interval"
         );
         let Access { anonymous_uploads, anonymous_reads, .. } = *access;
-        Ok(Self { clients, anonymous_uploads, anonymous_reads, counts })
+        Ok(Self { clients, anonymous_uploads, anonymous_reads })
     }
 
     /// `stranger` is who the request is from if it has no token.
-    pub fn admit<B>(&self, request: &Request<B>, stranger: &Caller) -> Result<Caller, Refusal> {
+    pub fn admit<'a, B>(
+        &'a self,
+        request: &Request<B>,
+        stranger: &'a Identity,
+    ) -> Result<&'a Identity, Refusal> {
         let uploads = request.method() == Method::POST;
-        let caller = match request.headers().get(header::AUTHORIZATION).map(|value| self.client(value)) {
+        match request.headers().get(header::AUTHORIZATION).map(|value| self.client(value)) {
             Some(Some((_, false))) if uploads => Err(Refusal::ReadOnly),
             Some(Some((client, _))) => Ok(client),
             Some(None) => Err(Refusal::BadToken),
             None if uploads && self.anonymous_uploads => Ok(stranger),
             None if !uploads && (self.anonymous_reads || is_always_open(request)) => Ok(stranger),
             None => Err(Refusal::NoToken),
-        };
-        let caller = caller.map_err(|refusal| self.counts.note(refusal))?;
-        caller.charge(usize::from(uploads)).map(|()| caller.clone())
+        }
     }
 
-    fn client(&self, authorization: &HeaderValue) -> Option<&(Caller, bool)> {
+    fn client(&self, authorization: &HeaderValue) -> Option<&(Identity, bool)> {
         let (scheme, token) = authorization.as_bytes().split_at_checked("Bearer ".len())?;
         self.clients.get(&TokenHash::of(token)).filter(|_| scheme.eq_ignore_ascii_case(b"Bearer "))
     }
+}
+
+/// Whether an open interval may be waiting for this request.
+pub(crate) fn is_upload<B>(request: &Request<B>) -> bool {
+    request.method() == Method::POST && !request.uri().path().starts_with("/v1/amendments")
 }
 
 /// Probes, pages and a browser's preflight hold no data, and every meter needs the committee files.
@@ -76,7 +77,6 @@ fn is_always_open<B>(request: &Request<B>) -> bool {
 /// The accounts of the addresses that have connected lately.
 pub(crate) struct Addresses {
     visitors: HashMap<IpAddr, Visitor>,
-    pool: Arc<Pool>,
     quota: Option<std::num::NonZeroU32>,
     interval: Duration,
     connections_max: usize,
@@ -91,10 +91,9 @@ struct Visitor {
 }
 
 impl Addresses {
-    pub fn new(access: &Access, limits: &Limits, interval: Duration, counts: Arc<Counts>) -> Self {
+    pub fn new(access: &Access, limits: &Limits, interval: Duration) -> Self {
         Self {
             visitors: HashMap::new(),
-            pool: Pool::new(limits, counts),
             quota: access.anonymous_reports_per_interval,
             interval,
             connections_max: limits.connections_per_address.get() as usize,
@@ -103,9 +102,9 @@ impl Addresses {
     }
 
     /// The caller for a new connection, and what the connection must hold while it is open.
-    pub fn enter(&mut self, address: IpAddr) -> Result<(Caller, Arc<()>), Refusal> {
+    pub fn enter(&mut self, address: IpAddr) -> Result<(Identity, Arc<()>), Refusal> {
         let visitor = self.visitors.entry(subscriber(address)).or_insert_with(|| Visitor {
-            account: Account::new(self.pool.clone(), self.quota, self.interval),
+            account: Account::new(self.quota, self.interval),
             presence: Arc::default(),
             seen: Instant::now(),
         });
@@ -114,9 +113,9 @@ impl Addresses {
         }
         visitor.seen = Instant::now();
         self.connections_made += 1;
-        let caller =
-            Caller { id: self.connections_made, party: party(address), account: visitor.account.clone() };
-        Ok((caller, visitor.presence.clone()))
+        let party = Party { id: party(address), is_known: false };
+        let stranger = Identity { id: self.connections_made, party, account: visitor.account.clone() };
+        Ok((stranger, visitor.presence.clone()))
     }
 
     /// Forgets the addresses that have been away for long enough to have their whole quota back.

@@ -4,22 +4,33 @@
 //! [`Caller`] as an extension, and reads the body through it, so that memory and quota are charged to whoever
 //! uses them.
 //!
+//! Uploads and reads are two sides, each with its own threads and memory, which it shares fairly among its callers.
+//! A connection is on the uploads' side until it asks for anything else. `docs/resource-bounds.md` has the bounds.
+//!
 //! None of this protects a reading: reports are hidden and signed before they travel. It protects a machine's
 //! time and memory, and keeps who reports when from eavesdroppers.
 
 mod caller;
 mod connection;
+mod crew;
 mod crowd;
 mod drops;
 mod gate;
+mod memory;
+mod problem;
 mod refusal;
+mod response;
 mod server;
+mod session;
 mod settings;
 mod signal;
 mod tls;
 mod token;
+mod valve;
 
 pub use caller::{Caller, Received};
+pub use crew::{Crew, Party, Priority};
+pub use problem::Problem;
 pub use refusal::Refusal;
 pub use server::{Counts, Server};
 pub use settings::{Access, Client, Limits, Settings, Tls, load};

@@ -1,8 +1,8 @@
 //! Why a request is turned away before anyone looks at its reports.
 
+use crate::Problem;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use gridsum_api::Problem;
 
 /// Each reads as advice to the caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,9 +22,9 @@ pub enum Refusal {
     TooSlow,
     #[error("the upload was cut off")]
     CutOff,
-    #[error("there is no room for this upload; try again shortly")]
+    #[error("your other requests hold all the memory that you may use; let them finish")]
     NoRoom,
-    #[error("memory ran short while this upload stalled; try again shortly")]
+    #[error("memory ran short while a request on this connection stalled")]
     Displaced,
     #[error("too many connections from this address")]
     Connections,

@@ -1,11 +1,12 @@
 //! The listener.
 
-use crate::connection::Host;
+use crate::connection::{Connection, Host};
 use crate::crowd::Crowd;
 use crate::drops::{Drops, Source};
 use crate::gate::{Addresses, Gate};
+use crate::session::{Session, Sides};
 use crate::tls::Identity;
-use crate::{Refusal, Settings};
+use crate::{Crew, Priority, Refusal, Settings};
 use anyhow::Context;
 use axum::Router;
 use gridsum_protocol::status::Dropped;
@@ -13,11 +14,13 @@ use gridsum_udp::Socket;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{interval, sleep, timeout};
 
@@ -25,6 +28,13 @@ use tokio::time::{interval, sleep, timeout};
 const BACKLOG: i32 = 65_535;
 /// Open files that connections may not take, so that a crowd cannot keep the process from its disk and peers.
 const FILES_RESERVED: u64 = 512;
+/// An address with no more connections than this loses none to a newcomer. A gateway opens four.
+const FEW_CONNECTIONS: usize = 8;
+/// Readers may have one connection in this many, up to a number whose buffers take 400 MiB at worst.
+const READER_SHARES: usize = 4;
+const READERS_MAX: usize = 4096;
+/// Readers get one thread for this many that uploads have.
+const THREADS_PER_READER_THREAD: usize = 4;
 const CHORES_PERIOD: Duration = Duration::from_secs(10);
 /// How long requests under way may take to finish when the server is stopped.
 const DRAIN: Duration = Duration::from_secs(3);
@@ -37,21 +47,39 @@ pub struct Server {
     gate: Gate,
     addresses: Addresses,
     counts: Arc<Counts>,
+    threads: usize,
 }
 
 impl Server {
     /// Quotas are for each `interval`.
     pub fn bind(address: SocketAddr, settings: Settings, interval: Duration) -> anyhow::Result<Self> {
+        Self::bind_sparing(address, settings, interval, 0)
+    }
+
+    /// The same, in a process that needs this many more open files for itself. It keeps half of the limit at most.
+    pub fn bind_sparing(
+        address: SocketAddr,
+        settings: Settings,
+        interval: Duration,
+        files: u64,
+    ) -> anyhow::Result<Self> {
         let Settings { tls, access, limits } = &settings;
         let identity = tls.clone().map(Identity::load).transpose()?;
-        let places =
-            u64::from(limits.connections.get()).min(raise_file_limit().saturating_sub(FILES_RESERVED));
+        let files_max = raise_file_limit();
+        let spared = FILES_RESERVED.saturating_add(files).min(files_max / 2);
+        let places = u64::from(limits.connections.get()).min(files_max - spared);
         let counts = Arc::new(Counts::new(places.max(1) as u32));
-        let gate = Gate::new(access, limits, interval, counts.clone())?;
-        let addresses = Addresses::new(access, limits, interval, counts.clone());
+        let gate = Gate::new(access, interval)?;
+        let addresses = Addresses::new(access, limits, interval);
         let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
         counts.drops.watch(Source::listener(&listener)?);
-        Ok(Self { listener, settings, identity, gate, addresses, counts })
+        let threads = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        Ok(Self { listener, settings, identity, gate, addresses, counts, threads })
+    }
+
+    /// How many threads take uploads. By default, one for each core.
+    pub fn with_threads(self, threads: NonZeroUsize) -> Self {
+        Self { threads: threads.get(), ..self }
     }
 
     /// Binds `count` UDP sockets to the same address and port. What the kernel drops on them shows in [`Self::counts`].
@@ -78,11 +106,18 @@ impl Server {
     }
 
     /// Serves HTTP/1.1 and HTTP/2 until `stop` completes, then gives the requests under way a moment to finish.
+    ///
+    /// Handlers run on the server's own threads. The calling runtime only accepts, and keeps the timers and sockets.
     pub async fn serve(self, router: Router, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let Self { listener, settings, mut identity, gate, mut addresses, counts } = self;
+        let Self { listener, settings, mut identity, gate, mut addresses, counts, threads } = self;
         let listener = TcpListener::from_std(listener)?;
-        let host = Arc::new(Host::new(router, gate, &settings.limits, counts.clone()));
-        let crowd = Crowd::new(counts.places_max as usize);
+        let (runtime, places) = (Handle::current(), counts.places_max as usize);
+        let uploads = Crew::start("uploads", threads, Priority::Normal, &runtime)?;
+        let reads = Crew::start("reads", threads / THREADS_PER_READER_THREAD, Priority::Low, &runtime)?;
+        let sides = Sides { uploads: uploads.queue(), reads: reads.queue() };
+        let crowd = Crowd::new(places, FEW_CONNECTIONS, counts.clone());
+        let readers = Crowd::new((places / READER_SHARES).clamp(2, READERS_MAX), 0, counts.clone());
+        let host = Arc::new(Host::new(router, gate, settings.limits, readers, counts.clone()));
         let (mut stop, mut chores) = (pin!(stop), interval(CHORES_PERIOD));
         loop {
             let accept = async { (counts.places.clone().acquire_owned().await, listener.accept().await) };
@@ -92,16 +127,19 @@ impl Server {
                 _ = chores.tick() => {
                     addresses.sweep();
                     counts.dropped();
+                    crowd.sweep();
                     identity.iter_mut().for_each(Identity::refresh);
                     continue;
                 }
             };
             match accepted.map(|(socket, from)| (socket, addresses.enter(from.ip()))) {
                 Ok((socket, Ok((stranger, presence)))) => {
-                    let (host, tls) = (host.clone(), identity.as_ref().map(Identity::acceptor));
-                    let guest = crowd.join(stranger.party(), stranger.id());
-                    tokio::spawn(async move {
-                        host.welcome(socket, tls, stranger, guest).await;
+                    let session = Session::new(stranger.id, stranger.party, sides.clone());
+                    let guest = crowd.join(stranger.party.id, session.clone());
+                    let connection = Connection::new(host.clone(), stranger, session.clone(), guest);
+                    let tls = identity.as_ref().map(Identity::acceptor);
+                    session.spawn(async move {
+                        connection.serve(socket, tls).await;
                         drop((place, presence));
                     });
                 }
@@ -129,7 +167,7 @@ pub struct Counts {
 }
 
 impl Counts {
-    fn new(places_max: u32) -> Self {
+    pub(crate) fn new(places_max: u32) -> Self {
         Self {
             places: Arc::new(Semaphore::new(places_max as usize)),
             places_max,

@@ -77,7 +77,8 @@ pub struct Client {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Open connections. Near this many, addresses with more than eight lose their idlest. If none has, new ones wait.
+    /// Open connections. Near this many, addresses with more than eight lose their idlest. If none has, new ones
+    /// wait, and the silent are closed. Readers may have a quarter of them, and 4,096 at most.
     pub connections: NonZeroU32,
     /// Open connections from one IPv4 address or IPv6 /64. More are closed at once.
     pub connections_per_address: NonZeroU32,
@@ -85,11 +86,13 @@ pub struct Limits {
     pub streams_per_connection: NonZeroU32,
     /// A connection that brings no new request in a period this long is closed, once its responses have ended.
     pub idle_s: NonZeroU32,
-    /// How long an upload may take to arrive. In a burst it waits behind all the others, so this must outlast the door.
+    /// How long an upload may take to arrive. On a full link it waits behind all the others.
     pub upload_s: NonZeroU32,
-    /// Memory for uploads that are arriving or waiting to be taken. Strangers have this much between them, and
-    /// the holders of tokens as much again. One caller's unfinished uploads may fill a quarter.
+    /// Memory for uploads that are arriving or waiting for their answers. Strangers have this much between them, and
+    /// the holders of tokens as much again. One caller may fill a quarter.
     pub upload_memory_mib: NonZeroU32,
+    /// The same for all other requests, and the responses that their callers have not yet taken.
+    pub read_memory_mib: NonZeroU32,
 }
 
 impl Default for Limits {
@@ -102,6 +105,7 @@ impl Default for Limits {
             idle_s: count(120),
             upload_s: count(UPLOAD_S_MAX),
             upload_memory_mib: count(768),
+            read_memory_mib: count(192),
         }
     }
 }

@@ -10,11 +10,10 @@ use crate::town::Term;
 use crate::{amending, liar, log};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
-use futures::StreamExt;
 use gridsum_aggregator::{Counters, Phase};
 use gridsum_node::net::Inbox;
 use gridsum_node::worker::{Parts, Worker};
-use gridsum_node::{Cores, Retention};
+use gridsum_node::{Aside, Cores, Retention};
 use gridsum_protocol::Interval;
 use gridsum_protocol::keys::PublicKey;
 use parking_lot::Mutex;
@@ -154,13 +153,14 @@ impl Host {
             .into(),
             transport: Arc::new(Port { network: self.network.clone(), host: self.index }),
             cores: Cores::inline(),
+            aside: Aside::inline(),
             tuning: self.plan.tuning,
             retention: Retention { reports: self.plan.reports_kept, ..Retention::default() },
             tap: liar::tap(&machine, &self.plan, &self.stock, peer.operator),
         };
         let host = self.clone();
         let task = machine.spawn(async move |machine| {
-            let failure = match Worker::start(machine.child("worker"), parts).await {
+            let failure = match Worker::start(machine.child("worker"), machine.child("outer"), parts).await {
                 Ok((worker, tasks)) => tokio::select! {
                     biased;
                     _ = tasks => "a task of its worker ended".into(),
@@ -208,13 +208,21 @@ impl Host {
                 served.extend(list.map(|_| interval));
             }
             for interval in served.difference(&audited).copied().collect::<Vec<_>>() {
-                let Some(stubs) = archive.stubs(interval).await else { continue };
-                if let Some(stubs) = stubs.collect::<Vec<_>>().await.into_iter().collect::<Option<Vec<_>>>() {
-                    judge.read_stubs(self.index, interval, &stubs.concat());
+                if !archive.has_reports(interval) {
+                    continue;
+                }
+                if let Some(stubs) = archive.stubs(interval, 0..usize::MAX).await {
+                    judge.read_stubs(self.index, interval, &stubs);
                 }
                 audited.insert(interval);
             }
-            archive.evidence(..).await.iter().for_each(|evidence| judge.read_evidence(self.index, evidence));
+            for interval in archive.intervals_with_evidence(..) {
+                archive
+                    .evidence(interval)
+                    .await
+                    .iter()
+                    .for_each(|proof| judge.read_evidence(self.index, proof));
+            }
             let progress = worker.progress();
             for (interval, progress) in &progress {
                 let before = rounds.insert(*interval, progress.phase);

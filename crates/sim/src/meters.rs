@@ -131,7 +131,7 @@ impl Shipment {
         machine.spawn(async move |machine| {
             let taken = Mutex::new(health.is_some());
             let answer = async {
-                let mut reply = worker.upload(worker.stamp(), upload).await;
+                let mut reply = worker.upload(0, worker.stamp(), upload).await;
                 while let Some(frames) = reply.next().await {
                     let put_off =
                         |frame: &Frame| matches!(frame.body, FrameBody::Notice(n) if n.is_passing());

@@ -43,14 +43,23 @@ async fn downloads_are_whole() {
     assert_eq!(bytes(client.get("/v1/intervals/0/stubs").await).await, vec![7; 1_000_000]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn stalled_downloads_block_no_other_reader_and_end_in_an_error() {
+#[tokio::test]
+async fn stalled_downloads_hold_no_place() {
     let (_, client) = Shelf::new([0]);
-    let mut stalled = futures::future::join_all((0..17).map(|_| client.get("/v1/intervals/0/stubs"))).await;
-    assert_eq!(stalled.pop().unwrap().status(), 503);
+    let mut stalled = Vec::new();
+    for _ in 0..2000 {
+        let mut body = client.get("/v1/intervals/0/stubs").await.into_body().into_data_stream();
+        futures::StreamExt::next(&mut body).await.unwrap().unwrap();
+        stalled.push(body);
+    }
     client.json("/v1/totals").await;
+    assert_eq!(bytes(client.get("/v1/intervals/0/stubs").await).await, vec![7; 1_000_000]);
+}
 
-    tokio::time::sleep(std::time::Duration::from_secs(31)).await;
-    assert_eq!(client.get("/v1/intervals/0/stubs").await.status(), 200);
-    assert!(axum::body::to_bytes(stalled.remove(0).into_body(), usize::MAX).await.is_err());
+#[tokio::test]
+async fn a_download_that_stops_early_ends_in_an_error() {
+    let (_, client) = Shelf::new([crate::shelf::PRUNED + 1]);
+    let response = client.get("/v1/intervals/latest/stubs").await;
+    assert_eq!(response.status(), 200);
+    assert!(axum::body::to_bytes(response.into_body(), usize::MAX).await.is_err());
 }

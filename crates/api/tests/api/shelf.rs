@@ -59,7 +59,7 @@ impl Shelf {
             latest: watch::Sender::default(),
         });
         intervals.into_iter().for_each(|interval| shelf.publish(interval));
-        (shelf.clone(), Client(gridsum_api::router(shelf, OpenApiRouter::new())))
+        (shelf.clone(), Client(gridsum_api::router(shelf, OpenApiRouter::new()).unwrap()))
     }
 
     fn list(&self, interval: Interval) -> Result<&[Vec<Listed>], Missing> {
@@ -160,12 +160,17 @@ impl Archive for Shelf {
         Ok(self.list(interval)?.get(district).map_or(Vec::new(), |entries| page_leaves(entries)))
     }
 
-    fn stubs(&self, _: Interval) -> Result<Pieces, Missing> {
-        Ok(Box::new((0..1000).map(|_| Ok(vec![7; 1000]))))
+    fn stubs(&self, interval: Interval) -> Result<Pieces, Missing> {
+        let lost = (interval > PRUNED).then(|| Err(io::Error::other("the disk has lost some")));
+        Ok(Box::new((0..1000).map(|_| Ok(vec![7; 1000])).chain(lost)))
     }
 
-    fn evidence(&self, _: RangeInclusive<Interval>) -> Result<Vec<Evidence>, Missing> {
-        Ok(Vec::new())
+    fn intervals_with_evidence(&self, _: RangeInclusive<Interval>) -> Vec<Interval> {
+        Vec::new()
+    }
+
+    fn evidence(&self, _: Interval) -> Vec<Evidence> {
+        Vec::new()
     }
 }
 

@@ -14,9 +14,10 @@ fn totals_and_an_exported_bundle_outlast_the_reports_and_the_list() {
     let run = |arguments: &str| expect(0, gridsum(arguments).current_dir(folder));
     run(&format!("export --committee committee.toml --interval {k} --wait 90 --out bundle"));
 
-    let store = site.nodes[0].folder.data().join("store");
-    let files = ["spool", "ledger", "votes"].map(|kind| store.join(format!("{kind}-{k}")));
-    let shelved = ["lists", "listed", "rounds"].map(|kind| store.join(format!("{kind}/{k:016x}")));
+    let data = site.nodes[0].folder.data();
+    let files = ["spool", "ledger", "votes"].map(|kind| data.join(format!("store/{kind}-{k}")));
+    let shelved =
+        ["archive/lists", "store/listed", "store/rounds"].map(|kind| data.join(format!("{kind}/{k:016x}")));
     let status = |path: &str| {
         let url = format!("http://{}/v1/intervals/{k}{path}", site.nodes[0].public.address());
         site.get(&Access::default(), &url).unwrap().0

@@ -8,7 +8,6 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use gridsum_protocol::amendment::AMENDMENT_BYTES_MAX;
 use gridsum_protocol::report::REPORT_BYTES_MAX;
-use gridsum_protocol::wire;
 use gridsum_server::Caller;
 use std::sync::Arc;
 
@@ -27,9 +26,9 @@ pub(super) async fn submit(
 ) -> Result<StatusCode, Problem> {
     let received = caller.receive(body, AMENDMENT_BYTES_MAX).await?;
     caller.charge(received.bytes.len() / REPORT_BYTES_MAX)?;
-    let amendment = wire::decode_versioned(&received.bytes);
-    let amendment = amendment.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
-    node.worker.submit(amendment).await.map(|()| StatusCode::ACCEPTED).map_err(|error| match error {
+    let outcome = node.worker.hand_in(caller.party(), received.bytes.clone()).await;
+    let outcome = outcome.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
+    outcome.map(|()| StatusCode::ACCEPTED).map_err(|error| match error {
         SubmitError::Refused(_) => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error.to_string()),
         SubmitError::Full | SubmitError::Store(_) => {
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string())

@@ -10,12 +10,14 @@ use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Interval, MeterId, Slice, wire};
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use tokio::runtime::Handle;
 
-const FILE_PIECE_BYTES: u64 = 256 << 10;
+const FILE_PIECE_BYTES: u64 = 64 << 10;
+/// How many chunks of reports are read for one piece of stubs.
+const PIECE_CHUNKS: usize = 4;
 
 impl Archive for Node {
     fn history(&self) -> Arc<History> {
@@ -45,12 +47,15 @@ impl Archive for Node {
     }
 
     fn roster(&self, digest: &Hash) -> Result<Pieces, Missing> {
-        let file = File::open(self.rosters.find(digest).ok_or(Missing::Absent)?)?;
-        Ok(Box::new(std::iter::from_fn(move || {
-            let mut piece = Vec::new();
-            let length = (&file).take(FILE_PIECE_BYTES).read_to_end(&mut piece);
-            length.map(|length| (length > 0).then_some(piece)).transpose()
-        })))
+        let path = self.rosters.find(digest).ok_or(Missing::Absent)?;
+        let length = path.metadata()?.len();
+        // Opened for each piece, or stalled downloads would use up the process's open files.
+        let read = move |offset| {
+            let (mut file, mut piece) = (File::open(&path)?, Vec::new());
+            file.seek(SeekFrom::Start(offset))?;
+            file.take(FILE_PIECE_BYTES).read_to_end(&mut piece).map(|_| piece)
+        };
+        Ok(Box::new((0..length).step_by(FILE_PIECE_BYTES as usize).map(read)))
     }
 
     fn entries(&self, interval: Interval, positions: Range<usize>) -> Result<Vec<Listed>, Missing> {
@@ -67,15 +72,23 @@ impl Archive for Node {
     }
 
     fn stubs(&self, interval: Interval) -> Result<Pieces, Missing> {
-        let stubs = wait(self.worker.archive().stubs(interval))
-            .ok_or_else(|| missing(self.worker.are_reports_pruned(interval)))?;
-        let lost = || io::Error::other("the disk has lost some reports");
-        let mut pieces = stubs.map(move |stubs| Ok(wire::encode_each(&stubs.ok_or_else(lost)?))).boxed();
-        Ok(Box::new(std::iter::from_fn(move || wait(pieces.next()))))
+        if !self.worker.archive().has_reports(interval) {
+            return Err(missing(self.worker.are_reports_pruned(interval)));
+        }
+        let worker = self.worker.clone();
+        let read = move |first| match wait(worker.archive().stubs(interval, first..first + PIECE_CHUNKS)) {
+            Some(stubs) => (!stubs.is_empty()).then(|| Ok(wire::encode_each(&stubs))),
+            None => Some(Err(io::Error::other("the disk has lost some reports"))),
+        };
+        Ok(Box::new((0..).step_by(PIECE_CHUNKS).map_while(read)))
     }
 
-    fn evidence(&self, intervals: RangeInclusive<Interval>) -> Result<Vec<Evidence>, Missing> {
-        Ok(wait(self.worker.archive().evidence(intervals)))
+    fn intervals_with_evidence(&self, intervals: RangeInclusive<Interval>) -> Vec<Interval> {
+        self.worker.archive().intervals_with_evidence(intervals)
+    }
+
+    fn evidence(&self, interval: Interval) -> Vec<Evidence> {
+        wait(self.worker.archive().evidence(interval))
     }
 }
 

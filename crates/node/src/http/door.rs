@@ -32,7 +32,8 @@ pub(super) async fn upload(
     let reports = upload.as_ref().map_or(0, |upload| upload.reports.len());
     caller.charge(reports.max(received.bytes.len() / (REPORT_BYTES_MAX + 2)).saturating_sub(1))?;
     let upload = upload.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
-    let reply = node.worker.upload(arrived, upload).await;
+    drop(received);
+    let reply = node.worker.upload(caller.party(), arrived, upload).await;
     let frames = futures::stream::unfold(reply, async |mut reply| {
         let mut bytes = Vec::new();
         reply.next().await?.iter().for_each(|frame| frame.write(&mut bytes));

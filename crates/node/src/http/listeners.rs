@@ -4,12 +4,16 @@ use super::{Node, admin};
 use crate::Config;
 use anyhow::Context;
 use gridsum_protocol::schedule::Schedule;
-use gridsum_server::{Counts, Server, Settings};
+use gridsum_server::{Counts, Limits, Server, Settings};
 use std::net::Ipv4Addr;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 use std::time::Duration;
 
 const ADMIN_PORT: u16 = 7390;
+const ADMIN_CONNECTIONS: u64 = 256;
+/// As the library for links sets it. Each is an open file.
+const PEER_HANDSHAKES_MAX: u64 = 1024;
 
 pub(crate) struct Listeners {
     public: Server,
@@ -17,22 +21,29 @@ pub(crate) struct Listeners {
 }
 
 impl Listeners {
-    pub fn bind(config: &Config, schedule: &Schedule) -> anyhow::Result<Self> {
+    pub fn bind(config: &Config, schedule: &Schedule, threads: NonZeroUsize) -> anyhow::Result<Self> {
         let interval = Duration::from_millis(schedule.interval_ms);
         let settings =
             Settings { tls: config.tls.clone(), access: config.access.clone(), limits: config.limits };
-        let public = Server::bind(config.listen, settings, interval).context("cannot serve on `listen`")?;
+        let files = PEER_HANDSHAKES_MAX
+            + ADMIN_CONNECTIONS
+            + config.retention.lists.saturating_add(config.retention.reports).min(1 << 20);
+        let public = Server::bind_sparing(config.listen, settings, interval, files);
+        let public = public.context("cannot serve on `listen`")?.with_threads(threads);
         if config.tls.is_none() && !config.listen.ip().is_loopback() {
             tracing::warn!("serving without TLS: tokens, and who reports when, can be overheard; set [tls]");
         }
-        let bind = |address| Server::bind(address, Settings::default(), interval);
+        let connections = NonZeroU32::new(ADMIN_CONNECTIONS as u32).unwrap_or(NonZeroU32::MIN);
+        let settings =
+            Settings { limits: Limits { connections, ..Limits::default() }, ..Settings::default() };
+        let bind = |address| Server::bind(address, settings.clone(), interval);
         let loopback = |port| bind((Ipv4Addr::LOCALHOST, port).into());
         let admin = match config.admin_listen {
             Some(address) => bind(address),
             // Several operators may share a machine in a trial, and none should fail over a port it never chose.
             None => loopback(ADMIN_PORT.saturating_add(config.worker)).or_else(|_| loopback(0)),
         };
-        let admin = admin.context("cannot serve on `admin_listen`")?;
+        let admin = admin.context("cannot serve on `admin_listen`")?.with_threads(NonZeroUsize::MIN);
         tracing::info!(public = public.url()?, admin = admin.url()?, "listening");
         Ok(Self { public, admin })
     }
@@ -47,7 +58,7 @@ impl Listeners {
             tracing::info!("stopping");
         };
         tokio::select! {
-            served = self.public.serve(super::router(node.clone()), stop) => served,
+            served = self.public.serve(super::router(node.clone())?, stop) => served,
             served = self.admin.serve(admin::router(node), std::future::pending()) => served,
         }
     }

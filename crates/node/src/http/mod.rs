@@ -18,11 +18,16 @@ use commonware_runtime::tokio::Context;
 use gridsum_api::Problem;
 use gridsum_protocol::status::Status;
 use gridsum_server::Counts;
+use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
+
+/// How old a status may be.
+const STATUS_AGE_MAX: Duration = Duration::from_millis(20);
 
 /// What the handlers share.
 pub(crate) struct Node {
@@ -31,6 +36,7 @@ pub(crate) struct Node {
     pads_ready: Arc<AtomicBool>,
     data_dir: PathBuf,
     callers: Arc<Counts>,
+    recent_status: Mutex<Option<(Instant, Status)>>,
 }
 
 impl Node {
@@ -41,7 +47,21 @@ impl Node {
         listeners: &Listeners,
     ) -> Arc<Self> {
         let (rosters, data_dir) = (Rosters::new(config, &worker.committee_at(0)), config.data_dir.clone());
-        Arc::new(Self { worker, rosters, pads_ready, data_dir, callers: listeners.callers() })
+        Arc::new(Self {
+            worker,
+            rosters,
+            pads_ready,
+            data_dir,
+            callers: listeners.callers(),
+            recent_status: Mutex::default(),
+        })
+    }
+
+    /// Making one takes locks that open rounds take too, so it is done only so often, however many ask.
+    fn recent_status(&self) -> Status {
+        let mut recent = self.recent_status.lock();
+        recent.take_if(|(made, _)| made.elapsed() > STATUS_AGE_MAX);
+        recent.get_or_insert_with(|| (Instant::now(), self.status())).1.clone()
     }
 
     fn status(&self) -> Status {
@@ -53,7 +73,7 @@ impl Node {
     }
 }
 
-fn router(node: Arc<Node>) -> Router {
+fn router(node: Arc<Node>) -> std::io::Result<Router> {
     let own = probes()
         .layer(gridsum_api::any_origin())
         .routes(routes!(door::upload))
@@ -75,7 +95,9 @@ async fn alive() -> &'static str {
 /// Whether the worker is linked to a quorum, caught up, and has its pads
 #[utoipa::path(get, path = "/readyz", tag = "probes", responses((status = OK, description = "It is.", body = String)))]
 async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
-    node.status().trouble.map_or(Ok("ready\n"), |why| Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why)))
+    node.recent_status()
+        .trouble
+        .map_or(Ok("ready\n"), |why| Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why)))
 }
 
 /// Where the open intervals stand, and which peers are up
@@ -83,5 +105,5 @@ async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
 /// This is one worker's word, and unsigned.
 #[utoipa::path(get, path = "/v1/status", tag = "probes", responses((status = OK, description = "Its view.", body = Status)))]
 async fn status(State(node): State<Arc<Node>>) -> Json<Status> {
-    Json(node.status())
+    Json(node.recent_status())
 }

@@ -1,4 +1,6 @@
-//! The way in from peers. Each has its own queue and its own budget, so a flood costs only its sender.
+//! The way in from peers. Each has its own queues and its own budgets, so a flood costs only its sender.
+//!
+//! A peer has one queue for open intervals and one for everything else, so that its catching up never delays its votes.
 
 use super::Envelope;
 use crate::Runtime;
@@ -7,28 +9,35 @@ use bytes::Bytes;
 use gridsum_protocol::keys::PublicKey;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-/// What one peer may have waiting. Beyond that its messages are dropped, as a full link would drop them.
-const QUEUE_BYTES_MAX: usize = 32 << 20;
+/// What one peer may have waiting in a queue. Beyond that its messages are dropped, as a full link would drop them.
+const OPEN_BYTES_MAX: usize = 32 << 20;
+const OTHER_BYTES_MAX: usize = 8 << 20;
 const QUEUE_MESSAGES_MAX: usize = 4096;
-/// A peer may keep a round's thread busy for one part in this many of the time...
+/// A peer may keep a thread busy for one part in this many of the time...
 const BUDGET_SHARE: u32 = 6;
 /// ...averaged over this long.
 const BUDGET_WINDOW: Duration = Duration::from_secs(3);
+/// How fast a peer is sent what it missed, and how fast from an interval's close to its totals, which need the link.
+const CATCH_UP_BYTES_PER_S: u32 = 32 << 20;
+const CATCH_UP_BUSY_BYTES_PER_S: u32 = 2 << 20;
 
 /// Hands what arrives from authenticated peers to a worker.
 pub struct Inbox<E: Runtime> {
     context: E,
     worker: Arc<Worker<E>>,
-    queues: BTreeMap<PublicKey, Queue>,
+    /// By peer, and by whether they are for open intervals.
+    queues: BTreeMap<(PublicKey, bool), Queue>,
 }
 
 struct Queue {
-    messages: mpsc::Sender<(Bytes, OwnedSemaphorePermit)>,
+    messages: mpsc::Sender<Queued>,
     room: Arc<Semaphore>,
 }
+
+type Queued = (Bytes, OwnedSemaphorePermit);
 
 impl<E: Runtime> Inbox<E> {
     /// Its tasks run under `context`.
@@ -38,18 +47,30 @@ impl<E: Runtime> Inbox<E> {
 
     /// Queues a message, without waiting.
     pub fn deliver(&mut self, from: PublicKey, bytes: Bytes) {
-        let queue = self.queues.entry(from).or_insert_with(|| {
-            let (messages, receiver) = mpsc::channel(QUEUE_MESSAGES_MAX);
+        let is_open = Envelope::is_for_open_interval(&bytes);
+        let queue = self.queues.entry((from, is_open)).or_insert_with(|| {
+            let (queue, receiver) = Queue::new(if is_open { OPEN_BYTES_MAX } else { OTHER_BYTES_MAX });
             let worker = self.worker.clone();
             self.context.child("peer").spawn(move |context| drain(context, worker, from, receiver));
-            Queue { messages, room: Arc::new(Semaphore::new(QUEUE_BYTES_MAX)) }
+            queue
         });
         let metrics = self.worker.metrics();
         metrics.peer_received_bytes.inc_by(bytes.len() as u64);
-        let room = queue.room.clone().try_acquire_many_owned(bytes.len() as u32);
-        if !room.is_ok_and(|room| queue.messages.try_send((bytes, room)).is_ok()) {
+        if !queue.push(bytes) {
             metrics.peer_messages_dropped.inc();
         }
+    }
+}
+
+impl Queue {
+    fn new(bytes_max: usize) -> (Self, mpsc::Receiver<Queued>) {
+        let (messages, receiver) = mpsc::channel(QUEUE_MESSAGES_MAX);
+        (Self { messages, room: Arc::new(Semaphore::new(bytes_max)) }, receiver)
+    }
+
+    fn push(&self, bytes: Bytes) -> bool {
+        let room = self.room.clone().try_acquire_many_owned(bytes.len() as u32);
+        room.is_ok_and(|room| self.messages.try_send((bytes, room)).is_ok())
     }
 }
 
@@ -57,21 +78,86 @@ async fn drain<E: Runtime>(
     context: E,
     worker: Arc<Worker<E>>,
     from: PublicKey,
-    mut queue: mpsc::Receiver<(Bytes, OwnedSemaphorePermit)>,
+    mut queue: mpsc::Receiver<Queued>,
 ) {
-    let (mut debt, mut last) = (Duration::ZERO, context.current());
+    let mut budget = Budget { debt: Duration::ZERO, last: context.current() };
     while let Some((bytes, _room)) = queue.recv().await {
         let envelope = Envelope::decode(&bytes);
         let cost_us = bytes.len() as u64 / 1000 + envelope.as_ref().map_or(10, Envelope::cost_us);
-        let now = context.current();
-        debt = debt.saturating_sub(now.duration_since(std::mem::replace(&mut last, now)).unwrap_or_default());
-        debt += Duration::from_micros(cost_us) * BUDGET_SHARE;
-        if let Some(excess) = debt.checked_sub(BUDGET_WINDOW) {
+        if let Some(excess) = budget.spend(context.current(), cost_us) {
             context.sleep(excess).await;
         }
         match envelope {
-            Ok(envelope) => worker.receive(from, envelope).await,
+            Ok(envelope) => match worker.receive(from, envelope).await {
+                0 => {}
+                sent => budget.note_reply(sent, worker.is_busy()),
+            },
             Err(error) => tracing::debug!(%error, "a peer sent a message that cannot be read"),
         }
+    }
+}
+
+/// How far ahead of its allowance a peer is.
+struct Budget {
+    debt: Duration,
+    last: SystemTime,
+}
+
+impl Budget {
+    /// Returns how long the message must wait.
+    fn spend(&mut self, now: SystemTime, cost_us: u64) -> Option<Duration> {
+        let passed = now.duration_since(std::mem::replace(&mut self.last, now)).unwrap_or_default();
+        self.debt = self.debt.saturating_sub(passed) + Duration::from_micros(cost_us) * BUDGET_SHARE;
+        self.debt.checked_sub(BUDGET_WINDOW)
+    }
+
+    fn note_reply(&mut self, bytes: usize, is_busy: bool) {
+        let bytes_per_s = if is_busy { CATCH_UP_BUSY_BYTES_PER_S } else { CATCH_UP_BYTES_PER_S };
+        self.debt += Duration::from_secs(bytes as u64) / bytes_per_s;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::net::{AmendmentMessage, ArchiveMessage, EngineChannel};
+    use gridsum_aggregator::message::Message;
+    use gridsum_protocol::Hash;
+
+    #[test]
+    fn catching_up_and_open_intervals_have_a_queue_each() {
+        let envelopes = [
+            Envelope::Round(1, Message::WantProposal(Hash::default())),
+            Envelope::Engine(1, EngineChannel::Votes, Bytes::new()),
+            Envelope::Archive(ArchiveMessage::WantTotals(1)),
+            Envelope::Amendment(AmendmentMessage::Want(Hash::default())),
+        ];
+        let open = envelopes.map(|envelope| Envelope::is_for_open_interval(&envelope.encode()));
+        assert_eq!(open, [true, true, false, false]);
+    }
+
+    #[test]
+    fn a_queue_is_bounded_in_bytes_and_in_messages() {
+        for (bytes, fit) in [(1 << 20, 8), (1, QUEUE_MESSAGES_MAX)] {
+            let (queue, _receiver) = Queue::new(OTHER_BYTES_MAX);
+            assert_eq!((0..5000).take_while(|_| queue.push(vec![0; bytes].into())).count(), fit);
+        }
+    }
+
+    #[test]
+    fn a_peer_that_asks_without_end_gets_only_so_much_time_and_so_many_bytes() {
+        let served_in_a_minute = |reply_bytes, is_busy| {
+            let (start, mut served) = (SystemTime::UNIX_EPOCH, 0);
+            let (mut budget, mut now) = (Budget { debt: Duration::ZERO, last: start }, start);
+            while now < start + Duration::from_secs(60) {
+                now += budget.spend(now, 5000).unwrap_or_default();
+                budget.note_reply(reply_bytes, is_busy);
+                served += 1;
+            }
+            served
+        };
+        assert_eq!(served_in_a_minute(0, false), 2100);
+        assert!((1000..1100).contains(&served_in_a_minute(1 << 20, false)));
+        assert!((110..126).contains(&served_in_a_minute(1 << 20, true)));
     }
 }

@@ -47,6 +47,11 @@ impl Envelope {
         wire::decode_versioned(bytes)
     }
 
+    /// Whether these bytes claim to be a [`Self::Round`] or an [`Self::Engine`], without decoding them.
+    fn is_for_open_interval(bytes: &[u8]) -> bool {
+        matches!(bytes, [_version, 0 | 1, ..])
+    }
+
     /// Roughly how many microseconds it takes to deal with, at worst.
     fn cost_us(&self) -> u64 {
         match self {

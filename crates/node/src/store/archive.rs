@@ -2,8 +2,9 @@
 //!
 //! All of it proves itself, so it is served from memory as soon as it is known and written afterwards.
 
+use super::reports::Reports;
 use super::shelf::Shelf;
-use super::{Extent, Folder, Held, Lists, Spool, StoreError};
+use super::{Folder, Held, Lists, Spool, StoreError};
 use crate::{Retention, Runtime};
 use gridsum_aggregator::{ChunkId, Counted, List};
 use gridsum_protocol::Interval;
@@ -12,7 +13,8 @@ use gridsum_protocol::report::Stub;
 use gridsum_protocol::totals::Publication;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::ops::{Range, RangeBounds};
+use std::sync::Arc;
 use tokio::sync::watch;
 
 const TOTALS_CACHED: usize = 32;
@@ -24,14 +26,12 @@ pub struct Archive<E: Runtime> {
     context: E,
     totals: Shelf<E>,
     lists: Lists<E>,
-    /// For each chunk of the spool that has listed reports: where it is, and which those are.
-    listed: Shelf<E>,
+    reports: Reports<E>,
     evidence: Shelf<E>,
     /// An empty file for each interval that has folders of its own, since folders cannot be listed.
     rounds: Shelf<E>,
     held: watch::Sender<Held>,
     recent_totals: Mutex<BTreeMap<Interval, Arc<Publication>>>,
-    spools: tokio::sync::Mutex<BTreeMap<Interval, Weak<Spool<E>>>>,
     unsaved: Mutex<Unsaved>,
 }
 
@@ -39,13 +39,13 @@ pub struct Archive<E: Runtime> {
 #[derive(Default)]
 struct Unsaved {
     totals: BTreeMap<Interval, Arc<Publication>>,
-    listed: BTreeMap<Interval, Arc<Vec<(Extent, u32)>>>,
     evidence: BTreeMap<Interval, Vec<Evidence>>,
 }
 
 impl<E: Runtime> Archive<E> {
-    pub(crate) async fn open(context: E) -> Result<Self, StoreError> {
-        let shelf = |name| Shelf::open(context.child(name), name);
+    /// What readers can cause to be opened is in the storage of `outer`, apart from the rounds'.
+    pub(crate) async fn open(context: E, outer: E) -> Result<Self, StoreError> {
+        let shelf = |name| Shelf::open(outer.child(name), name);
         let totals = shelf("totals").await?;
         let mut held = Held::default();
         for interval in totals.index(Clone::clone) {
@@ -53,13 +53,12 @@ impl<E: Runtime> Archive<E> {
         }
         let archive = Self {
             totals,
-            lists: Lists::open(context.child("lists")).await?,
-            listed: shelf("listed").await?,
+            lists: Lists::open(outer.child("lists")).await?,
+            reports: Reports::open(context.child("reports")).await?,
             evidence: shelf("evidence").await?,
-            rounds: shelf("rounds").await?,
+            rounds: Shelf::open(context.child("rounds"), "rounds").await?,
             held: watch::Sender::new(held),
             recent_totals: Mutex::default(),
-            spools: Default::default(),
             unsaved: Mutex::default(),
             context,
         };
@@ -108,36 +107,25 @@ impl<E: Runtime> Archive<E> {
         &self.lists
     }
 
-    /// The stubs of the listed reports, a few at a time. An item is `None` if the disk has lost some.
-    pub async fn stubs(
-        &self,
-        interval: Interval,
-    ) -> Option<impl futures::Stream<Item = Option<Vec<Stub>>> + use<E>> {
-        use futures::StreamExt;
-        let unsaved = self.unsaved.lock().listed.get(&interval).cloned();
-        let listed = match unsaved {
-            Some(listed) => listed.to_vec(),
-            None => self.listed.get::<Vec<(Extent, u32)>>(interval).await?,
-        };
-        let spool = self.spool(interval).await.ok()?;
-        let read = move |(extent, members): (Extent, u32)| {
-            let spool = spool.clone();
-            async move {
-                let chunk = spool.read_extent(extent).await?;
-                let positions = (0..u32::BITS as usize).filter(|position| members >> position & 1 == 1);
-                positions.map(|position| Some(chunk.report(position)?.stub())).collect()
-            }
-        };
-        Some(futures::stream::iter(listed).map(read).buffered(8))
+    /// Whether this worker has the reports on its part of an interval's list.
+    pub fn has_reports(&self, interval: Interval) -> bool {
+        self.reports.has(interval)
     }
 
-    /// The evidence about these intervals.
-    pub async fn evidence(&self, intervals: impl std::ops::RangeBounds<Interval> + Clone) -> Vec<Evidence> {
-        let mut evidence = Vec::new();
-        for interval in self.evidence.index(|index| index.range(intervals).copied().collect::<Vec<_>>()) {
-            evidence.extend(self.evidence.get::<Vec<Evidence>>(interval).await.unwrap_or_default());
-        }
-        evidence
+    /// The stubs in some of the chunks that hold listed reports: 1 to 32 in each, and none past the last.
+    /// `None` if the reports are gone, or the disk has lost some.
+    pub async fn stubs(&self, interval: Interval, chunks: Range<usize>) -> Option<Vec<Stub>> {
+        self.reports.stubs(interval, chunks).await
+    }
+
+    /// Those of these intervals about which there is evidence.
+    pub fn intervals_with_evidence(&self, intervals: impl RangeBounds<Interval>) -> Vec<Interval> {
+        self.evidence.index(|index| index.range(intervals).copied().collect())
+    }
+
+    /// The evidence about an interval.
+    pub async fn evidence(&self, interval: Interval) -> Vec<Evidence> {
+        self.evidence.get(interval).await.unwrap_or_default()
     }
 
     /// Takes totals that have been verified.
@@ -161,13 +149,13 @@ impl<E: Runtime> Archive<E> {
     }
 
     /// Takes a list that this worker counted itself, and so has the reports for.
-    pub(crate) fn add_counted(&self, interval: Interval, counted: Counted, spool: &Spool<E>) {
+    pub(crate) fn add_counted(&self, interval: Interval, counted: Counted, spool: &Arc<Spool<E>>) {
         let locate = |listed: Vec<u32>| {
             let chunks = listed.into_iter().zip(0..).filter(|(members, _): &(u32, ChunkId)| *members != 0);
             chunks.map(|(members, chunk)| Some((spool.extent(chunk)?, members))).collect()
         };
         if let Some(listed) = counted.listed.and_then(locate) {
-            self.unsaved.lock().listed.insert(interval, Arc::new(listed));
+            self.reports.add(interval, listed, spool.clone());
         }
         self.add_list(interval, counted.list);
     }
@@ -186,10 +174,7 @@ impl<E: Runtime> Archive<E> {
             self.totals.put(interval, &*totals).await?;
             self.unsaved.lock().totals.remove(&interval);
         }
-        while let Some((interval, listed)) = self.first_unsaved(|unsaved| &unsaved.listed) {
-            self.listed.put(interval, &*listed).await?;
-            self.unsaved.lock().listed.remove(&interval);
-        }
+        self.reports.save().await?;
         self.lists.save().await?;
         while let Some((interval, fresh)) = self.first_unsaved(|unsaved| &unsaved.evidence) {
             let mut all: Vec<Evidence> = self.evidence.get(interval).await.unwrap_or_default();
@@ -235,16 +220,7 @@ impl<E: Runtime> Archive<E> {
 
     /// An interval's spool, shared by its round and its auditors.
     pub(crate) async fn spool(&self, interval: Interval) -> Result<Arc<Spool<E>>, StoreError> {
-        let mut spools = self.spools.lock().await;
-        spools.retain(|_, spool| spool.strong_count() > 0);
-        if let Some(spool) = spools.get(&interval).and_then(Weak::upgrade) {
-            return Ok(spool);
-        }
-        let spool = Arc::new(
-            Spool::open(self.context.child("spool").with_attribute("interval", interval), interval).await?,
-        );
-        spools.insert(interval, Arc::downgrade(&spool));
-        Ok(spool)
+        self.reports.spool(interval).await
     }
 
     /// The oldest interval whose list is kept.
@@ -255,7 +231,7 @@ impl<E: Runtime> Archive<E> {
     /// Removes what is past its time, from before the oldest round that is open or will be.
     pub(crate) async fn prune(&self, retention: &Retention, oldest_live: Interval) -> Result<(), StoreError> {
         let floor = self.held.borrow().below.saturating_sub(retention.reports).min(oldest_live);
-        self.listed.remove_below(floor).await?;
+        self.reports.remove_below(floor).await?;
         for interval in self.rounds.index(|index| index.range(..floor).copied().collect::<Vec<_>>()) {
             self.finish(interval).await?;
             Folder::Spool.remove(&self.context, interval).await?;

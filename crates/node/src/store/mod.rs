@@ -15,6 +15,7 @@ mod ledger;
 mod list_file;
 mod lists;
 mod register;
+mod reports;
 mod shelf;
 mod spool;
 pub(crate) mod votes;
@@ -38,7 +39,7 @@ pub enum StoreError {
     #[error("cannot write to the data folder ({0}); nothing is acked until it has room and works again")]
     Failed(String),
     /// A file is sound, but of an unknown version.
-    #[error("store/{0} in the data folder is from another program, and is left as it is: {1}")]
+    #[error("{0} in the data folder is from another program, and is left as it is: {1}")]
     Foreign(String, DecodeError),
 }
 

@@ -59,6 +59,11 @@ impl<E: Runtime> Spool<E> {
         self.chunks.lock().insert(id, Whereabouts::Memory(chunk));
     }
 
+    /// Whether a write has failed, after which nothing can be read.
+    pub fn is_broken(&self) -> bool {
+        self.glob.try_read().is_ok_and(|glob| glob.is_none())
+    }
+
     /// Notes where a chunk is on disk.
     pub fn locate(&self, id: ChunkId, extent: Extent) {
         self.chunks.lock().insert(id, Whereabouts::Disk(extent));

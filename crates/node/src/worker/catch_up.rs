@@ -1,4 +1,4 @@
-//! Getting the totals and lists of intervals that were published without this worker, and giving them.
+//! Getting the totals and lists of intervals that were published without this worker.
 //!
 //! Totals carry a quorum's signatures and name their lists, so any one peer can supply either. A worker that
 //! missed an interval never needs its shares.
@@ -24,7 +24,7 @@ const TOTALS_WINDOW: usize = 16;
 /// How many scattered intervals a worker says that it holds.
 const HOLDINGS_MAX: usize = 256;
 /// A megabyte.
-const PIECE_ENTRIES: usize = 25_000;
+pub(super) const PIECE_ENTRIES: usize = 25_000;
 /// How long a worker's own round has to produce the list, before a peer is asked for it.
 const OWN_LIST_MS: u64 = 3_000;
 /// How often the log may say that committee files differ. A liar can make it say so.
@@ -111,11 +111,8 @@ impl<E: Runtime> CatchUp<E> {
                     .lock()
                     .insert(from, Contact { heard_ms: self.worker.now(), clock_ms: now_ms, held, committee });
             }
-            ArchiveMessage::WantTotals(interval) => {
-                if let Some(totals) = self.worker.archive.totals(interval).await {
-                    self.send(from, ArchiveMessage::Totals(Publication::clone(&totals)));
-                }
-            }
+            // Requests are served elsewhere, and never come here.
+            ArchiveMessage::WantTotals(_) | ArchiveMessage::WantList { .. } => {}
             ArchiveMessage::Totals(totals) => {
                 let interval = totals.interval();
                 if !self.worker.archive.is_published(interval)
@@ -123,12 +120,6 @@ impl<E: Runtime> CatchUp<E> {
                 {
                     tracing::info!(interval, "took the totals from a peer");
                     self.worker.archive.add_totals(totals);
-                }
-            }
-            ArchiveMessage::WantList { interval, after } => {
-                let positions = after as usize..after as usize + PIECE_ENTRIES;
-                if let Ok(entries) = self.worker.archive.lists().entries(interval, positions).await {
-                    self.send(from, ArchiveMessage::ListPiece { interval, after, entries });
                 }
             }
             ArchiveMessage::ListPiece { interval, after, entries } => {

@@ -3,7 +3,7 @@
 //! The `clerk` opens a round for each interval and retires it once its totals are safe. `ingress` finds each
 //! datagram its round, as `uploads` does each upload, whose `reply` signs the answers. A `driver` feeds each round its events and runs its jobs,
 //! and a `writer` carries out its actions behind the disk. `catch_up` fetches what was published while this worker
-//! was away. The `registrar` follows amendments, and `tenure` says what they make of this worker.
+//! was away, and `serving` gives it to peers. The `registrar` follows amendments, and `tenure` says what they make of this worker.
 
 mod catch_up;
 mod clerk;
@@ -12,6 +12,7 @@ mod driver;
 mod ingress;
 mod registrar;
 mod reply;
+mod serving;
 mod status;
 mod tenure;
 mod uploads;
@@ -22,17 +23,18 @@ pub use registrar::SubmitError;
 pub use reply::Reply;
 pub use tenure::{Post, Standing, neighbours};
 
+use crate::aside::Errand;
 use crate::engine::Command;
 use crate::metrics::Metrics;
 use crate::net::{AmendmentMessage, ArchiveMessage, Envelope, Outbox, Transport};
 use crate::store::{Archive, StoreError};
-use crate::{Cores, Retention, Runtime, Tap};
+use crate::{Aside, Cores, Retention, Runtime, Tap};
 use commonware_runtime::Handle;
 use driver::RoundHandle;
 use gridsum_aggregator::{Event, Peer, Progress, Tuning};
 use gridsum_protocol::amendment::Amendment;
 use gridsum_protocol::keys::PublicKey;
-use gridsum_protocol::{Hash, Interval, UnixMs};
+use gridsum_protocol::{Hash, Interval, UnixMs, wire};
 use parking_lot::{Mutex, RwLock};
 use registrar::{Registrar, Submission};
 use std::collections::BTreeMap;
@@ -55,6 +57,8 @@ pub struct Parts {
     pub transport: Arc<dyn Transport>,
     /// Its threads.
     pub cores: Cores,
+    /// Its threads for what no open interval waits for.
+    pub aside: Aside,
     /// Its timers.
     pub tuning: Tuning,
     /// How long it keeps data.
@@ -69,6 +73,7 @@ pub struct Worker<E: Runtime> {
     tenure: Tenure,
     outbox: Outbox,
     cores: Cores,
+    aside: Aside,
     tuning: Tuning,
     retention: Retention,
     archive: Archive<E>,
@@ -103,18 +108,21 @@ pub struct Contact {
 
 impl<E: Runtime> Worker<E> {
     /// Opens the disk and starts the worker's tasks. The handle ends only if one of them fails.
-    pub async fn start(context: E, parts: Parts) -> Result<(Arc<Self>, Handle<()>), StoreError> {
-        let Parts { post, transport, cores, tuning, retention, tap } = parts;
+    ///
+    /// Totals, lists and evidence go to the storage of `outer`, which may be the same as that of `context`.
+    pub async fn start(context: E, outer: E, parts: Parts) -> Result<(Arc<Self>, Handle<()>), StoreError> {
+        let Parts { post, transport, cores, aside, tuning, retention, tap } = parts;
         post.seat.iter().for_each(|seat| tap.attach(0, seat, transport.clone()));
         let (registrar, from_peers) = mpsc::channel(registrar::QUEUE_MAX);
         let (submissions, submitted) = mpsc::channel(registrar::QUEUE_MAX);
-        let (catch_up, messages) = mpsc::channel(64);
+        let (catch_up, messages) = mpsc::channel(16);
         let worker = Arc::new(Self {
-            archive: Archive::open(context.child("archive")).await?,
+            archive: Archive::open(context.child("archive"), outer).await?,
             context: Arc::new(context.child("shared")),
             tenure: Tenure::new(post),
             outbox: Outbox { transport, tap, metrics: Arc::new(Metrics::new()) },
             cores,
+            aside,
             tuning,
             retention,
             rounds: RwLock::default(),
@@ -133,8 +141,10 @@ impl<E: Runtime> Worker<E> {
         let (for_clerk, for_catch_up, for_archive) = (worker.clone(), worker.clone(), worker.clone());
         let task = context.spawn(async move |context| {
             let clerk = context.child("clerk").spawn(|context| clerk::run(context, for_clerk, unfinished));
-            let catch_up =
-                context.child("catch_up").spawn(|context| catch_up::run(context, for_catch_up, messages));
+            let catch_up = context
+                .child("catch_up")
+                .dedicated()
+                .spawn(|context| catch_up::run(context, for_catch_up, messages));
             let archivist = context
                 .child("archivist")
                 .dedicated()
@@ -146,6 +156,18 @@ impl<E: Runtime> Worker<E> {
             let _ = futures::future::select_all([clerk, catch_up, archivist, registrar]).await;
         });
         Ok((worker, task))
+    }
+
+    /// Reads an amendment from anyone, and submits it. One is taken at a time, and parties take turns, so all that
+    /// strangers can put before the registrar's own work is one check.
+    pub(crate) async fn hand_in(
+        self: &Arc<Self>,
+        party: u64,
+        bytes: bytes::Bytes,
+    ) -> Result<Result<(), SubmitError>, wire::DecodeError> {
+        let worker = self.clone();
+        let submit = async move { Ok(worker.submit(wire::decode_versioned(&bytes)?).await) };
+        self.aside.run(Errand::Amendment(party), submit).await.unwrap_or(Ok(Err(SubmitError::Full)))
     }
 
     /// Checks an amendment and puts it on disk, to be spread and voted for.
@@ -204,10 +226,23 @@ impl<E: Runtime> Worker<E> {
         &self.outbox.metrics
     }
 
+    /// Whether an interval is between its close and its totals.
+    pub(crate) fn is_busy(&self) -> bool {
+        let now = self.now();
+        let open: Vec<_> = self.rounds.read().keys().copied().collect();
+        open.into_iter().any(|interval| {
+            self.committee_at(interval).schedule().close(interval) <= now
+                && !self.archive.is_published(interval)
+        })
+    }
+
     /// Routes a peer's message, waiting for room. One about an interval that is not open here is dropped.
-    pub(crate) async fn receive(&self, from: PublicKey, envelope: Envelope) {
+    ///
+    /// Peers wait for room in turn, so none can fill a queue against the others. Returns how many bytes were sent
+    /// to help the peer catch up.
+    pub(crate) async fn receive(self: &Arc<Self>, from: PublicKey, envelope: Envelope) -> usize {
         if !self.is_peer(&from) || !self.outbox.tap.inbound(&from, &envelope) {
-            return;
+            return 0;
         }
         // A peer has a say only in the intervals of its own epochs, and under its number there.
         let round = |interval| {
@@ -228,9 +263,19 @@ impl<E: Runtime> Worker<E> {
                     let _ = round.engine.send(Command::Message(from, channel, bytes)).await;
                 }
             }
-            Envelope::Amendment(message) => drop(self.registrar.try_send((from, message))),
-            Envelope::Archive(message) => drop(self.catch_up.try_send((from, message))),
+            Envelope::Archive(ArchiveMessage::WantTotals(interval)) => {
+                return self.serve_totals(from, interval).await;
+            }
+            Envelope::Archive(ArchiveMessage::WantList { interval, after }) => {
+                return self.serve_list(from, interval, after).await;
+            }
+            Envelope::Amendment(AmendmentMessage::Want(digest)) => {
+                return self.serve_amendment(from, digest).await;
+            }
+            Envelope::Amendment(message) => drop(self.registrar.send((from, message)).await),
+            Envelope::Archive(message) => drop(self.catch_up.send((from, message)).await),
         }
+        0
     }
 
     fn disk_trouble(&self) -> Option<String> {

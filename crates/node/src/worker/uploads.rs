@@ -3,18 +3,21 @@
 use super::ingress::{Admission, Answers, Route, Submission, check_ticket};
 use super::{Reply, Stamp, Worker};
 use crate::Runtime;
+use crate::aside::Errand;
 use bytes::Bytes;
 use gridsum_aggregator::{Arrival, Asker};
 use gridsum_protocol::Interval;
-use gridsum_protocol::answer::{Answer, Notice, Verdict};
-use gridsum_protocol::datagram::Credential;
+use gridsum_protocol::answer::{Answer, Notice};
+use gridsum_protocol::datagram::{Credential, Subject};
 use gridsum_protocol::lane::Entry;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::upload::Upload;
+use std::sync::Arc;
 
 impl<E: Runtime> Worker<E> {
     /// Takes an upload whose last byte came at `arrived`. One for an open interval waits for nothing.
-    pub async fn upload(&self, arrived: Stamp, upload: Upload) -> Reply<E> {
+    /// One for a past interval waits for its turn among the other parties.
+    pub async fn upload(self: &Arc<Self>, party: u64, arrived: Stamp, upload: Upload) -> Reply<E> {
         let (answers, reply) = Reply::new(
             self.context.clone(),
             self.committee_at(upload.interval).fingerprint(),
@@ -26,7 +29,8 @@ impl<E: Runtime> Worker<E> {
             Ok(Route::Round(admission)) => self.admit(&admission, &arrived, upload, answers),
             Ok(Route::List) => {
                 drop(arrived);
-                let _ = answers.send(self.answers_from_list(upload).await);
+                let questions = self.questions(upload, &answers);
+                self.answer_from_lists(Errand::Upload(party), questions, &answers).await;
             }
             Err(notice) => {
                 let positions = 0..upload.reports.len() as u16;
@@ -63,20 +67,20 @@ impl<E: Runtime> Worker<E> {
         admission.submit(Submission { request, arrivals, answers });
     }
 
-    async fn answers_from_list(&self, upload: Upload) -> Vec<(u16, Answer)> {
-        let mut answers = Vec::with_capacity(upload.reports.len());
+    /// Keeps only what the list is to be asked, so that the upload's memory is free while it waits.
+    fn questions(&self, upload: Upload, answers: &Answers) -> Vec<(u16, Subject)> {
+        let (mut questions, mut at_once) = (Vec::new(), Vec::new());
         for (position, report) in (0..=u16::MAX).zip(upload.reports) {
-            let verdict = self.verdict_on_past_report(upload.interval, report).await;
-            answers.push((position, verdict.map_or_else(Answer::Notice, Answer::Verdict)));
+            match self.past_subject(upload.interval, report) {
+                Ok(subject) => questions.push((position, subject)),
+                Err(notice) => at_once.push((position, Answer::Notice(notice))),
+            }
         }
-        answers
+        let _ = answers.send(at_once);
+        questions
     }
 
-    async fn verdict_on_past_report(
-        &self,
-        interval: Interval,
-        report: Option<Report>,
-    ) -> Result<Verdict, Notice> {
+    fn past_subject(&self, interval: Interval, report: Option<Report>) -> Result<Subject, Notice> {
         let report = report.ok_or(Notice::Malformed)?;
         let header = report.header();
         match self.seat(interval) {
@@ -87,6 +91,6 @@ impl<E: Runtime> Worker<E> {
             }
             None => {}
         }
-        self.verdict_from_list((&report).into()).await
+        Ok((&report).into())
     }
 }

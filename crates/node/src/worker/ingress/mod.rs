@@ -17,10 +17,14 @@ pub(super) use watermark::Watermark;
 
 use super::Worker;
 use crate::Runtime;
+use crate::aside::Errand;
 use gridsum_protocol::Interval;
-use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::answer::{Answer, Notice, Verdict};
 use gridsum_protocol::datagram::Subject;
 use std::sync::Arc;
+
+/// How many reports are looked up in a list in one turn.
+const TURN_REPORTS: usize = 64;
 
 /// Who can answer for an interval.
 pub(super) enum Route {
@@ -48,8 +52,34 @@ impl<E: Runtime> Worker<E> {
         }
     }
 
+    /// Answers questions about past intervals, each with its position, on threads that no open interval needs.
+    pub(super) async fn answer_from_lists(
+        self: &Arc<Self>,
+        errand: Errand,
+        questions: Vec<(u16, Subject)>,
+        answers: &Answers,
+    ) {
+        let mut is_busy = false;
+        for turn in questions.chunks(TURN_REPORTS).take_while(|_| !answers.is_closed()) {
+            let (worker, asked) = (self.clone(), turn.to_vec());
+            let look_up = async move {
+                let mut found = Vec::new();
+                for (position, subject) in asked {
+                    let verdict = worker.verdict_from_list(subject).await;
+                    found.push((position, verdict.map_or_else(Answer::Notice, Answer::Verdict)));
+                }
+                found
+            };
+            let found = if is_busy { None } else { self.aside.run(errand, look_up).await };
+            is_busy = found.is_none();
+            let busy =
+                || turn.iter().map(|(position, _)| (*position, Answer::Notice(Notice::Busy))).collect();
+            let _ = answers.send(found.unwrap_or_else(busy));
+        }
+    }
+
     /// The list is public, so what it says of a report is true whoever asks, and needs no roster and no key.
-    pub(super) async fn verdict_from_list(&self, subject: Subject) -> Result<Verdict, Notice> {
+    async fn verdict_from_list(&self, subject: Subject) -> Result<Verdict, Notice> {
         let Subject { interval, meter, id } = subject;
         let slice = self.committee_at(interval).slice_of(meter);
         if slice != self.slice() {

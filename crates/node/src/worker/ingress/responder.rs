@@ -5,6 +5,7 @@
 
 use super::{Admission, Answers};
 use crate::Runtime;
+use crate::aside::Errand;
 use crate::worker::Worker;
 use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice, Verdict};
 use gridsum_protocol::coap::Caller;
@@ -162,12 +163,9 @@ fn wait_ms(notice: Notice, unanswered: usize, cores: usize) -> u16 {
     if notice == Notice::Missing { 0 } else { backlog_ms.max(WAIT_MS_MIN).try_into().unwrap_or(u16::MAX) }
 }
 
-async fn look_up<E: Runtime>(worker: &Worker<E>, mut wanted: mpsc::Receiver<Lookup>) {
+async fn look_up<E: Runtime>(worker: &Arc<Worker<E>>, mut wanted: mpsc::Receiver<Lookup>) {
     while let Some((subjects, answers)) = wanted.recv().await {
-        for (subject, position) in subjects.into_iter().zip(0..).take_while(|_| !answers.is_closed()) {
-            let answer = worker.verdict_from_list(subject).await.map_or_else(Answer::Notice, Answer::Verdict);
-            let _ = answers.send(vec![(position, answer)]);
-        }
+        worker.answer_from_lists(Errand::Datagrams, (0..=u16::MAX).zip(subjects).collect(), &answers).await;
     }
 }
 

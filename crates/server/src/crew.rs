@@ -1,0 +1,292 @@
+//! Threads that are shared fairly among parties, however many requests each one makes.
+//!
+//! A first-come queue gives a thousand connections a thousand turns. Here the next turn goes to the party that has had
+//! the least of the threads' time. This is start-time fair queueing (Goyal, Vin and Cheng, 1996), with a head start
+//! for parties that have been quiet, as in Linux's CFS.
+
+use async_task::Runnable;
+use parking_lot::{Condvar, Mutex};
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
+
+/// How much a quiet party may use before it waits for the busy ones: several ordinary requests.
+const HEAD_START_NS: u64 = 20_000_000;
+/// The holder of a token gets as much time as this many addresses.
+const KNOWN_WEIGHT: u64 = 1000;
+/// How many of one party's jobs may wait.
+const JOBS_MAX: usize = 1024;
+/// How long a job may take, waiting included.
+const JOB_PATIENCE: Duration = Duration::from_secs(20);
+/// Accounts are cleared out when there are this many, or twice as many as the last clearing left.
+const ACCOUNTS_MIN: usize = 1024;
+
+/// Whom work is charged to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Party {
+    /// An address, a token, or whatever else tells one party from another.
+    pub id: u64,
+    /// Whether it has shown a token.
+    pub is_known: bool,
+}
+
+/// How a crew's threads stand against the rest of the machine.
+#[derive(Clone, Copy, Debug)]
+pub enum Priority {
+    /// As equals.
+    Normal,
+    /// Below every thread that an open interval needs. On Linux each gets a third of what one that checks reports does.
+    Low,
+}
+
+/// Some threads, and the queue of what they are to do. They stop when this is dropped.
+pub struct Crew {
+    queue: Arc<Queue>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Crew {
+    /// The threads use `runtime` for timers, sockets and files.
+    pub fn start(name: &str, threads: usize, priority: Priority, runtime: &Handle) -> io::Result<Self> {
+        let mut crew = Self { queue: Arc::default(), threads: Vec::new() };
+        for _ in 0..threads.max(1) {
+            let (queue, runtime) = (crew.queue.clone(), runtime.clone());
+            crew.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+                priority.apply();
+                let _inside = runtime.enter();
+                queue.work();
+            })?);
+        }
+        Ok(crew)
+    }
+
+    /// Does a job that may block, in its party's turn. `None` means that the crew is too busy.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        party: Party,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        if self.queue.state.lock().accounts.get(&party).is_some_and(|own| own.waiting.len() >= JOBS_MAX) {
+            return None;
+        }
+        let queue = self.queue.clone();
+        let (runnable, task) = async_task::spawn(async { job() }, move |next| queue.push(party, next));
+        runnable.schedule();
+        tokio::time::timeout(JOB_PATIENCE, task.fallible()).await.ok()?
+    }
+
+    pub(crate) fn queue(&self) -> Arc<Queue> {
+        self.queue.clone()
+    }
+}
+
+impl Drop for Crew {
+    fn drop(&mut self) {
+        let stopped = State { is_stopped: true, ..State::default() };
+        // Dropping a task may wake another, so it must happen outside the lock.
+        let abandoned = std::mem::replace(&mut *self.queue.state.lock(), stopped);
+        drop(abandoned);
+        self.queue.arrivals.notify_all();
+        for other in self.threads.drain(..).filter(|other| other.thread().id() != thread::current().id()) {
+            let _ = other.join();
+        }
+    }
+}
+
+impl Priority {
+    /// Only Linux gives each thread its own priority. Where this fails, the threads compete as equals.
+    fn apply(self) {
+        #[cfg(target_os = "linux")]
+        if let Self::Low = self {
+            let _ = rustix::process::nice(15);
+        }
+    }
+}
+
+/// A task is in it once at most, so whatever bounds the tasks bounds the queue.
+#[derive(Default)]
+pub(crate) struct Queue {
+    state: Mutex<State>,
+    arrivals: Condvar,
+}
+
+impl Queue {
+    pub fn push(&self, party: Party, task: Runnable) {
+        let mut state = self.state.lock();
+        if !state.is_stopped {
+            state.push(party, task);
+            drop(state);
+            self.arrivals.notify_one();
+        }
+    }
+
+    fn work(&self) {
+        let mut state = self.state.lock();
+        while !state.is_stopped {
+            let Some((party, task)) = state.pop() else {
+                self.arrivals.wait(&mut state);
+                continue;
+            };
+            drop(state);
+            let began = Instant::now();
+            // A panic ends its own task, and has been logged.
+            let _ = catch_unwind(AssertUnwindSafe(|| task.run()));
+            let cost = began.elapsed();
+            state = self.state.lock();
+            state.charge(party, cost);
+        }
+    }
+}
+
+struct State<T = Runnable> {
+    accounts: HashMap<Party, Account<T>>,
+    accounts_max: usize,
+    /// The parties that have something waiting, by their use and then in order of arrival.
+    line: BTreeMap<(u64, u64), Party>,
+    arrivals: u64,
+    /// What a party that was always busy would have used by now.
+    fair_ns: u64,
+    is_stopped: bool,
+}
+
+struct Account<T> {
+    used_ns: u64,
+    /// Its number in the line, while it has something waiting.
+    arrival: u64,
+    waiting: VecDeque<T>,
+}
+
+impl<T> Default for State<T> {
+    fn default() -> Self {
+        let (accounts, line) = Default::default();
+        Self {
+            accounts,
+            accounts_max: ACCOUNTS_MIN,
+            line,
+            arrivals: 0,
+            fair_ns: HEAD_START_NS,
+            is_stopped: false,
+        }
+    }
+}
+
+impl<T> State<T> {
+    fn push(&mut self, party: Party, task: T) {
+        if self.accounts.len() >= self.accounts_max {
+            self.accounts.retain(|_, account| !account.waiting.is_empty() || account.used_ns > self.fair_ns);
+            self.accounts_max = ACCOUNTS_MIN.max(2 * self.accounts.len());
+        }
+        let fresh = || Account { used_ns: 0, arrival: 0, waiting: VecDeque::new() };
+        let account = self.accounts.entry(party).or_insert_with(fresh);
+        if account.waiting.is_empty() {
+            self.arrivals += 1;
+            account.arrival = self.arrivals;
+            account.used_ns = account.used_ns.max(self.fair_ns - HEAD_START_NS);
+            self.line.insert((account.used_ns, account.arrival), party);
+        }
+        account.waiting.push_back(task);
+    }
+
+    fn pop(&mut self) -> Option<(Party, T)> {
+        let ((used_ns, _), party) = self.line.pop_first()?;
+        self.fair_ns = self.fair_ns.max(used_ns);
+        let account = self.accounts.get_mut(&party)?;
+        let task = account.waiting.pop_front()?;
+        if account.waiting.is_empty() {
+            account.waiting.shrink_to(4);
+        } else {
+            self.arrivals += 1;
+            account.arrival = self.arrivals;
+            self.line.insert((used_ns, account.arrival), party);
+        }
+        Some((party, task))
+    }
+
+    fn charge(&mut self, party: Party, cost: Duration) {
+        let cost_ns = cost.as_nanos() as u64 / if party.is_known { KNOWN_WEIGHT } else { 1 };
+        let Some(account) = self.accounts.get_mut(&party) else { return };
+        // Without this, an endless stream of newcomers would all go ahead of anyone who has had a turn.
+        if account.used_ns < self.fair_ns - HEAD_START_NS / 2 {
+            self.fair_ns += cost_ns.min(HEAD_START_NS / 4) / (self.line.len() as u64 + 1);
+        }
+        let was_in_line = self.line.remove(&(account.used_ns, account.arrival)).is_some();
+        account.used_ns += cost_ns;
+        if was_in_line {
+            self.line.insert((account.used_ns, account.arrival), party);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn address(id: u64) -> Party {
+        Party { id, is_known: false }
+    }
+
+    /// A thousand addresses that always have jobs of 50 ms waiting, and have each had a few.
+    fn besieged() -> State<Duration> {
+        let mut state = State::default();
+        (0..50_000).for_each(|job| state.push(address(job % 1000), 50 * MS));
+        (0..3500).for_each(|_| _ = turn(&mut state));
+        state
+    }
+
+    fn turn(state: &mut State<Duration>) -> Party {
+        let (party, cost) = state.pop().expect("something waits");
+        state.charge(party, cost);
+        party
+    }
+
+    #[test]
+    fn a_light_user_goes_ahead_of_a_thousand_heavy_ones() {
+        let mut state = besieged();
+        for _ in 0..10 {
+            state.push(address(5000), MS);
+            assert_eq!(turn(&mut state), address(5000));
+        }
+    }
+
+    #[test]
+    fn a_token_is_worth_a_thousand_addresses() {
+        let (mut state, gateway) = (besieged(), Party { id: 0, is_known: true });
+        (0..20_000).for_each(|_| state.push(gateway, 50 * MS));
+        let turns = (0..20_000).filter(|_| turn(&mut state) == gateway).count();
+        assert!((9000..12_000).contains(&turns), "{turns}");
+    }
+
+    #[test]
+    fn endless_newcomers_starve_nobody_and_are_forgotten() {
+        let mut state = State::default();
+        (0..1000).for_each(|_| state.push(address(0), MS));
+        let newcomer = |id| {
+            state.push(address(id), MS);
+            turn(&mut state)
+        };
+        assert!((1..100_000).map(newcomer).filter(|party| *party == address(0)).count() > 100);
+        assert!(state.accounts.len() <= 4 * ACCOUNTS_MIN);
+    }
+
+    #[tokio::test]
+    async fn one_party_may_have_only_so_many_jobs_waiting() -> io::Result<()> {
+        let crew = Crew::start("test", 1, Priority::Normal, &Handle::current())?;
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let mut blocker = Box::pin(crew.run(address(0), move || released.recv()));
+        let mut waiting: Vec<_> = (0..JOBS_MAX).map(|_| Box::pin(crew.run(address(1), || ()))).collect();
+        assert!(futures::poll!(&mut blocker).is_pending());
+        for job in &mut waiting {
+            assert!(futures::poll!(job).is_pending());
+        }
+        assert_eq!(crew.run(address(1), || ()).await, None);
+        drop(release);
+        assert_eq!(crew.run(address(2), || 7).await, Some(7));
+        Ok(())
+    }
+}

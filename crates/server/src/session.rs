@@ -1,0 +1,84 @@
+//! What a connection's tasks share: which side it is on, whom its time is charged to, and how to end it.
+
+use crate::Party;
+use crate::crew::Queue;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use tokio::sync::Notify;
+
+/// The queues of the threads for uploads, and of those for everything else.
+#[derive(Clone, Default)]
+pub(crate) struct Sides {
+    pub uploads: Arc<Queue>,
+    pub reads: Arc<Queue>,
+}
+
+pub(crate) struct Session {
+    pub id: u64,
+    sides: Sides,
+    /// Its address, until it shows a token.
+    party: Mutex<Party>,
+    is_reader: AtomicBool,
+    is_closed: AtomicBool,
+    closing: Notify,
+}
+
+impl Session {
+    pub fn new(id: u64, party: Party, sides: Sides) -> Arc<Self> {
+        let (is_reader, is_closed, closing) = Default::default();
+        Arc::new(Self { id, sides, party: Mutex::new(party), is_reader, is_closed, closing })
+    }
+
+    /// Starts a task, each step of which takes its turn on the side that the connection is then on.
+    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        let session = self.clone();
+        let schedule = move |step| {
+            let (Sides { uploads, reads }, party) = (&session.sides, *session.party.lock());
+            if session.is_reader() { reads } else { uploads }.push(party, step);
+        };
+        let (first_step, task) = async_task::spawn(task, schedule);
+        task.detach();
+        first_step.schedule();
+    }
+
+    pub fn charge_to(&self, party: Party) {
+        *self.party.lock() = party;
+    }
+
+    pub fn is_reader(&self) -> bool {
+        self.is_reader.load(Relaxed)
+    }
+
+    /// Moves the connection to the readers' side for good. Returns whether that is news.
+    pub fn become_reader(&self) -> bool {
+        !self.is_reader.swap(true, Relaxed)
+    }
+
+    /// Has the connection dropped, with all that is under way on it. Returns whether that is news.
+    pub fn close(&self) -> bool {
+        self.closing.notify_one();
+        !self.is_closed.swap(true, Relaxed)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Relaxed)
+    }
+
+    /// Completes once [`Self::close`] is called. Only the connection's own task may wait for it.
+    pub async fn closed(&self) {
+        self.closing.notified().await;
+    }
+}
+
+/// Runs the requests of an HTTP/2 connection.
+#[derive(Clone)]
+pub(crate) struct Streams(pub Arc<Session>);
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Streams {
+    fn execute(&self, stream: F) {
+        if !self.0.is_closed() {
+            self.0.spawn(stream);
+        }
+    }
+}
