@@ -33,6 +33,11 @@ pub fn token(datagram: &[u8]) -> Option<&[u8]> {
     datagram.get(4..4 + usize::from(datagram.first()? & 0xf))
 }
 
+/// The message id of a message. A response has that of its request.
+pub fn message_id(datagram: &[u8]) -> Option<u16> {
+    Some(u16::from_be_bytes(*datagram.get(2..)?.first_chunk()?))
+}
+
 /// Reads a request. The error is what CoAP would have a server send back, if anything; it is never longer.
 pub fn read_request(datagram: &[u8]) -> Result<(Caller, Request), Option<Vec<u8>>> {
     let packet = Packet::from_bytes(datagram).ok().filter(|it| it.header.get_version() == 1).ok_or(None)?;

@@ -2,14 +2,15 @@
 
 use super::Token;
 use super::timer::{Timer, Times, dice};
-use crate::Notices;
+use crate::{Misconduct, Notices};
 use bytes::Bytes;
-use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::answer::{Frame, FrameBody, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::datagram::{Credential, Request, Response, Subject};
+use gridsum_protocol::datagram::{Credential, GroupVerdict, Request, Response, Subject};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::{Placement, Receipt, Votes};
 use gridsum_protocol::ticket::TicketKey;
+use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Operator, OperatorSet, UnixMs, coap};
 use std::sync::Arc;
 
@@ -17,8 +18,9 @@ use std::sync::Arc;
 pub struct Direct {
     committee: Arc<Committee>,
     subject: Subject,
-    /// `None` if the meter knows that it is late, and only asks for the verdict.
-    report: Option<Bytes>,
+    report: Bytes,
+    /// Whether the meter believes that it missed the cutoff. It then only asks for the verdict.
+    is_late: bool,
     token: Token,
     times: Times,
     /// By operator.
@@ -49,10 +51,11 @@ impl Direct {
         let times = Times::new(committee.schedule(), parcel.interval(), now);
         Self {
             subject: parcel.into(),
-            report: (first_sent_ms <= times.cutoff).then(|| parcel.report().clone()),
+            report: parcel.report().clone(),
+            is_late: first_sent_ms > times.cutoff,
             token,
             times,
-            servers: keys.iter().map(|key| (*key, Timer { due: now, ..Timer::default() })).collect(),
+            servers: keys.iter().map(|key| (*key, Timer::new(now))).collect(),
             awaited: committee.threshold().operators().take(keys.len()).collect(),
             holders: OperatorSet::default(),
             lacking: OperatorSet::default(),
@@ -67,14 +70,14 @@ impl Direct {
     /// The next datagram that is due, and whom it is for.
     pub fn poll_transmit(&mut self, now: UnixMs) -> Option<(Operator, Vec<u8>)> {
         let operator = self.awaited.iter().find(|operator| self.servers[operator.index()].1.due <= now)?;
-        let report = self.report.as_ref().filter(|_| self.needs_report(operator));
+        let needs_report = self.needs_report(operator);
         let (key, timer) = &mut self.servers[operator.index()];
         timer.sent(now, &self.times, dice(&self.subject.id, operator.index()));
         let credential =
             Credential { counter: timer.counter, ticket: key.ticket(&self.subject.id, timer.counter) };
-        let payload = match report {
-            Some(report) => Request::report(credential, report),
-            None => Request::poll(credential, self.subject),
+        let payload = match needs_report {
+            true => Request::report(credential, &self.report),
+            false => Request::poll(credential, self.subject),
         };
         let token = [&self.token[..], &[operator.0]].concat();
         Some((operator, coap::request(timer.counter as u16, &token, payload)))
@@ -91,22 +94,52 @@ impl Direct {
         let Some(&[number]) = token.strip_prefix(&self.token) else { return };
         let Some(operator) = self.awaited.iter().find(|operator| operator.0 == number) else { return };
         match response {
-            Response::Verdict(verdict) => self.take_verdict(operator, verdict.into_placement(operator)),
+            Response::Verdict(verdict) => drop(self.take_verdict(operator, verdict)),
             Response::Notice { notice, wait_ms, tag } => {
                 let (key, timer) = &mut self.servers[operator.index()];
-                if tag == key.notice_tag(&self.subject.id, timer.counter, notice, wait_ms)
-                    && timer.answered(now, wait_ms, &self.times, dice(&self.subject.id, operator.index()))
-                {
+                let counter = coap::message_id(datagram).and_then(|id| timer.request(id));
+                if counter.is_some_and(|it| tag == key.notice_tag(&self.subject.id, it, notice, wait_ms)) {
+                    timer.answered(now, wait_ms, &self.times, dice(&self.subject.id, operator.index()));
                     self.take_notice(operator, notice);
                 }
             }
             Response::Hint { notice, .. } => self.notices.set(operator, Some(notice)),
             Response::Receipt(_) => {}
         }
-        let threshold = self.committee.threshold();
-        if self.votes.is_conclusive(threshold) || self.refusers.len() >= threshold.witnesses() {
-            self.awaited = OperatorSet::default();
+    }
+
+    /// Whom a datagram claims to be from. Each operator sees enough of the token to give hints in another's name, so a
+    /// caller that acts on hints should hold this against the datagram's address.
+    pub fn claimed_sender(datagram: &[u8]) -> Option<Operator> {
+        coap::token(datagram)?.last().copied().map(Operator)
+    }
+
+    /// The same report as an upload, for an operator that datagrams do not reach.
+    pub fn upload(&self, operator: Operator) -> Bytes {
+        let ticket = self.servers.get(operator.index()).map(|(key, _)| key.ticket(&self.subject.id, 0));
+        let reports = [(&self.report[..], ticket.unwrap_or_default())];
+        Upload::encode(self.subject.interval, self.is_late, reports.into_iter())
+    }
+
+    /// Takes an operator's whole response to [`Self::upload`]. The connection vouches for a notice in it.
+    pub fn handle_upload_response(
+        &mut self,
+        operator: Operator,
+        mut response: &[u8],
+    ) -> Result<(), Misconduct> {
+        let Some(Frame { group: 0, members: 1, body }) = Frame::read(&mut response)? else {
+            return Err(Misconduct::Unasked);
+        };
+        match body {
+            _ if !self.awaited.contains(operator) => {}
+            FrameBody::Verdict(verdict, signature) => {
+                let alone = GroupVerdict { verdict, position: 0, count: 1, path: Vec::new(), signature };
+                self.take_verdict(operator, alone)?;
+            }
+            FrameBody::Notice(notice) if notice.is_passing() => self.notices.set(operator, Some(notice)),
+            FrameBody::Notice(notice) => self.take_notice(operator, notice),
         }
+        Ok(())
     }
 
     /// The final answer, once there is one.
@@ -140,21 +173,36 @@ impl Direct {
         self.notices
     }
 
-    /// A quorum of holders includes `f + 1` honest ones, from which the rest can fetch it. So a silent operator,
-    /// which is probably down, is then only polled.
-    fn needs_report(&self, operator: Operator) -> bool {
-        let is_safe = self.holders.len() >= self.committee.threshold().quorum();
-        self.lacking.contains(operator) || !(is_safe || self.holders.contains(operator))
+    /// The operators that are still to be asked.
+    pub fn awaited(&self) -> OperatorSet {
+        self.awaited
     }
 
-    fn take_verdict(&mut self, operator: Operator, placement: Placement) {
-        if placement.verify(&self.committee, self.subject).is_ok() {
-            placement.verdicts.iter().for_each(|signed| self.votes.add(operator, signed.verdict));
-            self.placements.push(placement);
-            self.notices.set(operator, None);
-            self.holders.insert(operator);
-            self.awaited.remove(operator);
-        }
+    /// Since when an operator has owed an answer to a datagram, if it owes one. A hint is no answer.
+    pub fn silent_since(&self, operator: Operator) -> Option<UnixMs> {
+        self.servers.get(operator.index())?.1.silent_since()
+    }
+
+    /// Whether a quorum have the report. They include `f + 1` honest operators, from which the rest can fetch it.
+    pub fn is_safe(&self) -> bool {
+        self.holders.len() >= self.committee.threshold().quorum()
+    }
+
+    /// A silent operator is probably down, and is only polled once the report is safe.
+    fn needs_report(&self, operator: Operator) -> bool {
+        let may_lack = !self.is_safe() && !self.holders.contains(operator);
+        !self.is_late && (may_lack || self.lacking.contains(operator))
+    }
+
+    fn take_verdict(&mut self, operator: Operator, signed: GroupVerdict) -> Result<(), Misconduct> {
+        let (verdict, placement) = (signed.verdict, signed.into_placement(operator));
+        placement.verify(&self.committee, self.subject).map_err(|_| Misconduct::BadSignature)?;
+        self.votes.add(operator, verdict);
+        self.placements.push(placement);
+        self.notices.set(operator, None);
+        self.holders.insert(operator);
+        self.dismiss(operator);
+        Ok(())
     }
 
     fn take_notice(&mut self, operator: Operator, notice: Notice) {
@@ -167,12 +215,23 @@ impl Direct {
             Notice::Missing => {
                 self.holders.remove(operator);
                 self.lacking.insert(operator);
+                // If an honest operator says that there is still time, the meter's clock is ahead.
+                self.is_late &= self.lacking.len() < self.committee.threshold().witnesses();
             }
             _ if notice.is_passing() => {}
             _ => {
                 self.refusers.insert(operator);
-                self.awaited.remove(operator);
+                self.dismiss(operator);
             }
+        }
+    }
+
+    /// Stops asking an operator that has had its last word, and everyone if that settles the matter.
+    fn dismiss(&mut self, operator: Operator) {
+        self.awaited.remove(operator);
+        let threshold = self.committee.threshold();
+        if self.votes.is_conclusive(threshold) || self.refusers.len() >= threshold.witnesses() {
+            self.awaited = OperatorSet::default();
         }
     }
 }

@@ -11,6 +11,7 @@ mod timer;
 
 pub use direct::Direct;
 pub use relayed::Relayed;
+pub use timer::counter_at;
 
 /// Starts the CoAP token of each request. A meter draws it at random, so that strangers cannot guess it.
 pub type Token = [u8; 4];

@@ -25,8 +25,7 @@ impl Relayed {
     /// Starts at `now`.
     pub fn new(committee: Arc<Committee>, parcel: Parcel, token: Token, now: UnixMs) -> Self {
         let times = Times::new(committee.schedule(), parcel.interval(), now);
-        let timer = Timer { due: now, ..Timer::default() };
-        Self { committee, parcel, token, times, timer, notice: None, outcome: None }
+        Self { committee, parcel, token, times, timer: Timer::new(now), notice: None, outcome: None }
     }
 
     /// The next datagram, if one is due.
@@ -49,19 +48,28 @@ impl Relayed {
     pub fn handle(&mut self, now: UnixMs, datagram: &[u8]) {
         let response = coap::read_response(datagram).filter(|(token, _)| *token == self.token);
         match response.filter(|_| self.outcome.is_none()) {
-            Some((_, Response::Receipt(receipt))) => {
-                let Receipt { interval, meter, report: id, .. } = receipt;
-                if Subject::from(&self.parcel) == (Subject { interval, meter, id }) {
-                    self.outcome = receipt.verify(&self.committee).ok().zip(Some(receipt));
-                }
-            }
+            Some((_, Response::Receipt(receipt))) => self.handle_receipt(receipt),
             Some((_, Response::Hint { notice, wait_ms }))
-                if self.timer.answered(now, wait_ms, &self.times, dice(&self.parcel.id(), 0)) =>
+                if coap::message_id(datagram).and_then(|id| self.timer.request(id)).is_some() =>
             {
+                self.timer.answered(now, wait_ms, &self.times, dice(&self.parcel.id(), 0));
                 self.notice = Some(notice);
             }
             _ => {}
         }
+    }
+
+    /// Takes a receipt that came by any means.
+    pub fn handle_receipt(&mut self, receipt: Receipt) {
+        let Receipt { interval, meter, report: id, .. } = receipt;
+        if self.outcome.is_none() && Subject::from(&self.parcel) == (Subject { interval, meter, id }) {
+            self.outcome = receipt.verify(&self.committee).ok().zip(Some(receipt));
+        }
+    }
+
+    /// Since when the gateway has owed an answer, if it owes one.
+    pub fn silent_since(&self) -> Option<UnixMs> {
+        self.timer.silent_since()
     }
 
     /// The final answer, with its verified proof, once there is one.

@@ -1,10 +1,13 @@
 //! When to send the next datagram to one server.
 
-use gridsum_protocol::UnixMs;
+use gridsum_protocol::datagram::HOLD_MS;
 use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Hash, Interval, UnixMs};
 
 /// CoAP's `ACK_TIMEOUT`. It doubles with each silence, and is stretched by up to a half at random.
 const TIMEOUT_MS: u64 = 2_000;
+/// Just before the cutoff it shrinks to this, so that a meter with 3 s left has a second try for certain.
+const TIMEOUT_MS_MIN: u64 = HOLD_MS + 300;
 /// Before the cutoff a server that comes back must hear from every meter soon. Afterwards nothing is urgent.
 const TIMEOUT_MS_MAX_EARLY: u64 = 4_000;
 const TIMEOUT_MS_MAX_LATE: u64 = 16_000;
@@ -14,8 +17,15 @@ const WAIT_MS_MIN: u64 = 300;
 const WAIT_SHARE: u64 = 4;
 /// ...but no further.
 const WAIT_MS_MAX: u64 = 30_000;
+/// How often a server may ask for the report at once. An honest one does after a loss or a restart, a liar always.
+const HURRIES_MAX: u8 = 2;
 /// The counter follows the clock in steps this long, so that it goes on rising after a reboot.
 const COUNTER_MS: u64 = 10;
+
+/// The lowest counter that a request about `interval` should carry at `now`.
+pub fn counter_at(schedule: &Schedule, interval: Interval, now: UnixMs) -> u32 {
+    Times::new(schedule, interval, now).counter(now)
+}
 
 /// The times of one exchange.
 #[derive(Clone, Copy, Debug)]
@@ -26,40 +36,70 @@ pub(super) struct Times {
 }
 
 impl Times {
-    pub fn new(schedule: &Schedule, interval: u64, now: UnixMs) -> Self {
+    pub fn new(schedule: &Schedule, interval: Interval, now: UnixMs) -> Self {
         Self { began: now, opening: schedule.opening(interval), cutoff: schedule.cutoff(interval) }
+    }
+
+    /// Never 0, which is for uploads.
+    fn counter(&self, now: UnixMs) -> u32 {
+        (now.saturating_sub(self.opening) / COUNTER_MS + 1).try_into().unwrap_or(u32::MAX)
     }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Timer {
     pub due: UnixMs,
-    /// That of the last request.
+    /// That of the last request. Its low 16 bits are the message id.
     pub counter: u32,
-    /// How many requests in a row have had no answer.
-    pub unanswered: u8,
+    /// How many requests in a row have had no answer, and the counter and time of the first.
+    unanswered: u8,
+    oldest_counter: u32,
+    oldest_sent: UnixMs,
+    hurries: u8,
 }
 
 impl Timer {
+    pub fn new(due: UnixMs) -> Self {
+        Self { due, ..Self::default() }
+    }
+
     /// Notes a request. `dice` differs between meters, and is stirred for each use.
     pub fn sent(&mut self, now: UnixMs, times: &Times, dice: u32) {
-        let by_clock = (now.saturating_sub(times.opening) / COUNTER_MS).try_into().unwrap_or(u32::MAX);
-        self.counter = self.counter.saturating_add(1).max(by_clock);
-        let longest = if now < times.cutoff { TIMEOUT_MS_MAX_EARLY } else { TIMEOUT_MS_MAX_LATE };
+        self.counter = self.counter.saturating_add(1).max(times.counter(now));
+        if self.unanswered == 0 {
+            (self.oldest_counter, self.oldest_sent) = (self.counter, now);
+        }
+        let longest = match times.cutoff.checked_sub(now) {
+            Some(left) => (left / 3).clamp(TIMEOUT_MS_MIN, TIMEOUT_MS_MAX_EARLY),
+            None => TIMEOUT_MS_MAX_LATE,
+        };
         let timeout = (TIMEOUT_MS << self.unanswered.min(8)).min(longest);
         self.due = now.saturating_add(timeout + self.jitter(timeout / 2, dice));
         self.unanswered = self.unanswered.saturating_add(1);
     }
 
-    /// Notes a notice. Only the first for a request counts, or repeating one would put the next off for ever.
-    pub fn answered(&mut self, now: UnixMs, wait_ms: u16, times: &Times, dice: u32) -> bool {
-        if std::mem::take(&mut self.unanswered) == 0 {
-            return false;
+    /// The counter of the unanswered request that has this message id. On a slow link it may not be the last.
+    pub fn request(&self, message_id: u16) -> Option<u32> {
+        let counter = self.counter.checked_sub((self.counter as u16).wrapping_sub(message_id).into())?;
+        (self.unanswered > 0 && counter >= self.oldest_counter).then_some(counter)
+    }
+
+    /// Notes a notice. It answers every request so far, so a copy of it cannot put the next one off.
+    pub fn answered(&mut self, now: UnixMs, wait_ms: u16, times: &Times, dice: u32) {
+        self.unanswered = 0;
+        let mut least = now.saturating_sub(times.began) / WAIT_SHARE;
+        if wait_ms == 0 && self.hurries < HURRIES_MAX {
+            (self.hurries, least) = (self.hurries + 1, 0);
+        } else if now < times.cutoff {
+            least = least.min(TIMEOUT_MS_MAX_EARLY);
         }
-        let least = if wait_ms == 0 { 0 } else { now.saturating_sub(times.began) / WAIT_SHARE };
         let wait = u64::from(wait_ms).max(least).clamp(WAIT_MS_MIN, WAIT_MS_MAX);
         self.due = now.saturating_add(wait + self.jitter(wait / 8, dice));
-        true
+    }
+
+    /// When the oldest request without an answer was sent.
+    pub fn silent_since(&self) -> Option<UnixMs> {
+        (self.unanswered > 0).then_some(self.oldest_sent)
     }
 
     fn jitter(&self, most: u64, dice: u32) -> u64 {
@@ -68,6 +108,6 @@ impl Timer {
 }
 
 /// Bits of a report's id, which is as good as random.
-pub(super) fn dice(id: &gridsum_protocol::Hash, server: usize) -> u32 {
+pub(super) fn dice(id: &Hash, server: usize) -> u32 {
     u32::from_le_bytes(std::array::from_fn(|index| id.0[(3 * server + index) % id.0.len()]))
 }

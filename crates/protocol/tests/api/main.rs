@@ -4,6 +4,7 @@
 
 mod committee;
 mod consent;
+mod datagrams;
 mod decoders;
 mod evidence;
 mod history;

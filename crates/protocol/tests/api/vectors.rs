@@ -26,7 +26,7 @@ fn reading(meter: MeterId) -> i64 {
     if meter == FACTORY { 250_000 } else { meter as i64 * 37 - 400 }
 }
 
-fn pin(name: &str, value: Value) {
+pub fn pin(name: &str, value: Value) {
     let path = format!("{}/../../docs/vectors/{name}.json", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("GRIDSUM_WRITE_VECTORS").is_some() {
         std::fs::write(&path, format!("{value:#}\n")).unwrap();

@@ -1,0 +1,134 @@
+//! A meter and a gateway.
+
+use crate::network::Link;
+use crate::servers::{CLOSE, CUTOFF, END, Servers, World, hint, respond};
+use gridsum_meter::exchange::Relayed;
+use gridsum_protocol::Hash;
+use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::datagram::{Response, Subject};
+
+fn verdict(meter: &Relayed) -> Option<Verdict> {
+    meter.outcome().map(|(verdict, _)| *verdict)
+}
+
+#[test]
+fn a_prompt_receipt_takes_one_datagram_each_way_and_a_slow_one_a_poll_more() {
+    for world in [4, 7, 10].map(World::new) {
+        for (start, ack_ms, outcome, counts) in [
+            (CLOSE, 300, Verdict::Saved, (1, 0)),
+            (CLOSE, 10_000, Verdict::Saved, (1, 1)),
+            (CUTOFF + 1, 300, Verdict::Late, (1, 0)),
+        ] {
+            let (mut meter, mut gateway) = (world.relayed(start), Servers::new(&world, ack_ms));
+            let log = Link::GOOD.run(&mut meter, start..END, |to, now, it| gateway.serve(to, now, it));
+            assert_eq!((verdict(&meter), meter.poll_timeout(), log.counts()), (Some(outcome), None, counts));
+        }
+    }
+}
+
+#[test]
+fn loss_duplication_and_reordering_cost_only_time() {
+    let world = World::new(7);
+    for seed in 0..200 {
+        let link = Link { loss: 0.25, duplication: 0.25, delay_ms: 20, jitter_ms: 3_000, seed };
+        let start = CLOSE + seed * 150;
+        let (mut meter, mut gateway) = (world.relayed(start), Servers::new(&world, seed * 40));
+        link.run(&mut meter, start..END, |to, now, it| gateway.serve(to, now, it));
+        assert_eq!(verdict(&meter), Some(Verdict::Saved), "seed {seed}");
+    }
+}
+
+#[test]
+fn three_seconds_before_the_cutoff_leave_time_for_a_second_try_on_a_slow_link() {
+    let world = World::new(7);
+    for start in (CUTOFF - 4_000..=CUTOFF - 3_000).step_by(10) {
+        let (mut meter, mut gateway, mut seen) = (world.relayed(start), Servers::new(&world, 0), 0);
+        Link { delay_ms: 1_000, ..Link::GOOD }.run(&mut meter, start..END, |to, now, it| {
+            seen += 1;
+            (seen > 1).then(|| gateway.serve(to, now, it))?
+        });
+        assert_eq!(verdict(&meter), Some(Verdict::Saved), "{} ms before", CUTOFF - start);
+    }
+}
+
+#[test]
+fn a_receipt_that_follows_a_hint_unasked_saves_the_poll() {
+    let world = World::new(7);
+    let receipt = Response::Receipt(world.receipt(Verdict::Saved, 5, world.subject()));
+    let mut meter = world.relayed(CLOSE);
+    let log = Link::GOOD.run(&mut meter, CLOSE..END, |_, now, it| {
+        let mut pushed = respond(it, &receipt);
+        pushed[2] ^= 0xff;
+        [(now + 900, hint(it, Notice::Pending, 4_000)), (now + 3_000, pushed)]
+    });
+    assert_eq!((verdict(&meter), log.counts()), (Some(Verdict::Saved), (1, 0)));
+}
+
+#[test]
+fn a_gateway_that_restarts_is_sent_the_parcel_again() {
+    let world = World::new(7);
+    let (mut meter, mut before, mut after) =
+        (world.relayed(CLOSE), Servers::new(&world, 5_000), Servers::new(&world, 0));
+    let log = Link::GOOD.run(&mut meter, CLOSE..END, |to, now, it| match now < CLOSE + 2_000 {
+        true => before.serve(to, now, it),
+        false => after.serve(to, now, it),
+    });
+    assert_eq!((verdict(&meter), log.counts()), (Some(Verdict::Saved), (2, 1)));
+}
+
+#[test]
+fn no_receipt_is_believed_but_a_whole_one_for_this_very_report() {
+    let (world, stranger) = (World::new(7), World::new(10));
+    let ours = world.subject();
+    let mut repeated = world.receipt(Verdict::Saved, 4, ours);
+    repeated.placements[0].verdicts.extend_from_within(..1);
+    let mut meter = world.relayed(CLOSE);
+    let request = meter.poll_transmit(CLOSE).unwrap();
+    for lie in [
+        world.receipt(Verdict::Saved, 4, ours),
+        world.receipt(Verdict::Late, 2, ours),
+        world.receipt(Verdict::Saved, 5, Subject { meter: 8, ..ours }),
+        world.receipt(Verdict::Saved, 5, Subject { interval: 0, ..ours }),
+        world.receipt(Verdict::Saved, 5, Subject { id: Hash::default(), ..ours }),
+        stranger.receipt(Verdict::Saved, 5, ours),
+        repeated,
+    ] {
+        meter.handle(CLOSE + 1, &respond(&request, &Response::Receipt(lie)));
+        assert_eq!((verdict(&meter), meter.silent_since()), (None, Some(CLOSE)));
+    }
+    meter.handle_receipt(world.receipt(Verdict::Saved, 5, ours));
+    meter.handle_receipt(world.receipt(Verdict::Saved, 4, ours));
+    assert_eq!(verdict(&meter), Some(Verdict::Saved));
+}
+
+#[test]
+fn a_hint_counts_once_and_only_with_the_token() {
+    let world = World::new(7);
+    let mut meter = world.relayed(CLOSE);
+    let request = meter.poll_transmit(CLOSE).unwrap();
+    let (pending, mut guessed) =
+        (hint(&request, Notice::Pending, 5_000), hint(&request, Notice::UnknownMeter, 0));
+    let mut changes = |now, datagram: &[u8], then_polls: bool| {
+        let due = meter.poll_timeout();
+        meter.handle(now, datagram);
+        let has_changed = meter.poll_timeout() != due;
+        assert!(!then_polls || meter.poll_transmit(CLOSE + 7_000).is_some());
+        has_changed
+    };
+    guessed[4] ^= 1;
+    assert!(!changes(CLOSE + 1, &guessed, false));
+    assert!(changes(CLOSE + 900, &pending, false));
+    assert!(!changes(CLOSE + 4_000, &pending, true));
+    assert!(!changes(CLOSE + 7_010, &pending, false));
+}
+
+#[test]
+fn a_refusal_ends_the_exchange_and_stalling_costs_few_datagrams() {
+    let world = World::new(7);
+    for (notice, datagrams_max) in [(Notice::UnknownMeter, 1), (Notice::Missing, 35), (Notice::Pending, 35)] {
+        let mut meter = world.relayed(CLOSE);
+        let log = Link::GOOD.run(&mut meter, CLOSE..END, |_, now, it| Some((now, hint(it, notice, 0))));
+        assert_eq!((verdict(&meter), meter.notice()), (None, Some(notice)));
+        assert!(log.sent.len() <= datagrams_max, "{} datagrams for {notice:?}", log.sent.len());
+    }
+}

@@ -1,0 +1,177 @@
+//! Tickets, parcels, datagrams, and the CoAP around them.
+
+use crate::vectors::pin;
+use crate::world::{FACTORY, INTERVAL, World, class};
+use gridsum_protocol::answer::{Group, Notice, Verdict};
+use gridsum_protocol::datagram::{Credential, GroupVerdict, Request, Response, Subject};
+use gridsum_protocol::parcel::{PARCEL_BYTES_MAX, Parcel};
+use gridsum_protocol::report::Report;
+use gridsum_protocol::ticket::TicketKey;
+use gridsum_protocol::{Hash, MeterId, Operator, coap, wire};
+use hex::encode as hex;
+use serde_json::{Value, json};
+
+const BUSY: Response = Response::Hint { notice: Notice::Busy, wait_ms: 0 };
+
+impl World {
+    fn parcel(&self, meter: MeterId, wh: i64) -> Parcel {
+        self.dealer(meter, class(meter)).parcel(INTERVAL, wh).unwrap()
+    }
+
+    fn ticket_key(&self, operator: Operator, meter: MeterId) -> TicketKey {
+        TicketKey::new(&self.pads(operator, meter))
+    }
+}
+
+#[test]
+fn a_meter_and_each_operator_derive_one_key_that_is_theirs_alone() {
+    for world in World::each() {
+        let operators = || world.threshold().operators();
+        let keys: Vec<_> = operators().map(|operator| world.ticket_key(operator, 1)).collect();
+        assert_eq!(world.dealer(1, class(1)).ticket_keys(), keys);
+        for (operator, key) in operators().zip(&keys) {
+            assert_eq!(keys.iter().filter(|other| *other == key).count(), 1);
+            assert_ne!(world.ticket_key(operator, 3), *key);
+            // Whichever `f` others collude, a pad goes into the key that none of them has.
+            for coalition in world.threshold().coalitions().filter(|it| !it.contains(operator)).step_by(7) {
+                let theirs: Vec<_> = coalition.iter().flat_map(|member| world.pads(member, 1)).collect();
+                assert!(
+                    world.pads(operator, 1).iter().any(|pad| theirs.iter().all(|other| other.0 != pad.0))
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_parcel_is_read_whole_or_not_at_all_and_its_digest_covers_its_tickets() {
+    let parcel = World::new(10).parcel(FACTORY, 1);
+    let bytes = parcel.encode();
+    assert_eq!(
+        (Parcel::decode(&bytes.clone().into()).as_ref(), bytes.len()),
+        (Ok(&parcel), PARCEL_BYTES_MAX)
+    );
+    assert!((0..bytes.len()).all(|length| Parcel::decode(&bytes[..length].to_vec().into()).is_err()));
+    let changed = |position: usize, byte| {
+        let mut bytes = bytes.clone();
+        bytes[position] = byte;
+        Parcel::decode(&bytes.into())
+    };
+    assert!(changed(1, 0).is_err() && changed(1, 11).is_err());
+    let spoiled = changed(2, !bytes[2]).unwrap();
+    assert!(spoiled.id() == parcel.id() && spoiled.digest() != parcel.digest());
+}
+
+#[test]
+fn what_is_no_request_of_ours_gets_coap_s_own_answer_or_none() {
+    let poll = Request::relay_poll(&Hash::default(), World::new(4).threshold());
+    let answer = |head: &str, payload: &[u8]| {
+        let datagram = [&hex::decode(head.replace(' ', "")).unwrap(), payload].concat();
+        let response = match coap::read_request(&datagram) {
+            Ok((caller, _)) => caller.respond(&BUSY),
+            Err(refusal) => refusal,
+        };
+        response.inspect(|it| assert!(it.len() <= datagram.len())).map(|it| hex(&it[..4]))
+    };
+    for (what, head, payload, expected) in [
+        ("confirmable", "4102 abcd 77 b172 ff", &poll[..], Some("6144abcd")),
+        ("non-confirmable", "5102 abcd 77 b172 ff", &poll, Some("5144abcd")),
+        (
+            "with a host, a port and a content format",
+            "4002 abcd 3168 421633 4172 112a ff",
+            &poll,
+            Some("6044abcd"),
+        ),
+        ("a ping", "4000 abcd", &[], Some("7000abcd")),
+        ("another path", "4002 abcd b173 ff", &poll, Some("6084abcd")),
+        ("a longer path", "4002 abcd b172 0172 ff", &poll, Some("6084abcd")),
+        ("a GET", "4001 abcd b172", &[], Some("6085abcd")),
+        ("in blocks", "4002 abcd b172 d10308 ff", &poll, Some("6082abcd")),
+        ("junk for a payload", "4002 abcd b172 ff", b"junk", Some("6080abcd")),
+        ("no payload", "4002 abcd b172", &[], Some("6080abcd")),
+        ("a response, which could start a loop", "6044 abcd ff", &poll, None),
+        ("a non-confirmable response", "5044 abcd ff", &poll, None),
+        ("a reset", "7000 abcd", &[], None),
+        ("another version of CoAP", "8002 abcd b172 ff", &poll, None),
+        ("a token of nine bytes", "4902 abcd 000000000000000000 b172 ff", &poll, None),
+        ("half a header", "4002", &[], None),
+    ] {
+        assert_eq!(answer(head, payload).as_deref(), expected, "{what}");
+    }
+}
+
+#[test]
+fn a_poll_without_its_padding_draws_no_verdict() {
+    let world = World::new(7);
+    let parcel = world.parcel(1, 1);
+    let mut poll = Request::poll(Credential { counter: 1, ticket: Default::default() }, (&parcel).into());
+    poll.truncate(62);
+    let (caller, _) = coap::read_request(&coap::request(0, &[], poll)).unwrap();
+    assert!(caller.respond(&Response::Verdict(verdict(&world, &[parcel]))).is_none());
+    assert!(caller.respond(&BUSY).is_some());
+}
+
+#[test]
+fn tickets_and_datagrams_match_their_vectors() {
+    let world = World::new(7);
+    let parcels = [(1, -363), (FACTORY, 250_000), (3, -289)].map(|(meter, wh)| world.parcel(meter, wh));
+    let (parcel, key) = (&parcels[0], world.ticket_key(Operator(1), 1));
+    let each = world.threshold().operators().map(|operator| {
+        let (key, ticket) = (wire::encode(&world.ticket_key(operator, 1)), parcel.ticket(operator));
+        json!({ "operator": operator, "key": hex(key), "ticket": hex(ticket.0) })
+    });
+    pin(
+        "tickets",
+        json!({
+            "meter": 1,
+            "id": parcel.id(),
+            "operators": Value::from_iter(each),
+            "parcel_bytes": hex(parcel.encode()),
+            "parcel_digest": parcel.digest(),
+        }),
+    );
+
+    let credential = |counter| Credential { counter, ticket: key.ticket(&parcel.id(), counter) };
+    let (notice, wait_ms) = (Notice::Pending, 1500);
+    let tag = key.notice_tag(&parcel.id(), 501, notice, wait_ms);
+    let reports = parcels.each_ref().map(|it| Report::decode(it.report().clone()).unwrap());
+    let receipt = world.receipt(&reports, 0, 0b101, &[Verdict::Saved; 5]);
+    let exchanges = [
+        (
+            "report",
+            501,
+            Request::report(credential(501), parcel.report()),
+            Response::Notice { notice, wait_ms, tag },
+        ),
+        (
+            "poll",
+            750,
+            Request::poll(credential(750), Subject::from(parcel)),
+            Response::Verdict(verdict(&world, &parcels)),
+        ),
+        ("relay", 501, Request::relay(parcel), Response::Hint { notice, wait_ms }),
+        (
+            "relay poll",
+            750,
+            Request::relay_poll(&parcel.digest(), world.threshold()),
+            Response::Receipt(receipt),
+        ),
+    ];
+    let exchanges = exchanges.map(|(kind, counter, payload, response)| {
+        let request = coap::request(counter, b"abcd", payload);
+        let answer = coap::read_request(&request).unwrap().0.respond(&response).unwrap();
+        assert_eq!(coap::read_response(&answer), Some((b"abcd".into(), response)));
+        assert_eq!((coap::token(&answer), coap::message_id(&answer)), (Some(&b"abcd"[..]), Some(counter)));
+        json!({ "kind": kind, "counter": counter, "request": hex(request), "response": hex(answer) })
+    });
+    pin("datagrams", json!({ "meter": 1, "operator": 1, "group": [1, FACTORY, 3], "exchanges": exchanges }));
+}
+
+/// Operator 1's ack for the first of a group.
+fn verdict(world: &World, group: &[Parcel]) -> GroupVerdict {
+    let leaves: Vec<_> = group.iter().map(|parcel| Group::leaf(parcel.meter(), &parcel.id())).collect();
+    let sign = |digest: &Hash| world.key(Operator(1)).sign(digest);
+    GroupVerdict::sign(&world.committee.fingerprint(), INTERVAL, Verdict::Saved, &leaves, sign)
+        .next()
+        .unwrap()
+}
