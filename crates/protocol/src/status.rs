@@ -113,7 +113,7 @@ pub enum Phase {
     Recovering,
     /// Taking reports.
     Collecting,
-    /// The door is shut, and what came through it is being judged.
+    /// Admission has ended, and what was admitted is being judged.
     Judging,
     /// Waiting for a quorum of lanes to end and settle.
     Settling,

@@ -18,7 +18,7 @@ use rand::RngExt;
 
 /// The last-moment branches are signed this long before the cutoff...
 const PREPARE_MS: u64 = 700;
-/// ...and sent this long after it, while the doors are about to shut.
+/// ...and sent this long after it, while the lanes are about to end.
 const STRIKE_MS: u64 = 100;
 /// About as many as a peer's budget lets through at once.
 const CRUMBS_MAX: usize = 4000;
