@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import threading
+import time
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
@@ -79,6 +80,10 @@ def tamper(page, urls, change, liars):
     return lying
 
 
+def tampering(page):
+    return page.get_by_role("alert").filter(has_text="Tampering caught")
+
+
 def inflate(publication):
     publication["statements"][-1]["outcome"]["wh"] += 1
 
@@ -92,13 +97,14 @@ def test_a_node_serves_the_page_over_plain_http_and_a_new_interval_arrives(page,
     expect(page.locator(".refusals")).to_contain_text("Too few meters")
     expect(page.locator(".fingerprint")).to_contain_text("not pinned")
     expect(page.get_by_role("alert")).to_have_count(0)
+    expect(page.locator("header .state")).to_have_text("Live")
 
 
 def test_a_tampered_total_is_flagged_and_another_node_is_asked(page, committee):
     lying = tamper(page, PUBLICATIONS, inflate, liars=1)
     page.goto(committee.page)
-    expect(page.get_by_role("alert")).to_contain_text("its figures are not the ones that were signed")
-    expect(page.get_by_role("alert")).to_contain_text(lying[0])
+    expect(tampering(page)).to_contain_text("its figures are not the ones that were signed")
+    expect(tampering(page)).to_contain_text(lying[0])
     operator = committee.urls.index(lying[0]) + 1
     expect(page.locator(f"[data-operator='{operator}']")).to_contain_text("Served this browser false totals")
     assert_shows_what_was_signed(page, committee)
@@ -107,7 +113,7 @@ def test_a_tampered_total_is_flagged_and_another_node_is_asked(page, committee):
 def test_no_total_is_shown_while_every_node_tampers(page, committee):
     tamper(page, PUBLICATIONS, inflate, liars=7)
     page.goto(committee.page)
-    expect(page.get_by_role("alert")).to_have_count(7)
+    expect(tampering(page)).to_have_count(7)
     expect(page.locator(".figure, .badge, .tile")).to_have_count(0)
 
 
@@ -118,7 +124,7 @@ def test_a_tampered_history_is_flagged(page, committee):
     committee.publication(2)
     tamper(page, HISTORIES, inflate_oldest, liars=1)
     page.goto(committee.page)
-    expect(page.get_by_role("alert")).to_contain_text("served false history")
+    expect(tampering(page)).to_contain_text("served false history")
 
 
 def test_a_link_pins_the_committee(page, committee):
@@ -159,6 +165,80 @@ def test_the_page_goes_over_to_a_committee_at_other_addresses(page, committee):
     page.route("**/v1/**", answer)
     page.goto(committee.page)
     expect(page.locator(".system")).to_have_attribute("data-interval", "17")
+
+
+def stand_in(page, committee, cabal, latest, handovers):
+    """Opens the page on operators of whom the one at index `i` has `latest[i]`. The rest are jammed.
+
+    Both `latest` and `handovers`, which is by index too, may be changed afterwards.
+    """
+    urls = [member["workers"][0]["url"] for member in cabal.file["terms"]["members"]]
+    schedule, counts = cabal.file["terms"]["schedule"], dict.fromkeys(["counted", "enrolled", "vouched", "size"], 0)
+    system = {"district": None, "outcome": {"status": "refused", "reason": "too_few_meters"}, "list": [], **counts}
+
+    def answer(route):
+        node, path = route.request.url.split("/v1/")
+        index = urls.index(node) if node in urls else None
+        if index not in latest:
+            return route.abort()
+        interval = latest[index]
+        publication = cabal.publish([system], interval=interval)
+        total = {"statement": system, "position": 0, "path": [], "signed": publication["signed"]}
+        # Each says that it is the moment at which its own latest came out.
+        now_ms = schedule["first_close_ms"] + interval * schedule["interval_ms"] + schedule["cutoff_ms"]
+        body = {
+            "status": {"next": interval + 1, "now_ms": now_ms, "intervals": [], "peers": []},
+            f"intervals/{interval}": publication,
+            f"intervals/{interval}/total": total,
+            "epochs/1": handovers.get(index),
+        }.get(path)
+        route.fulfill(status=200 if body else 404, json=body or {}, headers={"Access-Control-Allow-Origin": "*"})
+
+    page.route("**/config.json", lambda route: route.fulfill(json={"committee": cabal.file}))
+    page.route("**/v1/**", answer)
+    page.goto(committee.page)
+
+
+def at_interval_100():
+    """A committee whose interval 100 closed five minutes ago."""
+    first_close_ms = int(time.time() * 1000) - 300_000 - 100 * 900_000
+    return Cabal(schedule=vector("committee")["file"]["terms"]["schedule"] | {"first_close_ms": first_close_ms})
+
+
+@pytest.mark.parametrize(
+    ("latest", "why"),
+    [
+        ([0], "overdue"),
+        ([99] * 7, "overdue"),
+        ([101] * 7, "have not closed yet"),
+        ([100, 100, 99, 99], "has the word of 2"),
+    ],
+)
+def test_liars_and_a_jam_make_the_page_say_that_it_is_stale(page, committee, latest, why):
+    stand_in(page, committee, at_interval_100(), dict(enumerate(latest)), {})
+    expect(page.get_by_role("alert")).to_contain_text(re.compile(f"Stale.*{why}"))
+    expect(page.locator("header .state")).to_have_text("Stale")
+
+
+def test_the_page_is_live_only_while_three_operators_answer_and_the_next_totals_are_not_overdue(page, committee):
+    latest, state = dict.fromkeys(range(3), 100), page.locator("header .state")
+    stand_in(page, committee, at_interval_100(), latest, {})
+    expect(state).to_have_text("Live")
+    del latest[2]
+    expect(state).to_have_text("Stale")
+    latest[6] = 100
+    expect(state).to_have_text("Live")
+    expect(page.get_by_role("alert")).to_have_count(0)
+    page.clock.set_fixed_time(time.time() + 900)
+    expect(page.get_by_role("alert")).to_contain_text("overdue")
+
+
+def test_totals_under_retired_keys_are_never_live(page, committee):
+    old, latest, handovers = at_interval_100(), {0: 100, 1: 100}, {}
+    stand_in(page, committee, old, latest, handovers)
+    expect(page.get_by_role("alert")).to_contain_text("has the word of 2")
+    latest[2], handovers[2] = 16, old.hand_over(old.strangers(), 5)
+    expect(page.get_by_role("alert")).to_contain_text("had been replaced")
 
 
 def test_any_web_server_can_host_the_page_and_no_link_unpins_it(page, committee, tmp_path):

@@ -114,6 +114,7 @@ export class Feed {
       }
       this.changed();
       await this.#catchUp(source);
+      await this.#prove(source);
       const { closesInMs } = progress(this, (this.latest?.interval ?? -1) + 1);
       const isIdle = closesInMs > 3 * POLL_IDLE_MS;
       await sleep(isIdle ? POLL_IDLE_MS : POLL_BUSY_MS);
@@ -136,6 +137,24 @@ export class Feed {
     this.#fetching--;
   }
 
+  /** Has a node back up its word on its latest interval, which makes it a witness that nothing is newer. */
+  async #prove(source) {
+    const interval = source.status?.latest;
+    if (interval === source.proved && interval >= 0) return;
+    let proved = null;
+    if (interval >= 0) {
+      await this.#ask(source, `totals for interval ${interval}`, async () => {
+        await this.#followHandovers(source);
+        const answer = await source.get(`/v1/intervals/${interval}/total`);
+        if (!answer || !(await this.#canJudge(source, answer.signed?.summary))) throw new Error("it has none");
+        demand(verifyTotal(this.charter, null, answer).interval === interval, "they are another interval's");
+        proved = interval;
+      });
+    }
+    source.proved = proved;
+    if (this.latest) this.#seatNext();
+  }
+
   async #fetchPublication(source, interval) {
     await this.#ask(source, `totals for interval ${interval}`, async () => {
       const answer = await source.get(`/v1/intervals/${interval}`);
@@ -154,7 +173,7 @@ export class Feed {
     if (this.latest && interval <= this.latest.interval) return;
     const isFirst = !this.latest;
     this.latest = publication;
-    for (const source of this.sources) if (isFirst || source.status) this.#inquire(source, publication, isFirst);
+    for (const source of this.sources) if (isFirst || source.status) this.#inquire(source, interval, isFirst);
     this.#seatNext();
   }
 
@@ -163,10 +182,8 @@ export class Feed {
     this.#seat(this.charter.at(this.latest.interval + 1));
   }
 
-  /** Asks for what may have come with an interval: a new committee, and evidence. */
-  async #inquire(source, { interval, amends }, isFirst) {
-    if (isFirst || amends) await this.#ask(source, "news of a committee", () => this.#followHandovers(source));
-    this.#seatNext();
+  /** Asks for the evidence that may have come with an interval. */
+  async #inquire(source, interval, isFirst) {
     // Proof of an offence may turn up only after the interval's totals.
     const queries = isFirst ? [""] : [interval - 1, interval].map((about) => `?interval=${about}`);
     for (const query of queries) await this.#fetchEvidence(source, query);

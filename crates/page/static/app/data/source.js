@@ -13,6 +13,8 @@ export class Source {
   status = null;
   /** Why it does not; null before it has been tried. */
   silence = null;
+  /** Its latest interval, once it has served that total and no further handover; else null, or undefined if untried. */
+  proved = undefined;
   /** The last false answer that it gave this browser. */
   forgery = null;
   #failedAt = -Infinity;

@@ -21,13 +21,14 @@ const NOT_SIGNED = "its figures are not the ones that were signed";
 
 /** All of one interval's totals. */
 export function verifyPublication(charter, { signed, statements }) {
-  const signers = charter.at(signed?.summary?.interval).signers(signed);
-  const { interval, root, statements: count, amendment } = signed.summary;
+  const committee = charter.at(signed?.summary?.interval);
+  const signers = committee.signers(signed);
+  const { interval, root, statements: count } = signed.summary;
   demand(Array.isArray(statements) && statements.length === count && count > 0, NOT_SIGNED);
   demand(merkleRoot(statements.map(leaf)) === root, NOT_SIGNED);
   const totals = statements.map((statement) => flatten(interval, statement));
-  demandAllowed(charter.at(interval).terms, totals.slice(0, -1), totals.at(-1));
-  return { interval, signers, amends: amendment !== null, districts: totals.slice(0, -1), system: totals.at(-1) };
+  demandAllowed(committee.terms, totals.slice(0, -1), totals.at(-1));
+  return { interval, committee, signers, districts: totals.slice(0, -1), system: totals.at(-1) };
 }
 
 /** One district's total, or with `null` the system's. */

@@ -1,10 +1,12 @@
 // The page's layout, and what the viewer has chosen to look at.
 
 import { html, useEffect, useRef, useState } from "../../vendor/preact.js";
+import { freshness } from "../data/freshness.js";
 import { Aggregators } from "./aggregators.js";
 import { DemoBar } from "./demo.js";
 import { District, Refusals } from "./district.js";
 import { Districts } from "./districts.js";
+import { duration } from "./format.js";
 import { Header, useTheme } from "./header.js";
 import { Icon } from "./icon.js";
 import { OpenInterval } from "./open-interval.js";
@@ -29,9 +31,11 @@ export function App({ feed, demo, timeline, pin }) {
 
   const visit = (interval) => setPast(interval === null || interval >= latest.interval ? null : interval);
   const view = { feed, demo, timeline, theme, span, publication, district, select, visit };
+  const fresh = freshness(feed);
   return html`
-    <${Header} feed=${feed} pin=${pin} theme=${theme} toggleTheme=${toggleTheme} />
+    <${Header} feed=${feed} state=${fresh.state} pin=${pin} theme=${theme} toggleTheme=${toggleTheme} />
     <main>
+      ${fresh.state === "stale" && html`<${Stale} ...${fresh} label=${timeline.label(latest.interval)} />`}
       <${Forgeries} feed=${feed} />
       ${demo && html`<${DemoBar} feed=${feed} demo=${demo} />`}
       <div class="panels">
@@ -62,6 +66,20 @@ export const Failure = ({ reason }) => html`
     </div>
   </main>
 `;
+
+function Stale({ label, retired, early, overdueMs, witnesses, needed }) {
+  const why =
+    (retired && "The committee that signed them had been replaced, so do not believe them. Reload this page.") ||
+    (early && "By this computer's clock they have not closed yet. Set the clock.") ||
+    (overdueMs && `By this computer's clock the next are ${duration(overdueMs)} overdue.`) ||
+    `It takes ${needed} operators to show that there are none newer, and this browser has the word of ${witnesses}.`;
+  return html`
+    <div class="alarm stale" role="alert">
+      <${Icon} name="warning" />
+      <div><h2>Stale: the newest totals that can be had are for ${label}</h2><p>${why}</p></div>
+    </div>
+  `;
+}
 
 function Forgeries({ feed }) {
   const alarm = ({ name, url, forgery }) => html`

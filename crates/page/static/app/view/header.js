@@ -9,17 +9,19 @@ const PINS = {
 };
 const UNPINNED = "It is not pinned: it came from a node, which could have made up a whole committee.";
 
-export function Header({ feed, pin, theme, toggleTheme }) {
+const STATES = { waiting: ["idle", "No totals yet"], checking: ["warn", "Checking"], live: ["good", "Live"], stale: ["bad", "Stale"] };
+
+export function Header({ feed, state, pin, theme, toggleTheme }) {
   const dialog = useRef();
   const { trusted, newest } = feed.charter;
   const groups = trusted.fingerprint.match(/.{4}/g);
-  const isLive = feed.statuses.length > 0;
+  const [tone, word] = state === "waiting" && !feed.statuses.length ? ["bad", "No node answers"] : STATES[state];
   const pinned = new URL(location);
   pinned.searchParams.set("fingerprint", trusted.fingerprint);
   return html`
     <header>
       <h1><img src="icon.svg" alt="" />gridsum <span>Control room</span></h1>
-      <p class=${`state ${isLive ? "good" : "bad"}`} role="status">${isLive ? "Live" : "No node answers"}</p>
+      <p class=${`state ${tone}`} role="status">${word}</p>
       <button class="fingerprint" aria-haspopup="dialog" onClick=${() => dialog.current.showModal()}>
         <span class=${pin ? "good" : "warn"}><${Icon} name=${pin ? "verified" : "unpinned"} /></span>
         <span class="muted">Committee</span> <code>${groups.slice(0, 4).join(" ")}</code>

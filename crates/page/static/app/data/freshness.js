@@ -1,0 +1,34 @@
+// Whether the totals on show are the latest, which no signature proves. The rule is in docs/api.md.
+//
+// It goes by this browser's clock. The nodes' time would be the liars' own once the others are jammed.
+
+/** Totals are promised within this long of the cutoff. */
+const PUBLISHING_MS = 60_000;
+/** This clock may be so slow before totals seem to come from the future. */
+const SLOW_MS = 60_000;
+
+/**
+ * `state` is waiting (no totals yet), checking, live or stale. Why they are stale is one of `retired`, `early`,
+ * `overdueMs`, and `witnesses` with `needed`.
+ */
+export function freshness({ latest, charter, committee, members }, now = Date.now()) {
+  if (!latest) return { state: "waiting" };
+  const [from, until] = freshTimes(charter, latest.interval);
+  if (latest.committee !== charter.at(latest.interval)) return { state: "stale", retired: true };
+  if (now < from) return { state: "stale", early: true };
+  if (now > until) return { state: "stale", overdueMs: now - until };
+
+  // A node that has proved a later interval than the one on show speaks against it.
+  const agrees = ({ proved }) => Number.isInteger(proved) && proved <= latest.interval && now <= freshTimes(charter, proved)[1];
+  const [witnesses, needed] = [members.filter(agrees).length, committee.faults + 1];
+  if (witnesses >= needed) return { state: "live" };
+  const untried = members.filter(({ proved }) => proved === undefined).length;
+  return witnesses + untried >= needed ? { state: "checking" } : { state: "stale", witnesses, needed };
+}
+
+/** From an interval's close until the next one's totals are overdue. */
+function freshTimes(charter, interval) {
+  const { first_close_ms, interval_ms, cutoff_ms } = charter.at(Number(interval) + 1).terms.schedule;
+  const close = first_close_ms + Number(interval) * interval_ms;
+  return [close - SLOW_MS, close + interval_ms + cutoff_ms + Math.min(PUBLISHING_MS, interval_ms)];
+}
