@@ -61,7 +61,7 @@ impl Follower {
     }
 
     async fn learn(&self, urls: impl Fn(&Committee) -> Vec<String>) -> bool {
-        let followed = follow(&self.http, self.charter(), urls).await;
+        let (followed, _) = follow(&self.http, self.charter(), urls).await;
         let mut known = self.charter.lock();
         let is_new = followed.newest().terms().epoch > known.newest().terms().epoch;
         if is_new {
@@ -71,16 +71,18 @@ impl Follower {
     }
 }
 
-/// Extends a charter for as long as any of `urls` has the next handover.
+/// Extends a charter for as long as any of `urls` has the next handover. Returns it, and how many said that there is none.
 pub(crate) async fn follow(
     http: &reqwest::Client,
     mut charter: Arc<Charter>,
     urls: impl Fn(&Committee) -> Vec<String>,
-) -> Arc<Charter> {
+) -> (Arc<Charter>, usize) {
     loop {
-        match tokio::time::timeout(PATIENCE, next(http, &charter, urls(charter.newest()))).await {
+        let mut denials = 0;
+        match tokio::time::timeout(PATIENCE, next(http, &charter, urls(charter.newest()), &mut denials)).await
+        {
             Ok(Some(longer)) => charter = Arc::new(longer),
-            _ => return charter,
+            _ => return (charter, denials),
         }
     }
 }
@@ -90,7 +92,12 @@ pub(crate) fn operator_urls(committee: &Committee) -> Vec<String> {
 }
 
 /// Stops at a quorum of denials, so that operators that are down cost no time.
-async fn next(http: &reqwest::Client, charter: &Charter, urls: Vec<String>) -> Option<Charter> {
+async fn next(
+    http: &reqwest::Client,
+    charter: &Charter,
+    urls: Vec<String>,
+    denials: &mut usize,
+) -> Option<Charter> {
     let epoch = charter.newest().terms().epoch.checked_add(1)?;
     let fetch = |url: String| async move {
         let request = http.get(format!("{}/v1/epochs/{epoch}", url.trim_end_matches('/')));
@@ -98,11 +105,11 @@ async fn next(http: &reqwest::Client, charter: &Charter, urls: Vec<String>) -> O
         let mut longer = charter.clone();
         longer.extend(handover).map(|()| longer).map_err(Failure::wrong)
     };
-    let (mut running, mut denials) = (urls.into_iter().map(fetch).collect::<FuturesUnordered<_>>(), 0);
-    while denials < charter.newest().threshold().quorum() {
+    let mut running: FuturesUnordered<_> = urls.into_iter().map(fetch).collect();
+    while *denials < charter.newest().threshold().quorum() {
         match running.next().await? {
             Ok(longer) => return Some(longer),
-            Err(failure) => denials += usize::from(matches!(failure, Failure::Absent(_))),
+            Err(failure) => *denials += usize::from(matches!(failure, Failure::Absent(_))),
         }
     }
     None

@@ -26,6 +26,8 @@ pub struct Survey {
     pub after_cutoff_ms: i64,
     /// Set if that is too long.
     pub late: Option<Late>,
+    /// Set if so few operators answered that all may be lying. Then no `late` is no news.
+    pub stale: bool,
     /// Every worker, in order.
     pub workers: Vec<Worker>,
     /// How many operators a total needs.
@@ -89,6 +91,7 @@ impl Survey {
             statuses.iter().filter(|s| s.worker == 0).map(|status| status.next).collect();
         claims.sort_unstable_by(|a, b| b.cmp(a));
         let next = claims.get(witnesses - 1).or(claims.last()).copied().unwrap_or(0);
+        let stale = claims.len() < witnesses.min(workers.iter().filter(|worker| worker.worker == 0).count());
         let after_cutoff_ms = now.wrapping_sub(charter.cutoff(next)) as i64;
         let is_late = !claims.is_empty() && after_cutoff_ms > late_after_ms as i64;
         let peers = |worker: &Worker| -> Vec<_> {
@@ -102,7 +105,7 @@ impl Survey {
         }
         let waiting_for = holding_up(&workers);
         let (late, quorum) = (is_late.then_some(Late { waiting_for }), committee.threshold().quorum());
-        Self { next, after_cutoff_ms, late, workers, quorum }
+        Self { next, after_cutoff_ms, late, stale, workers, quorum }
     }
 }
 
@@ -182,7 +185,7 @@ impl fmt::Display for Survey {
             );
             writeln!(f, "{}", line.trim_end())?;
         }
-        if self.workers.iter().all(|worker| worker.status.is_none()) {
+        if self.stale && self.late.is_none() {
             return Ok(());
         }
         let (next, seconds) = (self.next, self.after_cutoff_ms.unsigned_abs() / 1000);

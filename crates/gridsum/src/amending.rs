@@ -90,8 +90,10 @@ impl Adoption {
             tokio::time::sleep(POLL_PAUSE).await;
             // A handover may have passed meanwhile, to a committee that is not running yet.
             for committee in [reader.follow().await, reader.clone()] {
-                if let Ok(longer) = committee.complete(history.clone()).await {
-                    (history, asked) = (longer, committee);
+                let known = history.adoptions().len();
+                committee.grow(&mut history).await;
+                if history.adoptions().len() > known {
+                    asked = committee;
                     break;
                 }
             }

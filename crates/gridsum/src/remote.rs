@@ -3,7 +3,7 @@
 use crate::files::{read_ca, read_committee, read_tokens};
 use anyhow::{Context, ensure};
 use gridsum_client::access::Access;
-use gridsum_client::reader::{Reader, Unanswered, WAIT_MAX, Which};
+use gridsum_client::reader::{NoTotals, Reader, Stale, WAIT_MAX, Which};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
 use gridsum_protocol::totals::Publication;
@@ -20,7 +20,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub struct Remote {
     #[command(flatten)]
     pub connection: Connection,
-    /// The interval's number, or `latest` (the default)
+    /// The interval's number, or `latest` (the default), which must be recent and served by more operators than can be lying
     #[arg(long, value_name = "K")]
     interval: Option<Which>,
     /// Wait this long for the totals to be published
@@ -33,7 +33,7 @@ pub struct Connection {
     /// The committee file, of this epoch or an earlier one. Everything is verified from it, so get it from a source that you trust
     #[arg(long, value_name = "FILE", env = "GRIDSUM_COMMITTEE")]
     committee: PathBuf,
-    /// Ask only this operator, instead of any that answers truthfully
+    /// Ask only this operator, and take its word that there is nothing newer. It cannot show which interval is the latest
     #[arg(long, value_name = "N")]
     operator: Option<u8>,
     /// Trust these certificate authorities (PEM) for https, instead of the system's
@@ -84,7 +84,7 @@ impl Remote {
     }
 
     /// The totals that the options ask for.
-    pub async fn publication(&self, reader: &mut Reader) -> Result<Publication, Unanswered> {
+    pub async fn publication(&self, reader: &mut Reader) -> Result<Publication, NoTotals> {
         wait_for(reader, self.interval.unwrap_or(Which::Latest), Duration::from_secs(self.wait.into())).await
     }
 }
@@ -94,7 +94,7 @@ pub async fn wait_for(
     reader: &mut Reader,
     which: Which,
     patience: Duration,
-) -> Result<Publication, Unanswered> {
+) -> Result<Publication, NoTotals> {
     let start = Instant::now();
     loop {
         *reader = reader.follow().await;
@@ -105,8 +105,20 @@ pub async fn wait_for(
     }
 }
 
-/// Totals that do not verify are a failed check. Totals that cannot be had are an error.
-pub fn no_totals(error: Unanswered) -> anyhow::Result<ExitCode> {
+/// Totals that do not verify are a failed check. Totals that are stale, or cannot be had, are an error.
+pub fn no_totals(error: NoTotals) -> anyhow::Result<ExitCode> {
+    let error = match error {
+        NoTotals::Unanswered(error) => error,
+        NoTotals::Stale(why @ Stale::Epoch { .. }) => {
+            return Err(why)
+                .context("the totals may be stale; --operator takes one operator's word that they are not");
+        }
+        NoTotals::Stale(why) => {
+            return Err(why).context(
+                "the latest totals are stale; --wait waits for fresh ones, and --interval reads old ones",
+            );
+        }
+    };
     if error.is_wrong() {
         eprintln!("FAILED: {error}");
         return Ok(ExitCode::FAILURE);

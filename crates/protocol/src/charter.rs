@@ -7,7 +7,13 @@ use crate::totals::SignedSummary;
 use crate::{Interval, UnixMs};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+
+/// Totals are promised within this long of the cutoff.
+const PUBLISHING_MS: u64 = 60_000;
+/// A reader's clock may be this slow before totals seem to come from the future.
+const READER_SLOW_MS: u64 = 60_000;
 
 /// A trusted committee, and each that has been proved to come after it. There may be later ones still.
 #[derive(Clone, Debug)]
@@ -56,6 +62,14 @@ impl Charter {
         self.committee_at(interval).schedule().cutoff(interval)
     }
 
+    /// The times at which an interval can be the latest: from its close until the next one's totals are overdue.
+    pub fn freshness(&self, interval: Interval) -> RangeInclusive<UnixMs> {
+        let schedule = self.trusted.schedule();
+        let overdue =
+            self.cutoff(interval.saturating_add(1)).saturating_add(PUBLISHING_MS.min(schedule.interval_ms));
+        schedule.close(interval).saturating_sub(READER_SLOW_MS)..=overdue
+    }
+
     /// The committee that this charter starts from.
     pub fn trusted(&self) -> &Arc<Committee> {
         &self.trusted
@@ -69,6 +83,12 @@ impl Charter {
     /// Only the newest committee can adopt another, so each handover is signed by the committee just before it.
     pub fn is_newest_in_charge(&self, interval: Interval) -> bool {
         self.later.last().is_none_or(|epoch| epoch.from <= interval)
+    }
+
+    /// The first interval that a committee which is not in this charter could be in charge of.
+    pub fn earliest_succession(&self) -> Interval {
+        let from = self.later.last().map_or(0, |epoch| epoch.from);
+        from.saturating_add(self.newest().terms().notice_intervals)
     }
 
     /// Each committee, oldest first, with its first interval. The trusted one's is given as 0.

@@ -5,7 +5,7 @@ use crate::server::serve;
 use crate::world::{INTERVAL, LARGE_POOL, World, in_district, meter};
 use gridsum_audit::online::{self, FetchError};
 use gridsum_audit::{Flaw, bundle};
-use gridsum_client::reader::{Failure, ReadError, Which};
+use gridsum_client::reader::{Failure, NoTotals, ReadError, Which};
 use gridsum_protocol::Operator;
 use gridsum_protocol::evidence::Culprit;
 use std::time::Duration;
@@ -47,8 +47,9 @@ async fn one_honest_operator_is_enough_to_read() {
 #[tokio::test]
 async fn old_totals_do_not_pass_for_the_ones_asked_for_or_the_latest() {
     let (_, reader) = serve(World::new(&[50]), [Stale, Stale, Stale, Stale, Honest, Honest, Honest]).await;
-    assert!(reader.only(Operator(1)).publication(WHICH, NOW).await.unwrap_err().is_wrong());
-    assert!(reader.only(Operator(1)).total(WHICH, None).await.unwrap_err().is_wrong());
+    let is_wrong = |error| matches!(error, NoTotals::Unanswered(errors) if errors.is_wrong());
+    assert!(is_wrong(reader.only(Operator(1)).publication(WHICH, NOW).await.unwrap_err()));
+    assert!(is_wrong(reader.only(Operator(1)).total(WHICH, None).await.unwrap_err()));
     assert_eq!(reader.publication(Which::Latest, NOW).await.unwrap().interval(), INTERVAL);
 }
 

@@ -1,13 +1,14 @@
 //! Stand-ins for a committee's workers, each of which serves a world truthfully or tells one kind of lie.
 
 use crate::receipts::{false_root, slander};
-use crate::world::World;
+use crate::world::{INTERVAL, World};
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing::get};
 use gridsum_client::access::Access;
+use gridsum_client::now_ms;
 use gridsum_client::reader::Reader;
 use gridsum_protocol::evidence::Accusation;
 use gridsum_protocol::list::Page;
@@ -44,6 +45,9 @@ pub async fn serve(mut world: World, conduct: [Conduct; 7]) -> (Arc<World>, Read
             worker.url = format!("http://{}/{index}/{slice}", listener.local_addr().unwrap());
         }
     }
+    // The world's interval has just closed.
+    let schedule = &mut world.rehearsal.terms.schedule;
+    schedule.first_close_ms = now_ms() - INTERVAL * schedule.interval_ms;
     world.committee = world.rehearsal.sign().unwrap();
     world.sign();
     let reader = Reader::new(Arc::new(world.committee.clone()), &Access::default()).unwrap();

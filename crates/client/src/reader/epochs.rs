@@ -1,7 +1,7 @@
 //! Reading across epochs, and the history of amendments.
 
 use super::body::Body;
-use super::{Failure, HEAD_START_BULK, ReadError, Reader, Source, Unanswered, shuffled};
+use super::{Failure, HEAD_START_BULK, Incomplete, ReadError, Reader, Source, Unanswered, shuffled};
 use crate::{follower, now_ms};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -25,6 +25,8 @@ impl Reader {
 
     /// A reader that knows every epoch that the operators can prove, and asks the committee that is in charge
     /// now. Its members have the totals of all earlier epochs too.
+    ///
+    /// If too few operators answer to rule out a later epoch, totals that could be that epoch's are stale.
     pub async fn follow(&self) -> Self {
         let urls = |committee: &Committee| match self.only {
             Some(operator) => {
@@ -32,8 +34,13 @@ impl Reader {
             }
             None => follower::operator_urls(committee),
         };
-        let charter = follower::follow(&self.http, self.charter.clone(), urls).await;
-        Self { charter, ..self.clone() }.at(self.committee.schedule().last_closed(now_ms()).unwrap_or(0))
+        let (charter, denials) = follower::follow(&self.http, self.charter.clone(), urls).await;
+        let needed = if self.only.is_some() { 1 } else { charter.newest().threshold().witnesses() };
+        Self { charter, may_lack_epochs: denials < needed, ..self.clone() }.in_charge_now()
+    }
+
+    fn in_charge_now(&self) -> Self {
+        self.at(self.committee.schedule().last_closed(now_ms()).unwrap_or(0))
     }
 
     /// A reader that asks the committee of one interval, which alone has its lists and reports.
@@ -43,20 +50,34 @@ impl Reader {
         Self { committee, operators, ..self.clone() }
     }
 
-    /// Extends a history until a quorum of the operators, or all that answer, have no later adoption.
-    pub async fn complete(&self, mut history: History) -> Result<History, Unanswered> {
+    /// Extends a history until a quorum of the committee that it puts in charge now have no later adoption.
+    pub async fn complete(&self, mut history: History) -> Result<History, Incomplete> {
+        let mut asked = self.clone();
+        loop {
+            let errors = asked.grow(&mut history).await;
+            // Operators that have handed over hear of no later adoption, and truthfully say so.
+            let current =
+                Self { charter: Arc::new(history.charter().clone()), ..self.clone() }.in_charge_now();
+            if current.committee.terms().epoch > asked.committee.terms().epoch {
+                asked = current;
+                continue;
+            }
+            let needed = asked.committee.threshold().quorum().min(asked.operators.len());
+            return if errors.denials() >= needed { Ok(history) } else { Err(Incomplete { needed, errors }) };
+        }
+    }
+
+    /// Adds the adoptions that can be had, and returns why there were no more. They may not be all.
+    pub async fn grow(&self, history: &mut History) -> Unanswered {
+        let quorum = self.committee.threshold().quorum();
         loop {
             let read = |source: Source| {
                 let history = history.clone();
                 async move { source.extend(history).await }
             };
-            match self
-                .first_unless_denied(0, HEAD_START_BULK, self.committee.threshold().quorum(), read)
-                .await
-            {
-                Ok(longer) => history = longer,
-                Err(errors) if errors.is_absent() => return Ok(history),
-                Err(errors) => return Err(errors),
+            match self.first_unless_denied(0, HEAD_START_BULK, quorum, read).await {
+                Ok(longer) => *history = longer,
+                Err(errors) => return errors,
             }
         }
     }

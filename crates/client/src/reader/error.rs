@@ -1,8 +1,48 @@
 //! Why a read failed.
 
 use crate::words::printable;
-use gridsum_protocol::{Operator, Slice};
+use gridsum_protocol::{Interval, Operator, Slice};
 use std::fmt;
+
+/// Why there are no totals to show.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoTotals {
+    /// None that verify were served.
+    #[error(transparent)]
+    Unanswered(#[from] Unanswered),
+    /// Some were, and cannot be taken as current.
+    #[error(transparent)]
+    Stale(#[from] Stale),
+}
+
+/// The operators that answer have no later amendment, but are too few to show that there is none.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it may be stale: fewer than {needed} operators say that nothing follows it{}", errors.lines())]
+pub struct Incomplete {
+    /// How many it takes.
+    pub needed: usize,
+    /// What each operator said when asked for the next adoption.
+    pub errors: Unanswered,
+}
+
+/// Why totals that verify may be out of date.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum Stale {
+    #[error(
+        "the newest to be had is interval {interval}, and by this machine's clock the next is {seconds} s overdue"
+    )]
+    Overdue { interval: Interval, seconds: u64 },
+    #[error("interval {interval} is published, but has not closed by this machine's clock; set the clock")]
+    Early { interval: Interval },
+    #[error(
+        "it takes {needed} operators to show that interval {interval} is the latest, and only {fresh} gave \
+         recent totals{}", errors.lines()
+    )]
+    Unwitnessed { interval: Interval, fresh: usize, needed: usize, errors: Unanswered },
+    #[error("too few operators answer to show that the committee of epoch {epoch} has not been replaced")]
+    Epoch { epoch: u32 },
+}
 
 /// One worker gave no answer that can be believed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,16 +91,32 @@ impl From<reqwest::Error> for Failure {
 pub struct Unanswered(pub Vec<ReadError>);
 
 impl Unanswered {
-    /// Whether some operator said that there is no such thing (yet), as opposed to all being out of reach.
+    /// Whether more operators than can be lying said that there is no such thing (yet).
     pub fn is_absent(&self) -> bool {
-        self.0.iter().any(|error| matches!(error.failure, Failure::Absent(_)))
+        self.is_witnessed(self.denials())
     }
 
-    /// Whether every operator that answered at all gave a wrong answer.
+    /// Whether more operators than can be lying gave a wrong answer.
     pub fn is_wrong(&self) -> bool {
-        let mut answers =
-            self.0.iter().filter(|error| !matches!(error.failure, Failure::Unreachable(_))).peekable();
-        answers.peek().is_some() && answers.all(|error| matches!(error.failure, Failure::Wrong(_)))
+        self.is_witnessed(self.count(|failure| matches!(failure, Failure::Wrong(_))))
+    }
+
+    /// How many operators said that there is no such thing.
+    pub(super) fn denials(&self) -> usize {
+        self.count(|failure| matches!(failure, Failure::Absent(_)))
+    }
+
+    /// Over a third of those asked is `f + 1` of a committee, or the one operator that a reader was told to ask.
+    fn is_witnessed(&self, operators: usize) -> bool {
+        3 * operators > self.0.len()
+    }
+
+    fn count(&self, is_such: impl Fn(&Failure) -> bool) -> usize {
+        self.0.iter().filter(|error| is_such(&error.failure)).count()
+    }
+
+    fn lines(&self) -> String {
+        self.0.iter().map(|error| format!("\n  {error}")).collect()
     }
 
     pub(super) fn sorted(mut errors: Vec<ReadError>) -> Self {
@@ -71,7 +127,6 @@ impl Unanswered {
 
 impl fmt::Display for Unanswered {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("no operator gave a valid answer")?;
-        self.0.iter().try_for_each(|error| write!(f, "\n  {error}"))
+        write!(f, "no operator gave a valid answer{}", self.lines())
     }
 }

@@ -1,14 +1,16 @@
 //! Reads what a committee has published, and believes only what the committee signed.
 //!
 //! A [`Source`] is one worker. A [`Reader`] asks one after another until it has an answer that verifies, so an
-//! operator that is down or lies costs a little time and nothing else.
+//! operator that is down or lies costs a little time and nothing else. What cannot be verified, such as which
+//! interval is the latest, takes the word of more operators than can be lying, and is [`Stale`] without it.
 
 pub(crate) mod body;
 mod epochs;
 mod error;
+mod freshness;
 mod source;
 
-pub use error::{Failure, ReadError, Unanswered};
+pub use error::{Failure, Incomplete, NoTotals, ReadError, Stale, Unanswered};
 pub use gridsum_protocol::schedule::Which;
 pub use source::{Source, Stubs, WAIT_MAX};
 
@@ -37,6 +39,8 @@ const HEAD_START_BULK: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug)]
 pub struct Reader {
     charter: Arc<Charter>,
+    /// Set if [`Self::follow`] heard from too few operators that the charter's newest committee has no successor.
+    may_lack_epochs: bool,
     /// The one whose operators are asked.
     committee: Arc<Committee>,
     http: reqwest::Client,
@@ -47,10 +51,20 @@ pub struct Reader {
 
 impl Reader {
     /// Prepares to read from the addresses in the committee file, starting at a random one to spread the load.
+    ///
+    /// It takes this committee to be in charge for good. Unless you know that it is, call [`Self::follow`].
     pub fn new(committee: Arc<Committee>, access: &Access) -> Result<Self, AccessError> {
         let http = access.client()?.build().map_err(|error| AccessError::Client(error.to_string()))?;
         let (charter, operators) = (Arc::new(Charter::new(committee.clone())), shuffled(&committee));
-        Ok(Self { charter, committee, http, operators, only: None, tokens: Arc::default() })
+        Ok(Self {
+            charter,
+            may_lack_epochs: false,
+            committee,
+            http,
+            operators,
+            only: None,
+            tokens: Arc::default(),
+        })
     }
 
     /// Shows each operator, known by its key, its own token in place of a common one, which it could use at the others.
@@ -80,21 +94,15 @@ impl Reader {
     }
 
     /// An interval's totals, waiting up to `wait` (at most [`WAIT_MAX`]) for them to be published.
-    pub async fn publication(&self, which: Which, wait: Duration) -> Result<Publication, Unanswered> {
+    pub async fn publication(&self, which: Which, wait: Duration) -> Result<Publication, NoTotals> {
         let read = |source: Source| async move { source.publication(which, wait).await };
-        match which {
-            Which::Latest => self.newest(read, Publication::interval).await,
-            Which::Interval(_) => self.first(0, HEAD_START, read).await,
-        }
+        self.totals(which, read, Publication::interval).await
     }
 
     /// One district's total, or with `None` the system's.
-    pub async fn total(&self, which: Which, district: Option<&str>) -> Result<SignedTotal, Unanswered> {
+    pub async fn total(&self, which: Which, district: Option<&str>) -> Result<SignedTotal, NoTotals> {
         let read = |source: Source| async move { source.total(which, district).await };
-        match which {
-            Which::Latest => self.newest(read, |total| total.signed.summary.interval).await,
-            Which::Interval(_) => self.first(0, HEAD_START, read).await,
-        }
+        self.totals(which, read, |total| total.signed.summary.interval).await
     }
 
     /// One slice's part of each district's list, in the order of a verified publication's statements.
@@ -124,6 +132,23 @@ impl Reader {
         let enrolled =
             publication.districts().iter().fold(0, |sum, s| s.enrolled.saturating_add(sum)) as usize;
         self.first(0, HEAD_START_BULK, |source| async move { source.roster(digest, enrolled).await }).await
+    }
+
+    async fn totals<T, F>(
+        &self,
+        which: Which,
+        read: impl Fn(Source) -> F,
+        interval: impl Fn(&T) -> Interval,
+    ) -> Result<T, NoTotals>
+    where
+        F: Future<Output = Result<T, ReadError>>,
+    {
+        let totals = match which {
+            Which::Latest => self.latest(read, &interval).await?,
+            Which::Interval(_) => self.first(0, HEAD_START, read).await?,
+        };
+        self.check_epoch(interval(&totals))?;
+        Ok(totals)
     }
 
     /// The first good answer. The next operator is asked as soon as one fails, or has had its head start.
@@ -165,27 +190,6 @@ impl Reader {
                 return Err(Unanswered::sorted(errors));
             }
         }
-    }
-
-    /// An old total verifies as well as a new one, so this asks everyone and takes the newest of a quorum's.
-    async fn newest<T, F>(
-        &self,
-        read: impl Fn(Source) -> F,
-        interval: impl Fn(&T) -> Interval,
-    ) -> Result<T, Unanswered>
-    where
-        F: Future<Output = Result<T, ReadError>>,
-    {
-        let mut running: FuturesUnordered<_> = self.sources(0).map(read).collect();
-        let (mut answers, mut errors) = (Vec::new(), Vec::new());
-        while answers.len() < self.committee.threshold().quorum() {
-            match running.next().await {
-                Some(Ok(answer)) => answers.push(answer),
-                Some(Err(error)) => errors.push(error),
-                None => break,
-            }
-        }
-        answers.into_iter().max_by_key(interval).ok_or_else(|| Unanswered::sorted(errors))
     }
 }
 

@@ -5,7 +5,7 @@ use anstream::{print, println};
 use gridsum_client::survey::Survey;
 use std::process::ExitCode;
 
-/// Exits with 1 if a total is late.
+/// Exits with 1 if a total is late, and with 3 if too few operators answer to tell.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -29,5 +29,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         print!("{survey}");
     }
     anyhow::ensure!(survey.workers.iter().any(|worker| worker.status.is_some()), "no worker answered");
+    anyhow::ensure!(
+        survey.late.is_some() || !survey.stale,
+        "this may be stale: too few operators answered to show that no total is late"
+    );
     Ok(if survey.late.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

@@ -2,13 +2,18 @@
 
 use crate::remote::{self, Remote};
 use anyhow::Context;
-use gridsum_client::reader::Which;
+use gridsum_client::now_ms;
+use gridsum_client::reader::{NoTotals, Reader, Which};
+use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::row::Row;
 use gridsum_protocol::totals::Publication;
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::Duration;
+
+/// An interval that is long past is not called overdue until there has been time to fetch it.
+const FETCH_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,8 +55,21 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         if !args.follow {
             return Ok(ExitCode::SUCCESS);
         }
-        let next = Which::Interval(publication.interval() + 1);
-        fetched = runtime.block_on(remote::wait_for(&mut reader, next, Duration::MAX));
+        fetched = runtime.block_on(next(&mut reader, publication.interval()));
+    }
+}
+
+/// Waits for the interval after this one. Silence must not pass for "nothing new", so it says when that is overdue.
+async fn next(reader: &mut Reader, interval: Interval) -> Result<Publication, NoTotals> {
+    let overdue = *reader.charter().freshness(interval).end();
+    let warn = async {
+        tokio::time::sleep(Duration::from_millis(overdue.saturating_sub(now_ms())).max(FETCH_PATIENCE)).await;
+        eprintln!("warning: interval {interval} is stale, and the next is overdue; still waiting");
+        std::future::pending().await
+    };
+    tokio::select! {
+        fetched = remote::wait_for(reader, Which::Interval(interval + 1), Duration::MAX) => fetched,
+        never = warn => never,
     }
 }
 

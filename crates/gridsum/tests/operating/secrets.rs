@@ -1,4 +1,4 @@
-//! No key, pad, share, reading or token is in what nodes, gateways and meters say at their most talkative.
+//! No key, pad, share, reading, token or hidden part of a report is in what nodes, gateways and meters say at their most talkative.
 
 use crate::needles::Needles;
 use crate::site::{METERS, Site, refusal, until};
@@ -136,6 +136,7 @@ impl Search {
             self.know_reading(wh);
             self.needles.add_bytes("a blinding", &dealing.opening.to_bytes()[1]);
             self.know_shares(&report);
+            self.know_hidden_part(&report);
             reports.push(Parcel::new(&report, dealer.ticket_keys()));
         }
         until("it opens", || (self.site.committee.schedule().opening(interval) < now_ms()).then_some(()));
@@ -147,6 +148,14 @@ impl Search {
     fn know_reading(&mut self, wh: i64) {
         self.needles.add_number("a reading", wh);
         self.needles.add_number("a shifted reading", wh + CLASS.shift());
+    }
+
+    fn know_hidden_part(&mut self, report: &Report) {
+        let header = report.header();
+        self.needles.add_bytes("a nonce", &header.nonce);
+        self.needles.add_bytes("an offset", &header.offset);
+        self.needles.add_bytes("a share's commitment", &header.commitments[1].0);
+        self.needles.add_bytes("a range proof", report.proof());
     }
 
     fn know_shares(&mut self, report: &Report) {

@@ -2,7 +2,10 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod stale;
+#[path = "../support/mod.rs"]
 mod support;
+mod thief;
 
 use gridsum_client::{Courier, CourierConfig, SendOptions};
 use gridsum_meter::Dealer;
@@ -54,14 +57,14 @@ fn totals_are_verified_and_printed_in_each_format() {
         "{csv}"
     );
     let table = expect(0, &mut command("totals --interval 0 --operator 3 --wait 180"));
-    assert!(table.contains("signed by operators") && table.contains("too few meters"), "{table}");
-    expect(0, &mut command("totals"));
+    assert!(table.contains("signed by operators") && table.contains("too few"), "{table}");
+    expect(0, &mut command("totals --wait 180"));
 
     assert!(expect(3, &mut command("totals --district Moon")).contains("no district \"Moon\""));
     assert!(expect(3, &mut command("totals --interval 9999")).contains("not published"));
     assert!(expect(3, &mut command("totals --operator 8")).contains("1 to 7"));
 
-    for arguments in ["totals", "audit --interval 0", "history", "status --late-after 9999"] {
+    for arguments in ["totals --wait 180", "audit --interval 0", "history", "status --late-after 9999"] {
         let (_, nobody_reads) = std::io::pipe().unwrap();
         expect(0, command(arguments).stdout(nobody_reads));
     }

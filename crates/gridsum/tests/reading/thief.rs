@@ -1,0 +1,131 @@
+//! A thief has all seven operators' keys, and everything that was ever published. It cannot even confirm a right guess.
+
+use crate::support::{Running, expect, town};
+use crate::{DISTRICTS, command, receipt};
+use gridsum_client::access::Access;
+use gridsum_crypto::pad::{Pad, operator_pads};
+use gridsum_crypto::{Nonce, Point, deal, scalar_from_i64};
+use gridsum_meter::Dealer;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::{MeterId, Threshold, wire};
+use rayon::prelude::*;
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+/// It has a receipt, and by signing two readings it is in the evidence too.
+const VICTIM: MeterId = 7;
+const READINGS: [i64; 2] = [7, 700];
+
+#[test]
+fn all_seven_keys_open_nothing_that_is_published() {
+    let mut scenario = town(DISTRICTS);
+    scenario.rows.retain(|row| scenario.meters[row.meter].id != VICTIM);
+    let running = Running::start(&scenario);
+    let receipts = READINGS.map(|wh| receipt(&running, VICTIM, wh));
+    let mut loot = everything_served(&running);
+    loot.extend(receipts.map(|receipt| serde_json::to_vec(&receipt).unwrap()));
+    expect(0, &mut command(running.folder.path(), "export --interval 0 --out bundle"));
+    loot.push(std::fs::read(running.folder.path().join("bundle")).unwrap());
+
+    let thief = Thief::new(&running);
+    let dealer =
+        Dealer::new(VICTIM, Class::Household, running.keys.meter(VICTIM), &running.keys.recipient().unwrap());
+    drop(running);
+    let published = excerpts(&loot);
+    for wh in READINGS {
+        let report = dealer.report(0, wh).unwrap();
+        let commitment = report.stub().commitment;
+        assert!(published.contains(&commitment.0[..16]), "the thief must have the stub");
+        assert!(!thief.confirms(wh, commitment, &published));
+        assert!(hidden_fields(&report).iter().all(|field| !published.contains(&field[..16])));
+
+        // The attack is sound: with the whole header, which a stub of version 1 had, it tells the reading from another.
+        let header = excerpts(&[wire::encode(report.header())]);
+        assert!(thief.confirms(wh, commitment, &header) && !thief.confirms(wh + 1, commitment, &header));
+    }
+}
+
+struct Thief {
+    threshold: Threshold,
+    pads: Vec<Pad>,
+}
+
+impl Thief {
+    fn new(running: &Running) -> Self {
+        let (keys, threshold) = (running.keys, running.keys.threshold);
+        let stolen: Vec<_> = keys.operators().iter().flat_map(|secrets| secrets.coalitions.clone()).collect();
+        let secret = |coalition| stolen.iter().find(|(set, _)| *set == coalition).unwrap().clone();
+        let secrets: Vec<_> = threshold.coalitions().map(secret).collect();
+        let enrolled_key = keys.meter(VICTIM).enrolment(VICTIM, Class::Household).exchange_key;
+        Self { threshold, pads: operator_pads(&keys.keyset(), VICTIM, &enrolled_key, &secrets).unwrap() }
+    }
+
+    /// Deals the guess as the meter would have, with each candidate as the nonce.
+    fn confirms(&self, wh: i64, commitment: Point, nonces: &BTreeSet<Nonce>) -> bool {
+        let value = scalar_from_i64(wh + Class::Household.shift());
+        nonces
+            .par_iter()
+            .any(|nonce| deal(self.threshold, &self.pads, 0, nonce, value).commitments[0] == commitment)
+    }
+}
+
+/// Every operator's answer on every route that the API describes, so that a new route cannot be left out.
+fn everything_served(running: &Running) -> Vec<Vec<u8>> {
+    let roster = running.publication(0).signed.summary.roster.to_string();
+    let http = Access::default().client().unwrap().build().unwrap();
+    let get = |url: String| {
+        running.runtime.block_on(async {
+            let mut response = http.get(&url).send().await.ok()?.error_for_status().ok()?;
+            // The stream of events has no end.
+            let body = if url.ends_with("events") {
+                response.chunk().await.ok()??
+            } else {
+                response.bytes().await.ok()?
+            };
+            Some(body.to_vec())
+        })
+    };
+    let (mut loot, deadline) = (Vec::new(), Instant::now() + Duration::from_secs(180));
+    for url in running.reader.committee().terms().members.iter().map(|member| &member.workers[0].url) {
+        let document: Value = serde_json::from_slice(&get(format!("{url}/openapi.json")).unwrap()).unwrap();
+        let routes =
+            document["paths"].as_object().unwrap().iter().filter(|(_, methods)| methods["get"].is_object());
+        for (route, _) in routes {
+            let path = (route.replace("{interval}", "0").replace("{digest}", &roster))
+                .replace("{meter}", &VICTIM.to_string())
+                .replace("/list", "/list?district=Centre,%20old%20town&page=0");
+            // This committee has made no amendment, and an amendment holds no report.
+            if ["/v1/adoptions/", "/v1/epochs/"].iter().any(|prefix| path.starts_with(prefix)) {
+                continue;
+            }
+            loot.push(loop {
+                match get(format!("{url}{path}")) {
+                    Some(body) => break body,
+                    None => assert!(Instant::now() < deadline, "{path} is not served"),
+                }
+                std::thread::sleep(Duration::from_millis(100));
+            });
+        }
+    }
+    loot
+}
+
+/// Every 16 bytes in a row, whether they were written as they are or in hex.
+fn excerpts(documents: &[Vec<u8>]) -> BTreeSet<Nonce> {
+    let in_hex =
+        documents.iter().flat_map(|text| text.windows(32)).filter_map(|digits| hex::decode(digits).ok());
+    let binary = documents.iter().filter(|bytes| !bytes.is_ascii()).flat_map(|bytes| bytes.windows(16));
+    binary.map(<[u8]>::to_vec).chain(in_hex).map(|bytes| bytes.try_into().unwrap()).collect()
+}
+
+fn hidden_fields(report: &Report) -> Vec<&[u8]> {
+    let header = report.header();
+    let commitments = header.commitments[1..].iter().map(|point| &point.0[..]);
+    [&header.nonce[..], &header.offset]
+        .into_iter()
+        .chain(commitments)
+        .chain(report.proof()[1..].chunks(32))
+        .collect()
+}
