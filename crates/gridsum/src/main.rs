@@ -4,6 +4,7 @@ mod amending;
 mod commands;
 mod exposure;
 mod files;
+mod flapping;
 mod lab;
 mod remote;
 mod roster_csv;

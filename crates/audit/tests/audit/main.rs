@@ -4,6 +4,7 @@
 
 mod bundle;
 mod cost;
+mod flapping;
 mod online;
 mod receipts;
 mod server;

@@ -1,5 +1,6 @@
 //! `gridsum audit`.
 
+use crate::flapping::{self, Watched};
 use crate::remote::{self, Remote};
 use anstream::println;
 use anyhow::Context;
@@ -29,6 +30,8 @@ pub struct Args {
     /// Check accusations saved from an operator's /v1/evidence
     #[arg(long, value_name = "FILE")]
     evidence: Option<PathBuf>,
+    #[command(flatten)]
+    flapping: flapping::Options,
     /// Print the conclusion as JSON
     #[arg(long)]
     json: bool,
@@ -40,22 +43,30 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     let accusations = args.evidence.as_deref().map(|path| read_json::<Vec<Accusation>>(path, "evidence"));
     let accusations = accusations.transpose()?.unwrap_or_default();
 
-    let Fetched { mut audit, complaints } = if let Some(path) = &args.bundle {
+    let (Fetched { mut audit, complaints }, watched) = if let Some(path) = &args.bundle {
         let committee = args.remote.connection.committee()?;
         let read = || anyhow::Ok(bundle::audit(&committee, BufReader::new(File::open(path)?))?);
         let audit = read().with_context(|| format!("cannot audit {}", path.display()))?;
-        Fetched { audit, complaints: Vec::new() }
+        (Fetched { audit, complaints: Vec::new() }, None)
     } else {
         args.remote.default_to(receipts.first().map(|receipt| receipt.interval));
         let (mut reader, runtime) = (args.remote.connection.reader()?, tokio::runtime::Runtime::new()?);
-        match runtime.block_on(args.remote.publication(&mut reader)) {
-            Ok(publication) => online::audit(runtime.handle(), &reader, &publication, None)?,
+        let publication = match runtime.block_on(args.remote.publication(&mut reader)) {
+            Ok(publication) => publication,
             Err(error) => return remote::no_totals(error),
-        }
+        };
+        // The lists are kept far longer than the reports, so they can wait.
+        let fetched = online::audit(runtime.handle(), &reader, &publication, None)?;
+        (fetched, runtime.block_on(args.flapping.watch(&reader, publication.interval())))
     };
     receipts.iter().for_each(|receipt| audit.add_receipt(receipt));
     accusations.iter().for_each(|accusation| audit.add_evidence(&accusation.0));
-    Ok(print(&audit.conclude(), &complaints, args.json))
+    let conclusion = audit.conclude();
+    let code = print(&conclusion, &complaints, watched.as_ref(), args.json);
+    if let Some(watched) = watched.filter(|_| conclusion.passed()) {
+        watched.ensure_complete()?;
+    }
+    Ok(code)
 }
 
 fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
@@ -64,11 +75,17 @@ fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> 
 }
 
 /// Prints a conclusion, and returns the exit code that goes with it.
-pub fn print(conclusion: &Conclusion, complaints: &[ReadError], json: bool) -> ExitCode {
+pub fn print(
+    conclusion: &Conclusion,
+    complaints: &[ReadError],
+    watched: Option<&Watched>,
+    json: bool,
+) -> ExitCode {
     if json {
-        println!("{:#}", to_json(conclusion, complaints));
+        println!("{:#}", to_json(conclusion, complaints, watched));
     } else {
         complaints.iter().for_each(|complaint| eprintln!("note: {complaint}"));
+        watched.inspect(|watched| watched.print());
         print_text(conclusion);
     }
     if conclusion.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -108,7 +125,11 @@ fn print_text(conclusion: &Conclusion) {
     println!("  system      {}", system.map_or("rightly refused".into(), |wh| format!("adds up to {wh} Wh")));
 }
 
-fn to_json(conclusion: &Conclusion, complaints: &[ReadError]) -> serde_json::Value {
+fn to_json(
+    conclusion: &Conclusion,
+    complaints: &[ReadError],
+    watched: Option<&Watched>,
+) -> serde_json::Value {
     let receipts = conclusion
         .receipts
         .iter()
@@ -124,6 +145,7 @@ fn to_json(conclusion: &Conclusion, complaints: &[ReadError]) -> serde_json::Val
         "system_net_wh": conclusion.publication.statements.last().and_then(|statement| statement.wh()),
         "receipts": receipts.collect::<Vec<_>>(),
         "evidence": evidence.collect::<Vec<_>>(),
+        "flapping": watched.map(Watched::to_json),
         "findings": conclusion.findings.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "findings_omitted": conclusion.findings_omitted,
         "notes": complaints.iter().map(ToString::to_string).collect::<Vec<_>>(),

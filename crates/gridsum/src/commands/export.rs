@@ -34,5 +34,5 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         online::audit(runtime.handle(), &reader, &publication, Some(&mut BufWriter::new(&mut file)))?;
     file.replace().with_context(cannot_write)?;
     eprintln!("Wrote {}.", args.out.display());
-    Ok(super::audit::print(&fetched.audit.conclude(), &fetched.complaints, args.json))
+    Ok(super::audit::print(&fetched.audit.conclude(), &fetched.complaints, None, args.json))
 }

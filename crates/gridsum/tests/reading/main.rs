@@ -8,6 +8,7 @@ mod support;
 mod thief;
 
 use gridsum_client::{Courier, CourierConfig, SendOptions};
+use gridsum_lab::scenario::{Row, Script};
 use gridsum_meter::Dealer;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::receipt::Receipt;
@@ -122,6 +123,29 @@ fn an_interval_is_audited_live_and_from_its_bundle_once_the_committee_is_gone() 
     assert_eq!(json_of(1, command("audit --bundle bundle"))["findings"], json!(expected));
     fs::write(file("bundle"), &bundle[..bundle.len() - 100]).unwrap();
     assert!(expect(3, &mut command("audit --bundle bundle")).contains("damaged in its reports"));
+}
+
+#[test]
+fn the_audit_names_a_home_that_is_kept_out_of_every_other_interval() {
+    let mut scenario = town(&[("Farms", 60)]);
+    scenario.script = Script::new(3.0, 2.5, 5, Vec::new()).unwrap();
+    let again = |interval| scenario.rows.iter().map(move |row| Row { interval, ..*row });
+    scenario.rows = (0..5).flat_map(again).filter(|row| row.meter != 6 || row.interval % 2 == 0).collect();
+    let running = Running::start_with(&scenario, 4, 2);
+    (0..5).for_each(|interval| drop(running.publication(interval)));
+    let command = |arguments| command(running.folder.path(), arguments);
+
+    let named = json_of(0, command("audit --interval 4 --flapping --lapses 2"));
+    assert_eq!(
+        named["flapping"]["meters"],
+        json!([{"meter": "7", "district": "Farms", "lapses": 2, "counted": 3}])
+    );
+    let text = expect(0, &mut command("audit --interval 4 --flapping 3 --lapses 1"));
+    assert!(
+        text.contains("Flapping: meter 7 of district \"Farms\"") && text.contains("2 of 3 lists"),
+        "{text}"
+    );
+    assert!(expect(0, &mut command("audit --interval 4 --flapping")).contains("No meter dropped out"));
 }
 
 #[test]
