@@ -14,6 +14,7 @@ would work until the first utility with long serial numbers, so they are always 
 
 **"Latest" cannot be verified.** Last week's total carries five good signatures too. The reader asks all operators and
 takes the newest of the first five answers. It is the one read that does not stop at the first answer that verifies.
+It also took the newest of *fewer* than five, which was [a hole](staleness.md).
 
 **A crate of its own, behind a trait.** Its tests run on an archive in memory in under a second, where a test with
 real nodes takes 6 s or more. The trait's first form was a wrong guess: it assumed lists in flat files, and searched
