@@ -46,6 +46,10 @@ run: the stub, the roster, adoptions, consents, and the rule's cases.
 - **Totals that break the rule raise `Invalid`, not `Unavailable`.** A quorum signed them, so another operator has nothing
   better, and `allow_gaps` must not hide them.
 
+**Tried by hand, once:** seven real nodes behind TLS, through three roster changes (one of them a move), a consent and a
+handover. Python derived the same roster as the committee, and passed the audit on both sides of the handover. From the
+second epoch's file alone it passed the later one too.
+
 ## Libraries
 
 | for | tried | outcome |
