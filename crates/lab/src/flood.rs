@@ -1,5 +1,9 @@
 //! Hostile clients, to see that a committee's doors hold. They refuse to send anywhere but to this machine.
 
+mod datagrams;
+
+pub use datagrams::{DatagramFlood, Exchange, Fake};
+
 use crate::keys::Keys;
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -9,7 +13,7 @@ use gridsum_meter::{Dealer, Recipient};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::Class;
-use gridsum_protocol::ticket::Ticket;
+use gridsum_protocol::ticket::{Ticket, TicketKey};
 use gridsum_protocol::upload::{UPLOAD_BYTES_MAX, UPLOAD_REPORTS_MAX, Upload};
 use gridsum_protocol::{MeterId, Operator, OperatorSet, wire};
 use rand::seq::IndexedRandom;
@@ -27,9 +31,9 @@ const SOURCE: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 /// What is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Junk {
-    /// Ever new reports, all signed by one meter and none valid.
+    /// Ever new reports, all signed and ticketed by one meter, and none valid.
     Signed,
-    /// Reports in every meter's name, with signatures that only a full check refuses.
+    /// Reports in every meter's name, with guessed tickets.
     Forged,
     /// Uploads of noise and of empty reports, and bytes that are not HTTP.
     Garbage,
@@ -37,13 +41,13 @@ pub enum Junk {
     Slow,
 }
 
-/// One attacker. Each request has a connection of its own, so that none builds a reputation.
+/// One attacker over HTTP. Each request has a connection of its own.
 pub struct Flood {
     committee: Arc<Committee>,
     junk: Junk,
     meters: Vec<(MeterId, Class)>,
-    /// A real report of the first meter's, and that meter's key.
-    model: (Report, SigningKey),
+    /// A real report of the first meter's, and that meter's keys.
+    model: (Report, SigningKey, Box<[TicketKey]>),
 }
 
 /// What a flood got through.
@@ -66,18 +70,19 @@ impl Flood {
         let &(meter, class) = meters.first().context("there are no meters")?;
         let key = SigningKey::from_seed(keys.meter(meter).as_bytes());
         let dealer = Dealer::new(meter, class, keys.meter(meter), &Recipient::new(committee.terms())?);
-        Ok(Self { model: (dealer.report(0, 0)?, key), committee, junk, meters })
+        Ok(Self { model: (dealer.report(0, 0)?, key, dealer.ticket_keys().into()), committee, junk, meters })
     }
 
     /// Keeps this many requests under way at each victim's first worker, for this long.
     pub async fn run(self, victims: OperatorSet, connections: usize, duration: Duration) -> Result<Volume> {
-        let addresses: Vec<_> = victims.iter().map(|victim| self.address(victim)).collect::<Result<_>>()?;
+        let addresses: Vec<_> =
+            victims.iter().map(|victim| Ok((victim, self.address(victim)?))).collect::<Result<_>>()?;
         let (flood, end, mut senders) = (Arc::new(self), Instant::now() + duration, JoinSet::new());
-        for address in addresses.into_iter().flat_map(|address| vec![address; connections]) {
+        for target in addresses.into_iter().flat_map(|target| vec![target; connections]) {
             let flood = flood.clone();
             senders.spawn(async move {
                 let mut volume = Volume::default();
-                let _ = timeout_at(end, flood.pester(address, &mut volume)).await;
+                let _ = timeout_at(end, flood.pester(target, &mut volume)).await;
                 volume
             });
         }
@@ -95,18 +100,22 @@ impl Flood {
             .with_context(|| format!("{url} is not http:// on loopback"))
     }
 
-    async fn pester(self: Arc<Self>, address: SocketAddr, volume: &mut Volume) {
+    async fn pester(self: Arc<Self>, target: (Operator, SocketAddr), volume: &mut Volume) {
         loop {
-            if self.request(address, volume).await.is_err() {
+            if self.request(target, volume).await.is_err() {
                 sleep(Duration::from_millis(20)).await;
             }
         }
     }
 
     /// Waits only for the first byte of the response, by when the node has taken the upload.
-    async fn request(self: &Arc<Self>, address: SocketAddr, volume: &mut Volume) -> Result<()> {
+    async fn request(
+        self: &Arc<Self>,
+        (victim, address): (Operator, SocketAddr),
+        volume: &mut Volume,
+    ) -> Result<()> {
         let flood = self.clone();
-        let bytes = spawn_blocking(move || flood.compose()).await??;
+        let bytes = spawn_blocking(move || flood.compose(victim)).await??;
         let mut stream = connect(address).await?;
         volume.requests += 1;
         for piece in bytes.chunks(1 << 16) {
@@ -117,7 +126,7 @@ impl Flood {
         Ok(())
     }
 
-    fn compose(&self) -> Result<Vec<u8>> {
+    fn compose(&self, victim: Operator) -> Result<Vec<u8>> {
         let now = now_ms();
         let interval = self.committee.schedule().last_opened(now).unwrap_or(0);
         let upload = |reports: Vec<Bytes>| {
@@ -127,16 +136,16 @@ impl Flood {
                 reports.iter().map(|report| (&report[..], Ticket(rand::random()))),
             )
         };
-        let (model, key) = &self.model;
+        let (model, key, ticket_keys) = &self.model;
         let header = || Header { interval, nonce: rand::random(), ..model.header().clone() };
         let noise = |length| Bytes::from_iter(rand::random_iter().take(length));
         Ok(match (self.junk, rand::random_range(0..3)) {
             (Junk::Signed, _) => {
                 let sign = |_| Report::sign(header(), model.proof(), key, &self.committee.keyset());
                 let reports: Vec<_> = (0..256).map(sign).collect::<Result<_, _>>()?;
-                post(&upload(reports.iter().map(|report| report.bytes().clone()).collect()))
+                let ticket = |report: &Report| ticket_keys[victim.index()].ticket(&report.id(), 0);
+                post(&Upload::encode(interval, false, reports.iter().map(|it| (&it.bytes()[..], ticket(it)))))
             }
-            // Small uploads stay under any count of forgeries at which a connection is distrusted.
             (Junk::Forged, size) => {
                 let forge = |&(meter, class): &(MeterId, Class)| {
                     let mut bytes = wire::encode_versioned(&(
@@ -162,7 +171,7 @@ impl Flood {
     }
 }
 
-fn post(body: &[u8]) -> Vec<u8> {
+pub(crate) fn post(body: &[u8]) -> Vec<u8> {
     let head = format!("POST /v1/reports HTTP/1.1\r\nhost: flood\r\ncontent-length: {}\r\n\r\n", body.len());
     [head.as_bytes(), body].concat()
 }

@@ -5,6 +5,7 @@ use crate::observer::Observed;
 use crate::scenario::digits;
 use anyhow::{Context, Result};
 use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Hash, Interval, MeterId, OperatorSet};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -85,6 +86,8 @@ pub struct OwnFigures {
     pub meter_bytes_in: u64,
     /// The meters' datagrams.
     pub datagrams: DatagramCounts,
+    /// Those of the hacked meters that have no row, which are in none of the figures above.
+    pub hacked_datagrams: u64,
     /// What each gateway used. Its bytes are those to and from the aggregators.
     pub gateways: Vec<Usage>,
 }
@@ -107,6 +110,7 @@ impl std::ops::Add for OwnFigures {
                 received: ours.received + theirs.received,
                 dropped: ours.dropped + theirs.dropped,
             },
+            hacked_datagrams: self.hacked_datagrams + other.hacked_datagrams,
             gateways: [self.gateways, other.gateways].concat(),
         }
     }
@@ -207,6 +211,13 @@ pub fn begin(folder: &Path) -> Result<()> {
         let _ = fs::remove_file(folder.join(name));
     }
     Ok(())
+}
+
+/// Writes `committee.toml`. A flood may be waiting for it, so it appears whole.
+pub fn write_committee(folder: &Path, committee: &Committee) -> Result<()> {
+    let draft = folder.join(".committee.toml");
+    write(&draft, |file| Ok(file.write_all(committee.to_toml().as_bytes())?))?;
+    Ok(fs::rename(draft, folder.join("committee.toml"))?)
 }
 
 /// Writes `outcomes.csv`, or a part of it.

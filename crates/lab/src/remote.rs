@@ -2,7 +2,7 @@
 
 use crate::cache::Cache;
 use crate::clock::{Clock, Ms};
-use crate::fleet::{Fleet, Network, Part, Route, Sortie};
+use crate::fleet::{Fleet, HACKED_AFTERMATH_MS, Hacked, Network, Part, Route, Sortie};
 use crate::folder::{Addresses, NodeFolder};
 use crate::gateways::Gateways;
 use crate::gather::{self, Gatherer};
@@ -141,7 +141,13 @@ pub struct Detachment<'a> {
 
 impl Detachment<'_> {
     /// Plays the part and writes its outcomes.
-    pub async fn play(&self, fleet: Fleet, committee: Arc<Committee>, out: &Path) -> Result<FleetFigures> {
+    pub async fn play(
+        &self,
+        fleet: Fleet,
+        hacked: Option<Hacked>,
+        committee: Arc<Committee>,
+        out: &Path,
+    ) -> Result<FleetFigures> {
         let clock = clock(&committee, self.scenario)?;
         if clock.now() > 0 {
             tracing::warn!("time zero was {} ms ago, so the first sends are behind their time", clock.now());
@@ -159,9 +165,16 @@ impl Detachment<'_> {
         } else {
             Route::Batched(self.batching)
         };
-        let mut sortie = Sortie::launch(fleet, committee, route)?;
+        let (mut sortie, is_hacked) = (Sortie::launch(fleet, committee.clone(), route)?, hacked.is_some());
+        hacked.map(|hacked| sortie.add_hacked(hacked, &Network::of(&committee)?)).transpose()?;
         if timeout(clock.until(self.scenario.deadline_ms()), sortie.finished()).await.is_err() {
             tracing::warn!("some meters had no final answer by the deadline");
+        }
+        if is_hacked {
+            let script = &self.scenario.script;
+            clock
+                .sleep_until(script.close_ms(script.intervals - 1) + script.cutoff_ms + HACKED_AFTERMATH_MS)
+                .await;
         }
         sortie.stop()?;
         let path =
@@ -193,7 +206,7 @@ pub async fn observe(
     out: &Path,
 ) -> Result<Ending> {
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
-    fs::write(out.join("committee.toml"), committee.to_toml())?;
+    record::write_committee(out, &committee)?;
     let clock = clock(&committee, scenario)?;
     let gatherer = match gather {
         Some((address, parts)) => Some(Gatherer::start(address, parts, out).await?),

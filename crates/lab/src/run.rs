@@ -2,7 +2,7 @@
 
 use crate::cache::Cache;
 use crate::clock::{Clock, Ms, seconds};
-use crate::fleet::{Fleet, Part, Route, Sortie};
+use crate::fleet::{Fleet, Hacked, Part, Route, Sortie};
 use crate::keys::Keys;
 use crate::observer::{Observed, Observer};
 use crate::provisions::Provisions;
@@ -13,7 +13,6 @@ use crate::transport::Transport;
 use anyhow::Result;
 use gridsum_client::now_ms;
 use gridsum_protocol::{OperatorSet, Slice};
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::time::timeout;
@@ -36,6 +35,8 @@ pub struct Run {
     pub threads: Option<usize>,
     /// How meters reach the committee.
     pub transport: Transport,
+    /// Whether the meters that have no row are played as [`Hacked`].
+    pub hacked: bool,
     /// Keeps what is slow to make, for later runs.
     pub state: Option<PathBuf>,
 }
@@ -63,12 +64,14 @@ impl Run {
 
         let (script, work_ms, deadline_ms) =
             (scenario.script.clone(), scenario.last_work_ms(), scenario.deadline_ms());
-        let (keys, workers) = (self.keys, self.workers);
+        let (keys, workers, hacked) = (self.keys, self.workers, self.hacked);
         let prepare = move || {
             let provisions = Provisions::prepare(&scenario, keys, workers, None, &cache)?;
-            anyhow::Ok((provisions, Fleet::prepare(&scenario, Part::WHOLE, keys, state.as_ref())?))
+            let hacked =
+                hacked.then(|| Hacked::prepare(&scenario, Part::WHOLE, keys, state.as_ref())).transpose()?;
+            anyhow::Ok((provisions, Fleet::prepare(&scenario, Part::WHOLE, keys, state.as_ref())?, hacked))
         };
-        let (provisions, fleet) = tokio::task::spawn_blocking(prepare).await??;
+        let (provisions, fleet, hacked) = tokio::task::spawn_blocking(prepare).await??;
 
         let setting = Setting {
             program: self.program.clone(),
@@ -80,10 +83,16 @@ impl Run {
         };
         let mut testbed = Testbed::start(&setting, &provisions, &script).await?;
         let (committee, clock) = (testbed.committee().clone(), testbed.clock());
-        fs::write(out.join("committee.toml"), committee.to_toml())?;
+        record::write_committee(out, &committee)?;
         let observer = Observer::start(committee.clone(), script.intervals)?;
-        let network = self.transport.uses_datagrams().then(|| testbed.network(self.transport.lossy));
-        let mut sortie = Sortie::launch(fleet, committee, network.map(Route::Datagrams).unwrap_or_default())?;
+        let network = testbed.network(self.transport.lossy);
+        let route = if self.transport.uses_datagrams() {
+            Route::Datagrams(network.clone())
+        } else {
+            Route::default()
+        };
+        let mut sortie = Sortie::launch(fleet, committee, route)?;
+        hacked.map(|hacked| sortie.add_hacked(hacked, &network)).transpose()?;
 
         let mut complete = false;
         let play = async {

@@ -3,7 +3,7 @@
 use crate::lab::{self, KeyArgs};
 use gridsum_client::courier::Batching;
 use gridsum_lab::cache::Cache;
-use gridsum_lab::fleet::{Fleet, Part};
+use gridsum_lab::fleet::{Fleet, Hacked, Part};
 use gridsum_lab::remote::{self, Detachment};
 use gridsum_lab::scenario::Scenario;
 use gridsum_lab::transport::Transport;
@@ -35,6 +35,9 @@ pub struct Args {
     upload: Option<String>,
     #[command(flatten)]
     transport: Transport,
+    /// Play the meters that have no row as hacked, at their worst just before each cutoff
+    #[arg(long)]
+    hacked: bool,
     /// How long reports are gathered for one upload. A part with few meters needs longer to fill one
     #[arg(long, value_name = "MS", default_value_t = 5, conflicts_with = "datagrams")]
     linger_ms: u64,
@@ -50,7 +53,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let keys = args.keys.keys()?;
     let scenario = Scenario::load(&args.scenario_dir, keys.threshold)?;
     let cache = args.state.as_deref().map(Cache::open).transpose()?;
-    let fleet = Fleet::prepare(&scenario, args.part.unwrap_or(Part::WHOLE), keys, cache.as_ref())?;
+    let part = args.part.unwrap_or(Part::WHOLE);
+    let fleet = Fleet::prepare(&scenario, part, keys, cache.as_ref())?;
+    let hacked = args.hacked.then(|| Hacked::prepare(&scenario, part, keys, cache.as_ref())).transpose()?;
     let (Some(committee), Some(out), false) = (&args.committee, &args.out, args.prepare_only) else {
         println!("{} reports are ready.", fleet.readings());
         return Ok(ExitCode::SUCCESS);
@@ -61,7 +66,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let detachment =
         Detachment { scenario: &scenario, part: args.part, transport, batching, program, upload };
     lab::until_interrupted(async {
-        let figures = detachment.play(fleet, remote::committee(committee).await?, out).await?;
+        let figures = detachment.play(fleet, hacked, remote::committee(committee).await?, out).await?;
         if args.json {
             println!("{}", serde_json::to_string(&figures)?);
         } else {

@@ -1,20 +1,15 @@
 //! `gridsum lab`: the steps of a run on many machines, besides `node` and `fleet`.
 
+use super::flood;
 use crate::lab::{self, KeyArgs};
-use anyhow::Context;
 use gridsum_lab::cache::Cache;
-use gridsum_lab::flood::{Flood, Junk};
 use gridsum_lab::folder::NodeFolder;
-use gridsum_lab::keys::Keys;
 use gridsum_lab::remote::{self, Host, Placement};
 use gridsum_lab::scenario::Scenario;
-use gridsum_protocol::Operator;
-use std::collections::HashSet;
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,7 +24,7 @@ enum Step {
     /// Fetch every total and list, gather the fleet's outcomes, and write the record.
     Observe(Observe),
     /// Flood the doors of a committee on this machine with junk.
-    Flood(Flooding),
+    Flood(flood::Args),
     /// Run a command that dies with its parent.
     #[command(hide = true)]
     Tether {
@@ -86,35 +81,11 @@ struct Observe {
     json: bool,
 }
 
-#[derive(clap::Args)]
-struct Flooding {
-    /// The scenario that the committee plays, for its meters' names
-    scenario_dir: PathBuf,
-    /// The committee file, or the URL of a node to fetch it from
-    #[arg(long, value_name = "FILE|URL")]
-    committee: String,
-    /// What to send
-    #[arg(long)]
-    junk: Junk,
-    /// The aggregators to flood [default: all]
-    #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u8).range(1..=10))]
-    nodes: Vec<u8>,
-    /// Requests under way at once, for each aggregator
-    #[arg(long, default_value_t = 16)]
-    connections: usize,
-    /// For how long
-    #[arg(long, default_value_t = 30)]
-    seconds: u64,
-    /// The seed of the run's keys
-    #[arg(long, default_value_t = 0)]
-    seed: u64,
-}
-
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.step {
         Step::Prepare(args) => prepare(args),
         Step::Observe(args) => observe(&args),
-        Step::Flood(args) => flood(&args),
+        Step::Flood(args) => flood::run(args),
         Step::Tether { parent, arguments } => match gridsum_lab::testbed::tether(parent, &arguments)? {},
     }
 }
@@ -135,29 +106,6 @@ fn prepare(args: Prepare) -> anyhow::Result<ExitCode> {
         );
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn flood(args: &Flooding) -> anyhow::Result<ExitCode> {
-    lab::until_interrupted(async {
-        let committee = remote::committee(&args.committee).await?;
-        let threshold = committee.threshold();
-        let scenario = Scenario::load(&args.scenario_dir, threshold)?;
-        let mut meters: Vec<_> = scenario.meters.iter().map(|meter| (meter.id, meter.class)).collect();
-        if args.junk == Junk::Signed {
-            // A meter with rows is owed its readings, as far as the checker knows.
-            let busy: HashSet<_> = scenario.rows.iter().map(|row| row.meter).collect();
-            let idle = (0..meters.len()).find(|meter| !busy.contains(meter));
-            meters.swap(0, idle.context("signed junk needs a meter with no row in readings.csv; add one")?);
-        }
-        let victims = match &args.nodes[..] {
-            [] => threshold.operators().collect(),
-            nodes => nodes.iter().copied().map(Operator).collect(),
-        };
-        let flood = Flood::new(committee, Keys { seed: args.seed, threshold }, meters, args.junk)?;
-        let volume = flood.run(victims, args.connections, Duration::from_secs(args.seconds)).await?;
-        println!("Sent {} requests and {} MB.", volume.requests, volume.bytes / 1_000_000);
-        Ok(ExitCode::SUCCESS)
-    })
 }
 
 fn observe(args: &Observe) -> anyhow::Result<ExitCode> {

@@ -8,6 +8,7 @@ mod demo;
 mod epoch;
 mod export;
 mod fleet;
+mod flood;
 mod gateway;
 mod history;
 mod lab;

@@ -24,6 +24,9 @@ pub struct Args {
     threads: Option<usize>,
     #[command(flatten)]
     transport: Transport,
+    /// Play the meters that have no row as hacked, at their worst just before each cutoff
+    #[arg(long)]
+    hacked: bool,
     #[command(flatten)]
     keys: KeyArgs,
     /// Print the summary as JSON
@@ -34,9 +37,16 @@ pub struct Args {
 /// Succeeds whenever the record is written. What the record shows is for `gridsum check` to judge.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     lab::log();
-    let Args { scenario_dir, out, state, workers, threads, transport, keys, json } = args;
-    let run =
-        Run { program: std::env::current_exe()?, keys: keys.keys()?, workers, threads, transport, state };
+    let Args { scenario_dir, out, state, workers, threads, transport, hacked, keys, json } = args;
+    let run = Run {
+        program: std::env::current_exe()?,
+        keys: keys.keys()?,
+        workers,
+        threads,
+        transport,
+        hacked,
+        state,
+    };
     lab::until_interrupted(async {
         lab::print_ending(&run.play(&scenario_dir, &out).await?, json)?;
         Ok(ExitCode::SUCCESS)

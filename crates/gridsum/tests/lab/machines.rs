@@ -19,11 +19,11 @@ fn machines_that_share_no_disk_make_one_record() {
     let prepare = |index| {
         format!("lab prepare scenario --seed 9 --hosts {hosts} --index {index} --state state-{index}")
     };
-    let fleet = |part| format!("fleet scenario --seed 9 --part {part}/2 --state fleet-{part}");
+    let fleet = |part| format!("fleet scenario --seed 9 --part {part}/3 --state fleet-{part}");
     for index in 0..7 {
         expect(0, &mut played.gridsum(&prepare(index)));
     }
-    for part in 0..2 {
+    for part in 0..3 {
         expect(0, played.gridsum(&fleet(part)).arg("--prepare-only"));
     }
 
@@ -41,20 +41,21 @@ fn machines_that_share_no_disk_make_one_record() {
     };
     let _nodes: Vec<_> = (0..7).map(start).collect();
     std::thread::scope(|scope| {
-        for part in 0..2 {
+        for part in 0..3 {
             let play =
                 format!("{} --committee {node_url} --out part-{part} --upload http://{gather}", fleet(part));
-            let mut command = played.gridsum(&play);
+            let mut command = played.gridsum(&format!("{play} {}", ["", "--direct", "--gateways 1"][part]));
             scope.spawn(move || expect(0, &mut command));
         }
         let observe =
-            format!("lab observe scenario --committee {node_url} --out record --gather {gather} --parts 2");
+            format!("lab observe scenario --committee {node_url} --out record --gather {gather} --parts 3");
         expect(0, &mut played.gridsum(&observe));
     });
 
     expect(0, &mut played.gridsum("check scenario record --external-faults"));
     assert_eq!(played.text("record/outcomes-1.csv"), played.text("part-1/outcomes-1.csv"));
-    let rows = played.table("record/outcomes-0.csv").len() + played.table("record/outcomes-1.csv").len();
+    let rows: usize = (0..3).map(|part| played.table(&format!("record/outcomes-{part}.csv")).len()).sum();
+    assert_eq!(played.summary()["gateways"].as_array().unwrap().len(), 1);
     assert_eq!(played.summary()["readings"], rows);
 
     let stranger = format!("fleet scenario --part 1/50 --committee {node_url} --out stranger");

@@ -11,5 +11,6 @@ mod faults;
 mod floods;
 mod liars;
 mod machines;
+mod paths;
 mod played;
 mod totals;

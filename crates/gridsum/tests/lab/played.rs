@@ -18,14 +18,13 @@ impl Played {
         Self(tempfile::tempdir().unwrap())
     }
 
-    /// Generates a scenario with a short cutoff.
+    /// Generates a scenario with a short cutoff, unless the options name one.
     pub fn generate(options: &str) -> Self {
         let played = Self::empty();
+        let timetable = if options.contains("--cutoff-s") { "" } else { "--interval-s 4 --cutoff-s 3" };
         expect(
             0,
-            played
-                .gridsum("scenario --out scenario --interval-s 4 --cutoff-s 3 --window-s 1")
-                .args(options.split_whitespace()),
+            &mut played.gridsum(&format!("scenario --out scenario --window-s 1 {timetable} {options}")),
         );
         played
     }

@@ -7,6 +7,20 @@ use std::fs;
 
 #[test]
 fn each_behaviour_gets_the_outcome_that_it_earns() {
+    plays_each_behaviour("");
+}
+
+#[test]
+fn each_behaviour_does_so_in_datagrams() {
+    plays_each_behaviour("--direct");
+}
+
+#[test]
+fn each_behaviour_does_so_through_gateways() {
+    plays_each_behaviour("--gateways 2");
+}
+
+fn plays_each_behaviour(path: &str) {
     let played = Played::empty();
     let mut meters =
         "meter,district,class\n18446744073709551615,\"Nord, \"\"alt\"\"\",industrial\n".to_owned();
@@ -25,7 +39,7 @@ fn each_behaviour_gets_the_outcome_that_it_earns() {
         .unwrap();
     fs::write(played.path("scenario/meters.csv"), meters).unwrap();
     fs::write(played.path("scenario/readings.csv"), readings).unwrap();
-    played.run("").check().assert_exact();
+    played.run(path).check().assert_exact();
 
     let outcomes = played.table("record/outcomes.csv");
     let outcome = |meter: &str, wh: &str| {
@@ -41,7 +55,9 @@ fn each_behaviour_gets_the_outcome_that_it_earns() {
     assert_eq!([outcome("5", "50"), outcome("6", "32768")], ["invalid"; 2]);
     assert_eq!([outcome("7", "71"), outcome("7", "70")], ["none", "saved"]);
     assert_eq!(outcome("8", "80"), "late");
-    assert_eq!(outcome("9", "90"), "saved");
+    assert!(played.table("record/included.csv").iter().any(|row| row["meter"] == "9"));
+    // A datagram is held for under a second, and a dead meter does not poll. So only a fast machine gets it its acks.
+    assert!(outcome("9", "90") == "saved" || (!path.is_empty() && outcome("9", "90") == "none"));
     assert_eq!(played.totals().len(), 2 * 3 * 7, "even an empty interval has a line for each district");
 }
 
@@ -69,7 +85,7 @@ fn real_homes_give_exact_totals() {
 #[test]
 fn four_operators_are_a_committee() {
     let played = Played::generate("--meters 200 --all-behaviours --operators 4");
-    played.run("--operators 4").assert_exact();
+    played.run("--operators 4 --direct").assert_exact();
     assert_eq!(played.servers(0), [1, 2, 3, 4]);
 }
 

@@ -6,7 +6,7 @@
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
 use gridsum_lab::cache::Cache;
-use gridsum_lab::fleet::{Fleet, Part, Route, Sortie};
+use gridsum_lab::fleet::{Fleet, Lossy, Part, Route, Sortie};
 use gridsum_lab::keys::Keys;
 use gridsum_lab::provisions::Provisions;
 use gridsum_lab::scenario::{Behaviour, Meter, Row, Scenario, Script};
@@ -97,6 +97,11 @@ pub fn town(districts: &[(&str, usize)]) -> Scenario {
     }
 }
 
+/// Those of a [`Running`] committee of this size.
+pub fn keys(operators: usize) -> Keys {
+    Keys { seed: 0, threshold: Threshold::new(operators).unwrap() }
+}
+
 /// A committee of real processes, playing a scenario. Dropping it stops them.
 pub struct Running {
     /// The scenario's meters.
@@ -119,9 +124,23 @@ impl Running {
     }
 
     pub fn start_with(scenario: &Scenario, operators: usize, workers: u16) -> Self {
+        Self::start_routed(scenario, operators, workers, |_| Route::default())
+    }
+
+    /// The same as [`Self::start`], but each meter sends its own datagrams.
+    pub fn start_direct(scenario: &Scenario) -> Self {
+        Self::start_routed(scenario, 7, 1, |testbed| Route::Datagrams(testbed.network(Lossy::default())))
+    }
+
+    fn start_routed(
+        scenario: &Scenario,
+        operators: usize,
+        workers: u16,
+        route: fn(&Testbed) -> Route,
+    ) -> Self {
         let turn = Turn::wait();
         let folder = tempfile::tempdir().unwrap();
-        let keys = Keys { seed: 0, threshold: Threshold::new(operators).unwrap() };
+        let keys = keys(operators);
         let cache = Cache::open(&folder.path().join("cache")).unwrap();
         let provisions = Provisions::prepare(scenario, keys, workers, None, &cache).unwrap();
         let fleet = Fleet::prepare(scenario, Part::WHOLE, keys, None).unwrap();
@@ -136,7 +155,7 @@ impl Running {
         let runtime = Runtime::new().unwrap();
         let (testbed, sortie) = runtime.block_on(async {
             let testbed = Testbed::start(&setting, &provisions, &scenario.script).await.unwrap();
-            let sortie = Sortie::launch(fleet, testbed.committee().clone(), Route::default()).unwrap();
+            let sortie = Sortie::launch(fleet, testbed.committee().clone(), route(&testbed)).unwrap();
             (testbed, sortie)
         });
         let reader = Reader::new(testbed.committee().clone(), &Access::default()).unwrap();

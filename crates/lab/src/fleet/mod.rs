@@ -2,22 +2,31 @@
 
 mod datagrams;
 mod fates;
+mod hacked;
 mod hostile;
+mod overhear;
 mod plan;
 mod reports;
 mod sortie;
 mod uploads;
 
 pub use datagrams::{Lossy, Network};
+pub use hacked::{HACKED_AFTERMATH_MS, Hacked};
 pub use plan::{Flaw, Reading};
 pub use reports::{Maker, Signed};
 pub use sortie::{Route, Sortie};
+
+pub(crate) use datagrams::{Tally, Wire};
 
 use crate::cache::Cache;
 use crate::keys::Keys;
 use crate::scenario::Scenario;
 use anyhow::{Context, Result, ensure};
+use gridsum_protocol::{MeterId, Operator};
 use plan::Send;
+
+/// Datagrams in one meter's name, and whom each is for.
+pub(crate) type Volley = (MeterId, Vec<(Operator, Vec<u8>)>);
 
 /// The meters of a scenario, or of a part of it, with all their reports made.
 pub struct Fleet {

@@ -28,8 +28,12 @@ pub enum Flaw {
     None,
     /// Its commitments do not fit these operators' shares.
     BadShare(OperatorSet),
-    /// It is signed with another key than its meter's.
+    /// It is made and ticketed with another key than its meter's.
     Forged,
+    /// Its meter made it, with the proof of another report.
+    BadProof,
+    /// The same, and signed with another key. Only its tickets are good.
+    BadSignature,
 }
 
 /// One time that a report is sent.

@@ -6,9 +6,11 @@ use crate::cache::Cache;
 use crate::keys::Keys;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use gridsum_crypto::schnorr::SigningKey;
 use gridsum_meter::{Dealer, Recipient};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
+use gridsum_protocol::roster::Class;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, OperatorSet, wire};
 use rayon::prelude::*;
@@ -79,6 +81,8 @@ fn digest(readings: &[Reading], keys: Keys) -> Result<Hash> {
             Flaw::None => (0u8, OperatorSet::default()),
             Flaw::BadShare(victims) => (1, victims),
             Flaw::Forged => (2, OperatorSet::default()),
+            Flaw::BadProof => (3, OperatorSet::default()),
+            Flaw::BadSignature => (4, OperatorSet::default()),
         };
         hasher.update(&wire::encode(&(meter, class, interval, wh, flaw)));
     }
@@ -90,12 +94,20 @@ pub struct Maker {
     keys: Keys,
     keyset: Hash,
     recipient: Recipient,
+    /// A sound report of each class, for others to borrow its proof.
+    models: [Report; 2],
+    /// No meter has it.
+    stray_key: SigningKey,
 }
 
 impl Maker {
     /// Prepares the committee's keys.
     pub fn new(keys: Keys) -> Result<Self> {
-        Ok(Self { keys, keyset: keys.keyset(), recipient: keys.recipient()? })
+        let recipient = keys.recipient()?;
+        let model = |class| Dealer::new(0, class, keys.forger(0), &recipient).report(0, 0);
+        let models = [model(Class::Household)?, model(Class::Industrial)?];
+        let stray_key = SigningKey::from_seed(keys.forger(0).as_bytes());
+        Ok(Self { keys, keyset: keys.keyset(), recipient, models, stray_key })
     }
 
     /// Makes one report.
@@ -131,6 +143,14 @@ impl Maker {
     }
 
     fn deal(&self, dealer: &Dealer, reading: &Reading) -> Result<Report> {
+        if matches!(reading.flaw, Flaw::BadProof | Flaw::BadSignature) {
+            let (header, _) = dealer.deal(reading.interval, reading.wh);
+            let proof = self.models[usize::from(reading.class == Class::Industrial)].proof();
+            return Ok(match reading.flaw {
+                Flaw::BadProof => dealer.sign(header, proof)?,
+                _ => Report::sign(header, proof, &self.stray_key, &self.keyset)?,
+            });
+        }
         if matches!(reading.flaw, Flaw::BadShare(_)) || !reading.class.range().contains(&reading.wh) {
             return hostile::report(dealer, reading, self.keys.threshold, &self.keyset);
         }

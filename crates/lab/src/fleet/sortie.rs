@@ -2,6 +2,7 @@
 
 use super::datagrams::{Datagrams, Network, Tally};
 use super::fates::Fates;
+use super::hacked::{Hacked, Raid};
 use super::{Fleet, uploads};
 use crate::record::{FleetFigures, Outcome, OwnFigures, Percentiles, Usage};
 use anyhow::{Result, ensure};
@@ -37,6 +38,7 @@ pub struct Sortie {
     fates: Arc<Fates>,
     courier: Option<Courier>,
     datagrams: Option<Datagrams>,
+    raid: Option<Raid>,
     /// Empty until it is stopped.
     tally: Tally,
 }
@@ -49,12 +51,18 @@ impl Sortie {
             "the committee has other keys than this fleet; give both the same --seed and --operators"
         );
         let fates = Arc::new(Fates::new(fleet, committee));
-        let mut sortie = Self { fates, courier: None, datagrams: None, tally: Tally::default() };
+        let mut sortie = Self { fates, courier: None, datagrams: None, raid: None, tally: Tally::default() };
         match route {
             Route::Batched(batching) => sortie.courier = Some(uploads::launch(&sortie.fates, batching)?),
             Route::Datagrams(network) => sortie.datagrams = Some(Datagrams::launch(&sortie.fates, &network)?),
         }
         Ok(sortie)
+    }
+
+    /// Has hacked meters play beside the fleet, until it is stopped.
+    pub fn add_hacked(&mut self, hacked: Hacked, network: &Network) -> Result<()> {
+        self.raid = Some(hacked.launch(&self.fates.committee, network)?);
+        Ok(())
     }
 
     /// How many readings are saved so far.
@@ -83,8 +91,13 @@ impl Sortie {
     /// Ends the sends, verifies the answers that have come, and counts the datagrams.
     pub fn stop(&mut self) -> Result<()> {
         self.fates.stopped.store(true, Relaxed);
+        if let Some(raid) = self.raid.take() {
+            let Tally { figures, operators } = raid.stop()?;
+            self.tally.operators = operators;
+            self.tally.figures.hacked_datagrams = figures.datagrams.sent;
+        }
         if let Some(datagrams) = self.datagrams.take() {
-            self.tally = datagrams.join()?;
+            self.tally = datagrams.join()? + std::mem::take(&mut self.tally);
         }
         Ok(())
     }

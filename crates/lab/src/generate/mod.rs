@@ -4,9 +4,10 @@ mod loads;
 mod population;
 
 use crate::clock::{Ms, ms_from_seconds};
+use crate::fleet::Hacked;
 use crate::scenario::{Behaviour, Fault, Meter, Row, Scenario, Script};
 use anyhow::{Result, ensure};
-use gridsum_protocol::{Interval, OperatorSet, Threshold};
+use gridsum_protocol::{Interval, Operator, OperatorSet, Threshold};
 use loads::Loads;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -54,6 +55,10 @@ pub struct Recipe {
     /// The share that misbehaves, taking turns at repeat, conflict, amend, bad-share, out-of-range and forged.
     #[arg(long, default_value_t = 0.0)]
     pub hostile: f64,
+    /// The share that is hacked, and does its worst just before the cutoff. Half get rows: bad proofs, bad shares,
+    /// a different reading for each aggregator, a reading for one only. `run --hacked` plays the other half.
+    #[arg(long, default_value_t = 0.0)]
+    pub hacked: f64,
     /// The share that sends 1 to 5 s after the cutoff.
     #[arg(long, default_value_t = 0.0)]
     pub late: f64,
@@ -88,6 +93,7 @@ enum Role {
     Plain,
     Dying,
     Hostile(usize),
+    Hacked(usize),
     Late,
     Silent,
 }
@@ -135,6 +141,10 @@ impl Recipe {
                         rows.push(Row { behaviour: Behaviour::Partial(some(threshold, rng)), ..row })
                     }
                     Role::Hostile(turn) => rows.extend(hostile(turn, row, &meters[position], threshold, rng)),
+                    Role::Hacked(turn) => {
+                        let row = Row { send_ms: rng.random_range(Hacked::window(script.cutoff_ms)), ..row };
+                        rows.extend(hacked(turn, row, &meters[position], threshold, rng));
+                    }
                 }
             }
         }
@@ -154,7 +164,7 @@ impl Recipe {
 
     /// Deals out exact numbers of each role, so that a small scenario has what was asked for too.
     fn roles(&self, meters: usize, rng: &mut ChaCha8Rng) -> Result<Vec<Role>> {
-        let shares = [self.dying, self.hostile, self.late, self.silent];
+        let shares = [self.dying, self.hostile, self.hacked, self.late, self.silent];
         ensure!(shares.iter().all(|share| (0.0..=1.0).contains(share)), "a share must be between 0 and 1");
         let count = |share: f64, least: usize| {
             let least = if self.all_behaviours { least.max(meters / 1000) } else { 0 };
@@ -162,6 +172,7 @@ impl Recipe {
         };
         let mut roles: Vec<_> = (count(self.dying, 6).map(|_| Role::Dying))
             .chain(count(self.hostile, 12).map(Role::Hostile))
+            .chain((0..(self.hacked * meters as f64).round() as usize).map(Role::Hacked))
             .chain(count(self.late, 2).map(|_| Role::Late))
             .chain(count(self.silent, 2).map(|_| Role::Silent))
             .collect();
@@ -186,6 +197,18 @@ fn hostile(turn: usize, row: Row, meter: &Meter, threshold: Threshold, rng: &mut
             vec![Row { wh, behaviour: Behaviour::OutOfRange, ..row }]
         }
         _ => vec![Row { wh: other_wh, send_ms: row.send_ms / 2, behaviour: Behaviour::Forged, ..row }, row],
+    }
+}
+
+fn hacked(turn: usize, row: Row, meter: &Meter, threshold: Threshold, rng: &mut ChaCha8Rng) -> Vec<Row> {
+    let to =
+        |operator: Operator| Row { behaviour: Behaviour::Partial([operator].into_iter().collect()), ..row };
+    match turn % 8 {
+        0 => vec![Row { wh: meter.class.range().end() + 1, behaviour: Behaviour::OutOfRange, ..row }],
+        2 => vec![Row { behaviour: Behaviour::BadShare(some(threshold, rng)), ..row }],
+        4 => threshold.operators().map(|operator| Row { wh: operator.0.into(), ..to(operator) }).collect(),
+        6 => threshold.operators().choose(rng).map(to).into_iter().collect(),
+        _ => Vec::new(),
     }
 }
 

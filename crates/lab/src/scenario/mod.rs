@@ -75,6 +75,13 @@ impl Scenario {
         write().with_context(|| format!("cannot write the scenario to {}", folder.display()))
     }
 
+    /// The positions of the meters that have no row in an interval.
+    pub fn idle(&self, interval: Interval) -> impl Iterator<Item = usize> + use<> {
+        let mut is_idle = vec![true; self.meters.len()];
+        self.rows.iter().filter(|row| row.interval == interval).for_each(|row| is_idle[row.meter] = false);
+        is_idle.into_iter().enumerate().filter_map(|(position, is_idle)| is_idle.then_some(position))
+    }
+
     /// The last cutoff or send, counted from time zero.
     pub fn last_work_ms(&self) -> Ms {
         let last_send =

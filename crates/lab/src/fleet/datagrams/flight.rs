@@ -76,7 +76,9 @@ impl Flight {
             if wire.network.operator(server).is_none_or(is_chosen) {
                 flight.once.iter_mut().for_each(|(awaited, _)| awaited.push(server));
                 wire.tally.figures.datagrams.polls += u64::from(!datagram.ends_with(&flight.report));
-                wire.send(slot / MATES, server, datagram, now);
+                let send =
+                    if matches!(send.manner, Manner::Dying(_)) { Wire::send_surely } else { Wire::send };
+                send(wire, slot / MATES, server, datagram, now);
             }
         }
         flight

@@ -11,7 +11,7 @@ mod shard;
 mod wire;
 
 pub use network::{Lossy, Network};
-pub(super) use wire::{Tally, Wire};
+pub(crate) use wire::{Tally, Wire};
 
 use super::fates::Fates;
 use crate::gauge::{self, Gauge, Sockets};
@@ -19,6 +19,7 @@ use anyhow::{Result, anyhow};
 use flight::Flight;
 use gridsum_udp::Socket;
 use shard::{Shard, Verifiers};
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
@@ -45,7 +46,7 @@ impl Datagrams {
         let (count, verifiers) = (threads((cores / 2).min(SHARDS_MAX)), Verifiers::start(threads(cores))?);
         let (mut shards, mut sockets) = (Vec::new(), Vec::new());
         for index in 0..count {
-            let wire = Wire::open(network, (PORTS / count).min(PORTS_A_SHARD_MAX))?;
+            let wire = Wire::open(network, Ipv4Addr::UNSPECIFIED, (PORTS / count).min(PORTS_A_SHARD_MAX))?;
             sockets.extend_from_slice(wire.sockets());
             let sends = fates.fleet.sends.iter().copied().skip(index).step_by(count).collect();
             let shard = Shard::new(fates.clone(), sends, wire, verifiers.clone());

@@ -71,7 +71,7 @@ impl Shard {
         crate::fleet::be_punctual();
         let mut timeout = Duration::ZERO;
         while !self.fates.stopped.load(Relaxed) {
-            let arrivals = self.wire.receive(timeout, now_ms);
+            let arrivals = self.wire.receive(timeout);
             let received = arrivals.len();
             let started = self.start_due();
             arrivals.into_iter().for_each(|arrival| self.receive(arrival));

@@ -3,6 +3,7 @@
 use super::network::{Condition, Network, Server};
 use crate::record::{OwnFigures, Usage};
 use anyhow::{Context, Result};
+use gridsum_client::now_ms;
 use gridsum_protocol::UnixMs;
 use gridsum_udp::{Receiver, Sender, Socket};
 use rand::rngs::SmallRng;
@@ -55,8 +56,8 @@ pub(crate) struct Tally {
 }
 
 impl Wire {
-    pub fn open(network: &Network, ports: usize) -> Result<Self> {
-        let bind = |_| Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into());
+    pub fn open(network: &Network, source: Ipv4Addr, ports: usize) -> Result<Self> {
+        let bind = |_| Socket::bind((source, 0).into());
         let sockets: Vec<_> =
             (0..ports).map(bind).collect::<Result<_, _>>().context("cannot open a UDP socket")?;
         let mut network = network.clone();
@@ -87,12 +88,19 @@ impl Wire {
         self.carry(Transit { server, port: Some(port % self.sockets.len()), bytes }, now);
     }
 
+    /// The same, but chance does not lose it. A scenario says whom a dying meter reaches, and a checker relies on that.
+    pub fn send_surely(&mut self, port: usize, server: Server, bytes: Vec<u8>, now: UnixMs) {
+        let lose = std::mem::take(&mut self.network.lossy.lose);
+        self.send(port, server, bytes, now);
+        self.network.lossy.lose = lose;
+    }
+
     pub fn flush(&mut self) {
         self.senders.iter_mut().for_each(Sender::flush);
     }
 
     /// Waits at most this long for a datagram, and returns at most a batch from each port.
-    pub fn receive(&mut self, timeout: Duration, now: impl FnOnce() -> UnixMs) -> Vec<Arrival> {
+    pub fn receive(&mut self, timeout: Duration) -> Vec<Arrival> {
         let mut fds: Vec<_> = self.sockets.iter().map(|socket| PollFd::new(socket, PollFlags::IN)).collect();
         // A signal only makes the wait shorter.
         let _ = poll(&mut fds, Some(&Timespec::try_from(timeout).unwrap_or_default()));
@@ -112,7 +120,7 @@ impl Wire {
             }
             self.carry(Transit { server, port: None, bytes }, time);
         }
-        let now = now();
+        let now = now_ms();
         while let Some(entry) = self.held.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((due, _), transit) = entry.remove_entry();
             self.deliver(transit, due);

@@ -1,0 +1,80 @@
+//! Meters that send their own datagrams, directly or through gateways, keep every promise too.
+
+use crate::played::Played;
+use serde_json::Value;
+
+/// A lost datagram is sent again within 3 s, and then within 6. So this leaves time for three tries.
+const PATIENT: &str = "--meters 200 --all-behaviours --interval-s 20 --cutoff-s 12";
+
+fn count(value: &Value) -> u64 {
+    value.as_u64().unwrap()
+}
+
+fn survives_faults_on_links(path: &str) {
+    let played = Played::generate("--meters 200 --all-behaviours").with_faults(&[
+        "kind = 'pause'; nodes = [3]; at_s = -0.2",
+        "kind = 'isolate'; nodes = [6]; at_s = -0.2",
+        "kind = 'slow'; nodes = [1]; at_s = -0.2; delay_ms = 100",
+    ]);
+    played.run(path).check().assert_exact();
+    assert_eq!(played.servers(0), [1, 2, 4, 5, 7]);
+    let waits = &played.summary()["ack_ms"];
+    assert!(count(&waits["p50"]) >= 200, "every fifth ack needs the slow node: {waits}");
+}
+
+#[test]
+fn direct_meters_feel_cut_and_slow_links() {
+    survives_faults_on_links("--direct");
+}
+
+#[test]
+fn so_do_gateways() {
+    survives_faults_on_links("--gateways 1");
+}
+
+fn survives_a_liar_and_a_lost_disk(path: &str) -> Played {
+    let played = Played::generate("--meters 250 --all-behaviours --intervals 2").with_faults(&[
+        "kind = 'lie'; strategy = 'all'; nodes = [4]; at_s = -0.5",
+        "kind = 'wipe'; nodes = [2]; at_s = 0.5; until_s = 1.5",
+    ]);
+    played.run(&format!("{path} --workers 2")).check().assert_exact();
+    played
+}
+
+#[test]
+fn direct_meters_find_their_workers_beside_a_liar_and_a_lost_disk() {
+    let summary = survives_a_liar_and_a_lost_disk("--direct").summary();
+    assert!(count(&summary["datagrams"]["sent"]) > 6 * count(&summary["readings"]), "{summary}");
+    assert!(count(&summary["aggregators"][0]["bytes_in"]) > 500 * count(&summary["saved"]), "{summary}");
+}
+
+#[test]
+fn gateways_do_too_and_each_has_work() {
+    let summary = survives_a_liar_and_a_lost_disk("--gateways 2").summary();
+    let gateways = summary["gateways"].as_array().unwrap();
+    assert_eq!(gateways.len(), 2);
+    assert!(
+        gateways.iter().all(|it| count(&it["bytes_out"]) > 100_000 && it["peak_rss_mb"].as_f64() > Some(0.0))
+    );
+}
+
+#[test]
+fn direct_meters_get_through_a_lossy_path() {
+    let played = Played::generate(PATIENT);
+    played.run("--direct --lose 0.05 --duplicate 0.05 --reorder 0.05").check().assert_exact();
+}
+
+#[test]
+fn a_meter_sends_again_what_did_not_reach_its_gateway() {
+    let played = Played::generate(PATIENT);
+    // Of 200 meters, one loses all three tries in one run of 5,000.
+    played.run("--gateways 1 --lose 0.01 --duplicate 0.2 --reorder 0.2").check().assert_exact();
+}
+
+#[test]
+fn a_tenth_of_the_meters_do_their_worst_while_two_nodes_are_down() {
+    let played = Played::generate("--meters 400 --hacked 0.1")
+        .with_faults(&["kind = 'kill'; nodes = [4, 6]; at_s = -0.2"]);
+    played.run("--direct --hacked").check().assert_exact();
+    assert!(count(&played.summary()["hacked_datagrams"]) >= 15 * 7);
+}
