@@ -18,7 +18,7 @@ use rand::RngExt;
 
 /// The last-moment branches are signed this long before the cutoff...
 const PREPARE_MS: u64 = 700;
-/// ...and sent this long after it, while the lanes are about to end.
+/// ...and sent this long before it, while the lanes are about to end.
 const STRIKE_MS: u64 = 100;
 /// About as many as a peer's budget lets through at once.
 const CRUMBS_MAX: usize = 4000;
@@ -57,7 +57,7 @@ impl Attack for Equivocate {
             return;
         };
         self.struck = due;
-        let delay_ms = (schedule.cutoff(interval) + STRIKE_MS).saturating_sub(plot.now);
+        let delay_ms = schedule.cutoff(interval).saturating_sub(plot.now + STRIKE_MS);
         plot.honest().into_iter().for_each(|peer| strike(plot, interval, peer, delay_ms));
     }
 
