@@ -25,8 +25,9 @@ pub(super) async fn upload(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
-    let received = caller.receive(body, UPLOAD_BYTES_MAX).await?;
+    // An upload that is under way at the cutoff may finish.
     let arrived = node.worker.stamp();
+    let received = caller.receive(body, UPLOAD_BYTES_MAX).await?;
     let upload = Upload::decode(&received.bytes);
     // Nonsense costs as much quota as the reports that would fit in it.
     let reports = upload.as_ref().map_or(0, |upload| upload.reports.len());
