@@ -25,9 +25,8 @@ pub(super) async fn upload(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
-    // An upload that is under way at the cutoff may finish.
-    let arrived = node.worker.stamp();
     let received = caller.receive(body, UPLOAD_BYTES_MAX).await?;
+    let arrived = node.worker.stamp();
     let upload = Upload::decode(&received.bytes);
     // Nonsense costs as much quota as the reports that would fit in it.
     let reports = upload.as_ref().map_or(0, |upload| upload.reports.len());

@@ -8,9 +8,6 @@ use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// How long what is under way at the cutoff may take to finish.
-const DRAIN_MS_MAX: u64 = 5_000;
-
 #[derive(Default)]
 pub(crate) struct Watermark(Arc<Mutex<Stamps>>);
 
@@ -34,8 +31,7 @@ impl Watermark {
     /// All that arrived before this time has been handed to its round.
     pub fn read(&self, now: impl FnOnce() -> UnixMs) -> UnixMs {
         let stamps = self.0.lock();
-        let now = now();
-        stamps.live.first().map_or(now, |(time, _)| *time).clamp(now.saturating_sub(DRAIN_MS_MAX), now)
+        stamps.live.first().map_or(UnixMs::MAX, |(time, _)| *time).min(now())
     }
 }
 
