@@ -136,19 +136,19 @@ tests:
               summary: "The data folder's disk is nearly full."
               runbook: A full disk
 
-  - name: a spent quota is reported, and strangers without tokens are not
+  - name: a lack of room is reported, and strangers without tokens are not
     interval: 1m
     input_series:
       - {series: 'gridsum_refusals_total{instance="a",reason="no_token"}', values: 0+100x3}
-      - {series: 'gridsum_refusals_total{instance="a",reason="quota"}', values: 0 0 9}
+      - {series: 'gridsum_refusals_total{instance="a",reason="no_room"}', values: 0 0 9}
     alert_rule_test:
       - {alertname: GridsumCallersRefused, eval_time: 1m}
       - alertname: GridsumCallersRefused
         eval_time: 2m
         exp_alerts:
-          - exp_labels: {instance: a, severity: ticket, reason: quota}
+          - exp_labels: {instance: a, severity: ticket, reason: no_room}
             exp_annotations:
-              summary: "Uploads are being turned away: quota."
+              summary: "Uploads are being turned away: no_room."
               runbook: A flood
 
   - name: a few late readings are normal

@@ -79,7 +79,7 @@ groups:
           runbook: A full disk
 
       - alert: GridsumCallersRefused
-        expr: increase(gridsum_refusals_total{reason=~"quota|no_room|displaced"}[15m]) > 0
+        expr: increase(gridsum_refusals_total{reason=~"no_room|displaced"}[15m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "Uploads are being turned away: {{ $labels.reason }}."

@@ -5,7 +5,6 @@ use gridsum_server::{Server, Settings};
 use gridsum_udp::Socket;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::time::Duration;
 
 const ADMIN_PORT: u16 = 7490;
 /// A port that the kernel chooses for TCP is now and then taken for UDP.
@@ -20,23 +19,18 @@ pub struct Listeners {
 
 impl Listeners {
     /// Without an address of its own, `/metrics` is on loopback: port 7490 or, if that is taken, a free one.
-    pub fn bind(
-        address: SocketAddr,
-        admin: Option<SocketAddr>,
-        settings: &Settings,
-        interval: Duration,
-    ) -> anyhow::Result<Self> {
+    pub fn bind(address: SocketAddr, admin: Option<SocketAddr>, settings: &Settings) -> anyhow::Result<Self> {
         // A datagram has no room for a token.
         let sockets = usize::from(settings.access.anonymous_uploads);
         let bind = || {
-            let public = Server::bind(address, settings.clone(), interval)?;
+            let public = Server::bind(address, settings.clone())?;
             anyhow::Ok((public.bind_datagrams(sockets)?.pop(), public))
         };
         let retries = if address.port() == 0 { PORT_TRIES } else { 0 };
         let bound = (0..retries).fold(bind(), |bound, _| bound.or_else(|_| bind()));
         let (datagrams, public) = bound.context("cannot serve meters; check --listen and --config")?;
 
-        let bind = |address| Server::bind(address, Settings::default(), interval);
+        let bind = |address| Server::bind(address, Settings::default());
         let loopback = |port| bind((Ipv4Addr::LOCALHOST, port).into());
         let admin = admin.map_or_else(|| loopback(ADMIN_PORT).or_else(|_| loopback(0)), bind);
         Ok(Self { public, datagrams, admin: admin.context("cannot serve metrics; check --admin-listen")? })

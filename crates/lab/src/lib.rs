@@ -25,6 +25,7 @@ pub mod record;
 pub mod remote;
 pub mod run;
 pub mod scenario;
+pub mod siege;
 pub mod tapped;
 pub mod testbed;
 pub mod transport;

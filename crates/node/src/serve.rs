@@ -19,7 +19,7 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
     let _lock = data_dir::claim(&config.data_dir)?;
     let threads = config.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);
     let (usher, post) = Usher::new(config, threads)?;
-    let listeners = http::Listeners::bind(config, post.first.schedule(), threads)?;
+    let listeners = http::Listeners::bind(config, threads)?;
     let sockets = udp::Sockets::bind(config.listen, threads).context("cannot take UDP on `listen`")?;
     let (outer, archive) = OuterRuntime::start(&config.data_dir.join("archive"))?;
     let runtime = runtime::Config::new()

@@ -6,8 +6,6 @@ use crate::{Counts, Party, Refusal};
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use futures::StreamExt;
-use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
-use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +15,7 @@ const BYTES_PER_BYTE_RETAINED: usize = 16;
 /// Whoever sent a request. The server adds it to the request's extensions.
 #[derive(Clone)]
 pub struct Caller {
-    pub(crate) identity: Identity,
+    pub(crate) party: Party,
     pub(crate) claim: Arc<Claim>,
     pub(crate) patience: Duration,
     pub(crate) counts: Arc<Counts>,
@@ -31,25 +29,15 @@ pub struct Received {
 }
 
 impl Caller {
-    /// The same for all requests with one token, or else for all requests on one connection.
-    pub fn id(&self) -> u64 {
-        self.identity.id
-    }
-
     /// The same for all requests with one token, or else for all requests from one address.
     pub fn party(&self) -> u64 {
-        self.identity.party.id
+        self.party.id
     }
 
     /// Reads a body of at most `bytes_max`.
     pub async fn receive(&self, body: Body, bytes_max: usize) -> Result<Received, Refusal> {
         let received = tokio::time::timeout(self.patience, self.read(body, bytes_max)).await;
         received.unwrap_or(Err(Refusal::TooSlow)).map_err(|refusal| self.counts.note(refusal))
-    }
-
-    /// Takes reports out of the quota. The server has already taken one for the request.
-    pub fn charge(&self, reports: usize) -> Result<(), Refusal> {
-        self.identity.account.charge(reports).map_err(|refusal| self.counts.note(refusal))
     }
 
     /// Takes room only for bytes that have arrived, so that a sender cannot reserve it with promises.
@@ -76,33 +64,5 @@ impl Caller {
         }
         self.claim.retain(bytes.len() / BYTES_PER_BYTE_RETAINED);
         Ok(Received { bytes: bytes.into_boxed_slice().into(), _payload: payload })
-    }
-}
-
-/// A token, or a connection from an address.
-#[derive(Clone)]
-pub(crate) struct Identity {
-    pub id: u64,
-    pub party: Party,
-    pub account: Arc<Account>,
-}
-
-/// The quota of one token, or one address.
-pub(crate) struct Account(Option<DefaultDirectRateLimiter>);
-
-impl Account {
-    /// All of a quota can be spent at once, as meters report together, and it comes back over one interval.
-    pub fn new(reports: Option<NonZeroU32>, interval: Duration) -> Arc<Self> {
-        Arc::new(Self(reports.and_then(|reports| {
-            let period = (interval / reports.get()).max(Duration::from_nanos(1));
-            Some(RateLimiter::direct(Quota::with_period(period)?.allow_burst(reports)))
-        })))
-    }
-
-    pub fn charge(&self, reports: usize) -> Result<(), Refusal> {
-        let Some((quota, reports)) = self.0.as_ref().zip(NonZeroU32::new(reports as u32)) else {
-            return Ok(());
-        };
-        if matches!(quota.check_n(reports), Ok(Ok(()))) { Ok(()) } else { Err(Refusal::Quota) }
     }
 }

@@ -1,13 +1,12 @@
 //! One connection, from its handshake to its end.
 
-use crate::caller::Identity;
 use crate::crowd::{Crowd, Guest};
 use crate::gate::{Gate, is_upload};
 use crate::memory::Pool;
 use crate::response::{Counted, PIECE_BYTES};
 use crate::session::{Session, Streams};
 use crate::valve::{Allowance, Valve};
-use crate::{Caller, Counts, Limits, Refusal};
+use crate::{Caller, Counts, Limits, Party, Refusal};
 use axum::Router;
 use axum::body::Body;
 use axum::response::IntoResponse;
@@ -54,7 +53,7 @@ pub(crate) struct Host {
 pub(crate) struct Connection {
     host: Arc<Host>,
     /// Who its requests are from if they have no token.
-    stranger: Identity,
+    stranger: Party,
     session: Arc<Session>,
     guest: Guest,
     /// Its place among the readers, once it has asked for anything but an upload.
@@ -94,7 +93,7 @@ impl Host {
 }
 
 impl Connection {
-    pub fn new(host: Arc<Host>, stranger: Identity, session: Arc<Session>, guest: Guest) -> Self {
+    pub fn new(host: Arc<Host>, stranger: Party, session: Arc<Session>, guest: Guest) -> Self {
         let (reader, has_asked, is_active) = Default::default();
         Self { host, stranger, session, guest, reader, has_asked, is_active }
     }
@@ -156,9 +155,8 @@ impl Connection {
         &self,
         request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response<Counted>, Infallible>> + use<> {
-        let (host, admitted) = (&*self.host, self.host.gate.admit(&request, &self.stranger));
-        let identity = admitted.unwrap_or(&self.stranger).clone();
-        let (party, uploads) = (identity.party, admitted.is_ok() && is_upload(&request));
+        let (host, admitted) = (&*self.host, self.host.gate.admit(&request, self.stranger));
+        let (party, uploads) = (admitted.unwrap_or(self.stranger), admitted.is_ok() && is_upload(&request));
         let has_moved = !uploads && self.become_reader();
         self.has_asked.store(true, Relaxed);
         self.session.charge_to(party);
@@ -167,13 +165,12 @@ impl Connection {
         let (claim, fits) = pool.claim(party.id, self.session.clone(), overhead(&request));
         let posts = request.method() == Method::POST;
         let admitted = admitted.and_then(|_| fits.then_some(()).ok_or(Refusal::NoRoom));
-        let admitted = admitted.and_then(|()| identity.account.charge(usize::from(posts)));
         let response = admitted.map_err(|refusal| host.counts.note(refusal)).map(|()| {
             self.note_request();
             // A body that nobody reads would sit in the connection's window.
             let mut request = request.map(|body| if posts { Body::new(body) } else { Body::empty() });
             let patience = Duration::from_secs(host.limits.upload_s.get().into());
-            let caller = Caller { identity, claim: claim.clone(), patience, counts: host.counts.clone() };
+            let caller = Caller { party, claim: claim.clone(), patience, counts: host.counts.clone() };
             request.extensions_mut().insert(caller);
             request.extensions_mut().insert(party);
             host.router.clone().call(request)
@@ -192,7 +189,7 @@ impl Connection {
     }
 
     fn become_reader(&self) -> bool {
-        self.reader.get_or_init(|| self.host.readers.join(self.stranger.party.id, self.session.clone()));
+        self.reader.get_or_init(|| self.host.readers.join(self.stranger.id, self.session.clone()));
         self.session.become_reader()
     }
 

@@ -1,8 +1,7 @@
 //! Accepting HTTP from strangers. The node and the gateway both stand behind this.
 //!
 //! A [`Server`] bounds connections, ends TLS, and finds out who each request is from. A handler gets that
-//! [`Caller`] as an extension, and reads the body through it, so that memory and quota are charged to whoever
-//! uses them.
+//! [`Caller`] as an extension, and reads the body through it, so that memory is charged to whoever uses it.
 //!
 //! Uploads and reads are two sides, each with its own threads and memory, which it shares fairly among its callers.
 //! A connection is on the uploads' side until it asks for anything else. `docs/resource-bounds.md` has the bounds.
@@ -10,6 +9,7 @@
 //! None of this protects a reading: reports are hidden and signed before they travel. It protects a machine's
 //! time and memory, and keeps who reports when from eavesdroppers.
 
+mod addresses;
 mod caller;
 mod connection;
 mod crew;

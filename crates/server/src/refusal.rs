@@ -14,8 +14,6 @@ pub enum Refusal {
     BadToken,
     #[error("this token may read, but not upload")]
     ReadOnly,
-    #[error("the quota of reports is used up; send fewer, or ask the operator for more")]
-    Quota,
     #[error("the upload is too long; split it")]
     TooLong,
     #[error("the upload took too long to arrive; send smaller ones")]
@@ -36,11 +34,10 @@ pub enum Refusal {
 
 impl Refusal {
     /// Every kind with its name in metrics, in the order of the variants.
-    pub const ALL: [(Self, &str); 12] = [
+    pub const ALL: [(Self, &str); 11] = [
         (Self::NoToken, "no_token"),
         (Self::BadToken, "bad_token"),
         (Self::ReadOnly, "read_only"),
-        (Self::Quota, "quota"),
         (Self::TooLong, "too_long"),
         (Self::TooSlow, "too_slow"),
         (Self::CutOff, "cut_off"),
@@ -55,7 +52,7 @@ impl Refusal {
         match self {
             Self::NoToken | Self::BadToken => StatusCode::UNAUTHORIZED,
             Self::ReadOnly => StatusCode::FORBIDDEN,
-            Self::Quota | Self::Connections | Self::Evicted => StatusCode::TOO_MANY_REQUESTS,
+            Self::Connections | Self::Evicted => StatusCode::TOO_MANY_REQUESTS,
             Self::TooLong => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TooSlow => StatusCode::REQUEST_TIMEOUT,
             Self::CutOff | Self::Handshake => StatusCode::BAD_REQUEST,

@@ -1,9 +1,10 @@
 //! The listener.
 
+use crate::addresses::Addresses;
 use crate::connection::{Connection, Host};
 use crate::crowd::Crowd;
 use crate::drops::{Drops, Source};
-use crate::gate::{Addresses, Gate};
+use crate::gate::Gate;
 use crate::session::{Session, Sides};
 use crate::tls::Identity;
 use crate::{Crew, Priority, Refusal, Settings};
@@ -51,26 +52,21 @@ pub struct Server {
 }
 
 impl Server {
-    /// Quotas are for each `interval`.
-    pub fn bind(address: SocketAddr, settings: Settings, interval: Duration) -> anyhow::Result<Self> {
-        Self::bind_sparing(address, settings, interval, 0)
+    /// Listens for TCP at this address.
+    pub fn bind(address: SocketAddr, settings: Settings) -> anyhow::Result<Self> {
+        Self::bind_sparing(address, settings, 0)
     }
 
     /// The same, in a process that needs this many more open files for itself. It keeps half of the limit at most.
-    pub fn bind_sparing(
-        address: SocketAddr,
-        settings: Settings,
-        interval: Duration,
-        files: u64,
-    ) -> anyhow::Result<Self> {
+    pub fn bind_sparing(address: SocketAddr, settings: Settings, files: u64) -> anyhow::Result<Self> {
         let Settings { tls, access, limits } = &settings;
         let identity = tls.clone().map(Identity::load).transpose()?;
         let files_max = raise_file_limit();
         let spared = FILES_RESERVED.saturating_add(files).min(files_max / 2);
         let places = u64::from(limits.connections.get()).min(files_max - spared);
         let counts = Arc::new(Counts::new(places.max(1) as u32));
-        let gate = Gate::new(access, interval)?;
-        let addresses = Addresses::new(access, limits, interval);
+        let gate = Gate::new(access)?;
+        let addresses = Addresses::new(limits.connections_per_address.get() as usize);
         let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
         counts.drops.watch(Source::listener(&listener)?);
         let threads = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
@@ -118,7 +114,7 @@ impl Server {
         let crowd = Crowd::new(places, FEW_CONNECTIONS, counts.clone());
         let readers = Crowd::new((places / READER_SHARES).clamp(2, READERS_MAX), 0, counts.clone());
         let host = Arc::new(Host::new(router, gate, settings.limits, readers, counts.clone()));
-        let (mut stop, mut chores) = (pin!(stop), interval(CHORES_PERIOD));
+        let (mut stop, mut chores, mut sessions) = (pin!(stop), interval(CHORES_PERIOD), 0);
         loop {
             let accept = async { (counts.places.clone().acquire_owned().await, listener.accept().await) };
             let (place, accepted) = tokio::select! {
@@ -134,8 +130,9 @@ impl Server {
             };
             match accepted.map(|(socket, from)| (socket, addresses.enter(from.ip()))) {
                 Ok((socket, Ok((stranger, presence)))) => {
-                    let session = Session::new(stranger.id, stranger.party, sides.clone());
-                    let guest = crowd.join(stranger.party.id, session.clone());
+                    sessions += 1;
+                    let session = Session::new(sessions, stranger, sides.clone());
+                    let guest = crowd.join(stranger.id, session.clone());
                     let connection = Connection::new(host.clone(), stranger, session.clone(), guest);
                     let tls = identity.as_ref().map(Identity::acceptor);
                     session.spawn(async move {

@@ -46,20 +46,13 @@ pub struct Access {
     pub anonymous_uploads: bool,
     /// Whether totals, lists and status can be read without a token.
     pub anonymous_reads: bool,
-    /// The quota of each address that uploads without a token. Unset, there is none.
-    pub anonymous_reports_per_interval: Option<NonZeroU32>,
     /// The holders of tokens, by name.
     pub clients: BTreeMap<String, Client>,
 }
 
 impl Default for Access {
     fn default() -> Self {
-        Self {
-            anonymous_uploads: true,
-            anonymous_reads: true,
-            anonymous_reports_per_interval: None,
-            clients: BTreeMap::new(),
-        }
+        Self { anonymous_uploads: true, anonymous_reads: true, clients: BTreeMap::new() }
     }
 }
 
@@ -69,8 +62,9 @@ impl Default for Access {
 pub struct Client {
     /// The token itself is known only to the client.
     pub token_sha256: TokenHash,
-    /// How many reports it may send at once, and then in each interval. Resends count. Unset, it may only read.
-    pub reports_per_interval: Option<NonZeroU32>,
+    /// Whether it may also send reports and amendments.
+    #[serde(default)]
+    pub may_upload: bool,
 }
 
 /// How much anyone may take.

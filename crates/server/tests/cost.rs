@@ -10,7 +10,6 @@ use axum::{Extension, Router};
 use futures::StreamExt;
 use gridsum_client::access::Access;
 use gridsum_server::{Caller, Issued, Server, Token};
-use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
@@ -25,8 +24,7 @@ fn cpu_for_each_request() {
     let (certificate, key) = (folder.path().join("certificate"), folder.path().join("key"));
     std::fs::write(&certificate, &issued.certificate).unwrap();
     std::fs::write(&key, &issued.key).unwrap();
-    let client =
-        format!("[access.clients.a]\ntoken_sha256 = \"{}\"\nreports_per_interval = 1000000\n", token.hash());
+    let client = format!("[access.clients.a]\ntoken_sha256 = \"{}\"\nmay_upload = true\n", token.hash());
     let tls = format!("{client}[tls]\ncertificate = {certificate:?}\nkey = {key:?}");
     let known = Access { ca_pem: Some(issued.authority.into()), token: Some(token.reveal().into()) };
     let stranger = Access { token: None, ..known.clone() };
@@ -41,8 +39,8 @@ fn cpu_for_each_request() {
         for (name, settings, access) in
             [("stranger", "", &stranger), ("token", &client, &known), ("TLS", &tls, &known)]
         {
-            let (address, interval) = (([127, 0, 0, 1], 0).into(), Duration::from_secs(900));
-            let server = Server::bind(address, toml::from_str(settings).unwrap(), interval).unwrap();
+            let address = ([127, 0, 0, 1], 0).into();
+            let server = Server::bind(address, toml::from_str(settings).unwrap()).unwrap();
             measure(name, &server.url().unwrap(), access, async move || {
                 let take = async |Extension(caller): Extension<Caller>, body: Body| {
                     caller.receive(body, 1000).await.map(|_| "ok")
@@ -53,22 +51,12 @@ fn cpu_for_each_request() {
     }
 }
 
-/// The server has one thread, whose time on a core is what counts.
+/// The time on a core of the thread that serves, and of the server's own, is what counts.
 fn measure(name: &str, url: &str, access: &Access, serve: impl AsyncFnOnce() + Send + 'static) {
     let (stop, stopped) = oneshot::channel::<()>();
-    let server = std::thread::spawn(move || {
+    let server = std::thread::Builder::new().name("serving".into()).spawn(move || {
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(futures::future::select(Box::pin(serve()), stopped));
-        let times = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
-        times
-            .rsplit(')')
-            .next()
-            .unwrap()
-            .split_whitespace()
-            .skip(11)
-            .take(2)
-            .map(|t| t.parse::<f64>().unwrap())
-            .sum::<f64>()
     });
     let http = access.client().unwrap().http2_prior_knowledge().build().unwrap();
     let request = async |_| {
@@ -78,7 +66,16 @@ fn measure(name: &str, url: &str, access: &Access, serve: impl AsyncFnOnce() + S
         request(0).await;
         futures::stream::iter(0..REQUESTS).map(request).buffer_unordered(200).count().await
     });
+    let threads = std::fs::read_dir("/proc/self/task").unwrap();
+    let stats = threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("stat")).ok());
+    let ticks = |stat: String| {
+        let times = stat.rsplit(')').next().unwrap().split_whitespace().skip(11).take(2);
+        times.map(|time| time.parse::<f64>().unwrap()).sum::<f64>()
+    };
+    let ticks: f64 =
+        stats.filter(|stat| stat.contains("(serving)") || stat.contains("(uploads)")).map(ticks).sum();
     drop(stop);
+    server.unwrap().join().unwrap();
     // The kernel counts in hundredths of a second.
-    println!("{name:12}{:6.1} µs", server.join().unwrap() * 1e4 / REQUESTS as f64);
+    println!("{name:12}{:6.1} µs", ticks * 1e4 / REQUESTS as f64);
 }

@@ -37,7 +37,7 @@ impl Site {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let stage = runtime.block_on(Stage::new(roles, 1));
         let any = SocketAddr::from(([127, 0, 0, 1], 0));
-        let listeners = Listeners::bind(any, Some(any), &Settings::default(), PATIENCE).unwrap();
+        let listeners = Listeners::bind(any, Some(any), &Settings::default()).unwrap();
         let parse =
             |url: std::io::Result<String>| url.unwrap().trim_start_matches("http://").parse().unwrap();
         let (address, admin) = (parse(listeners.url()), parse(listeners.admin_url()));

@@ -50,8 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut settings: Settings = gridsum_server::load(args.config.as_deref(), "GRIDSUM_GATEWAY_")?;
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
-    let interval = Duration::from_millis(committee.schedule().interval_ms);
-    let listeners = Listeners::bind(args.listen, args.admin_listen, &settings, interval)?;
+    let listeners = Listeners::bind(args.listen, args.admin_listen, &settings)?;
     tokio::runtime::Runtime::new()?.block_on(async {
         let follower = Follower::new(Charter::new(committee), &config.access, Vec::new(), true)?;
         let make = move |committee| {

@@ -25,6 +25,8 @@ enum Step {
     Observe(Observe),
     /// Flood the doors of a committee on this machine with junk.
     Flood(flood::Args),
+    /// Besiege a committee on this machine with reads, from many addresses, and take few of the responses.
+    Siege(super::siege::Args),
     /// Run a command that dies with its parent.
     #[command(hide = true)]
     Tether {
@@ -86,6 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Step::Prepare(args) => prepare(args),
         Step::Observe(args) => observe(&args),
         Step::Flood(args) => flood::run(args),
+        Step::Siege(args) => super::siege::run(&args),
         Step::Tether { parent, arguments } => match gridsum_lab::testbed::tether(parent, &arguments)? {},
     }
 }

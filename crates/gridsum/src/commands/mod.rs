@@ -19,6 +19,7 @@ mod page;
 mod roster;
 mod run;
 mod scenario;
+mod siege;
 mod simulate;
 mod status;
 mod token;

@@ -2,7 +2,6 @@
 
 use crate::files;
 use gridsum_server::Token;
-use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -11,10 +10,9 @@ pub struct Args {
     /// What to call the client in the settings
     #[arg(value_parser = bare_key)]
     name: String,
-    /// Let it upload this many reports in each interval, resends included: some three for each of its meters.
-    /// Without this it may only read
-    #[arg(long, value_name = "N")]
-    reports_per_interval: Option<NonZeroU32>,
+    /// Let it send reports and amendments. Without this it may only read
+    #[arg(long)]
+    may_upload: bool,
     /// The file for the token. Hand it to the client, and keep no copy
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -28,8 +26,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         args.out.display()
     );
     println!("\n[access.clients.{}]\ntoken_sha256 = \"{}\"", args.name, token.hash());
-    if let Some(reports) = args.reports_per_interval {
-        println!("reports_per_interval = {reports}");
+    if args.may_upload {
+        println!("may_upload = true");
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -13,4 +13,5 @@ mod liars;
 mod machines;
 mod paths;
 mod played;
+mod strangers;
 mod totals;

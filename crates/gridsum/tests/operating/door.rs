@@ -1,6 +1,6 @@
 //! TLS and tokens on real nodes, set up with the public commands.
 
-use crate::site::{METERS, Site, refusal, until};
+use crate::site::{Site, refusal, until};
 use crate::support::gridsum;
 use gridsum_client::access::Access;
 use gridsum_protocol::upload::Upload;
@@ -10,21 +10,20 @@ use std::fs;
 fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
     let mut site = Site::prepare("https");
     let mut authorities = Vec::new();
-    let (reader, small) = (site.folder.path().join("reader"), site.folder.path().join("small"));
+    let reader = site.folder.path().join("reader");
     let settings = |arguments: &str, out| {
         let output = gridsum(arguments).arg("--out").arg(out).output().unwrap();
         assert!(output.status.success());
         String::from_utf8(output.stdout).unwrap()
     };
-    let shared = settings("token reader", reader.clone())
-        + &settings("token small --reports-per-interval 5", small.clone());
+    let shared = settings("token reader", reader.clone());
     let token = |path| fs::read_to_string(path).unwrap().trim().to_owned();
     let keys: Vec<_> = site.committee.terms().members.iter().map(|member| member.key).collect();
     for (node, key) in site.nodes.iter().zip(&keys) {
         let (tls, gateway) = (node.folder.path().join("tls"), node.folder.path().join("gateway"));
         node.configure(&format!("[access]\nanonymous_uploads = false\nanonymous_reads = false\n{shared}"));
         node.configure(&settings("certificate --host 127.0.0.1", tls.clone()));
-        node.configure(&settings("token gateway --reports-per-interval 10000", gateway.clone()));
+        node.configure(&settings("token gateway --may-upload", gateway.clone()));
         authorities.extend(fs::read(tls.join("ca.pem")).unwrap());
         site.client.tokens.insert(*key, token(gateway));
     }
@@ -48,12 +47,11 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
     assert_eq!(post(with(None)), 401);
     assert_eq!(post(with(Some(site.client.tokens[&keys[1]].clone()))), 401, "another operator's token");
     assert_eq!(post(site.client.access.clone()), 403);
-    assert_eq!(post(with(Some(token(small)))), 429, "{METERS} reports are over a quota of 5");
     let get = |path| site.get(&with(None), &format!("{url}{path}")).unwrap().0;
     let paths = ["/v1/totals", "/v1/status", "/v1/committee", "/healthz", "/metrics"];
     assert_eq!(paths.map(get), [401, 401, 200, 200, 404]);
     assert_eq!(site.get(&Access::default(), &format!("{url}/healthz")), None, "the authority is private");
-    assert_eq!(site.metric(0, r#"gridsum_refusals_total{reason="quota"}"#), Some(1.0));
+    assert_eq!(site.metric(0, r#"gridsum_refusals_total{reason="read_only"}"#), Some(1.0));
 
     let seen = site.nodes[0].log() + &until("it has metrics", || site.admin(0, "/metrics")).1;
     assert!(site.client.tokens.values().all(|token| !seen.contains(token)));

@@ -8,6 +8,7 @@ mod needles;
 mod retention;
 mod secrets;
 mod site;
+mod strangers;
 #[path = "../support/mod.rs"]
 mod support;
 mod watching;

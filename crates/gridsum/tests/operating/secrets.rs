@@ -92,9 +92,7 @@ impl Search {
         for (node, member) in self.site.nodes.iter().zip(&self.site.committee.terms().members) {
             let (tls, token) = (node.folder.path().join("tls"), node.folder.path().join("token"));
             node.configure("[access]\nanonymous_uploads = false");
-            for (command, out) in
-                [("certificate --host 127.0.0.1", &tls), ("token a --reports-per-interval 99999", &token)]
-            {
+            for (command, out) in [("certificate --host 127.0.0.1", &tls), ("token a --may-upload", &token)] {
                 let output = gridsum(command).arg("--out").arg(out).output().unwrap();
                 node.configure(std::str::from_utf8(&output.stdout).unwrap());
                 self.said.push((command.into(), [output.stdout, output.stderr].concat()));

@@ -7,7 +7,6 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use gridsum_protocol::amendment::AMENDMENT_BYTES_MAX;
-use gridsum_protocol::report::REPORT_BYTES_MAX;
 use gridsum_server::Caller;
 use std::sync::Arc;
 
@@ -25,7 +24,6 @@ pub(super) async fn submit(
     body: Body,
 ) -> Result<StatusCode, Problem> {
     let received = caller.receive(body, AMENDMENT_BYTES_MAX).await?;
-    caller.charge(received.bytes.len() / REPORT_BYTES_MAX)?;
     let outcome = node.worker.hand_in(caller.party(), received.bytes.clone()).await;
     let outcome = outcome.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
     outcome.map(|()| StatusCode::ACCEPTED).map_err(|error| match error {

@@ -6,7 +6,6 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use gridsum_protocol::report::REPORT_BYTES_MAX;
 use gridsum_protocol::upload::{UPLOAD_BYTES_MAX, Upload};
 use gridsum_server::Caller;
 use std::convert::Infallible;
@@ -28,9 +27,6 @@ pub(super) async fn upload(
     let received = caller.receive(body, UPLOAD_BYTES_MAX).await?;
     let arrived = node.worker.stamp();
     let upload = Upload::decode(&received.bytes);
-    // Nonsense costs as much quota as the reports that would fit in it.
-    let reports = upload.as_ref().map_or(0, |upload| upload.reports.len());
-    caller.charge(reports.max(received.bytes.len() / (REPORT_BYTES_MAX + 2)).saturating_sub(1))?;
     let upload = upload.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
     drop(received);
     let reply = node.worker.upload(caller.party(), arrived, upload).await;

@@ -2,18 +2,15 @@
 
 use super::{Node, admin};
 use crate::Config;
+use crate::net::HANDSHAKES_MAX;
 use anyhow::Context;
-use gridsum_protocol::schedule::Schedule;
 use gridsum_server::{Counts, Limits, Server, Settings};
 use std::net::Ipv4Addr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
-use std::time::Duration;
 
 const ADMIN_PORT: u16 = 7390;
 const ADMIN_CONNECTIONS: u64 = 256;
-/// As the library for links sets it. Each is an open file.
-const PEER_HANDSHAKES_MAX: u64 = 1024;
 
 pub(crate) struct Listeners {
     public: Server,
@@ -21,14 +18,13 @@ pub(crate) struct Listeners {
 }
 
 impl Listeners {
-    pub fn bind(config: &Config, schedule: &Schedule, threads: NonZeroUsize) -> anyhow::Result<Self> {
-        let interval = Duration::from_millis(schedule.interval_ms);
+    pub fn bind(config: &Config, threads: NonZeroUsize) -> anyhow::Result<Self> {
         let settings =
             Settings { tls: config.tls.clone(), access: config.access.clone(), limits: config.limits };
-        let files = PEER_HANDSHAKES_MAX
+        let files = u64::from(HANDSHAKES_MAX)
             + ADMIN_CONNECTIONS
             + config.retention.lists.saturating_add(config.retention.reports).min(1 << 20);
-        let public = Server::bind_sparing(config.listen, settings, interval, files);
+        let public = Server::bind_sparing(config.listen, settings, files);
         let public = public.context("cannot serve on `listen`")?.with_threads(threads);
         if config.tls.is_none() && !config.listen.ip().is_loopback() {
             tracing::warn!("serving without TLS: tokens, and who reports when, can be overheard; set [tls]");
@@ -36,7 +32,7 @@ impl Listeners {
         let connections = NonZeroU32::new(ADMIN_CONNECTIONS as u32).unwrap_or(NonZeroU32::MIN);
         let settings =
             Settings { limits: Limits { connections, ..Limits::default() }, ..Settings::default() };
-        let bind = |address| Server::bind(address, settings.clone(), interval);
+        let bind = |address| Server::bind(address, settings.clone());
         let loopback = |port| bind((Ipv4Addr::LOCALHOST, port).into());
         let admin = match config.admin_listen {
             Some(address) => bind(address),

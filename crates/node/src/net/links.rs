@@ -5,6 +5,7 @@
 //! moved or cannot be reached at its address.
 
 use super::Transport;
+use super::screen::{Familiar, HANDSHAKES_MAX, Screened};
 use anyhow::Context as _;
 use bytes::Bytes;
 use commonware_codec::DecodeFixed;
@@ -47,6 +48,7 @@ pub(crate) struct Links {
     /// Counts the sets of peers that the directory has been given.
     editions: u64,
     me: ed25519::PublicKey,
+    familiar: Familiar,
     peers: Vec<(ed25519::PublicKey, Address)>,
     /// Whether peers with lower keys are being dialled too, and when that changes.
     dialling_all: bool,
@@ -78,6 +80,7 @@ impl Links {
             ping_frequency: Duration::from_secs(1),
             block_duration: Duration::from_secs(5),
             allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(128)),
+            max_concurrent_handshakes: NZU32!(HANDSHAKES_MAX),
             tracked_peer_sets: NZUsize!(1),
             ..lookup::Config::local(
                 handshake,
@@ -88,7 +91,8 @@ impl Links {
                 NZUsize!(256),
             )
         };
-        let (mut network, directory) = lookup::Network::new(context, config);
+        let familiar = Familiar::default();
+        let (mut network, directory) = lookup::Network::new(Screened::new(context, familiar.clone()), config);
         let (sender, receiver) =
             network.register(0, Quota::per_second(NZU32!(4000)).allow_burst(NZU32!(256)));
         Ok(Self {
@@ -98,6 +102,7 @@ impl Links {
             directory,
             editions: 0,
             me,
+            familiar,
             peers: Vec::new(),
             dialling_all: false,
             next_turn: Box::pin(sleep(ONE_DIALS)),
@@ -107,6 +112,7 @@ impl Links {
     /// Keeps links with these peers, each at its `host:port`. Any other is cut off and kept out.
     pub fn admit<'a>(&mut self, peers: impl Iterator<Item = (&'a PublicKey, &'a String)>) {
         let entry = |(key, address): (_, &String)| {
+            address.parse().into_iter().for_each(|socket: SocketAddr| self.familiar.add(socket.ip()));
             let parsed = parse_address(address).or_else(|| {
                 tracing::error!(address, "a peer's address is not host:port, so it will have to dial us");
                 parse_address("0.0.0.0:0")
@@ -148,7 +154,7 @@ impl Links {
     }
 }
 
-struct Sender(Mutex<lookup::Sender<ed25519::PublicKey, Context>>);
+struct Sender(Mutex<lookup::Sender<ed25519::PublicKey, Screened>>);
 
 impl Transport for Sender {
     fn send(&self, to: &[PublicKey], bytes: Bytes, urgent: bool) {

@@ -2,8 +2,10 @@
 
 mod inbox;
 pub(crate) mod links;
+mod screen;
 
 pub use inbox::Inbox;
+pub(crate) use screen::HANDSHAKES_MAX;
 
 use crate::Tap;
 use crate::metrics::Metrics;

@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
+mod crowds;
+
 use axum::body::Body;
 use axum::routing::post;
 use axum::{Extension, Router};
@@ -26,16 +28,18 @@ struct Stage {
 
 impl Stage {
     fn new(settings: &str) -> Self {
+        Self::with(settings, Router::new())
+    }
+
+    fn with(settings: &str, routes: Router) -> Self {
         let settings: Settings = toml::from_str(settings).unwrap();
-        let server = Server::bind(([127, 0, 0, 1], 0).into(), settings, Duration::from_secs(3600)).unwrap();
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), settings).unwrap();
         let (url, counts) = (server.url().unwrap(), server.counts());
         let name = async |Extension(caller): Extension<Caller>, body: Body| {
-            caller.receive(body, BODY_BYTES_MAX).await.map(|_| caller.id().to_string())
+            caller.receive(body, BODY_BYTES_MAX).await.map(|_| caller.party().to_string())
         };
         let (running, stop) = oneshot::channel();
-        tokio::spawn(
-            server.serve(Router::new().route("/v1/up", post(name)), async { stop.await.unwrap_or(()) }),
-        );
+        tokio::spawn(server.serve(routes.route("/v1/up", post(name)), async { stop.await.unwrap_or(()) }));
         Self { url, counts, running }
     }
 
@@ -54,9 +58,11 @@ impl Stage {
     }
 
     /// From another address of the loopback network.
-    async fn connect_from(&self, host: u8) -> TcpStream {
+    async fn connect_from(&self, host: u16) -> TcpStream {
         let socket = TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 1, host], 0).into()).unwrap();
+        let [high, low] = host.to_be_bytes();
+        socket.set_recv_buffer_size(32 << 10).unwrap();
+        socket.bind(([127, 1, high, low], 0).into()).unwrap();
         socket.connect(self.url.trim_start_matches("http://").parse().unwrap()).await.unwrap()
     }
 
@@ -72,12 +78,9 @@ async fn stall_on(mut socket: TcpStream, bytes: usize) -> TcpStream {
     socket
 }
 
-fn client(reports: u32) -> (Access, String) {
+fn client() -> (Access, String) {
     let token = Token::generate();
-    let settings = format!(
-        "[access.clients.a]\ntoken_sha256 = \"{}\"\nreports_per_interval = {reports}\n",
-        token.hash()
-    );
+    let settings = format!("[access.clients.a]\ntoken_sha256 = \"{}\"\nmay_upload = true\n", token.hash());
     (Access { ca_pem: None, token: Some(token.reveal().into()) }, settings)
 }
 
@@ -107,24 +110,13 @@ async fn until(mut holds: impl AsyncFnMut() -> bool) {
 }
 
 #[tokio::test]
-async fn a_token_is_one_caller_over_all_its_connections_and_a_stranger_is_not() {
-    let (gateway, settings) = client(10);
+async fn a_token_is_one_caller_over_all_its_connections_and_not_its_address() {
+    let (gateway, settings) = client();
     let stage = Stage::new(&settings);
     let id = async |access| stage.post(access, 1).await.unwrap().text().await.unwrap();
     let stranger = Access::default();
     assert_eq!(id(&gateway).await, id(&gateway).await);
-    assert_ne!(id(&stranger).await, id(&stranger).await);
-}
-
-#[tokio::test]
-async fn a_quota_outlasts_a_connection_and_is_nobody_elses() {
-    let (gateway, settings) = client(3);
-    let stage = Stage::new(&format!("[access]\nanonymous_reports_per_interval = 2\n{settings}"));
-    for (access, expected) in [(Access::default(), [200, 200, 429, 429]), (gateway, [200, 200, 200, 429])] {
-        for status in expected {
-            assert_eq!(stage.status(&access, 1).await, status);
-        }
-    }
+    assert_ne!(id(&gateway).await, id(&stranger).await);
 }
 
 #[tokio::test]
@@ -138,7 +130,7 @@ async fn a_body_that_is_too_long_is_refused_unread() {
 
 #[tokio::test]
 async fn stalled_bodies_fill_only_their_senders_share() {
-    let (gateway, settings) = client(10);
+    let (gateway, settings) = client();
     let stage = Stage::new(&format!("[limits]\nupload_memory_mib = 1\nupload_s = 600\n{settings}"));
     let stalled = [stage.stall(150_000).await, stage.stall(150_000).await];
     until(async || stage.counts.refusals(Refusal::NoRoom) > 0).await;
