@@ -13,7 +13,7 @@ RUN apt-get update && apt-get install --yes --no-install-recommends ca-certifica
 COPY --from=build /gridsum /usr/local/bin/gridsum
 USER 7100:7100
 VOLUME /var/lib/gridsum
-EXPOSE 7100 7200
+EXPOSE 7100 7100/udp 7200
 HEALTHCHECK CMD ["curl", "--fail", "--silent", "http://127.0.0.1:7390/healthz"]
 ENTRYPOINT ["gridsum"]
 CMD ["node", "--config", "/etc/gridsum/node.toml"]

@@ -2,6 +2,7 @@
 #
 # ./config holds node.toml (see ../node.toml), the committee file, the roster and tls/, readable by user 7100.
 # The key file goes in the volume, where the node can erase it when its epoch ends; see docs/operating.md.
+# Install ../sysctl/60-gridsum.conf on the host: a container cannot raise the limit on a socket's buffer.
 name: gridsum
 
 services:
@@ -15,6 +16,7 @@ services:
       GRIDSUM_LOG_JSON: "true"
     ports:
       - "7100:7100"
+      - "7100:7100/udp"
       - "7200:7200"
       - "127.0.0.1:9090:9090"
     volumes:
@@ -23,6 +25,8 @@ services:
     read_only: true
     cap_drop: [ALL]
     security_opt: ["no-new-privileges:true"]
+    sysctls:
+      net.core.somaxconn: 65535
     ulimits:
       core: 0
       nofile: 262144

@@ -1,6 +1,6 @@
 # promtool test rules alerts.test.yml
 # Each alert is shown quiet at one moment and firing at a later one.
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, gateway-alerts.yml]
 evaluation_interval: 1m
 
 tests:
@@ -165,3 +165,33 @@ tests:
             exp_annotations:
               summary: "More than one reading in a hundred is arriving after the cutoff."
               runbook: A flood
+
+  - name: one datagram that the kernel drops is reported
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_kernel_drops_total{instance="a",kind="datagram"}', values: 0 0 1}
+      - {series: 'gridsum_kernel_drops_total{instance="a",kind="connection"}', values: 7 7 7}
+    alert_rule_test:
+      - {alertname: GridsumOverloaded, eval_time: 1m}
+      - alertname: GridsumOverloaded
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket, kind: datagram}
+            exp_annotations:
+              summary: "The kernel dropped datagrams that were not read in time."
+              runbook: Overload
+
+  - name: a gateway that turns parcels away is reported, and one that passes on refusals is not
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_gateway_events_total{instance="a",event="refused"}', values: 0+100x3}
+      - {series: 'gridsum_gateway_events_total{instance="a",event="busy"}', values: 0 0 9}
+    alert_rule_test:
+      - {alertname: GridsumGatewayFull, eval_time: 1m}
+      - alertname: GridsumGatewayFull
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket, event: busy}
+            exp_annotations:
+              summary: "The gateway is making meters ask again: busy."
+              runbook: Overload

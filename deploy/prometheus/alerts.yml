@@ -85,6 +85,14 @@ groups:
           summary: "Uploads are being turned away: {{ $labels.reason }}."
           runbook: A flood
 
+      - alert: GridsumOverloaded
+        # Meters send again, so a drop loses a reading only near the cutoff. It shows that there is no margin left.
+        expr: increase(gridsum_kernel_drops_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The kernel dropped {{ $labels.kind }}s that were not read in time."
+          runbook: Overload
+
       - alert: GridsumManyLate
         expr: >-
           sum without (answer) (increase(gridsum_answers_total{answer="late"}[30m]))

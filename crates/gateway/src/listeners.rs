@@ -5,6 +5,7 @@ use gridsum_server::{Server, Settings};
 use gridsum_udp::Socket;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
 
 const ADMIN_PORT: u16 = 7490;
 /// A port that the kernel chooses for TCP is now and then taken for UDP.
@@ -30,7 +31,8 @@ impl Listeners {
         let bound = (0..retries).fold(bind(), |bound, _| bound.or_else(|_| bind()));
         let (datagrams, public) = bound.context("cannot serve meters; check --listen and --config")?;
 
-        let bind = |address| Server::bind(address, Settings::default());
+        let bind =
+            |address| anyhow::Ok(Server::bind(address, Settings::default())?.with_threads(NonZeroUsize::MIN));
         let loopback = |port| bind((Ipv4Addr::LOCALHOST, port).into());
         let admin = admin.map_or_else(|| loopback(ADMIN_PORT).or_else(|_| loopback(0)), bind);
         Ok(Self { public, datagrams, admin: admin.context("cannot serve metrics; check --admin-listen")? })

@@ -52,9 +52,12 @@ impl Connection {
         read_committee(&self.committee)
     }
 
+    pub fn access(&self) -> anyhow::Result<Access> {
+        Ok(Access { ca_pem: self.ca.as_deref().map(read_ca).transpose()?, token: self.token.clone() })
+    }
+
     pub fn reader(&self) -> anyhow::Result<Reader> {
-        let access =
-            Access { ca_pem: self.ca.as_deref().map(read_ca).transpose()?, token: self.token.clone() };
+        let access = self.access()?;
         let committee = self.committee()?;
         let tokens = read_tokens(self.tokens.as_deref(), &committee)?;
         let reader = Reader::new(Arc::new(committee), &access)?.with_tokens(&tokens)?;

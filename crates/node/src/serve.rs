@@ -20,7 +20,7 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
     let threads = config.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);
     let (usher, post) = Usher::new(config, threads)?;
     let listeners = http::Listeners::bind(config, threads)?;
-    let sockets = udp::Sockets::bind(config.listen, threads).context("cannot take UDP on `listen`")?;
+    let sockets = udp::Sockets::bind(listeners.public(), threads).context("cannot take UDP on `listen`")?;
     let (outer, archive) = OuterRuntime::start(&config.data_dir.join("archive"))?;
     let runtime = runtime::Config::new()
         .with_storage_directory(config.data_dir.join("store"))

@@ -3,9 +3,9 @@
 use crate::worker::{Intake, Worker};
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{Spawner, Supervisor};
+use gridsum_server::Server;
 use gridsum_udp::{Peer, Receiver, Sender, Socket};
 use std::io;
-use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,12 +22,9 @@ const IDLE: Duration = Duration::from_millis(10);
 pub(crate) struct Sockets(Vec<Socket>);
 
 impl Sockets {
-    pub fn bind(address: SocketAddr, cores: NonZeroUsize) -> io::Result<Self> {
-        let sockets = Socket::bind_many(address, cores.get().div_ceil(CORES_PER_SOCKET).min(SOCKETS_MAX))?;
-        if let Some(warning) = sockets.first().and_then(Socket::buffer_warning) {
-            tracing::warn!("{warning}");
-        }
-        Ok(Self(sockets))
+    /// On the same address and port as `server`, which counts what the kernel drops on them.
+    pub fn bind(server: &Server, cores: NonZeroUsize) -> anyhow::Result<Self> {
+        server.bind_datagrams(cores.get().div_ceil(CORES_PER_SOCKET).min(SOCKETS_MAX)).map(Self)
     }
 
     /// Serves until a socket fails.

@@ -19,6 +19,8 @@ pub struct Status {
     pub now_ms: UnixMs,
     /// Why it is not ready, if it is not.
     pub trouble: Option<String>,
+    /// What it was too busy to read.
+    pub dropped: Dropped,
     /// The oldest interval whose totals it lacks.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub next: Interval,

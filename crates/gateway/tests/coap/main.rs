@@ -1,11 +1,14 @@
 //! A gateway on real sockets, between real meters and operators that are honest, slow or dead.
 #![allow(clippy::unwrap_used)]
 
+mod load;
 mod site;
 #[allow(dead_code, reason = "it is the courier's stage")]
 #[path = "../../../client/tests/courier/stage.rs"]
 mod stage;
 
+use gridsum_client::access::Access;
+use gridsum_client::survey::Gateway;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::datagram::{Request, Response};
 use gridsum_protocol::parcel::Parcel;
@@ -129,4 +132,9 @@ fn what_the_kernel_drops_shows_in_the_status_and_the_metrics() {
     assert!(dropped > 100 && status.dropped.datagrams == dropped && status.dropped.last_ms.is_some());
     assert_eq!(site.metric("gridsum_kernel_drops_total{kind=\"datagram\"}"), dropped);
     until(|| site.events("receipt") + dropped == 200);
+    let urls = [format!("http://{}", site.address)];
+    let access = Access::default();
+    let survey = Gateway::ask_all(&urls, &access, site.stage.committee.schedule());
+    let said = site.runtime.block_on(survey).unwrap()[0].to_string();
+    assert!(said.contains("overloaded") && said.contains(&format!("dropped {dropped} datagrams")), "{said}");
 }

@@ -19,12 +19,15 @@ use tokio::runtime::{Builder, Runtime};
 
 /// Only a test that fails waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// What the gateway's threads are called.
+pub const GATEWAY_THREADS: &str = "gateway";
 
 pub struct Site {
     pub stage: Stage,
     pub address: SocketAddr,
     pub admin: SocketAddr,
-    _runtime: Runtime,
+    pub runtime: Runtime,
+    _actors: Runtime,
 }
 
 impl Site {
@@ -34,8 +37,11 @@ impl Site {
 
     /// `before` runs when the gateway is bound but not yet reading.
     pub fn with(roles: [Role; 7], reports_max: usize, before: impl FnOnce(&Listeners)) -> Self {
-        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-        let stage = runtime.block_on(Stage::new(roles, 1));
+        let start = |name, threads| {
+            Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
+        };
+        let (runtime, _actors) = (start(GATEWAY_THREADS, 4).unwrap(), start("actor", 8).unwrap());
+        let stage = _actors.block_on(Stage::new(roles, 1));
         let any = SocketAddr::from(([127, 0, 0, 1], 0));
         let listeners = Listeners::bind(any, Some(any), &Settings::default()).unwrap();
         let parse =
@@ -49,7 +55,7 @@ impl Site {
         let couriers = Couriers::new(follower.unwrap(), Box::new(make));
         let limits = Limits { receipts_max: reports_max, patience: PATIENCE };
         runtime.spawn(gridsum_gateway::serve(listeners, couriers, limits, std::future::pending()));
-        Self { stage, address, admin, _runtime: runtime }
+        Self { stage, address, admin, runtime, _actors }
     }
 
     /// Runs a real meter for each parcel until it has its outcome. `beside` is called with each one's first datagram.

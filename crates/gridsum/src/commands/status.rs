@@ -2,7 +2,7 @@
 
 use crate::remote::Connection;
 use anstream::{print, println};
-use gridsum_client::survey::Survey;
+use gridsum_client::survey::{Gateway, Survey};
 use std::process::ExitCode;
 
 /// Exits with 1 if a total is late, and with 3 if too few operators answer to tell.
@@ -13,6 +13,9 @@ pub struct Args {
     /// Call a total late this long after its cutoff
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     late_after: u32,
+    /// Ask these gateways too
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    gateway: Vec<String>,
     /// Print the findings and every worker's own account as JSON
     #[arg(long)]
     json: bool,
@@ -21,8 +24,13 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let reader = args.connection.reader()?;
     let late_after_ms = u64::from(args.late_after) * 1000;
-    let survey = tokio::runtime::Runtime::new()?
-        .block_on(async { Survey::take(&reader.follow().await, late_after_ms).await });
+    let access = args.connection.access()?;
+    let (survey, gateways) = tokio::runtime::Runtime::new()?.block_on(async {
+        let reader = reader.follow().await;
+        let gateways = Gateway::ask_all(&args.gateway, &access, reader.committee().schedule());
+        tokio::join!(Survey::take(&reader, late_after_ms), gateways)
+    });
+    let survey = Survey { gateways: gateways?, ..survey };
     if args.json {
         println!("{}", serde_json::to_string(&survey)?);
     } else {

@@ -76,6 +76,11 @@ fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
     let mut rebooted = Daemon::start(stranded.meter(&format!("run --csv --gateway {good}")));
     rebooted.wait_for("interval 0: saved");
 
+    let mut status = gridsum(&format!("status --late-after 900 --gateway {good},{dead} --committee"));
+    let said = expect(0, status.arg(running.committee_file()));
+    assert!(said.contains(&format!("gateway {good}: no trouble")), "{said}");
+    assert!(said.contains(&format!("gateway {dead}: ")) && said.matches("no trouble").count() == 1, "{said}");
+
     assert!(post(&good, b"junk").starts_with("HTTP/1.1 400"));
     assert!(post(&good, &[1; 2000]).starts_with("HTTP/1.1 413"));
     assert_eq!(total(&running), (OTHERS_WH + 8 * 1000, 58));

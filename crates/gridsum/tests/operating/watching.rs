@@ -4,10 +4,15 @@ use crate::site::{Node, Site, until};
 use crate::support::{Guarded, expect, gridsum};
 use gridsum_client::access::Access;
 use gridsum_lab::testbed::Port;
+use rustix::net::sockopt::Timeout;
+use rustix::net::{AddressFamily, SocketType};
+use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 use std::fs;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 #[test]
 fn status_names_the_operators_that_a_late_total_waits_for() {
@@ -36,6 +41,36 @@ fn status_names_the_operators_that_a_late_total_waits_for() {
     for line in site.nodes[0].log().lines() {
         assert!(serde_json::from_str::<Value>(line).is_ok_and(|entry| entry["level"].is_string()), "{line}");
     }
+}
+
+#[test]
+fn what_the_kernel_drops_while_a_node_is_stalled_shows_in_its_status_metrics_and_log() {
+    let site = Site::running();
+    let (node, address) = (&site.nodes[0], site.nodes[0].public.address());
+    let drops = |kind| site.metric(0, &format!("gridsum_kernel_drops_total{{kind=\"{kind}\"}}"));
+    assert_eq!((drops("datagram"), drops("connection")), (Some(0.0), Some(0.0)));
+
+    // More than the largest buffer holds, all for one socket.
+    let (crowd, sent) = (UdpSocket::bind("127.0.0.1:0").unwrap(), 60_000);
+    kill_process(node.pid(), Signal::STOP).unwrap();
+    (0..sent).for_each(|_| drop(crowd.send_to(&[0; 1400], address)));
+    // A connection keeps its place in the queue even after it is closed.
+    let mut calls = (0..70_000).map(|n: u32| {
+        let caller = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None)?;
+        rustix::net::sockopt::set_socket_timeout(&caller, Timeout::Send, Some(Duration::from_millis(200)))?;
+        rustix::net::bind(&caller, &SocketAddr::from(([127, 0, 1, (n % 250 + 1) as u8], 0)))?;
+        rustix::net::connect(&caller, &address)
+    });
+    assert!(calls.any(|call| call.is_err()));
+    kill_process(node.pid(), Signal::CONT).unwrap();
+
+    let datagrams = until("the datagrams are counted", || drops("datagram").filter(|&count| count > 0.0));
+    until("the connection is counted", || drops("connection").filter(|&count| count > 0.0));
+    let mut status = gridsum("status --late-after 900 --committee");
+    let text = expect(0, status.arg(site.folder.path().join("committee.toml")));
+    assert!(text.contains(&format!("dropped {datagrams} datagrams")), "{text}");
+    assert_eq!(text.matches("overloaded").count(), 1, "{text}");
+    until("it is logged", || node.log().find("overloaded"));
 }
 
 #[test]

@@ -226,5 +226,15 @@ fn rehearse(url: impl Fn(Operator) -> String) -> Rehearsal {
 
 fn status(operator: Operator, next: Interval) -> Status {
     let (version, intervals, peers) = Default::default();
-    Status { operator, worker: 0, version, now_ms: now_ms(), trouble: None, next, intervals, peers }
+    Status {
+        operator,
+        worker: 0,
+        version,
+        now_ms: now_ms(),
+        trouble: None,
+        dropped: Default::default(),
+        next,
+        intervals,
+        peers,
+    }
 }

@@ -101,6 +101,11 @@ impl Snapshot {
         for (refusal, reason) in Refusal::ALL {
             refusals.with_label_values(&[reason]).inc_by(node.callers.refusals(refusal));
         }
+        let drops = about("kernel_drops_total", "What the kernel dropped unread.");
+        let drops = register(&self.0, IntCounterVec::new(drops, &["kind"]));
+        for (kind, count) in status.dropped.by_kind() {
+            drops.with_label_values(&[kind]).inc_by(count);
+        }
         if let Ok(disk) = rustix::fs::statvfs(&node.data_dir) {
             let bytes = |blocks| blocks as f64 * disk.f_frsize as f64;
             self.gauge("disk_available_bytes", "Room left where the data folder is.", bytes(disk.f_bavail));

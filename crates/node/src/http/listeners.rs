@@ -44,6 +44,10 @@ impl Listeners {
         Ok(Self { public, admin })
     }
 
+    pub fn public(&self) -> &Server {
+        &self.public
+    }
+
     pub fn callers(&self) -> Arc<Counts> {
         self.public.counts()
     }

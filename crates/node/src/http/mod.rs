@@ -65,7 +65,7 @@ impl Node {
     }
 
     fn status(&self) -> Status {
-        let mut status = self.worker.status();
+        let mut status = Status { dropped: self.callers.dropped(), ..self.worker.status() };
         if !self.pads_ready.load(Ordering::Relaxed) {
             status.trouble.get_or_insert("deriving the meters' pads".into());
         }

@@ -4,11 +4,11 @@ use super::{Worker, neighbours};
 use crate::Runtime;
 use gridsum_aggregator::{Peer, Progress};
 use gridsum_protocol::keys::PublicKey;
-use gridsum_protocol::status::{OpenInterval, PeerStatus, Status};
+use gridsum_protocol::status::{Dropped, OpenInterval, PeerStatus, Status};
 use gridsum_protocol::{Interval, Operator, OperatorSet};
 
 impl<E: Runtime> Worker<E> {
-    /// What anyone may know of this worker's state.
+    /// What anyone may know of this worker's state. What the kernel dropped is for the owner of the sockets to add.
     pub fn status(&self) -> Status {
         let next = self.archive.held().borrow().below;
         let engagement = self.engagement(next);
@@ -18,6 +18,7 @@ impl<E: Runtime> Worker<E> {
             version: env!("CARGO_PKG_VERSION").into(),
             now_ms: self.now(),
             trouble: self.readiness().err(),
+            dropped: Dropped::default(),
             next,
             intervals: self
                 .progress()

@@ -3,11 +3,16 @@
 //! A status is one operator's unsigned word. So nothing is held against a worker unless it says so itself, does
 //! not answer, or is named by more operators than can be lying.
 
+mod gateways;
+
+pub use gateways::Gateway;
+
 use crate::now_ms;
 use crate::reader::Reader;
 use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::status::{OpenInterval, PeerStatus, Phase, Status};
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::status::{Dropped, OpenInterval, PeerStatus, Phase, Status};
 use gridsum_protocol::{Interval, Operator, Slice, UnixMs};
 use serde::Serialize;
 use std::fmt;
@@ -16,6 +21,8 @@ use std::time::Duration;
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A clock that is further off than this is worth a remark.
 const CLOCK_OFFSET_MAX_MS: u64 = 1_000;
+/// However short the intervals, there is this long to notice an overload.
+const OVERLOAD_SHOWN_MS_MIN: u64 = 300_000;
 
 /// The state of a whole committee.
 #[derive(Debug, Serialize)]
@@ -30,6 +37,8 @@ pub struct Survey {
     pub stale: bool,
     /// Every worker, in order.
     pub workers: Vec<Worker>,
+    /// The gateways that the caller has asked about.
+    pub gateways: Vec<Gateway>,
     /// How many operators a total needs.
     pub quorum: usize,
 }
@@ -105,7 +114,7 @@ impl Survey {
         }
         let waiting_for = holding_up(&workers);
         let (late, quorum) = (is_late.then_some(Late { waiting_for }), committee.threshold().quorum());
-        Self { next, after_cutoff_ms, late, stale, workers, quorum }
+        Self { next, after_cutoff_ms, late, stale, workers, gateways: Vec::new(), quorum }
     }
 }
 
@@ -113,13 +122,15 @@ impl Worker {
     fn new(committee: &Committee, operator: Operator, worker: Slice, answer: Result<Status, String>) -> Self {
         let name = committee.member(operator).map(|member| member.name.clone()).unwrap_or_default();
         let fault = answer.as_ref().map_or_else(|error| Some(error.clone()), |status| status.trouble.clone());
+        let overload =
+            answer.as_ref().ok().and_then(|it| overload(&it.dropped, it.now_ms, committee.schedule()));
         Self {
             operator,
             name,
             worker,
             awaited: answer.is_err(),
             status: answer.ok(),
-            faults: fault.into_iter().collect(),
+            faults: fault.into_iter().chain(overload).collect(),
         }
     }
 
@@ -150,6 +161,16 @@ impl Worker {
             self.awaited = true;
         }
     }
+}
+
+/// Says so if the last burst, or the one before, overflowed a socket.
+fn overload(dropped: &Dropped, now: UnixMs, schedule: &Schedule) -> Option<String> {
+    let Dropped { datagrams, connections, last_ms } = *dropped;
+    let ago_ms = now.saturating_sub(last_ms?);
+    (ago_ms <= schedule.interval_ms.saturating_mul(2).max(OVERLOAD_SHOWN_MS_MIN)).then(|| {
+        let ago = ago_ms / 1000;
+        format!("overloaded {ago} s ago; its kernel has dropped {datagrams} datagrams and {connections} connections")
+    })
 }
 
 fn holding_up(workers: &[Worker]) -> Vec<Operator> {
@@ -185,6 +206,7 @@ impl fmt::Display for Survey {
             );
             writeln!(f, "{}", line.trim_end())?;
         }
+        self.gateways.iter().try_for_each(|gateway| writeln!(f, "{gateway}"))?;
         if self.stale && self.late.is_none() {
             return Ok(());
         }
@@ -250,6 +272,7 @@ mod tests {
                 version: String::new(),
                 now_ms: 0,
                 trouble: None,
+                dropped: Dropped::default(),
                 next: if operator.0 <= 2 { 99 } else { 0 },
                 intervals: vec![round],
                 peers: vec![peer],

@@ -1,0 +1,97 @@
+//! Measures a gateway: `cargo test --release -p gridsum-gateway --test coap -- --ignored --nocapture NAME`.
+//!
+//! CPU time is that of the gateway's threads alone. Memory is the growth of the whole process's, actors included.
+//! No meter sends twice here, so a receipt that is missing is a datagram that was lost.
+
+use crate::site::{GATEWAY_THREADS, Site};
+use crate::stage::{ACKS, Role, report, spoiled};
+use gridsum_protocol::coap;
+use gridsum_protocol::datagram::{Request, Response};
+use gridsum_udp::{Receiver, Sender, Socket};
+use std::fs;
+use std::time::{Duration, Instant};
+
+const SENDERS: usize = 4;
+
+#[test]
+#[ignore = "a benchmark"]
+fn at_rising_rates() {
+    for rate in [1_000, 5_000, 20_000, 50_000, 100_000, 200_000] {
+        measure([ACKS; 7], rate, 0, Duration::from_secs(2));
+    }
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn beside_five_times_as_much_junk() {
+    measure([ACKS; 7], 20_000, 5, Duration::from_secs(2));
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn while_acks_take_ten_seconds() {
+    measure([Role::Slow(Duration::from_secs(10)); 7], 50_000, 0, Duration::from_secs(12));
+}
+
+/// Sends for five seconds, and listens for `afterwards`.
+fn measure(roles: [Role; 7], rate: u64, junk: u32, afterwards: Duration) {
+    let (site, meters, burst) = (Site::with(roles, 500_000, |_| {}), 5 * rate, Duration::from_secs(5));
+    let parcels = |meter| (0..junk).map(move |n| spoiled(meter, crate::EVERYONE, n)).chain([report(meter)]);
+    let request = |parcel| coap::request(1, b"test", Request::relay(&parcel));
+    let requests: Vec<_> = (0..meters).flat_map(parcels).map(request).collect();
+    let (cpu_before, memory_before, start) = (cpu_ns(), memory_bytes("VmRSS"), Instant::now());
+    let crowd = |requests: &[Vec<u8>]| {
+        let socket = Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (mut sender, mut receiver) = (Sender::new(&socket), Receiver::new(&socket));
+        let (mut sent, mut receipts, mut wire_bytes) = (0, 0, 0);
+        while start.elapsed() < burst + afterwards {
+            let due = (start.elapsed().div_duration_f64(burst).min(1.0) * requests.len() as f64) as usize;
+            for request in &requests[std::mem::replace(&mut sent, due)..due] {
+                wire_bytes += request.len() as u64 + 28;
+                sender.push(site.address, request.clone());
+            }
+            sender.flush();
+            let batch = receiver.read().unwrap();
+            let drained = batch.drained();
+            for datagram in batch {
+                wire_bytes += datagram.bytes.len() as u64 + 28;
+                receipts +=
+                    u64::from(matches!(coap::read_response(datagram.bytes), Some((_, Response::Receipt(_)))));
+            }
+            if drained {
+                std::thread::sleep(Duration::from_micros(500));
+            }
+        }
+        (receipts, wire_bytes)
+    };
+    let (receipts, wire_bytes) = std::thread::scope(|scope| {
+        let crowds =
+            requests.chunks(requests.len().div_ceil(SENDERS)).map(|part| scope.spawn(|| crowd(part)));
+        let results = crowds.collect::<Vec<_>>().into_iter().map(|crowd| crowd.join().unwrap());
+        results.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1))
+    });
+    println!(
+        "{rate}/s: {receipts} receipts for {meters} meters, {} dropped; each cost {:.1} us, {} bytes of memory and {} on the wire",
+        site.metric("gridsum_kernel_drops_total{kind=\"datagram\"}"),
+        cpu_ns().saturating_sub(cpu_before) as f64 / 1e3 / meters as f64,
+        memory_bytes("VmHWM").saturating_sub(memory_before) / meters,
+        wire_bytes / meters,
+    );
+}
+
+fn memory_bytes(field: &str) -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find(|line| line.starts_with(field)).unwrap();
+    1024 * line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+}
+
+fn cpu_ns() -> u64 {
+    let threads = fs::read_dir("/proc/self/task").unwrap().map(|entry| entry.unwrap().path());
+    threads
+        .filter(|thread| {
+            fs::read_to_string(thread.join("comm")).is_ok_and(|name| name.trim() == GATEWAY_THREADS)
+        })
+        .filter_map(|thread| fs::read_to_string(thread.join("schedstat")).ok())
+        .map(|line| line.split(' ').next().unwrap().parse::<u64>().unwrap())
+        .sum()
+}
