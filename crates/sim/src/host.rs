@@ -3,14 +3,16 @@
 use crate::disk::Disk;
 use crate::judge::Rule;
 use crate::machine::{Machine, Process, elapsed_ms};
+use crate::meters::Datagram;
 use crate::network::{Network, Port};
 use crate::plan::{Effect, Plan};
-use crate::stock::Stock;
+use crate::socket::{self, Socket};
+use crate::stock::{Pick, SCHEDULE, Stock};
 use crate::town::Term;
 use crate::{amending, liar, log};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
-use gridsum_aggregator::{Counters, Phase};
+use gridsum_aggregator::{Counters, Phase, Progress};
 use gridsum_node::net::Inbox;
 use gridsum_node::worker::{Parts, Worker};
 use gridsum_node::{Aside, Cores, Retention};
@@ -27,12 +29,15 @@ const DERIVING: Duration = Duration::from_millis(400);
 /// How often a reader asks each worker for what is new.
 const READ_PERIOD: Duration = Duration::from_millis(250);
 
+/// A report has reached a worker if the machine is still well this long after the report was read.
+pub(crate) const SPOOLED: Duration = Duration::from_millis(800);
+
 pub(crate) struct Host {
     pub index: usize,
     pub disk: Arc<Mutex<Disk>>,
     plan: Arc<Plan>,
     stock: Arc<Stock>,
-    network: Arc<Network>,
+    pub network: Arc<Network>,
     state: Mutex<State>,
 }
 
@@ -46,6 +51,22 @@ struct State {
     upset: bool,
     /// It has lost its pads with its disk.
     cold: bool,
+    lag_ms: u64,
+    /// Until then something may lie unread for longer than an idle reader leaves it.
+    busy_until_ms: u64,
+    skew_ms: i64,
+    /// How often its clock has been set.
+    clock_steps: u64,
+}
+
+/// When something reached a machine.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrived {
+    /// By the true time.
+    pub at_ms: u64,
+    /// By the machine's own clock.
+    clock_ms: u64,
+    clock_steps: u64,
 }
 
 /// A worker that has started, and what has been seen of it since.
@@ -53,6 +74,7 @@ struct Serving {
     machine: Machine,
     worker: Arc<Worker<Machine>>,
     inbox: Inbox<Machine>,
+    socket: Socket,
     /// The intervals whose totals and list it has served.
     served: BTreeSet<Interval>,
     counters: BTreeMap<Interval, Counters>,
@@ -66,12 +88,13 @@ impl Host {
 
     /// Brings the machine into line with the faults that are on it.
     pub fn adjust(self: &Arc<Self>) {
-        let (mut down, mut paused, mut full, mut sync_ms, mut skew_ms) =
-            (false, false, false, self.plan.sync_ms, 0);
+        let (mut down, mut paused, mut full, mut sync_ms, mut skew_ms, mut lag_ms) =
+            (false, false, false, self.plan.sync_ms, 0, 0);
         for effect in self.network.effects(self.index) {
             match effect {
                 Effect::Kill(_) => down = true,
                 Effect::Pause => paused = true,
+                Effect::Busy { lag_ms: busy_ms } => lag_ms = lag_ms.max(busy_ms),
                 Effect::FullDisk => full = true,
                 Effect::SlowDisk { sync_ms: slow_ms } => sync_ms = sync_ms.max(slow_ms),
                 Effect::Skew { ahead_ms } => skew_ms = ahead_ms,
@@ -82,6 +105,8 @@ impl Host {
         (disk.full, disk.sync_ms) = (full, sync_ms);
         state.upset = down || paused || full || sync_ms > self.plan.sync_ms;
         state.upsets += u64::from(state.upset);
+        state.clock_steps += u64::from(state.skew_ms != skew_ms);
+        (state.skew_ms, state.lag_ms) = (skew_ms, lag_ms);
         if down {
             return state.stop();
         }
@@ -103,6 +128,43 @@ impl Host {
         if let Some(serving) = &mut self.state.lock().serving {
             serving.inbox.deliver(from, bytes);
         }
+    }
+
+    /// Puts a datagram in the socket, if there is one.
+    pub fn receive(&self, datagram: Datagram) {
+        let arrived = self.arrived();
+        if let Some(Serving { worker, socket, .. }) = &self.state.lock().serving {
+            let _ = socket.send((datagram, worker.stamp(), arrived));
+        }
+    }
+
+    pub fn arrived(&self) -> Arrived {
+        let (at_ms, state) = (elapsed_ms(&self.network.context), self.state.lock());
+        Arrived {
+            at_ms,
+            clock_ms: at_ms.saturating_add_signed(state.skew_ms),
+            clock_steps: state.clock_steps,
+        }
+    }
+
+    /// How long what has arrived is now to lie unread.
+    pub fn lag(&self) -> Duration {
+        let mut state = self.state.lock();
+        if state.lag_ms > 0 {
+            state.busy_until_ms = state.busy_until_ms.max(elapsed_ms(&self.network.context) + state.lag_ms);
+        }
+        Duration::from_millis(state.lag_ms)
+    }
+
+    /// Tells the judge that the worker is being handed a report. Returns whether it must take it, if it is well.
+    ///
+    /// A stamp says nothing once the clock has been set, so nothing is owed for what lay unread then.
+    pub fn read(&self, pick: Pick, arrived: Arrived) -> bool {
+        let cutoff_ms = SCHEDULE.cutoff(pick.interval);
+        let overdue = arrived.at_ms <= cutoff_ms && elapsed_ms(&self.network.context) > cutoff_ms + 200;
+        log::count("meter.read_after_the_cutoff", u64::from(overdue));
+        let has_place = self.network.judge.hand_over(self.index, pick, arrived.clock_ms);
+        has_place && arrived.clock_steps == self.state.lock().clock_steps
     }
 
     /// The worker, and a place for a task of its process, if it is up.
@@ -158,6 +220,7 @@ impl Host {
             retention: Retention { reports: self.plan.reports_kept, ..Retention::default() },
             tap: liar::tap(&machine, &self.plan, &self.stock, peer.operator),
         };
+        liar::fish(&machine, &self.plan, &self.stock, &self.network, self.index);
         let host = self.clone();
         let task = machine.spawn(async move |machine| {
             let failure = match Worker::start(machine.child("worker"), machine.child("outer"), parts).await {
@@ -174,11 +237,12 @@ impl Host {
     }
 
     /// Opens the worker to peers and meters, and shows the judge all that a reader could fetch from it.
-    async fn serve(&self, machine: &Machine, worker: Arc<Worker<Machine>>) -> String {
+    async fn serve(self: &Arc<Self>, machine: &Machine, worker: Arc<Worker<Machine>>) -> String {
         self.state.lock().serving = Some(Serving {
             machine: machine.child("serving"),
             worker: worker.clone(),
             inbox: Inbox::new(machine.child("inbox"), worker.clone()),
+            socket: socket::open(machine, self, &worker),
             served: BTreeSet::new(),
             counters: BTreeMap::new(),
         });
@@ -195,6 +259,7 @@ impl Host {
         });
         let (judge, archive) = (&self.network.judge, worker.archive());
         let (mut served, mut audited, mut rounds) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+        let mut overdue = BTreeSet::new();
         if elapsed_ms(machine.world()) > 0 {
             machine.sleep(Duration::from_millis(self.plan.unread_ms)).await;
         }
@@ -224,6 +289,7 @@ impl Host {
                     .for_each(|proof| judge.read_evidence(self.index, proof));
             }
             let progress = worker.progress();
+            self.check_admission(&progress, &mut overdue);
             for (interval, progress) in &progress {
                 let before = rounds.insert(*interval, progress.phase);
                 if progress.phase == Phase::Recovering && before != Some(Phase::Recovering) {
@@ -237,6 +303,28 @@ impl Host {
                     .extend(progress.iter().map(|(interval, progress)| (*interval, progress.counters)));
             }
         }
+    }
+
+    /// Two readings in a row, with ticks between them, may not both find an undisturbed round admitting after its
+    /// cutoff. `overdue` holds what the last reading found.
+    fn check_admission(
+        &self,
+        progress: &BTreeMap<Interval, Progress>,
+        overdue: &mut BTreeSet<(Interval, u64, u64)>,
+    ) {
+        let (now, health) = (self.arrived(), self.health());
+        let health = health.filter(|_| self.state.lock().busy_until_ms < now.at_ms);
+        let admitting = progress.iter().filter(|(interval, progress)| {
+            progress.phase == Phase::Collecting && now.clock_ms > SCHEDULE.cutoff(**interval)
+        });
+        let found: BTreeSet<_> =
+            admitting.filter_map(|(interval, _)| Some((*interval, health?, now.clock_steps))).collect();
+        if let Some((interval, ..)) = found.intersection(overdue).next() {
+            let late_ms = now.clock_ms - SCHEDULE.cutoff(*interval);
+            let detail = format!("it still admits for interval {interval}, {late_ms} ms after the cutoff");
+            self.network.judge.blame(self.plan.hosts[self.index].operator, Rule::Cutoff, detail);
+        }
+        *overdue = found;
     }
 }
 

@@ -2,14 +2,21 @@
 
 use crate::log;
 use crate::machine::{Machine, ORIGIN_MS, elapsed_ms};
+use crate::network::Network;
 use crate::plan::{Plan, Role};
-use crate::stock::Stock;
+use crate::stock::{Pick, Stock};
+use crate::town::Term;
 use commonware_runtime::{Clock, Spawner, Supervisor};
+use gridsum_aggregator::message::Message;
 use gridsum_liars::{Liar, Orders, Strategy};
+use gridsum_node::net::Envelope;
 use gridsum_node::{NoTap, Tap};
 use gridsum_protocol::Operator;
+use gridsum_protocol::lane::Entry;
 use std::sync::Arc;
 use std::time::Duration;
+
+const FISHING_PERIOD: Duration = Duration::from_millis(400);
 
 /// What an operator's worker is to be tapped with. A liar is kept going by a task on its machine.
 pub(crate) fn tap(machine: &Machine, plan: &Plan, stock: &Stock, operator: Operator) -> Arc<dyn Tap> {
@@ -20,6 +27,30 @@ pub(crate) fn tap(machine: &Machine, plan: &Plan, stock: &Stock, operator: Opera
     let tap = liar.clone();
     machine.child("liar").spawn(move |machine| lie(machine, liar, Orders { strategy, keys }));
     tap
+}
+
+/// Has a liar ask its peers, again and again, for the junk that hacked meters may have left with them.
+pub(crate) fn fish(machine: &Machine, plan: &Plan, stock: &Stock, network: &Arc<Network>, host: usize) {
+    let (peer, network) = (plan.hosts[host], network.clone());
+    let seat = stock.seat(peer, Term::First);
+    let request = |pick: &Pick| {
+        let entry = Entry { slot: seat.roll.slot(pick.meter)?, id: stock.report(*pick).report.id() };
+        Some(Envelope::Round(pick.interval, Message::Fetch { request: 0, entries: vec![entry] }).encode())
+    };
+    let junk =
+        plan.sendings.iter().flat_map(|sending| &sending.reports).filter(|pick| !pick.kind.is_signed());
+    let requests: Vec<_> = junk.filter_map(request).collect();
+    if requests.is_empty() || !matches!(plan.role(peer.operator), Role::Liar(_)) {
+        return;
+    }
+    let workers = seat.counterparts().filter_map(|peer| stock.committee.worker(peer.operator, peer.slice));
+    let keys: Vec<_> = workers.map(|worker| worker.link_key).collect();
+    machine.child("fisher").spawn(async move |machine| {
+        for request in requests.iter().cycle() {
+            machine.sleep(FISHING_PERIOD).await;
+            network.send(host, &keys, request.clone());
+        }
+    });
 }
 
 async fn lie(machine: Machine, liar: Arc<Liar>, orders: Orders) {

@@ -2,7 +2,7 @@
 //!
 //! A seed makes a [`Plan`]: the committee, what its meters do, who lies, and which faults strike. The `world`
 //! plays it. Each worker runs on a `host`, whose `machine` and `disk` can fail; a `network` joins them, and
-//! `meters` send them reports from a `stock` that all seeds share. Some get a `liar` around them, and now and
+//! `meters` send them reports from a `stock` that all seeds share, in uploads or to a `socket`. Some get a `liar` around them, and now and
 //! then the utility is `amending` the roster. A `judge` watches from outside and holds what it sees against
 //! the promises. The `log` counts the rare paths that were reached.
 //!
@@ -19,6 +19,7 @@ mod machine;
 mod meters;
 mod network;
 mod plan;
+mod socket;
 mod stock;
 mod town;
 mod waking;

@@ -1,7 +1,8 @@
-//! The links between workers, and the agenda on which their messages wait among the faults.
+//! The links between workers, and the agenda on which their messages wait among the datagrams and the faults.
 
 use crate::judge::Judge;
 use crate::machine::elapsed_ms;
+use crate::meters::Datagram;
 use crate::plan::{Cue, Effect, Plan, Start};
 use crate::{Rng, log};
 use bytes::Bytes;
@@ -21,7 +22,18 @@ use tokio::sync::Notify;
 
 /// Something for the world to do. Faults go by their position in the plan.
 pub(crate) enum Event {
-    Deliver { from: usize, to: usize, bytes: Bytes },
+    Deliver {
+        from: usize,
+        to: usize,
+        bytes: Bytes,
+    },
+    /// A datagram reaches a host.
+    Request(Datagram),
+    /// A response leaves a host for this meter of the fleet, and then reaches it.
+    Respond(usize, Bytes),
+    Response(usize, Bytes),
+    /// A meter of the fleet may have something to send.
+    Alarm(usize),
     Snapshot(usize),
     Strike(usize),
     Heal(usize),

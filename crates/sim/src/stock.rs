@@ -10,6 +10,7 @@ use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange, Warran
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::consent::Consent;
 use gridsum_protocol::keys::OperatorSecrets;
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::registry::Registry;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::roster::{Class, Roster};
@@ -54,8 +55,27 @@ pub(crate) enum Kind {
     Second,
     /// Its commitments fit the shares of `f` operators and no others.
     BadShare,
+    /// They fit this operator's share alone.
+    Fitting(Operator),
     OutOfRange,
+    /// A good reading that is meant for this operator alone.
+    Own(Operator),
+    /// Made with a stranger's keys, and so are its tickets.
     Forged,
+    /// The honest report with a bad signature, and good tickets.
+    Unsigned,
+    /// The honest report as a `phantom` liar damages it, with good tickets.
+    Damaged,
+}
+
+impl Kind {
+    pub fn is_signed(self) -> bool {
+        !matches!(self, Self::Forged | Self::Unsigned | Self::Damaged)
+    }
+
+    pub fn is_good(self) -> bool {
+        matches!(self, Self::Honest | Self::Second | Self::Own(_))
+    }
 }
 
 /// A report, with all that it hides.
@@ -140,9 +160,12 @@ impl Stock {
         self.reports.get(pick, || self.make(pick))
     }
 
-    fn make(&self, Pick { interval, meter, kind }: Pick) -> Made {
+    fn make(&self, pick @ Pick { interval, meter, kind }: Pick) -> Made {
+        if matches!(kind, Kind::Unsigned | Kind::Damaged) {
+            return self.spoil(pick);
+        }
         let (threshold, class) = (self.committee.threshold(), class(meter));
-        let dice = wire::digest("gridsum/1 simulated reading", &(interval, meter, kind as u8)).0;
+        let dice = wire::digest("gridsum/1 simulated reading", &(interval, meter, format!("{kind:?}"))).0;
         let wh = match kind {
             Kind::OutOfRange => class.range().end() + 1 + i64::from(dice[0]),
             _ => i64::from(i32::from_le_bytes([dice[0], dice[1], dice[2], dice[3]])) % class.shift(),
@@ -150,6 +173,9 @@ impl Stock {
         let spared = threshold.coalitions().cycle().nth(dice[4].into()).unwrap_or_default();
         let flaw = match kind {
             Kind::BadShare => Flaw::BadShare(OperatorSet(!spared.0)),
+            Kind::Fitting(operator) => {
+                Flaw::BadShare(threshold.operators().filter(|it| *it != operator).collect())
+            }
             Kind::Forged => Flaw::Forged,
             _ => Flaw::None,
         };
@@ -158,6 +184,24 @@ impl Stock {
         let report = Report::decode(signed.parcel.report().clone()).expect("a parcel holds a report");
         let shares = threshold.operators().map(|operator| self.share(operator, &report)).collect();
         Made { report, signed, wh, shares }
+    }
+
+    fn spoil(&self, pick: Pick) -> Made {
+        let Made { report, signed: Signed { keys, .. }, wh, .. } =
+            &*self.report(Pick { kind: Kind::Honest, ..pick });
+        let (mut bytes, signature) = (report.bytes().to_vec(), report.stub().signature);
+        let field = if pick.kind == Kind::Damaged { &report.header().nonce[..] } else { &signature[32..] };
+        let start = bytes.windows(field.len()).position(|bytes| bytes == field);
+        bytes[start.expect("a report holds its fields")] ^= 1;
+        let report = Report::decode(bytes.into()).expect("any bits will do there");
+        let shares =
+            self.committee.threshold().operators().map(|operator| self.share(operator, &report)).collect();
+        Made {
+            signed: Signed { parcel: Parcel::new(&report, keys), keys: keys.clone() },
+            report,
+            wh: *wh,
+            shares,
+        }
     }
 
     fn share(&self, operator: Operator, report: &Report) -> Share {

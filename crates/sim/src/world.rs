@@ -4,7 +4,7 @@ use crate::disk::Image;
 use crate::host::Host;
 use crate::judge::{Judge, Rule, Violation};
 use crate::machine::{elapsed_ms, moment};
-use crate::meters::{self, Shipment};
+use crate::meters::{self, Fleet, Shipment};
 use crate::network::{Event, Network};
 use crate::plan::{Effect, Loss, Plan, Start};
 use crate::stock::{SCHEDULE, Stock};
@@ -26,6 +26,7 @@ struct World {
     network: Arc<Network>,
     hosts: Vec<Arc<Host>>,
     shipments: Vec<Arc<Shipment>>,
+    fleet: Fleet,
     /// By fault and host.
     snapshots: BTreeMap<(usize, usize), Image>,
     /// The last cutoff, sending or change of fault so far. The deadline counts from here.
@@ -83,7 +84,8 @@ impl World {
         let sent_ms =
             plan.sendings.iter().map(|sending| sending.at_ms + sending.others_after_ms.unwrap_or(0));
         Self {
-            shipments: meters::start(context, &plan, &stock, &hosts, &judge),
+            shipments: meters::ship(context, &plan, &stock, &hosts, &judge),
+            fleet: Fleet::new(plan.clone(), stock, network.clone()),
             calm_ms: sent_ms.fold(SCHEDULE.cutoff(plan.intervals - 1), u64::max),
             rng: Rng::from_rng(context),
             snapshots: BTreeMap::new(),
@@ -98,6 +100,10 @@ impl World {
         match event {
             Event::Deliver { from, to, .. } if self.network.loses(from, to) => {}
             Event::Deliver { from, to, bytes } => self.hosts[to].deliver(self.network.keys[from], bytes),
+            Event::Request(datagram) => self.hosts[datagram.host].receive(datagram),
+            Event::Respond(meter, bytes) => self.fleet.respond(now_ms, meter, bytes),
+            Event::Response(meter, bytes) => self.fleet.receive(now_ms, meter, &bytes),
+            Event::Alarm(meter) => self.fleet.wake(now_ms, meter),
             Event::Snapshot(fault) => {
                 for host in self.plan.faults[fault].hosts.iter() {
                     self.snapshots.insert((fault, host), self.hosts[host].disk.lock().image());
@@ -170,6 +176,8 @@ impl World {
             |host: &&Arc<Host>| self.plan.role(self.plan.hosts[host.index].operator).follows_protocol();
         let debt = |host: &Arc<Host>| Some(format!("host {} is not done: {}", host.index, host.debt()?));
         let to_readers = self.hosts.iter().filter(bound).find_map(debt).or_else(|| self.network.judge.debt());
-        to_readers.or_else(|| self.shipments.iter().find_map(|shipment| shipment.debt()))
+        to_readers
+            .or_else(|| self.shipments.iter().find_map(|shipment| shipment.debt()))
+            .or_else(|| self.fleet.debt())
     }
 }

@@ -1,8 +1,9 @@
 //! Holds what can be seen from outside the nodes against the promises.
 //!
-//! It sees the meters' answers (`readings`), what readers fetch (`totals`), and every message between workers
+//! It sees the meters' answers (`readings`, `admission`), what readers fetch (`totals`), and every message between workers
 //! (`wire`). It knows every reading and every share, and uses none of the node's code to work out what is right.
 
+mod admission;
 mod readings;
 mod totals;
 mod wire;
@@ -10,10 +11,11 @@ mod wire;
 use crate::disk::Disk;
 use crate::log;
 use crate::plan::{Effect, Plan};
-use crate::stock::Stock;
-use gridsum_protocol::Operator;
+use crate::stock::{Pick, Stock};
+use gridsum_protocol::{Hash, Operator};
 use parking_lot::Mutex;
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
@@ -38,7 +40,11 @@ pub enum Rule {
     OnTime,
     /// The list holds only good reports that were sent, one for a meter; and without liars, no late one.
     List,
-    /// Answers are well formed, and receipts verify.
+    /// Admission ends at the cutoff.
+    Cutoff,
+    /// A copy that its meter did not sign is never served, passed or failed.
+    Unsigned,
+    /// Answers are well formed and no longer than their datagrams, reasons are true, and receipts verify.
     Answer,
     /// Each total is signed by a quorum and is the exact sum of its list. Small sets are refused.
     Total,
@@ -65,6 +71,8 @@ pub(crate) struct Judge {
     pub disks: Vec<Arc<Mutex<Disk>>>,
     plan: Arc<Plan>,
     stock: Arc<Stock>,
+    /// The reports of the plan that their meters did not sign, by id.
+    unsigned: BTreeMap<Hash, Pick>,
     violation: OnceLock<Violation>,
     readings: Mutex<readings::Readings>,
     totals: Mutex<totals::Totals>,
@@ -73,10 +81,13 @@ pub(crate) struct Judge {
 
 impl Judge {
     pub fn new(plan: Arc<Plan>, stock: Arc<Stock>) -> Self {
+        let readings = readings::Readings::new(&plan);
+        let unsigned = readings.picks().filter(|pick| !pick.kind.is_signed());
         Self {
+            unsigned: unsigned.map(|pick| (stock.report(pick).report.id(), pick)).collect(),
             disks: plan.hosts.iter().map(|_| Arc::default()).collect(),
             violation: OnceLock::new(),
-            readings: Mutex::new(readings::Readings::new(&plan)),
+            readings: Mutex::new(readings),
             totals: Mutex::default(),
             wire: Mutex::default(),
             plan,

@@ -4,8 +4,8 @@ use super::{Judge, Rule};
 use crate::log;
 use crate::plan::{Effect, Plan, Role};
 use crate::stock::{Kind, Pick, SCHEDULE};
-use gridsum_meter::Delivery;
 use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,8 +14,10 @@ pub(super) struct Readings(BTreeMap<Pick, Fate>);
 
 #[derive(Default)]
 struct Fate {
-    /// Whether any copy was sent by the cutoff.
-    sent_on_time: bool,
+    /// The hosts whose workers were handed a copy.
+    handed: BTreeSet<usize>,
+    /// Whether any of those had arrived by the cutoff, on its own host's clock.
+    came_on_time: bool,
     /// The honest operators that it reached by the cutoff, on every clock.
     reached: OperatorSet,
     /// The honest operators that acked it, and that rejected it.
@@ -29,12 +31,8 @@ struct Fate {
 
 impl Readings {
     pub fn new(plan: &Plan) -> Self {
-        let mut fates = BTreeMap::<_, Fate>::new();
-        for (sending, pick) in plan.sendings.iter().flat_map(|s| s.reports.iter().map(move |pick| (s, pick)))
-        {
-            fates.entry(*pick).or_default().sent_on_time |= sending.at_ms <= SCHEDULE.cutoff(pick.interval);
-        }
-        Self(fates)
+        let picks = plan.sendings.iter().flat_map(|sending| &sending.reports);
+        Self(picks.map(|pick| (*pick, Fate::default())).collect())
     }
 
     pub fn picks(&self) -> impl Iterator<Item = Pick> {
@@ -43,49 +41,68 @@ impl Readings {
 
     /// Whether a meter signed more than one report for an interval.
     pub fn signed_twice(&self, interval: Interval, meter: MeterId) -> bool {
-        let signed =
-            |pick: &Pick| (pick.interval, pick.meter) == (interval, meter) && pick.kind != Kind::Forged;
-        self.picks().filter(signed).count() > 1
+        self.of(interval, meter).filter(|(pick, _)| pick.kind.is_signed()).count() > 1
+    }
+
+    fn of(&self, interval: Interval, meter: MeterId) -> impl Iterator<Item = (&Pick, &Fate)> {
+        let all = self.0.range(Pick { interval, meter, kind: Kind::Honest }..);
+        all.take_while(move |(pick, _)| (pick.interval, pick.meter) == (interval, meter))
     }
 }
 
 impl Judge {
-    /// Notes that a worker took in reports that arrived at this time.
-    pub fn reach(&self, host: usize, interval: Interval, reports: &[Pick], arrival_ms: u64) {
+    /// Notes that a worker is handed a report that arrived at this time by its clock. Returns whether the meter's
+    /// place is free for it: a meter that has ticketed something else before is promised nothing there.
+    pub fn hand_over(&self, host: usize, pick: Pick, arrival_ms: u64) -> bool {
+        let mut readings = self.readings.lock();
+        let fate = readings.0.entry(pick).or_default();
+        fate.handed.insert(host);
+        fate.came_on_time |= arrival_ms <= SCHEDULE.cutoff(pick.interval);
+        let mut rivals = readings.of(pick.interval, pick.meter).filter(|(it, _)| **it != pick);
+        !rivals.any(|(rival, fate)| rival.kind != Kind::Forged && fate.handed.contains(&host))
+    }
+
+    /// Notes that a worker took in a report that arrived at this time.
+    pub fn reach(&self, host: usize, pick: Pick, arrival_ms: u64) {
         let ahead = |effect| if let Effect::Skew { ahead_ms } = effect { ahead_ms } else { 0 };
         let ahead_ms = self.plan.faults.iter().map(|fault| ahead(fault.effect)).fold(0, i64::max);
-        if arrival_ms.saturating_add_signed(ahead_ms) <= SCHEDULE.cutoff(interval) {
-            let operator = self.plan.hosts[host].operator;
-            reports.iter().for_each(|pick| self.note(operator, interval, *pick, |fate| &mut fate.reached));
+        if arrival_ms.saturating_add_signed(ahead_ms) <= SCHEDULE.cutoff(pick.interval) {
+            self.note(self.plan.hosts[host].operator, pick.interval, pick, |fate| &mut fate.reached);
         }
     }
 
     /// Notes one operator's verdict.
     pub fn hear(&self, operator: Operator, interval: Interval, pick: Pick, verdict: Verdict) {
+        let is_slander = match verdict {
+            Verdict::Conflict => {
+                pick.kind.is_signed() && !self.readings.lock().signed_twice(interval, pick.meter)
+            }
+            Verdict::Invalid => pick.kind.is_good() || !pick.kind.is_signed(),
+            Verdict::Saved | Verdict::Late => false,
+        };
+        if is_slander {
+            self.blame(operator, Rule::Answer, format!("it says {verdict:?} of {pick:?}"));
+        }
         match verdict {
             Verdict::Saved => self.note(operator, interval, pick, |fate| &mut fate.ackers),
             _ => self.note(operator, interval, pick, |fate| &mut fate.rejecters),
         }
     }
 
-    /// Notes final answers that came together. They share their signatures, so one receipt stands for all.
-    pub fn settle(&self, interval: Interval, deliveries: impl Iterator<Item = (Pick, Delivery)>) {
-        for (position, (pick, delivery)) in deliveries.enumerate() {
-            let mut readings = self.readings.lock();
-            let Some(fate) = readings.0.get_mut(&pick).filter(|_| pick.interval == interval) else {
-                continue;
-            };
-            let Some(outcome) = delivery.outcome else {
-                fate.refused = true;
-                continue;
-            };
-            fate.outcomes.insert(outcome);
-            let proven = || delivery.receipt()?.verify(&self.stock.committee).ok();
-            if position == 0 && proven() != Some(outcome) {
-                self.fail(Rule::Answer, format!("the receipt for {pick:?} does not prove {outcome:?}"));
-            }
-            log::count(["meter.saved", "meter.late", "meter.conflict", "meter.invalid"][outcome as usize], 1);
+    /// Notes a sender's final answer, and checks its receipt if that is given.
+    pub fn settle(&self, pick: Pick, outcome: Option<Verdict>, receipt: Option<Option<Receipt>>) {
+        let mut readings = self.readings.lock();
+        let fate = readings.0.entry(pick).or_default();
+        let Some(outcome) = outcome else {
+            fate.refused = true;
+            return;
+        };
+        fate.outcomes.insert(outcome);
+        let proven = |receipt: Option<Receipt>| receipt?.verify(&self.stock.committee).ok();
+        if receipt.is_some_and(|receipt| proven(receipt) != Some(outcome)) {
+            self.fail(Rule::Answer, format!("the receipt for {pick:?} does not prove {outcome:?}"));
         }
+        log::count(["meter.saved", "meter.late", "meter.conflict", "meter.invalid"][outcome as usize], 1);
     }
 
     fn note(
@@ -107,16 +124,19 @@ impl Judge {
         let term = self.term(interval);
         let readings = self.readings.lock();
         let witnesses = self.plan.threshold.witnesses();
-        let has_liars = self.plan.roles.iter().any(|role| !role.follows_protocol());
+        let has_liars = self.plan.roles.iter().any(|role| matches!(role, Role::Liar(_)));
         for (pick, fate) in readings.0.iter().filter(|(pick, _)| pick.interval == interval) {
             let saved = fate.outcomes.contains(&Verdict::Saved) || fate.ackers.len() >= witnesses;
             let rejected =
                 fate.outcomes.iter().any(|outcome| *outcome != Verdict::Saved) || !fate.rejecters.is_empty();
-            let genuine = pick.kind != Kind::Forged && term.enrols(pick.meter);
-            let good = genuine && matches!(pick.kind, Kind::Honest | Kind::Second);
+            let genuine = pick.kind.is_signed() && term.enrols(pick.meter);
+            let good = genuine && pick.kind.is_good();
             let owed =
                 good && fate.reached.len() >= witnesses && !readings.signed_twice(interval, pick.meter);
             log::count("meter.owed_as_on_time", u64::from(owed));
+            let is_hacked = readings.of(interval, pick.meter).any(|(it, _)| !it.kind.is_signed());
+            log::count("meter.owed_despite_junk", u64::from(owed && is_hacked));
+            log::count("meter.late_everywhere", u64::from(!fate.came_on_time && !fate.handed.is_empty()));
             let names = |operators: OperatorSet| Vec::from_iter(operators.iter().map(|operator| operator.0));
             let (rule, detail) = match counted.contains(pick) {
                 false if saved => (Rule::Saved, format!("was acked by {:?} and is lost", names(fate.ackers))),
@@ -128,7 +148,7 @@ impl Judge {
                 true if rejected => {
                     (Rule::Rejected, format!("was rejected by {:?} and is counted", names(fate.rejecters)))
                 }
-                true if !fate.sent_on_time && !has_liars => (Rule::List, "was late and is counted".into()),
+                true if !fate.came_on_time && !has_liars => (Rule::List, "was late and is counted".into()),
                 _ => continue,
             };
             self.fail(rule, format!("{pick:?} {detail}"));

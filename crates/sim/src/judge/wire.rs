@@ -58,6 +58,7 @@ impl Judge {
             self.wire.lock().released.insert(bytes.clone());
         }
         let Some(&Envelope::Round(interval, ref message)) = envelope else { return };
+        self.require_signed(operator, message);
         match message {
             Message::Tally(_) if leaves => {
                 self.fail(Rule::Privacy, format!("host {from} sent its tally to another operator"));

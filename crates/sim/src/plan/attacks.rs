@@ -12,7 +12,7 @@ type Theme = (&'static str, fn(&mut Draft));
 
 /// Each with its weight.
 pub(super) const THEMES: &[(Theme, u32)] = &[
-    (("plan.weather", Draft::weather), 68),
+    (("plan.weather", Draft::weather), 80),
     (("plan.rot", Draft::rot), 2),
     (("plan.long_partition", Draft::long_partition), 2),
     (("plan.long_absence", Draft::long_absence), 1),
@@ -23,6 +23,10 @@ pub(super) const THEMES: &[(Theme, u32)] = &[
     (("plan.turncoats", Draft::turncoats), 4),
     (("plan.feint", Draft::feint), 4),
     (("plan.poisoned_well", Draft::poisoned_well), 4),
+    (("plan.trickle", Draft::trickle), 3),
+    (("plan.backlog", Draft::backlog), 3),
+    (("plan.accomplices", Draft::accomplices), 3),
+    (("plan.decoys", Draft::decoys), 2),
 ];
 
 impl Draft {
@@ -212,13 +216,13 @@ impl Draft {
         (ackers, rest, first, second)
     }
 
-    fn lone_report(&mut self) -> Pick {
+    pub(super) fn lone_report(&mut self) -> Pick {
         self.plan.intervals = 1;
         Pick { interval: 0, meter: self.hostile_meters(1)[0], kind: Kind::Honest }
     }
 
     /// Now and then, something that the script did not plan for.
-    fn add_surprise(&mut self) {
+    pub(super) fn add_surprise(&mut self) {
         if self.rng.random_ratio(1, 3) {
             self.add_passing_fault();
         }

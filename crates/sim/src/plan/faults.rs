@@ -60,6 +60,10 @@ pub(crate) enum Effect {
     /// One file is damaged, under a running process or not.
     Corrupt,
     Pause,
+    /// What meters send lies unread for up to this long.
+    Busy {
+        lag_ms: u64,
+    },
     FullDisk,
     SlowDisk {
         sync_ms: u64,
@@ -103,6 +107,7 @@ impl Effect {
             Self::Kill(Loss::Everything) => "fault.wipes",
             Self::Corrupt => "fault.corrupt_files",
             Self::Pause => "fault.pauses",
+            Self::Busy { .. } => "fault.busy_readers",
             Self::FullDisk => "fault.full_disks",
             Self::SlowDisk { .. } => "fault.slow_disks",
             Self::Skew { .. } => "fault.skews",

@@ -2,11 +2,12 @@
 
 mod attacks;
 mod faults;
+mod hacks;
 mod sendings;
 mod weather;
 
 pub(crate) use faults::{Cue, Effect, Fault, Loss, Start};
-pub(crate) use sendings::Sending;
+pub(crate) use sendings::{Path, Sending};
 
 use crate::Rng;
 use crate::stock::SCHEDULE;
@@ -39,6 +40,7 @@ pub struct Plan {
     /// How long readers leave a restarted node alone. Reading finds damage, and so may hide what it would do.
     pub(crate) unread_ms: u64,
     pub(crate) links: Links,
+    pub(crate) radio: Radio,
     pub(crate) sync_ms: u64,
     /// By operator. At most `f` are other than honest.
     pub(crate) roles: Vec<Role>,
@@ -58,6 +60,16 @@ pub(crate) struct Links {
     /// Each message adds up to this.
     pub jitter_ms: u64,
     pub reorder: bool,
+}
+
+/// What becomes of datagrams between meters and workers.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Radio {
+    /// Each copy has its own delay, up to this.
+    pub delay_ms: u64,
+    pub loss_percent: u32,
+    pub duplicate_percent: u32,
+    pub replay_percent: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +124,12 @@ impl Plan {
                 jitter_ms: one_of(&mut rng, &[0, 5, 50]),
                 reorder: rng.random_bool(0.3),
             },
+            radio: Radio {
+                delay_ms: one_of(&mut rng, &[5, 20, 20, 400]),
+                loss_percent: one_of(&mut rng, &[0, 0, 5, 30]),
+                duplicate_percent: one_of(&mut rng, &[0, 5, 30]),
+                replay_percent: one_of(&mut rng, &[0, 5, 50]),
+            },
             sync_ms: one_of(&mut rng, &[1, 5, 30]),
             roles: vec![Role::Honest; size],
             hosts: threshold.operators().flat_map(|operator| peers(operator, workers)).collect(),
@@ -123,6 +141,7 @@ impl Plan {
         let (theme, compose) = weighted(&mut draft.rng, attacks::THEMES);
         draft.plan.theme = theme;
         compose(&mut draft);
+        draft.choose_paths();
         draft.plan
     }
 
@@ -151,9 +170,9 @@ impl Plan {
 
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, theme, intervals, tuning, links, sync_ms, .. } = self;
+        let Self { seed, theme, intervals, tuning, links, radio, sync_ms, .. } = self;
         writeln!(f, "seed {seed}: {theme}, {intervals} intervals, {SCHEDULE:?}")?;
-        writeln!(f, "{links:?}, syncs take {sync_ms} ms, {tuning:?}")?;
+        writeln!(f, "{links:?}, {radio:?}, syncs take {sync_ms} ms, {tuning:?}")?;
         for (host, Peer { operator, slice }) in self.hosts.iter().enumerate() {
             writeln!(f, "host {host}: operator {operator}, worker {slice}, {:?}", self.role(*operator))?;
         }

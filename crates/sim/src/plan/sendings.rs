@@ -11,7 +11,7 @@ use std::fmt;
 /// Only these meters misbehave, which keeps the stock of hostile reports small.
 const HOSTILE_STEP: usize = 9;
 
-/// One upload, from a meter or from a gateway for several. Each worker gets its slice of it.
+/// Reports that are sent at one moment. Each worker gets its slice of them.
 #[derive(Clone, Debug)]
 pub(crate) struct Sending {
     pub at_ms: u64,
@@ -23,13 +23,24 @@ pub(crate) struct Sending {
     pub others_after_ms: Option<u64>,
     /// Whether it is sent again until each report has a final answer.
     pub persistent: bool,
+    /// Whether its sender says so if it is late.
+    pub candid: bool,
+    pub path: Path,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Path {
+    /// Together, as a gateway sends them.
+    Upload,
+    /// Each in its own meter's datagrams.
+    Direct,
 }
 
 impl fmt::Display for Sending {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { at_ms, interval, to, others_after_ms, persistent, .. } = self;
+        let Self { at_ms, interval, to, others_after_ms, persistent, candid, path, .. } = self;
         write!(f, "at {at_ms} for interval {interval} to {to:?}, others after {others_after_ms:?}, ")?;
-        write!(f, "persistent {persistent}:")?;
+        write!(f, "{path:?}, persistent {persistent}, candid {candid}:")?;
         self.reports.iter().try_for_each(|pick| match pick.kind {
             Kind::Honest => write!(f, " {}", pick.meter),
             kind => write!(f, " {}({kind:?})", pick.meter),
@@ -90,7 +101,7 @@ impl Draft {
         let later_ms = at_ms + one_of(&mut self.rng, &[1, 200, 1_000, 3_000]);
         let some = self.some_sites(0.45);
         let flawed = one_of(&mut self.rng, &[Kind::BadShare, Kind::BadShare, Kind::OutOfRange, Kind::Forged]);
-        match self.rng.random_range(0..12) {
+        match self.rng.random_range(0..17) {
             // Dies mid-send.
             0 | 1 => self.send_once(at_ms, pick(Kind::Honest), some),
             // Is on time at some operators only.
@@ -98,10 +109,11 @@ impl Draft {
                 let after_ms = self.rng.random_range(200..1_500);
                 self.straggle(pick(Kind::Honest), some, after_ms);
             }
-            // Is late, and says so; perhaps so late that the round is over.
+            // Is late, and may say so; perhaps so late that the round is over.
             4 => {
                 let late_ms = weighted(&mut self.rng, &[(1, 6), (300, 6), (2_000, 6), (14_000, 1)]);
-                self.send_to_all(SCHEDULE.cutoff(interval) + late_ms, interval, vec![pick(Kind::Honest)]);
+                let (at_ms, candid) = (SCHEDULE.cutoff(interval) + late_ms, self.rng.random_bool(0.5));
+                self.send_to_all(at_ms, interval, vec![pick(Kind::Honest)]).candid = candid;
             }
             // Reboots and repeats itself, or amends its reading.
             5 | 6 => {
@@ -122,10 +134,11 @@ impl Draft {
                     self.send_to_all(later_ms, interval, reports);
                 }
             }
+            10..15 => self.hack(at_ms, interval, meter),
             // Sends something bad, or has it sent in its name.
             _ => {
                 match self.rng.random_bool(0.5) {
-                    true => self.send_to_all(at_ms, interval, vec![pick(flawed)]),
+                    true => _ = self.send_to_all(at_ms, interval, vec![pick(flawed)]),
                     false => self.send_once(at_ms, pick(flawed), some),
                 }
                 if flawed == Kind::Forged {
@@ -141,8 +154,8 @@ impl Draft {
         }
     }
 
-    pub(super) fn send_to_all(&mut self, at_ms: u64, interval: Interval, reports: Vec<Pick>) {
-        let to = self.plan.everyone();
+    pub(super) fn send_to_all(&mut self, at_ms: u64, interval: Interval, reports: Vec<Pick>) -> &mut Sending {
+        let (to, position) = (self.plan.everyone(), self.plan.sendings.len());
         self.plan.sendings.push(Sending {
             at_ms,
             interval,
@@ -150,31 +163,34 @@ impl Draft {
             to,
             others_after_ms: None,
             persistent: true,
+            candid: true,
+            path: Path::Upload,
         });
+        &mut self.plan.sendings[position]
     }
 
     pub(super) fn send_once(&mut self, at_ms: u64, report: Pick, to: Hosts) {
-        let (interval, reports) = (report.interval, vec![report]);
-        self.plan.sendings.push(Sending {
-            at_ms,
-            interval,
-            reports,
-            to,
-            others_after_ms: None,
-            persistent: false,
-        });
+        let sending = self.send_to_all(at_ms, report.interval, vec![report]);
+        (sending.to, sending.persistent) = (to, false);
     }
 
     /// Sends a report just before the cutoff, over links of which only some are quick.
     pub(super) fn straggle(&mut self, report: Pick, to: Hosts, others_after_ms: u64) {
-        self.plan.sendings.push(Sending {
-            at_ms: SCHEDULE.cutoff(report.interval) - self.rng.random_range(25..100),
-            interval: report.interval,
-            reports: vec![report],
-            to,
-            others_after_ms: Some(others_after_ms),
-            persistent: true,
-        });
+        let at_ms = SCHEDULE.cutoff(report.interval) - self.rng.random_range(25..100);
+        let sending = self.send_to_all(at_ms, report.interval, vec![report]);
+        (sending.to, sending.others_after_ms) = (to, Some(others_after_ms));
+    }
+
+    /// Most runs mix the paths. Only an upload can name another interval than its reports do.
+    pub(super) fn choose_paths(&mut self) {
+        let share = one_of(&mut self.rng, &[0.0, 0.5, 0.5, 1.0]);
+        for sending in &mut self.plan.sendings {
+            if self.rng.random_bool(share)
+                && sending.reports.iter().all(|pick| pick.interval == sending.interval)
+            {
+                sending.path = Path::Direct;
+            }
+        }
     }
 
     /// On time, and often only just.

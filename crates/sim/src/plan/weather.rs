@@ -62,7 +62,7 @@ impl Draft {
         };
         let (start, lasts_ms) = (self.some_start(hosts), Some(self.some_duration_ms()));
         let to = if self.rng.random_bool(0.5) { everyone } else { self.some_sites(0.5) };
-        let effect = match self.rng.random_range(0..18) {
+        let effect = match self.rng.random_range(0..19) {
             0 => Effect::Kill(Loss::Memory),
             1..5 => Effect::Kill(Loss::Unsynced),
             5 => Effect::Pause,
@@ -79,6 +79,7 @@ impl Draft {
                 Effect::Kill(Loss::Unsynced)
             }
             14 | 15 => Effect::Withhold { to, kind: self.some_kind() },
+            16 => Effect::Busy { lag_ms: one_of(&mut self.rng, &[100, 700, 2_500]) },
             _ => return self.partition(hosts, everyone.without(hosts), start, lasts_ms),
         };
         self.strike(hosts, effect, start, lasts_ms);

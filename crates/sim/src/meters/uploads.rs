@@ -1,10 +1,10 @@
-//! Meters and gateways. They follow their answers with the tracker that real ones use.
+//! Gateways, and meters that cannot use UDP.
 
-use crate::host::Host;
+use crate::host::{Host, SPOOLED};
 use crate::judge::{Judge, Rule};
-use crate::machine::{ORIGIN_MS, elapsed_ms, moment};
-use crate::plan::{Plan, Sending};
-use crate::stock::{Pick, Stock};
+use crate::machine::{elapsed_ms, moment};
+use crate::plan::{Path, Plan, Sending};
+use crate::stock::{Pick, SCHEDULE, Stock};
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use gridsum_meter::{Attempt, Tracker};
@@ -22,22 +22,21 @@ const TRANSIT_MS: u64 = 20;
 
 const RETRY: Duration = Duration::from_millis(700);
 
-/// A report has reached a worker if the machine is still well this long after it arrived.
-const SPOOLED: Duration = Duration::from_millis(800);
-
 /// One slice's part of a sending.
 pub(crate) struct Shipment {
     interval: Interval,
     sent_ms: u64,
     persistent: bool,
+    /// Whether it says that it is late.
+    late: bool,
     reports: Vec<Pick>,
     tracker: Mutex<Tracker>,
     stock: Arc<Stock>,
     judge: Arc<Judge>,
 }
 
-/// Starts every sending of a plan.
-pub(crate) fn start(
+/// Starts every upload of a plan.
+pub(crate) fn ship(
     context: &Context,
     plan: &Plan,
     stock: &Arc<Stock>,
@@ -45,9 +44,9 @@ pub(crate) fn start(
     judge: &Arc<Judge>,
 ) -> Vec<Arc<Shipment>> {
     let mut shipments = Vec::new();
-    for (sending, slice) in plan.sendings.iter().flat_map(|s| (0..plan.workers).map(move |slice| (s, slice)))
-    {
-        let Sending { at_ms, interval, persistent, .. } = *sending;
+    let sendings = plan.sendings.iter().filter(|sending| sending.path == Path::Upload);
+    for (sending, slice) in sendings.flat_map(|s| (0..plan.workers).map(move |slice| (s, slice))) {
+        let Sending { at_ms, interval, persistent, candid, .. } = *sending;
         let mut reports = sending.reports.clone();
         reports.retain(|pick| stock.committee.slice_of(pick.meter) == slice);
         let names: Vec<_> =
@@ -56,6 +55,7 @@ pub(crate) fn start(
             interval,
             sent_ms: at_ms,
             persistent,
+            late: candid && at_ms > SCHEDULE.cutoff(interval),
             reports,
             tracker: Mutex::new(Tracker::new(stock.committee.clone(), interval, &names)),
             stock: stock.clone(),
@@ -119,19 +119,25 @@ impl Shipment {
         let Some((machine, worker)) = host.connect() else { return frames };
         let upload = Upload {
             interval: self.interval,
-            late: ORIGIN_MS + self.sent_ms > self.stock.committee.schedule().cutoff(self.interval),
+            late: self.late,
             tickets: reports
                 .iter()
                 .map(|pick| self.stock.report(*pick).signed.parcel.ticket(operator))
                 .collect(),
             reports: reports.iter().map(|pick| Some(self.stock.report(*pick).report.clone())).collect(),
         };
-        let (shipment, host, reports) = (self.clone(), host.clone(), reports.to_vec());
-        let (arrival_ms, health) = (elapsed_ms(machine.world()), host.health());
+        let (shipment, host, mut reports) = (self.clone(), host.clone(), reports.to_vec());
+        reports.retain(|pick| pick.interval == self.interval && !self.late);
+        let (arrived, stamp, health) = (host.arrived(), worker.stamp(), host.health());
         machine.spawn(async move |machine| {
+            let lag = host.lag();
+            if !lag.is_zero() {
+                machine.sleep(lag).await;
+            }
+            reports.retain(|pick| host.read(*pick, arrived));
             let taken = Mutex::new(health.is_some());
             let answer = async {
-                let mut reply = worker.upload(0, worker.stamp(), upload).await;
+                let mut reply = worker.upload(0, stamp, upload).await;
                 while let Some(frames) = reply.next().await {
                     let put_off =
                         |frame: &Frame| matches!(frame.body, FrameBody::Notice(n) if n.is_passing());
@@ -143,7 +149,7 @@ impl Shipment {
             let witness = async {
                 machine.sleep(SPOOLED).await;
                 if *taken.lock() && host.health() == health {
-                    shipment.judge.reach(host.index, shipment.interval, &reports, arrival_ms);
+                    reports.iter().for_each(|pick| shipment.judge.reach(host.index, *pick, arrived.at_ms));
                 }
             };
             futures::join!(answer, witness);
@@ -173,8 +179,12 @@ impl Shipment {
         if let Err(misconduct) = tracker.handle_response(attempt, &bytes, elapsed_ms(context)) {
             self.judge.blame(operator, Rule::Answer, misconduct.to_string());
         }
-        let finished = tracker.poll_finished().into_iter();
-        self.judge
-            .settle(self.interval, finished.map(|(position, delivery)| (self.reports[position], delivery)));
+        // Answers that came together share their signatures, so one receipt stands for all.
+        for (index, (position, delivery)) in tracker.poll_finished().into_iter().enumerate() {
+            let pick = self.reports[position];
+            if pick.interval == self.interval {
+                self.judge.settle(pick, delivery.outcome, (index == 0).then(|| delivery.receipt()));
+            }
+        }
     }
 }

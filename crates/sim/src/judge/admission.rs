@@ -1,0 +1,54 @@
+//! What workers do with datagrams, and with copies that their meters never signed.
+
+use super::{Judge, Rule};
+use crate::log;
+use crate::meters::Origin;
+use gridsum_aggregator::message::Message;
+use gridsum_protocol::coap;
+use gridsum_protocol::datagram::Response;
+use gridsum_protocol::lane::Body;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::{Hash, Operator};
+
+impl Judge {
+    /// Takes a response as it leaves a host, since a verdict binds whether or not it arrives.
+    pub fn hear_datagram(&self, host: usize, to: Origin, bytes: &[u8]) {
+        let operator = self.plan.hosts[host].operator;
+        if bytes.len() > to.request_bytes {
+            let detail = format!("it answered {} bytes with {}", to.request_bytes, bytes.len());
+            self.blame(operator, Rule::Answer, detail);
+        }
+        match coap::read_response(bytes) {
+            Some((_, Response::Verdict(signed))) => {
+                self.hear(operator, to.pick.interval, to.pick, signed.verdict)
+            }
+            Some((_, Response::Notice { .. })) => log::count("datagrams.notices", 1),
+            _ => log::count("datagrams.hints", 1),
+        }
+    }
+
+    /// An operator that follows the protocol neither serves an unsigned copy nor names one in its lane.
+    ///
+    /// Short batches name no pass, but a pass of an unsigned copy cannot settle, or else shows on the list.
+    pub(super) fn require_signed(&self, operator: Operator, message: &Message) {
+        let (deed, ids): (_, Vec<Hash>) = match message {
+            Message::Reports { reports, .. } => (
+                "served",
+                reports.iter().filter_map(|bytes| Some(Report::decode(bytes.clone()).ok()?.id())).collect(),
+            ),
+            Message::Batches(batches) => {
+                let own = batches.iter().filter(|batch| batch.author == operator);
+                let entries = own.flat_map(|batch| match &batch.body {
+                    Body::Judged { passes, fails } => [&passes[..], fails].concat(),
+                    Body::End | Body::Seal(_) => Vec::new(),
+                });
+                ("judged", entries.map(|entry| entry.id).collect())
+            }
+            Message::Short(short) => ("failed", short.fails.iter().map(|entry| entry.id).collect()),
+            _ => return,
+        };
+        if let Some(pick) = ids.iter().find_map(|id| self.unsigned.get(id)) {
+            self.fail(Rule::Unsigned, format!("operator {operator} {deed} {pick:?}"));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The network between meters and workers. It loses, repeats and reorders datagrams, and an eavesdropper replays them.
+
+use crate::plan::Plan;
+use crate::stock::{Pick, SCHEDULE};
+use crate::{Rng, log};
+use bytes::Bytes;
+use gridsum_protocol::UnixMs;
+use rand::{RngExt, SeedableRng};
+use std::sync::Arc;
+
+/// It stops losing datagrams this long after the last cutoff, or no deadline could be set for a meter's answer.
+const STORM_MS: u64 = 4_000;
+/// Long enough for a round to be over.
+const REPLAY_LATE_MS: u64 = 14_000;
+
+pub(crate) struct Air {
+    plan: Arc<Plan>,
+    rng: Rng,
+}
+
+/// A request on its way to a host.
+#[derive(Clone)]
+pub(crate) struct Datagram {
+    pub host: usize,
+    pub origin: Origin,
+    pub bytes: Bytes,
+    /// Whether it holds the whole report, with this host's ticket.
+    pub has_report: bool,
+}
+
+/// What a worker takes for a sender's address. It comes back with the response, and so tells the judge what was asked.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    /// A position in the fleet, or `None` for the eavesdropper.
+    pub meter: Option<usize>,
+    pub pick: Pick,
+    pub request_bytes: usize,
+}
+
+impl Air {
+    pub fn new(plan: Arc<Plan>) -> Self {
+        Self { rng: Rng::seed_from_u64(plan.seed.rotate_left(32)), plan }
+    }
+
+    /// When each copy of a datagram arrives.
+    pub fn carry(&mut self, now_ms: UnixMs) -> Vec<UnixMs> {
+        let radio = self.plan.radio;
+        let storms = now_ms < SCHEDULE.cutoff(self.plan.intervals - 1) + STORM_MS;
+        let (copies, name) = if storms && self.rng.random_ratio(radio.loss_percent, 100) {
+            (0, "datagrams.lost")
+        } else if self.rng.random_ratio(radio.duplicate_percent, 100) {
+            (2, "datagrams.duplicated")
+        } else {
+            (1, "datagrams.delivered")
+        };
+        log::count(name, 1);
+        (0..copies).map(|_| now_ms + self.rng.random_range(1..=radio.delay_ms)).collect()
+    }
+
+    /// What the eavesdropper makes of a request, and when that arrives: the same, a part of it, or one for another host.
+    pub fn overhear(&mut self, now_ms: UnixMs, request: &Datagram) -> Option<(UnixMs, Datagram)> {
+        if !self.rng.random_ratio(self.plan.radio.replay_percent, 100) {
+            return None;
+        }
+        let mut replay = request.clone();
+        match self.rng.random_range(0..4) {
+            0 => replay.bytes.truncate(self.rng.random_range(0..request.bytes.len().min(128))),
+            1 => replay.host = self.rng.random_range(0..self.plan.hosts.len()),
+            _ => {}
+        }
+        let hosts = &self.plan.hosts;
+        replay.has_report &= replay.bytes == request.bytes && hosts[replay.host] == hosts[request.host];
+        replay.origin = Origin { meter: None, request_bytes: replay.bytes.len(), ..request.origin };
+        log::count("datagrams.replayed", 1);
+        // Now and then it overtakes the request.
+        let most_ms = [10, 500, 3_000, REPLAY_LATE_MS][self.rng.random_range(0..4)];
+        Some((now_ms + self.rng.random_range(0..most_ms), replay))
+    }
+}
