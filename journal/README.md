@@ -6,6 +6,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## The protocol
 
 - [Dealing](dealing.md): one pseudorandom report, or seven encrypted shares.
+- [Stubs](stubs.md) that not even all seven keys can open.
 - [Lanes, ids and acks](lanes.md): four changes to the design that we started from.
 - [Agreement](agreement.md): one Simplex instance for each interval.
 - [Workers](workers.md): a committee for each slice, and one opening.
@@ -35,6 +36,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Disks](disks.md): three things look like a damaged file.
 - [Seeing it](seeing-it.md): saying why a total is late.
 - [The reading API](reading-api.md), [auditing](auditing.md) and [the control room](control-room.md).
+- [Staleness](staleness.md): readers that fail closed.
+- [Flapping](flapping.md): naming meters that keep dropping out.
 - [Real meters](real-meters.md): from a P1 port to readings.
 
 ## Attacking it

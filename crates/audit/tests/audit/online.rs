@@ -1,6 +1,6 @@
 //! Reading and auditing over HTTP while operators are down or lie.
 
-use crate::server::Conduct::{self, Dawdling, Flooding, Hanging, Honest, Lacking, Stale, Tampering};
+use crate::server::Conduct::{self, Dawdling, Flooding, Hanging, Honest, Lacking, Lagging, Stale, Tampering};
 use crate::server::serve;
 use crate::world::{INTERVAL, LARGE_POOL, World, in_district, meter};
 use gridsum_audit::online::{self, FetchError};
@@ -51,6 +51,12 @@ async fn old_totals_do_not_pass_for_the_ones_asked_for_or_the_latest() {
     assert!(is_wrong(reader.only(Operator(1)).publication(WHICH, NOW).await.unwrap_err()));
     assert!(is_wrong(reader.only(Operator(1)).total(WHICH, None).await.unwrap_err()));
     assert_eq!(reader.publication(Which::Latest, NOW).await.unwrap().interval(), INTERVAL);
+}
+
+#[tokio::test]
+async fn a_list_is_awaited_from_workers_that_are_a_moment_behind_the_totals() {
+    let (world, reader) = serve(World::new(&[50]), [Lagging; 7]).await;
+    assert_eq!(reader.list(&world.published.publication, 1).await.unwrap(), world.published.lists[1]);
 }
 
 #[test]

@@ -16,6 +16,7 @@ use gridsum_protocol::roster::Roster;
 use gridsum_protocol::{Slice, wire};
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
@@ -29,6 +30,8 @@ pub enum Conduct {
     Hanging,
     /// Is honest, but takes 4 s over the stubs.
     Dawdling,
+    /// Is honest, but its second worker has nothing until a request waits for the totals.
+    Lagging,
     /// Answers without end.
     Flooding,
     /// Changes one thing in every answer.
@@ -53,12 +56,14 @@ pub async fn serve(mut world: World, conduct: [Conduct; 7]) -> (Arc<World>, Read
     let reader = Reader::new(Arc::new(world.committee.clone()), &Access::default()).unwrap();
     let world = Arc::new(world);
     let router = Router::new().route("/{index}/{slice}/v1/{*path}", get(answer));
-    tokio::spawn(axum::serve(listener, router.with_state((world.clone(), conduct))).into_future());
+    tokio::spawn(
+        axum::serve(listener, router.with_state((world.clone(), conduct, Arc::default()))).into_future(),
+    );
     (world, reader)
 }
 
 async fn answer(
-    State((world, conduct)): State<(Arc<World>, [Conduct; 7])>,
+    State((world, conduct, waited)): State<(Arc<World>, [Conduct; 7], Arc<AtomicBool>)>,
     Path((index, slice, path)): Path<(usize, Slice, String)>,
     Query(query): Query<HashMap<String, String>>,
 ) -> Response {
@@ -68,7 +73,11 @@ async fn answer(
     let mut evidence = false_root(&world, 7);
     match conduct[index] {
         Conduct::Dawdling if path.ends_with("stubs") && slice == 0 => sleep(Duration::from_secs(4)).await,
-        Conduct::Honest | Conduct::Dawdling => {}
+        Conduct::Lagging if query.get("wait_ms").is_some_and(|ms| ms != "0") => waited.store(true, Relaxed),
+        Conduct::Lagging if slice == 1 && !waited.load(Relaxed) => {
+            return StatusCode::NOT_FOUND.into_response();
+        }
+        Conduct::Honest | Conduct::Dawdling | Conduct::Lagging => {}
         Conduct::Lacking => return StatusCode::NOT_FOUND.into_response(),
         Conduct::Hanging => std::future::pending().await,
         Conduct::Flooding => {

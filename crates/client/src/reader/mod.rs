@@ -111,7 +111,17 @@ impl Reader {
         publication: &Publication,
         slice: Slice,
     ) -> Result<Vec<Vec<Listed>>, Unanswered> {
-        self.first(slice, HEAD_START_BULK, |source| async move { source.list(publication).await }).await
+        let read = |source: Source| async move {
+            match source.list(publication).await {
+                // The totals came from a first worker, and the others may get them a moment later.
+                Err(ReadError { failure: Failure::Absent(_), .. }) => {
+                    source.publication(Which::Interval(publication.interval()), HEAD_START_BULK).await?;
+                    source.list(publication).await
+                }
+                outcome => outcome,
+            }
+        };
+        self.first(slice, HEAD_START_BULK, read).await
     }
 
     /// One page of one slice's part of the list under a verified statement.

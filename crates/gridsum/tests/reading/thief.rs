@@ -6,6 +6,7 @@ use gridsum_client::access::Access;
 use gridsum_crypto::pad::{Pad, operator_pads};
 use gridsum_crypto::{Nonce, Point, deal, scalar_from_i64};
 use gridsum_meter::Dealer;
+use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::{MeterId, Threshold, wire};
@@ -14,30 +15,33 @@ use serde_json::Value;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-/// It has a receipt, and by signing two readings it is in the evidence too.
+/// It is on the list and has receipts, and by signing a second reading it is in evidence too.
 const VICTIM: MeterId = 7;
 const READINGS: [i64; 2] = [7, 700];
 
 #[test]
 fn all_seven_keys_open_nothing_that_is_published() {
-    let mut scenario = town(DISTRICTS);
-    scenario.rows.retain(|row| scenario.meters[row.meter].id != VICTIM);
-    let running = Running::start(&scenario);
-    let receipts = READINGS.map(|wh| receipt(&running, VICTIM, wh));
-    let mut loot = everything_served(&running);
-    loot.extend(receipts.map(|receipt| serde_json::to_vec(&receipt).unwrap()));
-    expect(0, &mut command(running.folder.path(), "export --interval 0 --out bundle"));
-    loot.push(std::fs::read(running.folder.path().join("bundle")).unwrap());
-
-    let thief = Thief::new(&running);
+    let running = Running::start(&town(DISTRICTS));
     let dealer =
         Dealer::new(VICTIM, Class::Household, running.keys.meter(VICTIM), &running.keys.recipient().unwrap());
+    let reports = READINGS.map(|wh| dealer.report(0, wh).unwrap());
+
+    running.publication(0);
+    let receipts = READINGS.map(|wh| receipt(&running, VICTIM, wh));
+    expect(0, &mut command(running.folder.path(), "export --interval 0 --out bundle"));
+    let mut loot = everything_served(&running);
+    loot.push(std::fs::read(running.folder.path().join("bundle")).unwrap());
+    loot.push(serde_json::to_vec(&receipts).unwrap());
+    assert!(excerpts(&loot).contains(&reports[0].stub().commitment.0[..16]), "the thief must have the stub");
+    // Operators expose a meter only if both of its readings come on time, so the evidence is made here as they make it.
+    let evidence = Evidence::TwoReadings(Box::new(reports.each_ref().map(Report::stub)));
+    loot.push(serde_json::to_vec(&Accusation(evidence)).unwrap());
+
+    let thief = Thief::new(&running);
     drop(running);
     let published = excerpts(&loot);
-    for wh in READINGS {
-        let report = dealer.report(0, wh).unwrap();
+    for (wh, report) in READINGS.into_iter().zip(reports) {
         let commitment = report.stub().commitment;
-        assert!(published.contains(&commitment.0[..16]), "the thief must have the stub");
         assert!(!thief.confirms(wh, commitment, &published));
         assert!(hidden_fields(&report).iter().all(|field| !published.contains(&field[..16])));
 
