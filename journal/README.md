@@ -12,6 +12,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Workers](workers.md): a committee for each slice, and one opening.
 - [The ceremony](ceremony.md): making 21 keys among seven operators who trust nobody.
 - [Amendments](amendments.md): changing the roster and the committee without stopping.
+- [Vouching](vouching.md): cover that neither the utility nor the network can take away.
 
 ## Speed
 

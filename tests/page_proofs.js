@@ -2,6 +2,7 @@
 async (vectors) => {
   const { Forgery } = await import("/app/proof/borsh.js");
   const { Charter, Committee } = await import("/app/proof/committee.js");
+  const { demandAllowed } = await import("/app/proof/cover.js");
   const { verifyEvidence } = await import("/app/proof/evidence.js");
   const { verifyPublication, verifyTotal } = await import("/app/proof/totals.js");
   const { parse } = await import("/app/data/source.js");
@@ -66,6 +67,17 @@ async (vectors) => {
     (t) => (t.path[0] = flip(t.path[0])),
   ]);
   refuses({ district: "Harbour" }, ({ district }) => verifyTotal(shared, district, total), [(as) => (as.district = null)]);
+
+  // Even a quorum's signatures do not make these right, so the rule is tried without any.
+  for (const { districts, system } of vectors.cover.cases) {
+    const totals = { districts: districts.map((d, name) => ({ ...d, district: `${name}` })), system: { ...system, district: null } };
+    const toggle = (total) => (total.refusal = total.refusal === null ? "low_coverage" : null);
+    refuses(totals, (t) => demandAllowed(vectors.cover, t.districts, t.system), [
+      (t) => toggle(t.system),
+      ...districts.map((_, d) => (t) => toggle(t.districts[d])),
+      ...districts.map((_, d) => (t) => (t.system.counted += (t.districts[d].in_system_total ? -1 : 1) * t.districts[d].counted)),
+    ]);
+  }
 
   const { handover, holds_from } = vectors.amendments;
   refuses(handover, (forged) => charter().extend(forged), [

@@ -278,7 +278,7 @@ def test_districts_and_the_past_are_reached_by_keyboard_on_a_narrow_screen(page,
 
 
 def test_the_verifier_agrees_with_the_vectors_and_refuses_each_forgery(page, committee):
-    vectors = {name: vector(name) for name in ["committee", "publication", "amendments", "evidence"]}
+    vectors = {name: vector(name) for name in ["committee", "publication", "amendments", "evidence", "cover"]}
     page.goto(f"{committee.urls[0]}/healthz")
     assert page.evaluate((ROOT / "tests/page_proofs.js").read_text(), vectors) == []
 

@@ -52,7 +52,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let lists = vec![list.districts().iter().map(|(_, entries)| entries.clone()).collect()];
     let published = Published { publication: totals, roster: FOUR.roster.clone(), lists };
     let mut bytes = Vec::new();
-    let mut writer = bundle::Writer::new(&mut bytes, &[], &published).unwrap();
+    let history = gridsum_protocol::history::History::new(FOUR.committee.clone().into());
+    let mut writer = bundle::Writer::new(&mut bytes, &history, &FOUR.roster, &published).unwrap();
     let stubs: Vec<_> = FOUR.choices.iter().chain(&FOUR.crowd).map(|report| report.stub()).collect();
     writer.add_stubs(&Vec::from_iter(&stubs)).unwrap();
     writer.finish(&evidence).unwrap();

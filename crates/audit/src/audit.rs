@@ -194,7 +194,7 @@ impl Audit {
 pub struct Published {
     /// The totals.
     pub publication: Publication,
-    /// The roster that they name.
+    /// The roster that the history makes for their interval.
     pub roster: Roster,
     /// For each slice, its part of each district's list.
     pub lists: Vec<Vec<Vec<Listed>>>,

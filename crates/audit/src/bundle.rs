@@ -1,15 +1,15 @@
 //! A bundle: one interval's public data in one file, to audit after the operators have pruned it.
 //!
 //! The file is [`MAGIC`], a version byte, then sections, each a 32-bit little-endian length and that many bytes
-//! of Borsh: the handovers between committees, the publication, the roster file, the lists, any number of runs of
+//! of Borsh: the first committee file, the adoptions, the publication, the first roster, the lists, any number of runs of
 //! stubs, an empty run, and the evidence. It needs no checksum, because
 //! the audit checks all of it against the committee's signatures.
 
 use crate::{Audit, Published};
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_protocol::charter::{Charter, Handover};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::report::Stub;
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::totals::Publication;
@@ -31,14 +31,29 @@ pub fn audit(committee: &Committee, mut input: impl Read) -> Result<Audit, Bundl
         Some([other]) => return Err(BundleError::Version(*other)),
         _ => return Err(BundleError::NotABundle),
     }
-    let mut charter = Charter::new(Arc::new(committee.clone()));
-    let handovers: Vec<Handover> = read(&mut input, "handovers")?;
-    for handover in handovers.into_iter().filter(|h| h.committee.terms.epoch > committee.terms().epoch) {
-        charter.extend(handover).map_err(|error| damaged("handovers", error))?;
+    let first =
+        Committee::new(read(&mut input, "committee")?).map_err(|error| damaged("committee", error))?;
+    if first.terms().epoch > 0 {
+        return Err(damaged("committee", "it is not the first"));
+    }
+    let mut history = History::new(Arc::new(first));
+    for adoption in read::<Vec<Arc<Adoption>>>(&mut input, "adoptions")? {
+        history.extend(adoption).map_err(|error| damaged("adoptions", error))?;
     }
     let publication: Publication = read(&mut input, "totals")?;
-    let committee = charter.committee_at(publication.interval());
+    // Each committee names the one before it, so a history that passes through the trusted one is genuine.
+    let mut until_then = history.charter().epochs().filter(|(from, _)| *from <= publication.interval());
+    let is_trusted = until_then.any(|(_, other)| other.fingerprint() == committee.fingerprint());
+    if !is_trusted && publication.verify(committee).is_ok() {
+        return Err(damaged("adoptions", "they do not lead to the committee that signed the totals"));
+    }
+    let committee =
+        if is_trusted { history.charter().committee_at(publication.interval()) } else { committee };
     let roster = Roster::decode(&section(&mut input, "roster")?).map_err(|error| damaged("roster", error))?;
+    if roster.digest() != history.charter().trusted().terms().first_roster {
+        return Err(damaged("roster", "it is not the one that the committee signed"));
+    }
+    let roster = history.roster_at(roster, publication.interval());
     let lists = read(&mut input, "lists")?;
     let mut audit = Audit::new(committee, Published { publication, roster, lists });
     loop {
@@ -61,13 +76,19 @@ pub struct Writer<W>(W);
 
 impl<W: Write> Writer<W> {
     /// Writes everything that comes before the reports.
-    pub fn new(mut output: W, handovers: &[&Handover], published: &Published) -> io::Result<Self> {
+    pub fn new(
+        mut output: W,
+        history: &History,
+        first_roster: &Roster,
+        published: &Published,
+    ) -> io::Result<Self> {
         output.write_all(MAGIC)?;
         output.write_all(&[VERSION])?;
         let mut writer = Self(output);
-        writer.write(handovers)?;
+        writer.write(history.charter().trusted().file())?;
+        writer.write(history.adoptions())?;
         writer.write(&published.publication)?;
-        published.roster.encode().serialize(&mut writer.0)?;
+        first_roster.encode().serialize(&mut writer.0)?;
         writer.write(&published.lists)?;
         Ok(writer)
     }

@@ -16,7 +16,7 @@ pub const FINDINGS_MAX: usize = 1000;
 pub enum Finding {
     #[error("the totals are not the committee's: {0}")]
     Unsigned(TotalsError),
-    #[error("the totals name roster {signed}, but this is roster {given}")]
+    #[error("the totals name roster {signed}, but the first roster and the amendments make {given}")]
     OtherRoster { signed: Hash, given: Hash },
     #[error("statement {position} must be about {expected}, by the roster")]
     Misplaced { position: usize, expected: Subject },

@@ -1,10 +1,12 @@
 //! Feeds an audit from the operators, going round any that is down or lies.
 
 use crate::{Audit, Published, bundle};
-use futures::future::{join_all, try_join, try_join_all};
-use gridsum_client::reader::{Failure, ReadError, Reader, Source, Unanswered};
+use futures::future::{join_all, try_join_all, try_join3};
+use gridsum_client::reader::{Failure, Incomplete, ReadError, Reader, Source, Unanswered};
 use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::history::History;
 use gridsum_protocol::report::Stub;
+use gridsum_protocol::roster::Roster;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, Slice};
 use std::collections::{BTreeMap, VecDeque};
@@ -36,6 +38,9 @@ pub enum FetchError {
     /// Nobody serves a piece.
     #[error("cannot fetch the {0}")]
     Unanswered(&'static str, #[source] Unanswered),
+    /// The history is not known to be whole, so it cannot be held against the totals.
+    #[error("the totals name a roster that does not follow from the amendments that could be had")]
+    History(#[from] Incomplete),
     /// The bundle's file.
     #[error("cannot write the bundle")]
     Bundle(#[from] io::Error),
@@ -51,14 +56,15 @@ pub fn audit(
     bundle: Option<&mut dyn Write>,
 ) -> Result<Fetched, FetchError> {
     let reader = &reader.at(publication.interval());
-    let handovers: Vec<_> = reader.charter().handovers().collect();
     let slices = 0..reader.committee().slices();
     let sources = slices.clone().flat_map(|slice| reader.sources(slice));
     let accusers: Vec<_> =
         sources.map(|source| runtime.spawn(evidence(source, publication.interval()))).collect();
 
-    let published = runtime.block_on(published(reader, publication))?;
-    let bundle = bundle.map(|output| bundle::Writer::new(output, &handovers, &published)).transpose()?;
+    let (published, history, first_roster) = runtime.block_on(published(reader, publication))?;
+    let writer = |output| bundle::Writer::new(output, &history, &first_roster, &published);
+    let bundle = bundle.map(writer).transpose()?;
+    drop((history, first_roster));
     let audit = Audit::new(reader.committee(), published);
     let mut download = Download { runtime, publication, bundle, audit, complaints: Vec::new() };
     for slice in slices {
@@ -67,14 +73,28 @@ pub fn audit(
     download.finish(runtime.block_on(join_all(accusers)).into_iter().flatten())
 }
 
-async fn published(reader: &Reader, publication: &Publication) -> Result<Published, FetchError> {
-    let roster =
-        async { reader.roster(publication).await.map_err(|error| FetchError::Unanswered("roster", error)) };
-    let list = async |slice| {
-        reader.list(publication, slice).await.map_err(|error| FetchError::Unanswered("list", error))
+/// The roster is made from the history, and not fetched: who is vouched must not rest on the signers' word.
+async fn published(
+    reader: &Reader,
+    publication: &Publication,
+) -> Result<(Published, History, Roster), FetchError> {
+    let unanswered = |what| move |error| FetchError::Unanswered(what, error);
+    let history = async {
+        let mut history =
+            History::new(reader.first_committee().await.map_err(unanswered("first committee file"))?);
+        reader.grow(&mut history).await;
+        Ok(history)
     };
-    let (roster, lists) = try_join(roster, try_join_all((0..reader.committee().slices()).map(list))).await?;
-    Ok(Published { publication: publication.clone(), roster, lists })
+    let first = async { reader.first_roster().await.map_err(unanswered("first roster")) };
+    let list = async |slice| reader.list(publication, slice).await.map_err(unanswered("list"));
+    let lists = try_join_all((0..reader.committee().slices()).map(list));
+    let (mut history, first, lists) = try_join3(history, first, lists).await?;
+    let mut roster = history.roster_at(first.clone(), publication.interval());
+    if roster.digest() != publication.signed.summary.roster {
+        history = reader.complete(history).await?;
+        roster = history.roster_at(first.clone(), publication.interval());
+    }
+    Ok((Published { publication: publication.clone(), roster, lists }, history, first))
 }
 
 async fn evidence(source: Source, interval: Interval) -> (Source, Result<Vec<Evidence>, ReadError>) {

@@ -70,11 +70,7 @@ impl Connection {
     /// The whole history, and a reader of the committee that is in charge now.
     pub async fn history(&self) -> anyhow::Result<(Reader, History)> {
         let reader = self.reader()?.follow().await;
-        let first = reader.charter().trusted().clone();
-        ensure!(
-            first.terms().epoch == 0,
-            "the history starts at the first committee file; give that as --committee"
-        );
+        let first = reader.first_committee().await.context("cannot fetch the first committee file")?;
         let history = reader.complete(History::new(first)).await.context("cannot fetch the history")?;
         Ok((reader, history))
     }

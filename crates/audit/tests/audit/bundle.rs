@@ -3,10 +3,12 @@
 use crate::receipts::false_root;
 use crate::world::World;
 use gridsum_audit::bundle::{self, BundleError, MAGIC, Writer};
+use gridsum_protocol::history::History;
 
 fn write(world: &World) -> Vec<u8> {
     let mut bytes = Vec::new();
-    let mut writer = Writer::new(&mut bytes, &[], &world.published).unwrap();
+    let mut writer =
+        Writer::new(&mut bytes, &world.history(), &world.first_roster, &world.published).unwrap();
     for run in world.stubs.values().collect::<Vec<_>>().chunks(20) {
         writer.add_stubs(run).unwrap();
     }
@@ -34,6 +36,21 @@ fn no_changed_or_cut_bundle_passes() {
         assert!(!passes(&bytes[..position]), "a cut at byte {position}");
     }
     assert!(!passes(&[&bytes[..], &[0]].concat()));
+}
+
+#[test]
+fn a_bundle_cannot_bring_a_history_of_its_own() {
+    let (mut world, mut bytes) = (World::new(&[50]), Vec::new());
+    world.put_in_roster(|districts| _ = districts[0].meters.pop());
+    world.sign();
+    world.rehearsal.terms.first_roster = world.published.roster.digest();
+    let history = History::new(world.rehearsal.sign().unwrap().into());
+    Writer::new(&mut bytes, &history, &world.published.roster, &world.published)
+        .unwrap()
+        .finish(&[])
+        .unwrap();
+    let refusal = bundle::audit(&world.committee, &bytes[..]);
+    assert!(matches!(refusal, Err(BundleError::Damaged { section: "adoptions", .. })));
 }
 
 #[test]

@@ -9,7 +9,8 @@ use std::time::Instant;
 fn audit_of_100_000_meters() {
     let world = World::new(&[10_000; 10]);
     let mut bytes = Vec::new();
-    let mut writer = Writer::new(&mut bytes, &[], &world.published).unwrap();
+    let mut writer =
+        Writer::new(&mut bytes, &world.history(), &world.first_roster, &world.published).unwrap();
     world.stubs.values().collect::<Vec<_>>().chunks(32_768).for_each(|run| writer.add_stubs(run).unwrap());
     writer.finish(&[]).unwrap();
     println!("the bundle takes {} bytes", bytes.len());

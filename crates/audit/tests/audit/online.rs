@@ -4,7 +4,7 @@ use crate::server::Conduct::{self, Dawdling, Flooding, Hanging, Honest, Lacking,
 use crate::server::serve;
 use crate::world::{INTERVAL, LARGE_POOL, World, in_district, meter};
 use gridsum_audit::online::{self, FetchError};
-use gridsum_audit::{Flaw, bundle};
+use gridsum_audit::{Finding, Flaw, bundle};
 use gridsum_client::reader::{Failure, NoTotals, ReadError, Which};
 use gridsum_protocol::Operator;
 use gridsum_protocol::evidence::Culprit;
@@ -91,6 +91,19 @@ fn missing_report_is_a_finding_only_if_more_than_two_operators_leave_it_out() {
     assert!(matches!(two, Err(FetchError::Unanswered("reports", _))));
     let three = audit([Honest, Honest, Honest, Lacking, Lacking, Lacking, Lacking]).unwrap().audit.conclude();
     assert_eq!(three.findings, [in_district(0, Flaw::Unshown { count: 1, meter: meter(0, 1) })]);
+}
+
+#[test]
+fn a_roster_that_no_amendment_made_is_a_finding() {
+    let (runtime, mut world, mut file) = (Runtime::new().unwrap(), World::new(&[50]), Vec::new());
+    world.put_in_roster(|districts| _ = districts[0].meters.pop());
+    let (world, reader) = runtime.block_on(serve(world, [Honest; 7]));
+    let fetched =
+        online::audit(runtime.handle(), &reader, &world.published.publication, Some(&mut file)).unwrap();
+    for audit in [fetched.audit, bundle::audit(&world.committee, &file[..]).unwrap()] {
+        let (signed, given) = (world.published.roster.digest(), world.first_roster.digest());
+        assert_eq!(audit.conclude().findings, [Finding::OtherRoster { signed, given }]);
+    }
 }
 
 #[test]

@@ -70,6 +70,7 @@ async fn answer(
     let mut published = world.published.clone();
     let mut stubs: Vec<_> =
         world.stubs.values().filter(|s| world.committee.slice_of(s.meter) == slice).cloned().collect();
+    published.roster = world.first_roster.clone();
     let mut evidence = false_root(&world, 7);
     match conduct[index] {
         Conduct::Dawdling if path.ends_with("stubs") && slice == 0 => sleep(Duration::from_secs(4)).await,

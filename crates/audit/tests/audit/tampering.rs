@@ -92,6 +92,24 @@ fn district_under_the_committees_coverage_opened() {
 }
 
 #[test]
+fn district_opened_under_the_cover_of_unvouched_meters() {
+    let mut world = World::new(&[60, 50]);
+    world.put_in_roster(|districts| districts[1].unvouched = vec![meter(1, 0)]);
+    let findings = world.signed_findings();
+    assert!(findings.contains(&in_district(1, Flaw::Vouched { stated: 50, actual: 49 })));
+    assert!(findings.contains(&in_district(1, Flaw::MustRefuse(Refusal::TooFewMeters))));
+}
+
+#[test]
+fn dark_district_hidden_in_the_system_total() {
+    let mut world = World::new(&[49, 1]);
+    world.put_in_roster(|districts| districts[1].size = 5000);
+    let findings = world.signed_findings();
+    assert!(findings.contains(&in_district(1, Flaw::Size { stated: 2, actual: 5000 })));
+    assert!(findings.contains(&in_system(Flaw::MustRefuse(Refusal::LowCoverage))));
+}
+
+#[test]
 fn large_enough_district_or_system_refused() {
     let mut world = World::new(SMALL_POOL);
     world.statement(1).outcome = TOO_FEW;

@@ -4,17 +4,19 @@ use gridsum_audit::{Audit, Finding, Flaw, Published, Subject};
 use gridsum_crypto::{Share, Threshold};
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::history::History;
 use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::{Header, Stub};
-use gridsum_protocol::roster::{Class, Roster};
+use gridsum_protocol::roster::{Class, District, Roster};
 use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
 use gridsum_protocol::{Interval, MeterId, Operator, Slice};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub const INTERVAL: Interval = 3;
 pub const SLICES: Slice = 2;
@@ -30,6 +32,7 @@ pub struct World {
     pub stubs: BTreeMap<MeterId, Stub>,
     /// Each district's true total and blinding.
     pub openings: Vec<(i64, Share)>,
+    pub first_roster: Roster,
     recipient: Recipient,
 }
 
@@ -58,6 +61,7 @@ impl World {
             Publication { signed: SignedSummary { summary, signatures: vec![] }, statements: vec![] };
         let mut world = Self {
             recipient: Recipient::new(&rehearsal.terms).unwrap(),
+            first_roster: roster.clone(),
             published: Published {
                 publication,
                 roster,
@@ -119,6 +123,18 @@ impl World {
             size: enrolled,
             list: vec![],
         });
+    }
+
+    pub fn history(&self) -> History {
+        History::new(Arc::new(self.committee.clone()))
+    }
+
+    /// Changes the roster that the totals name, and not the first one.
+    pub fn put_in_roster(&mut self, edit: impl FnOnce(&mut Vec<District>)) {
+        let mut districts = self.published.roster.districts().to_vec();
+        edit(&mut districts);
+        self.published.roster = Roster::from_districts(districts).unwrap();
+        self.published.publication.signed.summary.roster = self.published.roster.digest();
     }
 
     /// The true total of some districts.

@@ -1,7 +1,9 @@
 //! Reading across epochs, and the history of amendments.
 
 use super::body::Body;
-use super::{Failure, HEAD_START_BULK, Incomplete, ReadError, Reader, Source, Unanswered, shuffled};
+use super::{
+    Failure, HEAD_START, HEAD_START_BULK, Incomplete, ReadError, Reader, Source, Unanswered, shuffled,
+};
 use crate::{follower, now_ms};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -16,6 +18,9 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
+/// The longest first roster that is allowed at the first try: 150 MB.
+const FIRST_ROSTER_METERS: usize = 1 << 21;
+const COMMITTEE_BYTES_MAX: usize = 1 << 20;
 
 impl Reader {
     /// The committees that totals are verified against.
@@ -69,16 +74,19 @@ impl Reader {
 
     /// Adds the adoptions that can be had, and returns why there were no more. They may not be all.
     pub async fn grow(&self, history: &mut History) -> Unanswered {
-        let quorum = self.committee.threshold().quorum();
+        let (quorum, mut asked) = (self.committee.threshold().quorum(), self.clone());
         loop {
             let read = |source: Source| {
                 let history = history.clone();
-                async move { source.extend(history).await }
+                async move { Ok((source.extend(history).await?, source.operator())) }
             };
-            match self.first_unless_denied(0, HEAD_START_BULK, quorum, read).await {
-                Ok(longer) => *history = longer,
+            let served_by;
+            (*history, served_by) = match asked.first_unless_denied(0, HEAD_START_BULK, quorum, read).await {
+                Ok(longer) => longer,
                 Err(errors) => return errors,
-            }
+            };
+            // Otherwise an operator that hangs would cost its head start again for every adoption.
+            asked.operators.sort_by_key(|operator| *operator != served_by);
         }
     }
 
@@ -94,10 +102,37 @@ impl Reader {
         running.take(self.committee.threshold().quorum()).count().await;
     }
 
+    /// The committee that the history starts from. Each file names the one before it, so any later one proves it.
+    pub async fn first_committee(&self) -> Result<Arc<Committee>, Unanswered> {
+        let mut committee = self.charter.trusted().clone();
+        while committee.terms().epoch > 0 {
+            let later = &*committee;
+            committee =
+                self.first(0, HEAD_START, |source| async move { source.predecessor(later).await }).await?;
+        }
+        Ok(committee)
+    }
+
     /// The roster that the history starts from.
+    ///
+    /// Nothing signed says how long it is. So that a liar cannot send gigabytes, a longer one is allowed only once
+    /// more operators have sent too much than can be lying.
     pub async fn first_roster(&self) -> Result<Roster, Unanswered> {
-        let digest = self.committee.terms().first_roster;
-        self.first(0, HEAD_START_BULK, |source| async move { source.roster(digest, METERS_MAX).await }).await
+        let (digest, mut meters_max) = (self.committee.terms().first_roster, FIRST_ROSTER_METERS);
+        let witnesses = self.committee.threshold().witnesses().min(self.operators.len());
+        loop {
+            let read = |source: Source| async move { source.roster(digest, meters_max).await };
+            match self.first(0, HEAD_START_BULK, read).await {
+                Err(errors)
+                    if meters_max < METERS_MAX
+                        && errors.0.iter().filter(|e| matches!(e.failure, Failure::Wrong(_))).count()
+                            >= witnesses =>
+                {
+                    meters_max *= 4
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Hands a run of amendments to the operators, until so many have all of it that one is honest and spreads it.
@@ -126,6 +161,16 @@ impl Reader {
 }
 
 impl Source {
+    async fn predecessor(&self, later: &Committee) -> Result<Arc<Committee>, ReadError> {
+        self.blame(async {
+            let request = self.get(&format!("committee?epoch={}", later.terms().epoch - 1))?;
+            let file = Body::open(request, Duration::ZERO, COMMITTEE_BYTES_MAX).await?.json().await?;
+            let committee = Committee::new(file).map_err(Failure::wrong)?;
+            later.terms().may_follow(&committee).map(|()| Arc::new(committee)).map_err(Failure::wrong)
+        })
+        .await
+    }
+
     async fn extend(&self, mut history: History) -> Result<History, ReadError> {
         self.blame(async {
             let body = self.open_adoption(history.adoptions().len()).await?;

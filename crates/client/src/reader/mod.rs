@@ -21,7 +21,6 @@ use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::list::{Listed, Page};
-use gridsum_protocol::roster::Roster;
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
 use gridsum_protocol::{Interval, Operator, Slice};
 use reqwest::header::HeaderValue;
@@ -134,14 +133,6 @@ impl Reader {
     ) -> Result<Page, Unanswered> {
         self.first(slice, HEAD_START, |source| async move { source.page(interval, statement, index).await })
             .await
-    }
-
-    /// The roster that a verified publication names.
-    pub async fn roster(&self, publication: &Publication) -> Result<Roster, Unanswered> {
-        let digest = publication.signed.summary.roster;
-        let enrolled =
-            publication.districts().iter().fold(0, |sum, s| s.enrolled.saturating_add(sum)) as usize;
-        self.first(0, HEAD_START_BULK, |source| async move { source.roster(digest, enrolled).await }).await
     }
 
     async fn totals<T, F>(

@@ -20,7 +20,7 @@ pub const WAIT_MAX: Duration = Duration::from_secs(30);
 
 const SMALL_BYTES_MAX: usize = 256 << 10;
 const EVIDENCE_BYTES_MAX: usize = 64 << 20;
-/// What the districts' names take in a roster, at most.
+/// What the districts' names and sizes take in a roster, at most.
 const NAMES_BYTES_MAX: usize = 1 << 20;
 
 /// One worker of one operator.
@@ -121,7 +121,7 @@ impl Source {
         .await
     }
 
-    /// The roster with this digest. `meters_max` bounds the download: a publication says how many are enrolled.
+    /// The roster with this digest. `meters_max` bounds the download.
     pub async fn roster(&self, digest: Hash, meters_max: usize) -> Result<Roster, ReadError> {
         self.blame(async {
             let bytes_max = meters_max.saturating_mul(Enrolment::BYTES).saturating_add(NAMES_BYTES_MAX);

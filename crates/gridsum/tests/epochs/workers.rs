@@ -36,6 +36,10 @@ fn workers_are_added_and_dropped_with_no_reading_lost_or_counted_twice() {
     });
     eventually("their pads to be erased", || it.files("op1/data-1/pads", "").is_empty());
     it.run(0, &format!("audit --interval {}", shrunk - 1));
+    // An auditor who trusts only a later committee file finds the first from it.
+    let later = "--committee epoch1/committee.toml";
+    it.run(0, &format!("export {later} --interval {shrunk} --out later.bundle"));
+    it.run(0, &format!("audit {later} --bundle later.bundle"));
     operators.into_iter().for_each(|operator| it.kill_node((operator, 1)));
     it.publication(it.next_interval());
 }

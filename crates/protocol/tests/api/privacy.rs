@@ -181,7 +181,7 @@ impl<'a> Game<'a> {
         let utilitys = Amendment::sign(place, Change::Consent(all.clone()), &self.world.rehearsal.utility);
         let mut forgeries = vec![self.world.consent(place, &all, 2), Arc::new(utilitys)];
         forgeries.extend(self.consents.iter().map(|old| self.world.consent(place, old, 5)));
-        forgeries.into_iter().for_each(|forgery| _ = self.offer(forgery));
+        forgeries.into_iter().for_each(|forgery| assert!(!self.offer(forgery)));
     }
 
     fn offer(&mut self, amendment: Arc<Amendment>) -> bool {

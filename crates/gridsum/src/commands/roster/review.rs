@@ -196,6 +196,10 @@ impl<'a> Review<'a> {
                  that you vouch for counts towards what an attacker needs, together with those of earlier consents."
             )
         });
+        let is_doubtful = |row: &&Waiting| row.row.is_none() && finding(row) != Some(Finding::Confirmed);
+        let removed = Some(self.rows.iter().filter(is_doubtful).count()).filter(|count| *count > 0).map(|count| {
+            format!("no register confirms {count} of these removals. Every four lower what an attacker needs by one.")
+        });
         let halved =
             self.districts.iter().filter_map(|(name, Effect { size: [_, is], attacker_needs, .. })| {
                 let [needed, needs] = attacker_needs;
@@ -212,7 +216,7 @@ impl<'a> Review<'a> {
         let exposed = Some(exposed.count()).filter(|count| *count > 0).map(|count| {
             format!("{count} home(s) would move to where an attacker needs half as many meters, or fewer.")
         });
-        invented.into_iter().chain(halved).chain(exposed).collect()
+        invented.into_iter().chain(removed).chain(halved).chain(exposed).collect()
     }
 }
 
