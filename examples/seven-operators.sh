@@ -69,7 +69,7 @@ secure() {
     gridsum certificate --host 127.0.0.1 --out "$PWD/operator$1/tls" >>"$config" 2>/dev/null
     cat "operator$1/tls/ca.pem" >>authorities.pem
     for client in gateway utility; do
-        gridsum token $client --reports-per-interval 10000 --out "$client/token$1" >>"$config" 2>/dev/null
+        gridsum token $client --may-upload --out "$client/token$1" >>"$config" 2>/dev/null
         echo "$key = \"$(cat "$client/token$1")\"" >>$client/tokens.toml
     done
 }

@@ -89,7 +89,7 @@ fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
     sent.extend([reports(&elsewhere, from, own_keys([5])).remove(0), relabel(&old, relabelled)]);
     let deliveries = it.deliver(&committee, sent);
     let refusals: Vec<_> = deliveries.iter().filter_map(refusal).collect();
-    let (unknown, forged) = (Notice::UnknownMeter, Notice::BadSignature);
+    let (unknown, forged) = (Notice::UnknownMeter, Notice::BadTicket);
     assert_eq!(refusals, [unknown, forged, Notice::WrongClass, unknown, forged, forged]);
 
     // The same report, untouched, in an upload for this interval.
@@ -126,7 +126,7 @@ fn a_removed_operator_and_its_epochs_reports_are_refused() {
     let mut relabelled = stale[0].report().to_vec();
     relabelled[1] = 1;
     let relabelled = it.deliver(&new, vec![relabel(&stale[0], relabelled)]);
-    assert_eq!(refusal(&relabelled[0]), Some(Notice::BadSignature));
+    assert_eq!(refusal(&relabelled[0]), Some(Notice::BadTicket));
     let stale = it.deliver(&old, stale);
     assert_eq!(refusal(&stale[0]), Some(Notice::WrongEpoch));
     // A meter that hears so finds the new committee by itself.
