@@ -11,8 +11,8 @@ use futures::stream::FuturesUnordered;
 use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 /// Ten operators with 64 workers each take under a quarter of this.
@@ -25,6 +25,8 @@ pub struct Follower {
     http: reqwest::Client,
     gateways: Vec<String>,
     direct: bool,
+    /// Whom [`Self::poll`] asks next.
+    turn: AtomicUsize,
 }
 
 impl Follower {
@@ -37,7 +39,8 @@ impl Follower {
     ) -> Result<Self, AccessError> {
         let client = access.anonymous().client()?.pool_max_idle_per_host(0);
         let http = client.build().map_err(|error| AccessError::Client(error.to_string()))?;
-        Ok(Self { charter: Mutex::new(Arc::new(charter)), http, gateways, direct })
+        let turn = usize::from(rand::random::<u16>()).into();
+        Ok(Self { charter: Mutex::new(Arc::new(charter)), http, gateways, direct, turn })
     }
 
     /// The committees that are known so far.
@@ -51,11 +54,14 @@ impl Follower {
     }
 
     /// Asks one source, a gateway if there is any. This is cheap enough for millions of meters to do hourly.
+    ///
+    /// They are asked in turn, so any `f + 1` polls of the operators reach an honest one.
     pub async fn poll(&self) -> bool {
+        let turn = self.turn.fetch_add(1, Relaxed);
         self.learn(|committee| {
             let urls =
                 if self.gateways.is_empty() { operator_urls(committee) } else { self.gateways.clone() };
-            urls.into_iter().choose(&mut rand::rng()).into_iter().collect()
+            vec![urls[turn % urls.len()].clone()]
         })
         .await
     }

@@ -1,4 +1,4 @@
-//! Talks to a committee over HTTP: delivers reports, and reads verified totals.
+//! Talks to a committee: delivers reports, and reads verified totals.
 
 pub mod access;
 mod clock;

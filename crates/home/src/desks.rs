@@ -76,19 +76,27 @@ impl Desks {
         Duration::from_millis(self.schedule.opening(interval).saturating_sub(now_ms()))
     }
 
+    /// How long it is until this meter's own moment in the window after an interval's close.
+    pub fn time_to_turn(&self, interval: Interval) -> Duration {
+        let schedule = *self.follower.charter().committee_at(interval).schedule();
+        Duration::from_millis(
+            schedule.send_time(interval, self.identity.secret.phase()).saturating_sub(now_ms()),
+        )
+    }
+
     /// Asks everyone whether there is a new epoch.
     pub async fn refresh(&self) -> Result<(), StoreError> {
         if self.follower.refresh().await { self.remember() } else { Ok(()) }
     }
 
-    /// Asks one source a few times in each period of notice, so that the meter is seldom taken by surprise.
+    /// Asks one source at a time, and `f + 1` of them between any handover's adoption and its effect.
     pub async fn watch(&self) -> StoreError {
-        let notice = self.follower.charter().trusted().terms().notice_intervals;
-        let period_ms = (self.schedule.interval_ms.saturating_mul(notice) / 3).max(1000);
         // Each meter has its own moment, or they would all ask at once.
-        let phase_ms =
-            u64::from_le_bytes(*self.identity.enrolment().signing_key.0.first_chunk().unwrap_or(&[0; 8]));
+        let phase_ms = self.identity.secret.phase().into();
         loop {
+            let committee = self.follower.charter().newest().clone();
+            let notice_ms = self.schedule.interval_ms.saturating_mul(committee.terms().notice_intervals);
+            let period_ms = (notice_ms / (committee.threshold().witnesses() as u64 + 1)).max(1000);
             tokio::time::sleep(Duration::from_millis(
                 period_ms - now_ms().wrapping_add(phase_ms) % period_ms,
             ))

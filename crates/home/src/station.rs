@@ -61,7 +61,7 @@ impl Station {
         self.desks.schedule.last_closed(now_ms())
     }
 
-    /// Signs one reading and sends it. The same reading may be submitted any number of times.
+    /// Signs one reading and sends it at once. The same reading may be submitted any number of times.
     pub async fn submit(&self, interval: Interval, wh: i64) -> Result<Outcome, StationError> {
         // A mistyped interval must not be signed: the real reading would be refused when its time came.
         let early = self.desks.time_to_opening(interval);
@@ -73,7 +73,8 @@ impl Station {
         self.send(interval).await
     }
 
-    /// Reports every interval that `source` covers, and whatever an earlier run left waiting.
+    /// Reports every interval that `source` covers, each at this meter's moment in the committee's window, and
+    /// whatever an earlier run left waiting.
     ///
     /// Returns when the source has ended and each reading has been sent. A live source never ends.
     pub async fn run(
@@ -97,7 +98,10 @@ impl Station {
                 queued.remove(&interval);
                 if on_the_way.insert(interval) {
                     let station = &self;
-                    sends.push(async move { (interval, station.send(interval).await) });
+                    sends.push(async move {
+                        tokio::time::sleep(station.desks.time_to_turn(interval)).await;
+                        (interval, station.send(interval).await)
+                    });
                 }
             }
             tokio::select! {

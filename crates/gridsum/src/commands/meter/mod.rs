@@ -2,11 +2,12 @@
 
 mod init;
 mod inspect;
+mod payloads;
 mod run;
 mod submit;
 
 use crate::sending::Sending;
-use gridsum_client::uplink::{Route, Uplink};
+use gridsum_client::uplink::{Route, Transport, Uplink};
 use gridsum_home::{Outcome, Station};
 use gridsum_protocol::answer::Verdict;
 use std::path::PathBuf;
@@ -29,6 +30,10 @@ enum Command {
     Run(run::Args),
     /// Print what a P1 telegram says, or why it is unusable.
     Inspect(inspect::Args),
+    /// Write the payload of a CoAP request to a file, for another client to send.
+    Request(payloads::RequestArgs),
+    /// Verify the payloads of CoAP responses, and keep the receipt if they make one.
+    Response(payloads::ResponseArgs),
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -37,6 +42,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Command::Submit(args) => submit::run(args),
         Command::Run(args) => run::run(args),
         Command::Inspect(args) => inspect::run(args),
+        Command::Request(args) => payloads::request(args),
+        Command::Response(args) => payloads::response(args),
     }
 }
 
@@ -54,12 +61,15 @@ struct Reporting {
     folder: Folder,
     #[command(flatten)]
     sending: Sending,
-    /// Send through this gateway; may be repeated. They are tried in order, and then the operators themselves
+    /// Send through this gateway (https://, http:// or coap://); may be repeated. They are tried in order, and then the operators themselves
     #[arg(long, value_name = "URL", env = "GRIDSUM_GATEWAYS", value_delimiter = ',')]
     gateway: Vec<String>,
     /// Never go straight to the operators
     #[arg(long, requires = "gateway")]
     no_direct: bool,
+    /// What carries reports: CoAP over UDP, HTTP, or with `auto` UDP first and HTTP where that gets no answer
+    #[arg(long, env = "GRIDSUM_TRANSPORT", default_value = "auto", value_parser = ["auto", "udp", "http"])]
+    transport: String,
     /// How long to wait for a final answer. A reading that gets none stays in the outbox
     #[arg(long, value_name = "SECONDS", default_value_t = 180, value_parser = clap::value_parser!(u32).range(1..))]
     timeout: u32,
@@ -77,17 +87,22 @@ impl Reporting {
             .cloned()
             .map(Route::Gateway)
             .chain((!self.no_direct).then_some(Route::Direct));
-        let uplink = Uplink::new(committee.clone(), routes.collect(), config)?;
+        let transport = match self.transport.as_str() {
+            "udp" => Transport::Udp,
+            "http" => Transport::Http,
+            _ => Transport::Auto,
+        };
+        let uplink = Uplink::new(committee.clone(), routes.collect(), transport, config)?;
         Ok(Station::open(&self.folder.dir, committee, uplink, Duration::from_secs(self.timeout.into()))?)
     }
 
     /// Prints an outcome, and returns the exit code for it. The reading itself is never printed.
     fn announce(&self, Outcome { meter, interval, report, answer }: &Outcome) -> u8 {
         let (outcome, meaning, code) = match answer {
-            Ok((Verdict::Saved, _)) => ("saved", "it will be counted".into(), 0),
-            Ok((Verdict::Late, _)) => ("late", "the interval was decided without it".into(), 1),
-            Ok((Verdict::Conflict, _)) => ("conflict", "this key signed another reading too".into(), 1),
-            Ok((Verdict::Invalid, _)) => ("invalid", "its proof or its shares are bad".into(), 1),
+            Ok((verdict, _)) => {
+                let (name, meaning) = explain(*verdict);
+                (name, meaning.into(), (*verdict != Verdict::Saved).into())
+            }
             Err(undelivered) => ("none", undelivered.to_string(), if undelivered.refused { 1 } else { 3 }),
         };
         let receipt = answer.as_ref().ok().map(|(_, path)| path.display().to_string());
@@ -103,6 +118,16 @@ impl Reporting {
             println!("meter {meter}, interval {interval}: {outcome} ({meaning}). {keepsake}");
         }
         code
+    }
+}
+
+/// A verdict's name, and what it means.
+fn explain(verdict: Verdict) -> (&'static str, &'static str) {
+    match verdict {
+        Verdict::Saved => ("saved", "it will be counted"),
+        Verdict::Late => ("late", "the interval was decided without it"),
+        Verdict::Conflict => ("conflict", "this key signed another reading too"),
+        Verdict::Invalid => ("invalid", "its proof or its shares are bad"),
     }
 }
 

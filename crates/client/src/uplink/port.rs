@@ -1,0 +1,152 @@
+//! Datagrams to and from one server.
+//!
+//! Its sockets are connected, so the kernel passes on only what comes from the server's address, and tells of a
+//! closed port or a firewall that rejects.
+
+use futures::future::select_all;
+use gridsum_protocol::datagram::DATAGRAM_BYTES_MAX;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+/// How many of a name's addresses are tried.
+const ADDRESSES_MAX: usize = 4;
+const QUEUE_DATAGRAMS: usize = 2;
+
+/// It has a task of its own, so that a name that is slow to resolve holds up no other server.
+pub(super) struct Port {
+    outgoing: mpsc::Sender<Vec<u8>>,
+    incoming: mpsc::Receiver<io::Result<Vec<u8>>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Port {
+    pub fn open(authority: String) -> Self {
+        let (outgoing, mut to_send) = mpsc::channel(QUEUE_DATAGRAMS);
+        let (received, incoming) = mpsc::channel(QUEUE_DATAGRAMS);
+        let task = tokio::spawn(async move {
+            let mut sockets = Sockets { authority, ..Sockets::default() };
+            loop {
+                let event = tokio::select! {
+                    Some(datagram) = to_send.recv() => sockets.send(datagram).await.err().map(Err),
+                    (index, result) = sockets.receive() => sockets.take(index, result).await,
+                };
+                if let Some(event) = event {
+                    let _ = received.send(event).await;
+                }
+            }
+        });
+        Self { outgoing, incoming, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// A datagram that finds the queue full is lost, as it could be anywhere on its way.
+    pub fn send(&self, datagram: Vec<u8>) {
+        let _ = self.outgoing.try_send(datagram);
+    }
+
+    /// The next datagram, or why the last could not get there.
+    pub async fn receive(&mut self) -> Option<io::Result<Vec<u8>>> {
+        self.incoming.recv().await
+    }
+}
+
+/// A socket for each address of the server. They take turns until one gets an answer.
+#[derive(Default)]
+struct Sockets {
+    authority: String,
+    sockets: Vec<UdpSocket>,
+    turn: usize,
+    /// The last datagram if it has had no answer, and how many addresses have turned it away.
+    unanswered: Option<(Vec<u8>, usize)>,
+}
+
+impl Sockets {
+    async fn send(&mut self, datagram: Vec<u8>) -> io::Result<()> {
+        if self.sockets.is_empty() {
+            self.sockets = connect_all(&self.authority).await?;
+        }
+        self.turn += usize::from(self.unanswered.is_some());
+        let (datagram, _) = self.unanswered.insert((datagram, 0));
+        self.sockets[self.turn % self.sockets.len()].send(datagram).await.map(drop)
+    }
+
+    async fn receive(&self) -> (usize, io::Result<Vec<u8>>) {
+        if self.sockets.is_empty() {
+            return std::future::pending().await;
+        }
+        let (result, index, _) =
+            select_all(self.sockets.iter().map(|socket| Box::pin(receive(socket)))).await;
+        (index, result)
+    }
+
+    /// An error is passed on only once every address has had its chance.
+    async fn take(&mut self, index: usize, result: io::Result<Vec<u8>>) -> Option<io::Result<Vec<u8>>> {
+        match (&result, &mut self.unanswered) {
+            (Ok(_), _) => (self.turn, self.unanswered) = (index, None),
+            (Err(_), Some((datagram, refusals))) if *refusals + 1 < self.sockets.len() => {
+                (self.turn, *refusals) = (index + 1, *refusals + 1);
+                return self.sockets[self.turn % self.sockets.len()].send(datagram).await.err().map(Err);
+            }
+            (Err(_), _) => {}
+        }
+        Some(result)
+    }
+}
+
+async fn receive(socket: &UdpSocket) -> io::Result<Vec<u8>> {
+    let mut buffer = [0; DATAGRAM_BYTES_MAX];
+    let length = socket.recv(&mut buffer).await?;
+    Ok(buffer[..length].into())
+}
+
+/// Leaves out addresses to which this machine has no route, and fails if that leaves none.
+async fn connect_all(authority: &str) -> io::Result<Vec<UdpSocket>> {
+    let (mut sockets, mut failure) = (Vec::new(), io::Error::other("its name has no address"));
+    for address in tokio::net::lookup_host(authority).await?.take(ADDRESSES_MAX) {
+        match connect(address).await {
+            Ok(socket) => sockets.push(socket),
+            Err(error) => failure = error,
+        }
+    }
+    if sockets.is_empty() { Err(failure) } else { Ok(sockets) }
+}
+
+async fn connect(address: SocketAddr) -> io::Result<UdpSocket> {
+    let any: IpAddr =
+        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0)).await?;
+    socket.connect(address).await?;
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_closed_address_and_a_silent_one_give_way_to_one_that_answers() {
+        let bind = async || UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let (closed, silent, live) = (bind().await, bind().await, bind().await);
+        // A connected socket takes nothing from anyone else, and keeps its port from other tests.
+        closed.connect(silent.local_addr().unwrap()).await.unwrap();
+        let mut it = Sockets::default();
+        for server in [&closed, &silent, &live] {
+            it.sockets.push(connect(server.local_addr().unwrap()).await.unwrap());
+        }
+        let step = async |it: &mut Sockets| {
+            let (index, result) = it.receive().await;
+            it.take(index, result).await.map(Result::unwrap)
+        };
+        it.send(b"1".into()).await.unwrap();
+        assert_eq!(step(&mut it).await, None);
+        assert_eq!(receive(&silent).await.unwrap(), b"1");
+        for datagram in [b"2", b"3"] {
+            it.send(datagram.into()).await.unwrap();
+            let (_, meter) = live.recv_from(&mut [0]).await.unwrap();
+            live.send_to(datagram, meter).await.unwrap();
+            assert_eq!(step(&mut it).await.unwrap(), datagram);
+        }
+    }
+}
