@@ -35,10 +35,6 @@ fn post(url: &str, body: &[u8]) -> String {
     response
 }
 
-fn receipt(home: &Home) -> Receipt {
-    gridsum_meter::store::read(&home.folder.join("receipts/0.json")).unwrap().unwrap()
-}
-
 #[test]
 fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
     let running = committee();
@@ -52,8 +48,9 @@ fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
     };
 
     let (_, first) = submit(51, 0, &format!("--gateway {good} --no-direct"));
-    assert!(wire::encode_versioned(&receipt(&first)).len() < 600);
-    let liar = liar(&running, &receipt(&first));
+    assert!(wire::encode_versioned(&first.receipt()).len() < 600);
+    let liar = liar(&running, &first.receipt());
+    let coap = good.replace("http", "coap");
     let routes = [
         format!("--gateway {dead},{liar},{good} --no-direct"),
         format!("--gateway {silent},{good} --no-direct"),
@@ -61,14 +58,17 @@ fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
         format!("--gateway {narrow} --no-direct"),
         format!("--gateway {narrow} --no-direct"),
         format!("--gateway {narrow} --no-direct"),
+        format!("--gateway coap://127.0.0.1:1,{coap} --no-direct"),
+        format!("--gateway {good} --no-direct --transport http"),
     ];
     std::thread::scope(|scope| {
         for (meter, routes) in (52..).zip(&routes) {
-            scope.spawn(move || assert_eq!(receipt(&submit(meter, 0, routes).1).meter, meter));
+            scope.spawn(move || assert_eq!(submit(meter, 0, routes).1.receipt().meter, meter));
         }
     });
     assert!(submit(60, 1, &format!("--gateway {liar} --no-direct")).0.contains("receipt does not verify"));
     assert!(submit(999, 1, &format!("--gateway {good} --no-direct")).0.contains("not enrolled"));
+    assert!(submit(998, 1, &format!("--gateway {coap} --no-direct")).0.contains("not enrolled"));
 
     // A reading that found no way out is sent by the next run.
     let (said, stranded) = submit(61, 3, &format!("--gateway {dead} --no-direct --timeout 1"));
@@ -83,7 +83,7 @@ fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
 
     assert!(post(&good, b"junk").starts_with("HTTP/1.1 400"));
     assert!(post(&good, &[1; 2000]).starts_with("HTTP/1.1 413"));
-    assert_eq!(total(&running), (OTHERS_WH + 8 * 1000, 58));
+    assert_eq!(total(&running), (OTHERS_WH + 10 * 1000, 60));
     assert!(submit(62, 1, &format!("--gateway {good} --no-direct")).0.contains("late"));
 
     expect(0, std::process::Command::new("sh").args(["-c", &format!("kill {}", gateway.child.id())]));

@@ -7,10 +7,12 @@ mod run;
 mod submit;
 #[path = "../support/mod.rs"]
 mod support;
+mod transport;
 
-use gridsum_lab::scenario::Script;
+use gridsum_lab::scenario::{Scenario, Script};
 use gridsum_meter::Identity;
 use gridsum_protocol::MeterId;
+use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::roster::Class;
 use std::io::{BufRead, BufReader, Lines};
 use std::path::PathBuf;
@@ -22,10 +24,14 @@ const OTHERS_WH: i64 = 50 * 51 / 2;
 
 /// A committee for one district, whose meters 51 to 100 are the test's to play.
 fn committee() -> Running {
+    Running::start(&scenario())
+}
+
+fn scenario() -> Scenario {
     let mut scenario = town(&[("North", 100)]);
     scenario.rows.truncate(50);
     scenario.script = Script::new(60.0, 20.0, 1, Vec::new()).unwrap();
-    Running::start(&scenario)
+    scenario
 }
 
 /// Interval 0's total, and how many meters it counts.
@@ -50,6 +56,10 @@ impl Home {
             .establish(&folder)
             .unwrap();
         Self { folder, committee: running.committee_file() }
+    }
+
+    fn receipt(&self) -> Receipt {
+        gridsum_meter::store::read(&self.folder.join("receipts/0.json")).unwrap().unwrap()
     }
 
     fn meter(&self, arguments: &str) -> Command {
