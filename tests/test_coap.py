@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import aiocoap
 import pytest
+
 from conftest import GRIDSUM, PATIENCE_S
 
 OPERATORS = range(1, 8)
@@ -37,14 +38,15 @@ def python_aiocoap(uri, request, response):
 
 
 class Meter:
-    """The demo's spare meter, in an interval that has just opened."""
+    """The demo's spare meter, in an interval whose cutoff is still 6 s away or more."""
 
     def __init__(self, committee, folder):
         self.committee, self.folder, self.home = committee, folder, committee.file.with_name("meter")
         schedule = tomllib.loads(committee.file.read_text())["terms"]["schedule"]
         first_s, interval_s = schedule["first_close_ms"] / 1000 - EARLY_S, schedule["interval_ms"] / 1000
-        self.interval = int((time.time() - first_s) // interval_s) + 1
-        time.sleep(first_s + self.interval * interval_s + 0.2 - time.time())
+        spare_s = EARLY_S + schedule["cutoff_ms"] / 1000 - 6
+        self.interval = int((time.time() - first_s - spare_s) // interval_s) + 1
+        time.sleep(max(0, first_s + self.interval * interval_s + 0.2 - time.time()))
 
     def run(self, verb, *arguments):
         common = ["--dir", self.home, "--committee", self.committee.file, "--interval", self.interval]

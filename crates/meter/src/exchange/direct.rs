@@ -70,7 +70,10 @@ impl Direct {
     /// The next datagram that is due, and whom it is for.
     pub fn poll_transmit(&mut self, now: UnixMs) -> Option<(Operator, Vec<u8>)> {
         let operator = self.awaited.iter().find(|operator| self.servers[operator.index()].1.due <= now)?;
-        let needs_report = self.needs_report(operator);
+        let needs_report = self.needs_report(operator, now);
+        if needs_report && now > self.times.cutoff {
+            self.lacking.remove(operator);
+        }
         let (key, timer) = &mut self.servers[operator.index()];
         timer.sent(now, &self.times, dice(&self.subject.id, operator.index()));
         let credential =
@@ -188,9 +191,10 @@ impl Direct {
         self.holders.len() >= self.committee.threshold().quorum()
     }
 
-    /// A silent operator is probably down, and is only polled once the report is safe.
-    fn needs_report(&self, operator: Operator) -> bool {
-        let may_lack = !self.is_safe() && !self.holders.contains(operator);
+    /// A silent operator is only polled once the report is safe, or the cutoff has passed. If it still takes reports
+    /// then, it says so.
+    fn needs_report(&self, operator: Operator, now: UnixMs) -> bool {
+        let may_lack = now <= self.times.cutoff && !self.is_safe() && !self.holders.contains(operator);
         !self.is_late && (may_lack || self.lacking.contains(operator))
     }
 

@@ -71,12 +71,13 @@ fn an_operator_that_restarts_empty_is_sent_the_report_again() {
 }
 
 #[test]
-fn before_the_cutoff_no_silent_operator_waits_more_than_six_seconds_for_the_next_try() {
+fn a_silent_operator_gets_the_report_every_six_seconds_until_the_cutoff_and_then_polls() {
     let log = Link::GOOD.run(&mut World::new(7).direct(CLOSE), CLOSE..END, |_, _, _| None);
     for operator in 1..=7 {
         let times: Vec<_> = log.to(operator).map(|sent| sent.at).collect();
         assert!(times.windows(2).all(|pair| pair[0] > CUTOFF || pair[1] - pair[0] <= 6_000));
         assert!(times.len() < 25, "{times:?}");
+        assert!(log.to(operator).all(|sent| sent.has_report == (sent.at <= CUTOFF)));
     }
 }
 
@@ -166,7 +167,11 @@ fn the_counter_goes_on_rising_after_a_reboot() {
     let mut counters = Vec::new();
     for span in [CLOSE..CLOSE + 20_000, CLOSE + 20_010..CUTOFF, CUTOFF + 10..END] {
         Link::GOOD.run(&mut world.rebooted(CLOSE, span.start), span, |to, now, it| {
-            let (_, Request::Report(credential, _)) = coap::read_request(it).unwrap() else { panic!() };
+            let (_, Request::Report(credential, _) | Request::Poll(credential, _)) =
+                coap::read_request(it).unwrap()
+            else {
+                panic!()
+            };
             counters.extend((to.0 == 1).then_some(credential.counter));
             Some((now, world.notice(to, it, Notice::Missing, 0)))
         });
@@ -244,11 +249,13 @@ fn a_late_meter_only_asks_for_its_verdict_whatever_two_liars_say() {
 fn a_meter_whose_clock_is_ahead_is_told_that_there_is_still_time() {
     const AHEAD_MS: u64 = 20_000;
     let world = World::new(7);
-    let (mut meter, mut servers) = (world.direct(CUTOFF + 1), Servers::new(&world, 0));
-    Link::GOOD.run(&mut meter, CUTOFF + 1..END, |to, now, it| {
-        servers.serve(to, now - AHEAD_MS, it).map(|(at, response)| (at + AHEAD_MS, response))
-    });
-    assert_proves(&meter, &world, Verdict::Saved);
+    for first_sent in [CUTOFF, CUTOFF + 1] {
+        let (mut meter, mut servers) = (world.rebooted(first_sent, CUTOFF + 1), Servers::new(&world, 0));
+        Link::GOOD.run(&mut meter, CUTOFF + 1..END, |to, now, it| {
+            servers.serve(to, now - AHEAD_MS, it).map(|(at, response)| (at + AHEAD_MS, response))
+        });
+        assert_proves(&meter, &world, Verdict::Saved);
+    }
 }
 
 #[test]
