@@ -89,11 +89,13 @@ impl Round {
         }
     }
 
-    fn answer_or_wait(&mut self, &Arrival { asker, entry, waits, .. }: &Arrival) {
+    fn answer_or_wait(&mut self, &Arrival { asker, entry, on_time, waits, .. }: &Arrival) {
         let answer = match self.stage().answer(&self.table, &entry, self.threshold) {
             Some(answer) => answer,
             None if waits => return self.waiters.wait(asker, entry, &mut self.table),
-            None if self.admitting && !self.table.stores_any(entry.slot) => Answer::Notice(Notice::Missing),
+            None if self.admitting && on_time && !self.table.stores_any(entry.slot) => {
+                Answer::Notice(Notice::Missing)
+            }
             None => Answer::Notice(Notice::Pending),
         };
         self.waiters.answer(asker, answer);

@@ -9,8 +9,12 @@ use gridsum_protocol::report::Report;
 
 /// What a hacked meter can send under a good ticket.
 fn unsigned(bench: &Bench, meter: usize) -> Report {
-    let mut bytes = bench.report(meter, 1).bytes().to_vec();
-    *bytes.last_mut().expect("it has a proof") ^= 1;
+    spoil(&bench.report(meter, 1), 1)
+}
+
+fn spoil(report: &Report, bits: u8) -> Report {
+    let mut bytes = report.bytes().to_vec();
+    *bytes.last_mut().expect("it has a proof") ^= bits;
     Report::decode(bytes.into()).expect("only the signature is wrong")
 }
 
@@ -30,6 +34,19 @@ fn a_meter_has_one_place_however_many_reports_it_sends() {
         (bench.verdicts(&junk[0], Verdict::Saved), bench.verdicts(&junk[19], Verdict::Conflict)),
         (7, 7)
     );
+}
+
+#[test]
+fn of_a_hacked_meters_flood_one_copy_is_checked() {
+    let mut bench = Bench::new(&[1]);
+    let report = bench.report(0, 1);
+    let flood: Vec<_> = (1..=250).map(|bits| spoil(&report, bits)).collect();
+    while bench.now < 1_000 {
+        bench.send(&flood, &[1]);
+        bench.run_until(bench.now + 1);
+    }
+    bench.run_until(CUTOFF_MS);
+    assert_eq!((bench.counters(1).admitted, bench.counters(1).forged), (1, 1));
 }
 
 #[test]
@@ -124,4 +141,13 @@ fn a_poll_is_answered_at_once_with_what_is_known() {
     assert_eq!(bench.poll(&report, 1), Answer::Verdict(Verdict::Saved));
     bench.finish();
     assert_eq!(bench.poll(&other, 1), Answer::Verdict(Verdict::Late));
+}
+
+#[test]
+fn a_busy_machine_asks_for_no_report_that_would_be_late() {
+    let mut bench = Bench::new(&[1]);
+    bench.node(1).unread_ms = 2_000;
+    bench.link = |_, _, _| false;
+    bench.run_until(CUTOFF_MS + 20);
+    assert_eq!(bench.poll(&bench.report(0, 1), 1), Answer::Notice(Notice::Pending));
 }

@@ -59,3 +59,48 @@ fn a_link_whose_replies_all_come_late_is_given_longer() {
     // Two are given up on before the first reply shows how slow the link is.
     assert_eq!(asked, 3);
 }
+
+#[test]
+fn until_the_cutoff_fetching_leaves_the_link_to_the_meters() {
+    let mut bench = Bench::new(&[8]);
+    bench.link = |from, to, message| from <= 2 && to <= 2 && !matches!(message, Message::Reports { .. });
+    let mut asked_at = Vec::new();
+    while bench.now < CUTOFF_MS + 100 {
+        if let meter @ 0..8 = bench.now as usize / 400
+            && bench.now.is_multiple_of(400)
+        {
+            bench.send(&[bench.report(meter, 1)], &[2]);
+        }
+        bench.run_until(bench.now + 1);
+        let requests = bench.in_flight.iter().filter(|it| matches!(it.2, Message::Fetch { .. }));
+        asked_at.extend(requests.map(|_| bench.now));
+    }
+    // One request is open at a time, and is given up on after 2 s.
+    let (before, after) = asked_at.split_at(asked_at.partition_point(|at| *at <= CUTOFF_MS));
+    assert!(matches!(before, [first, second] if second - first == 2_000), "{asked_at:?}");
+    assert_eq!(after.first(), Some(&(CUTOFF_MS + 20)));
+}
+
+#[test]
+fn a_peer_whose_replies_are_slow_is_given_as_long_again_before_it_is_asked_for_its_lane() {
+    let pulls_in_6_s = |reply_ms| {
+        let mut bench = Bench::new(&[100]);
+        bench.link = |from, to, message| {
+            from <= 2 && to <= 2 && !matches!(message, Message::Pull { .. } | Message::Ids { .. })
+        };
+        bench.send(&[bench.report(0, 1)], &[2]);
+        let (from, _, reply) = loop {
+            bench.run_until(bench.now + 1);
+            if let Some(at) = bench.in_flight.iter().position(|it| matches!(it.2, Message::Reports { .. })) {
+                break bench.in_flight.remove(at).expect("it is there");
+            }
+        };
+        bench.run_until(bench.now + reply_ms);
+        bench.tell(1, Event::Message(from, reply));
+        bench.send(&(1..100).map(|meter| bench.report(meter, 1)).collect::<Vec<_>>(), &[2]);
+        bench.run_until(bench.now + 6_000);
+        bench.counters(1).pulls
+    };
+    let (prompt, slow) = (pulls_in_6_s(0), pulls_in_6_s(1_500));
+    assert!(prompt >= 10 && slow == 1, "{prompt} and {slow}");
+}

@@ -114,6 +114,34 @@ fn a_peer_that_serves_a_forgery_is_asked_no_more() {
 }
 
 #[test]
+fn hacked_meters_reports_that_a_liar_serves_around_the_cutoff_keep_no_lane_open() {
+    for served_ms in [CUTOFF_MS - 20, CUTOFF_MS, CUTOFF_MS + 20] {
+        let mut bench = bench(50);
+        let reports = [1, 2].map(|wh| (0..15).map(|meter| bench.report(meter, wh)).collect::<Vec<_>>());
+        let [passes, fails] = reports.each_ref().map(|reports| {
+            reports.iter().zip(0..).map(|(report, slot)| Entry { slot, id: report.id() }).collect()
+        });
+        bench.link = |_, _, _| false;
+        bench.run_until(CUTOFF_MS - 1_500);
+        let bodies = [Body::Judged { passes, fails: Vec::new() }, Body::Judged { passes: Vec::new(), fails }];
+        hand(&mut bench, 1, bodies);
+        bench.run_until(served_ms);
+        let reports = reports.iter().flatten().map(|report| report.bytes().clone()).collect();
+        let liar = bench.node(LIAR).seat.me;
+        bench.tell(1, Event::Message(liar, Message::Reports { request: 1, reports }));
+        assert_eq!(bench.counters(1).fetched, 30);
+
+        bench.run_until(CUTOFF_MS + 20);
+        bench.deliver(&[bench.report(49, 1)], &[1], CUTOFF_MS);
+        assert_eq!(bench.counters(1).admitted, 0, "admission has ended");
+        // What came by the cutoff is judged first, and nobody else's proofs come.
+        bench.run_until(CUTOFF_MS + if served_ms > CUTOFF_MS { 20 } else { 1_200 });
+        let is_end = |record: &Record| matches!(record, Record::Followed(batch) if batch.body == Body::End);
+        assert!(bench.node(1).ledger.iter().any(is_end), "served at {served_ms}");
+    }
+}
+
+#[test]
 fn a_batch_that_names_one_meter_twice_is_refused() {
     let mut bench = bench(50);
     hand(&mut bench, 1, [phantoms(&[3, 4, 3], 0)]);
@@ -145,16 +173,19 @@ fn only_an_operator_that_is_caught_cheating_is_deposed() {
 
 #[test]
 fn forks_at_the_last_moment_stay_short_and_are_fetched_from_their_sealers() {
-    let mut bench = bench(600);
-    bench.send_own_numbers(0..50);
-    bench.run_until(CUTOFF_MS + 200);
-    // Only the sealer of a branch can supply it, and the branches differ in length.
-    for (to, length) in (1..=6).zip([600, 500, 400, 90, 60, 30]) {
-        hand(&mut bench, to, (0..length).map(|slot| phantoms(&[slot], to)));
+    // Lanes end one tick after the cutoff, and seals follow within a few more.
+    for strike_ms in [0, 20, 40, 200].map(|after_ms| CUTOFF_MS + after_ms) {
+        let mut bench = bench(600);
+        bench.send_own_numbers(0..50);
+        bench.run_until(strike_ms);
+        // Only the sealer of a branch can supply it, and the branches differ in length.
+        for (to, length) in (1..=6).zip([600, 500, 400, 90, 60, 30]) {
+            hand(&mut bench, to, (0..length).map(|slot| phantoms(&[slot], to)));
+        }
+        bench.run_until(strike_ms + 700);
+        assert!((1..=6).all(|operator| bench.node(operator).totals.is_some()), "at {strike_ms}");
+        assert!((1..=6).all(|operator| followed(&mut bench, operator) <= 256), "at {strike_ms}");
     }
-    bench.run_until(CUTOFF_MS + 900);
-    assert!((1..=6).all(|operator| bench.node(operator).totals.is_some()));
-    assert!((1..=6).all(|operator| followed(&mut bench, operator) <= 256));
 }
 
 #[test]

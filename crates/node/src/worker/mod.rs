@@ -2,8 +2,9 @@
 //!
 //! The `clerk` opens a round for each interval and retires it once its totals are safe. `ingress` finds each
 //! datagram its round, as `uploads` does each upload, whose `reply` signs the answers. A `driver` feeds each round its events and runs its jobs,
-//! and a `writer` carries out its actions behind the disk. `catch_up` fetches what was published while this worker
-//! was away, and `serving` gives it to peers. The `registrar` follows amendments, and `tenure` says what they make of this worker.
+//! and a `writer` carries out its actions behind the disk, and answers its `requests`. `catch_up` fetches what was
+//! published while this worker was away, and `serving` gives it to peers.
+//! The `registrar` follows amendments, and `tenure` says what they make of this worker.
 
 mod catch_up;
 mod clerk;
@@ -12,6 +13,7 @@ mod driver;
 mod ingress;
 mod registrar;
 mod reply;
+mod requests;
 mod serving;
 mod status;
 mod tenure;

@@ -48,7 +48,7 @@ impl<E: Runtime> Worker<E> {
             let entry = Entry { slot: admission.seat.screen(interval, report.header())?, id: report.id() };
             check_ticket(&admission.seat, &entry, Credential { counter: 0, ticket })?;
             // Anyone who has seen a ticket can say that it is late, so that must not use up the meter's place.
-            if (late || !admission.is_first(entry.slot)) && !admission.has_room_for_repeat() {
+            if !admission.is_first(entry.slot, on_time && !late) && !admission.has_room_for_repeat() {
                 return Err(Notice::Busy);
             }
             // A copy, or one report could keep a whole upload in memory.

@@ -2,16 +2,15 @@
 
 use super::Worker;
 use super::ingress::Answers;
+use super::requests::Requests;
 use crate::Runtime;
 use crate::engine::Command;
 use crate::net::Envelope;
 use crate::store::{Ledger, Line, Spool, StoreError};
 use gridsum_aggregator::{Action, Peer, RequestId, Seat};
 use gridsum_protocol::Interval;
-use gridsum_protocol::answer::Answer;
 use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::keys::PublicKey;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
@@ -32,8 +31,7 @@ pub(super) struct Writer<E: Runtime> {
     interval: Interval,
     spool: Arc<Spool<E>>,
     engine: mpsc::Sender<Command>,
-    /// Where each request's answers go, and how many are still to come.
-    requests: BTreeMap<RequestId, (Answers, usize)>,
+    requests: Requests,
 }
 
 impl<E: Runtime> Writer<E> {
@@ -44,7 +42,7 @@ impl<E: Runtime> Writer<E> {
         spool: Arc<Spool<E>>,
         engine: mpsc::Sender<Command>,
     ) -> Self {
-        Self { seat, worker, interval, spool, engine, requests: BTreeMap::new() }
+        Self { seat, worker, interval, spool, engine, requests: Requests::default() }
     }
 
     /// Takes all the turns that are waiting at once, so that a slow disk makes syncs larger and not later.
@@ -59,7 +57,7 @@ impl<E: Runtime> Writer<E> {
             for step in waiting.drain(..).flatten() {
                 match step {
                     Step::Expect { request, answers, reports } => {
-                        drop(self.requests.insert(request, (answers, reports)))
+                        self.requests.expect(request, answers, reports)
                     }
                     Step::Act(Action::Spool(id, chunk)) => {
                         lines.push(Line::Chunk(id, self.spool.append(id, &chunk).await?));
@@ -95,7 +93,7 @@ impl<E: Runtime> Writer<E> {
         match action {
             Action::Send(to, message) => outbox.send(self.keys(to), &Envelope::Round(self.interval, message)),
             Action::Announce(to, batch) => outbox.announce(self.keys(to), self.interval, batch),
-            Action::Answer(request, answers) => self.answer(request, answers),
+            Action::Answer(request, answers) => self.requests.answer(request, answers),
             Action::StartEngine => self.command(Command::Start).await,
             Action::Propose(digest) => self.command(Command::Propose(digest)).await,
             Action::Approve(digest) => self.command(Command::Approve(digest)).await,
@@ -127,14 +125,6 @@ impl<E: Runtime> Writer<E> {
 
     fn key(&self, peer: Peer) -> Option<PublicKey> {
         Some(self.seat.committee.worker(peer.operator, peer.slice)?.link_key)
-    }
-
-    fn answer(&mut self, request: RequestId, answers: Vec<(u16, Answer)>) {
-        let Some((sender, remaining)) = self.requests.get_mut(&request) else { return };
-        *remaining = remaining.saturating_sub(answers.len());
-        if sender.send(answers).is_err() || *remaining == 0 {
-            self.requests.remove(&request);
-        }
     }
 
     /// The engine never waits for the round, so this cannot wait for ever. It fails once the engine has stopped.

@@ -12,11 +12,11 @@ use gridsum_protocol::{Interval, UnixMs};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 use tokio::sync::mpsc;
 
 /// The round empties the queue at every tick, so this is only reached when the round itself is held up.
-const REPEATS_QUEUED_MAX: usize = 65_536;
+pub(super) const REPEATS_QUEUED_MAX: usize = 65_536;
 /// Of one meter's polls, one in each stretch this long is fresh. No honest meter's are closer together.
 const POLL_SPACING_MS: u64 = 250;
 
@@ -26,8 +26,8 @@ pub(crate) type Answers = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
 pub(crate) struct Admission {
     pub seat: Arc<Seat>,
     pub cutoff: UnixMs,
-    /// By slot: whether the meter's first report has come.
-    reported: Vec<AtomicBool>,
+    /// By slot: 0 until a report has come, 1 if only late ones have, and 2 once one came on time.
+    reported: Vec<AtomicU8>,
     /// By slot: the counter of the meter's last fresh datagram, and above it when that came.
     polled: Vec<AtomicU64>,
     queue: Mutex<Vec<Submission>>,
@@ -61,7 +61,7 @@ impl Admission {
         Self {
             cutoff: seat.committee.schedule().cutoff(interval),
             seat,
-            reported: (0..meters).map(|_| AtomicBool::default()).collect(),
+            reported: (0..meters).map(|_| AtomicU8::default()).collect(),
             polled: (0..meters).map(|_| AtomicU64::default()).collect(),
             queue: Mutex::default(),
             repeats_queued: 0.into(),
@@ -72,8 +72,12 @@ impl Admission {
     }
 
     /// Takes the meter's one place in the queue, if it is still free. The ticket must have been checked.
-    pub fn is_first(&self, slot: Slot) -> bool {
-        !self.reported[slot as usize].swap(true, Relaxed)
+    ///
+    /// A late copy leaves it free for one that came on time. That may still lie unread in another thread's socket,
+    /// and anyone who saw it on its way can send the late one.
+    pub fn is_first(&self, slot: Slot, on_time: bool) -> bool {
+        let rank = 1 + u8::from(on_time);
+        self.reported[slot as usize].fetch_max(rank, Relaxed) < rank
     }
 
     /// Says what a datagram is. The ticket must have been checked.
@@ -85,7 +89,7 @@ impl Admission {
         let polled =
             self.polled[slot as usize].fetch_update(Relaxed, Relaxed, |last| is_fresh(last).then_some(next));
         match polled {
-            _ if has_report && self.is_first(slot) => Novelty::First,
+            _ if has_report && self.is_first(slot, now <= self.cutoff) => Novelty::First,
             Ok(_) => Novelty::Fresh,
             Err(_) => Novelty::Replay,
         }

@@ -4,6 +4,7 @@
 //! and junk each have an allowance, beyond which they get no answer.
 
 use super::admission::Novelty;
+use super::allowance::{Allowance, Ration};
 use super::responder::{Mail, Question, Questions, Responder};
 use super::{Admission, Route, Submission, check_ticket};
 use crate::Runtime;
@@ -24,11 +25,11 @@ use tokio::sync::mpsc;
 /// A batch is handed over at this size, if not before.
 const BATCH_QUESTIONS_MAX: usize = 1024;
 /// Enough for what a network duplicates, and for CoAP clients that send the same bytes again.
-const REPLAYS_PER_S: u32 = 5_000;
+pub(super) const REPLAYS_PER_S: u32 = 5_000;
 /// Each costs two small reads from the disk.
 const LOOKUPS_PER_S: u32 = 10_000;
-/// Answers to datagrams that nothing vouches for.
-const HINTS_PER_S: u32 = 1_000;
+/// Answers to datagrams that nothing vouches for, and to questions about past intervals beyond their ration.
+pub(super) const HINTS_PER_S: u32 = 1_000;
 
 /// Takes the datagrams of one socket. `A` is an address.
 pub struct Intake<E: Runtime, A> {
@@ -38,7 +39,7 @@ pub struct Intake<E: Runtime, A> {
     batches: BTreeMap<Interval, Batch<A>>,
     hints: Vec<(A, Vec<u8>)>,
     replays: Allowance,
-    lookups: Allowance,
+    lookups: Ration,
     strangers: Allowance,
 }
 
@@ -77,7 +78,7 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
             batches: BTreeMap::new(),
             hints: Vec::new(),
             replays: Allowance::new(REPLAYS_PER_S),
-            lookups: Allowance::new(LOOKUPS_PER_S),
+            lookups: Ration::new(LOOKUPS_PER_S),
             strangers: Allowance::new(HINTS_PER_S),
         };
         (intake, responder)
@@ -104,7 +105,8 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
             self.hand_over(interval, batch);
         }
         if !self.hints.is_empty() {
-            let _ = self.responder.try_send(Mail::Hints(std::mem::take(&mut self.hints)));
+            let hints = std::mem::take(&mut self.hints);
+            self.post(Mail::Hints(hints));
         }
     }
 
@@ -152,8 +154,8 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
             }
             Target::List { seat } => {
                 let key = incoming.check_past(&self.worker, seat.as_deref())?;
-                let allowance = if key.is_some() { &mut self.lookups } else { &mut self.strangers };
-                if !allowance.take(now) {
+                let is_rationed = key.is_some() && self.lookups.take(subject.meter, now);
+                if !is_rationed && !self.strangers.take(now) {
                     return Ok(DatagramFate::PastShed);
                 }
                 (key, DatagramFate::Past)
@@ -176,7 +178,7 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
         }
         let (answers, answered) = mpsc::unbounded_channel();
         let questions = Questions::new(interval, questions, answered);
-        let _ = self.responder.try_send(match target {
+        self.post(match target {
             Target::Round { admission, request, arrivals } => {
                 let _ = answers.send(self.worker.outbox.tap.arrivals(interval, &arrivals));
                 admission.submit(Submission { request, arrivals, answers });
@@ -184,6 +186,13 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
             }
             Target::List { .. } => Mail::Past(questions, answers),
         });
+    }
+
+    /// Half of the mailbox is kept for open intervals.
+    fn post(&self, mail: Mail<A>) {
+        if matches!(mail, Mail::Open(..)) || self.responder.capacity() > self.responder.max_capacity() / 2 {
+            let _ = self.responder.try_send(mail);
+        }
     }
 
     fn hint(&mut self, to: A, now: UnixMs, hint: impl FnOnce() -> Option<Vec<u8>>) {
@@ -226,26 +235,5 @@ impl Incoming {
             (None, Some(report)) if report.header().epoch != epoch() => Err(Notice::WrongEpoch),
             (None, _) => Ok(None),
         }
-    }
-}
-
-/// So many a second, given out in tenths of a second.
-struct Allowance {
-    per_tenth: u32,
-    tenth: u64,
-    taken: u32,
-}
-
-impl Allowance {
-    fn new(per_s: u32) -> Self {
-        Self { per_tenth: per_s / 10, tenth: 0, taken: 0 }
-    }
-
-    fn take(&mut self, now: UnixMs) -> bool {
-        if std::mem::replace(&mut self.tenth, now / 100) != now / 100 {
-            self.taken = 0;
-        }
-        self.taken = self.taken.saturating_add(1);
-        self.taken <= self.per_tenth
     }
 }

@@ -5,8 +5,11 @@
 //! `datagrams` are answered by a `responder`, and uploads by their own reply.
 
 mod admission;
+mod allowance;
 mod datagrams;
 mod responder;
+#[cfg(test)]
+mod tests;
 mod watermark;
 
 pub(super) use admission::{Admission, Answers, Submission, check_ticket};

@@ -129,7 +129,7 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
                 }
             };
             // A clock that is set back must not keep questions for ever.
-            let is_held = until.duration_since(now).is_ok_and(|left| left.as_millis() <= HOLD_MS.into());
+            let is_held = now < *until && *until <= now + Duration::from_millis(HOLD_MS);
             let may_hear_more = questions.take_answers(&mut give) && is_held;
             if !may_hear_more {
                 let notice = if admission.is_some() { Notice::Pending } else { Notice::Busy };

@@ -1,0 +1,202 @@
+use super::super::admission::REPEATS_QUEUED_MAX;
+use super::super::datagrams::{HINTS_PER_S, REPLAYS_PER_S};
+use super::{METERS, OPEN, PAST, play};
+use gridsum_protocol::answer::{Answer, Notice, Verdict};
+use gridsum_protocol::coap;
+use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject};
+use rand::{RngExt, SeedableRng};
+
+/// What each allowance gives at one moment.
+const REPLAYS: usize = REPLAYS_PER_S as usize / 10;
+const HINTS: usize = HINTS_PER_S as usize / 10;
+const ATTACKER: usize = 99;
+
+fn verdicts(responses: Vec<Response>) -> Vec<Verdict> {
+    let verdict =
+        |response| if let Response::Verdict(signed) = response { Some(signed.verdict) } else { None };
+    responses.into_iter().filter_map(verdict).collect()
+}
+
+#[test]
+fn replays_have_an_allowance_and_cost_first_reports_and_fresh_polls_nothing() {
+    play(async |mut rig| {
+        let (replayed, other) = (rig.report(0, OPEN), rig.report(1, OPEN));
+        rig.send(ATTACKER, &rig.copy(&replayed, 1), 10 * REPLAYS);
+        assert_eq!(rig.arrivals().len(), 1 + REPLAYS);
+
+        rig.wait(300).await;
+        rig.send(ATTACKER, &rig.copy(&replayed, 1), 10 * REPLAYS);
+        assert_eq!(rig.arrivals().len(), REPLAYS);
+        rig.send(0, &rig.poll(&replayed, 2), 1);
+        rig.send(1, &rig.copy(&other, 1), 1);
+        let taken: Vec<_> =
+            rig.arrivals().iter().map(|it| (it.entry.id, it.report.is_some(), it.waits)).collect();
+        assert_eq!(taken, [(replayed.id(), false, false), (other.id(), true, true)]);
+    });
+}
+
+#[test]
+fn a_hacked_meter_cannot_make_more_fresh_polls_than_an_honest_one() {
+    play(async |mut rig| {
+        let report = rig.report(0, OPEN);
+        (1..5_000).for_each(|counter| rig.send(0, &rig.poll(&report, counter), 1));
+        assert_eq!(rig.arrivals().len(), 1 + REPLAYS);
+    });
+}
+
+#[test]
+fn a_round_that_is_held_up_queues_only_so_many_repeats_and_every_first_report() {
+    play(async |mut rig| {
+        let (replayed, now) = (rig.copy(&rig.report(0, OPEN), 1), rig.worker.now());
+        for tenth in 0..(REPEATS_QUEUED_MAX / REPLAYS + 10) as u64 {
+            rig.send_at(now + 100 * tenth, ATTACKER, &replayed, REPLAYS);
+        }
+        rig.send(1, &rig.copy(&rig.report(1, OPEN), 1), 1);
+        let arrivals = rig.arrivals();
+        assert_eq!(arrivals.len(), 2 + REPEATS_QUEUED_MAX);
+        assert!(arrivals.last().is_some_and(|last| last.entry.slot == 1 && last.report.is_some()));
+    });
+}
+
+#[test]
+fn a_report_is_admitted_though_it_was_first_replayed_as_a_poll() {
+    play(async |mut rig| {
+        let report = rig.report(0, OPEN);
+        rig.send(ATTACKER, &rig.poll(&report, 1), 10 * REPLAYS);
+        rig.send(0, &rig.copy(&report, 1), 1);
+        assert!(rig.arrivals().iter().any(|arrival| arrival.report.is_some()));
+    });
+}
+
+/// With several sockets, or uploads, a late replay can be read before the report that lies in a backlog.
+#[test]
+fn a_late_replay_does_not_take_the_place_of_a_report_that_came_on_time() {
+    play(async |mut rig| {
+        let (copy, cutoff) = (rig.copy(&rig.report(0, OPEN), 1), rig.admission.cutoff);
+        rig.send_at(cutoff + 1, ATTACKER, &copy, 10 * REPLAYS);
+        rig.send_at(cutoff, 0, &copy, 1);
+        assert_eq!(rig.arrivals().iter().filter(|arrival| arrival.on_time).count(), 1);
+    });
+}
+
+#[test]
+fn reports_are_admitted_while_the_responder_is_stuck() {
+    play(async |mut rig| {
+        // Nothing else runs until the test waits.
+        let (replayed, now) = (rig.poll(&rig.report(0, OPEN), 1), rig.worker.now());
+        (0..5_000).for_each(|ms| rig.send_at(now + ms, ATTACKER, &replayed, 1));
+        rig.send(1, &rig.copy(&rig.report(1, OPEN), 1), 1);
+        assert!(rig.arrivals().iter().any(|arrival| arrival.report.is_some()));
+    });
+}
+
+#[test]
+fn a_request_gets_one_response_in_time_whether_or_not_its_round_answers() {
+    play(async |mut rig| {
+        let reports = [0, 1].map(|meter| rig.report(meter, OPEN));
+        (0..2).for_each(|meter| rig.send(meter, &rig.copy(&reports[meter], 7), 1));
+        let submissions = rig.admission.take();
+        (0..2).for_each(|_| submissions[0].answers.send(vec![(0, Answer::Verdict(Verdict::Saved))]).unwrap());
+        rig.wait(HOLD_MS).await;
+        assert_eq!(verdicts(rig.responses(0)), [Verdict::Saved]);
+        let [Response::Notice { notice: Notice::Pending, wait_ms, tag }] = rig.responses(1)[..] else {
+            panic!("the other is told to ask again");
+        };
+        let key = rig.meters[1].ticket_keys()[0];
+        assert_eq!(tag, key.notice_tag(&reports[1].id(), 7, Notice::Pending, wait_ms));
+        assert!(submissions.iter().all(|submission| submission.answers.is_closed()), "both are forgotten");
+    });
+}
+
+#[test]
+fn what_has_no_good_ticket_gets_only_a_hint() {
+    play(async |mut rig| {
+        let (report, ticketless) =
+            (rig.report(0, OPEN), Credential { counter: 1, ticket: Default::default() });
+        let poll = |subject| coap::request(1, b"token", Request::poll(ticketless, subject));
+        let cases = [
+            (coap::request(1, b"token", Request::report(ticketless, report.bytes())), Notice::BadTicket),
+            (poll((&report).into()), Notice::BadTicket),
+            (poll(Subject { meter: 1_000, ..(&report).into() }), Notice::UnknownMeter),
+            (poll(Subject { interval: u64::MAX, ..(&report).into() }), Notice::Future),
+            (rig.copy(&rig.report(METERS - 1, OPEN), 1), Notice::Busy),
+        ];
+        for (datagram, notice) in cases {
+            rig.send(ATTACKER, &datagram, 10 * HINTS);
+            rig.wait(100).await;
+            assert_eq!(rig.responses(ATTACKER), vec![Response::Hint { notice, wait_ms: 0 }; HINTS]);
+        }
+        rig.send(0, &rig.copy(&report, 1), 1);
+        assert!(matches!(&rig.arrivals()[..], [only] if only.waits), "the meter's place was still free");
+    });
+}
+
+#[test]
+fn a_past_interval_is_answered_from_its_list_with_and_without_keys() {
+    play(async |mut rig| {
+        let reports = [rig.report(0, PAST), rig.meters[0].report(PAST, 2).unwrap(), rig.report(1, PAST)];
+        let forged = Request::poll(rig.credential(&reports[0], 1), (&reports[2]).into());
+        for has_keys in [true, false] {
+            reports.iter().for_each(|report| rig.send(0, &rig.poll(report, 1), 1));
+            rig.send(ATTACKER, &coap::request(1, b"token", forged.clone()), 10 * HINTS);
+            rig.wait(HOLD_MS).await;
+            assert_eq!(verdicts(rig.responses(0)), [Verdict::Saved, Verdict::Late, Verdict::Conflict]);
+            let for_strangers = if has_keys { 0 } else { HINTS - reports.len() };
+            assert_eq!(verdicts(rig.responses(ATTACKER)).len(), for_strangers);
+            rig.worker.leave_seat(0);
+        }
+    });
+}
+
+#[test]
+fn replays_about_a_past_interval_do_not_keep_a_late_meter_from_its_verdict() {
+    play(async |mut rig| {
+        rig.send(ATTACKER, &rig.poll(&rig.report(0, PAST), 1), 100 * HINTS);
+        rig.send(1, &rig.poll(&rig.report(1, PAST), 1), 1);
+        rig.wait(HOLD_MS).await;
+        assert_eq!(verdicts(rig.responses(1)), [Verdict::Late]);
+        assert!(rig.responses(ATTACKER).len() <= 1 + HINTS);
+    });
+}
+
+#[test]
+fn strangers_cannot_fill_the_responders_mailbox() {
+    play(async |mut rig| {
+        let (past, now) = (rig.poll(&rig.report(0, PAST), 1), rig.worker.now());
+        for ms in 0..5_000 {
+            rig.send_at(now + ms, ATTACKER, if ms % 2 == 0 { &past } else { &past[..20] }, 1);
+        }
+        rig.send(1, &rig.copy(&rig.report(1, OPEN), 1), 1);
+        rig.wait(HOLD_MS).await;
+        assert_eq!(rig.responses(1).len(), 1);
+    });
+}
+
+#[test]
+fn a_damaged_datagram_brings_in_no_other_report_and_draws_no_longer_response() {
+    play(async |mut rig| {
+        let (open, past) = (rig.report(0, OPEN), rig.report(0, PAST));
+        let sound = [rig.copy(&open, 1), rig.poll(&open, 1), rig.copy(&past, 1), rig.poll(&past, 1)];
+        let mut rng = rand::rngs::StdRng::seed_from_u64(2);
+        for round in 0..20_000 {
+            let mut datagram = sound[round % sound.len()].clone();
+            for _ in 0..rng.random_range(0..3) {
+                let span = [16, 80, datagram.len()][rng.random_range(0..3)];
+                datagram[rng.random_range(0..span)] = rng.random();
+            }
+            let bytes_max = [100, 10_000][rng.random_range(0..2)];
+            datagram.truncate(rng.random_range(0..bytes_max));
+            rig.send(datagram.len(), &datagram, 1);
+            for submission in rig.admission.take() {
+                assert!(submission.arrivals.iter().all(|arrival| arrival.entry.id == open.id()));
+                let _ = submission.answers.send(vec![(0, Answer::Verdict(Verdict::Saved))]);
+            }
+            if round % 100 == 0 {
+                rig.wait(100).await;
+            }
+        }
+        let responses = rig.responses.lock();
+        assert!(responses.len() > 5_000, "{} responses", responses.len());
+        assert!(responses.iter().all(|(request_bytes, response)| response.len() <= *request_bytes));
+    });
+}

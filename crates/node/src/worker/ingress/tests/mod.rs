@@ -1,0 +1,140 @@
+//! A worker without sockets or peers. The test plays its round, so it sees exactly what is handed over.
+
+mod datagrams;
+mod uploads;
+
+use super::{Admission, Intake};
+use crate::net::Transport;
+use crate::worker::driver::RoundHandle;
+use crate::worker::{Parts, Worker};
+use crate::{Aside, Cores, NoTap, Retention};
+use bytes::Bytes;
+use commonware_runtime::deterministic::{Config, Context, Runner};
+use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor};
+use gridsum_aggregator::{Arrival, List, Seat, Tuning};
+use gridsum_meter::{Dealer, MeterSecret, Recipient};
+use gridsum_protocol::datagram::{Credential, Request, Response};
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::list::Listed;
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::roster::{Class, Roster};
+use gridsum_protocol::{Interval, Threshold, UnixMs, coap};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+
+const METERS: usize = 8;
+/// Interval 0 has its list, which holds meter 0's report. Interval 1 is open.
+const PAST: Interval = 0;
+const OPEN: Interval = 1;
+
+struct Rig {
+    context: Context,
+    worker: Arc<Worker<Context>>,
+    admission: Arc<Admission>,
+    /// An address is the number that the test gives a datagram.
+    intake: Intake<Context, usize>,
+    responses: Arc<Mutex<Vec<Sent>>>,
+    meters: Vec<Dealer>,
+}
+
+type Sent = (usize, Vec<u8>);
+
+struct NoLinks;
+
+impl Transport for NoLinks {
+    fn send(&self, _: &[PublicKey], _: Bytes, _: bool) {}
+}
+
+fn play(test: impl AsyncFnOnce(Rig)) {
+    let config = Config::new().with_cycle(Duration::from_micros(20));
+    Runner::new(config).start(async |context| test(Rig::new(context).await).await);
+}
+
+impl Rig {
+    /// Operator 1's worker, with the pads of every meter but the last.
+    async fn new(context: Context) -> Self {
+        let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+        let secrets: Vec<_> = (0..METERS).map(|_| MeterSecret::random(&mut rng)).collect();
+        let rows = secrets.iter().zip(0..).map(|(secret, id)| ("A", secret.enrolment(id, Class::Household)));
+        let (roster, threshold) = (Roster::new(rows).unwrap(), Threshold::new(4).unwrap());
+        let rehearsal = Rehearsal::new(threshold, 1, roster.digest(), |_, _| Default::default(), &mut rng);
+        let (committee, recipient) = (rehearsal.sign().unwrap(), Recipient::new(&rehearsal.terms).unwrap());
+        let dealer = |(secret, id)| Dealer::new(id, Class::Household, secret, &recipient);
+        let meters: Vec<_> = secrets.into_iter().zip(0..).map(dealer).collect();
+        let seat = Arc::new(Seat::new(committee, &roster, rehearsal.operators[0].clone(), 0).unwrap());
+        (0..METERS as u32 - 1).for_each(|slot| seat.warm(slot));
+
+        let parts = Parts {
+            post: seat.clone().into(),
+            transport: Arc::new(NoLinks),
+            cores: Cores::inline(),
+            aside: Aside::inline(),
+            tuning: Tuning::default(),
+            retention: Retention::default(),
+            tap: Arc::new(NoTap),
+        };
+        let (worker, tasks) =
+            Worker::start(context.child("worker"), context.child("outer"), parts).await.unwrap();
+        tasks.abort();
+        context.sleep(Duration::from_millis(seat.committee.schedule().close(OPEN))).await;
+        let mut list = List::default();
+        list.push(vec![Listed { meter: 0, report: meters[0].report(PAST, 1).unwrap().id() }]);
+        worker.archive.add_list(PAST, Arc::new(list));
+        let admission = Arc::new(Admission::new(seat.clone(), OPEN));
+        let (events, engine) = (mpsc::channel(1).0, mpsc::channel(1).0);
+        let round =
+            RoundHandle { seat, events, admission: admission.clone(), engine, progress: Arc::default() };
+        *worker.rounds.write() = [(OPEN, round)].into();
+
+        let ((intake, responder), responses) = (Intake::new(worker.clone()), Arc::<Mutex<Vec<_>>>::default());
+        let sent = responses.clone();
+        context.child("responder").spawn(|_| responder.run(move |responses| sent.lock().extend(responses)));
+        Self { context, worker, admission, intake, responses, meters }
+    }
+
+    fn report(&self, meter: usize, interval: Interval) -> Report {
+        self.meters[meter].report(interval, 1).unwrap()
+    }
+
+    fn credential(&self, report: &Report, counter: u32) -> Credential {
+        let key = self.meters[report.header().meter as usize].ticket_keys()[0];
+        Credential { counter, ticket: key.ticket(&report.id(), counter) }
+    }
+
+    fn copy(&self, report: &Report, counter: u32) -> Vec<u8> {
+        coap::request(1, b"token", Request::report(self.credential(report, counter), report.bytes()))
+    }
+
+    fn poll(&self, report: &Report, counter: u32) -> Vec<u8> {
+        coap::request(1, b"token", Request::poll(self.credential(report, counter), report.into()))
+    }
+
+    /// Has a datagram arrive so many times at once.
+    fn send(&mut self, from: usize, datagram: &[u8], times: usize) {
+        self.send_at(self.worker.now(), from, datagram, times);
+    }
+
+    fn send_at(&mut self, arrived_ms: UnixMs, from: usize, datagram: &[u8], times: usize) {
+        (0..times).for_each(|_| self.intake.take(from, arrived_ms, datagram));
+        self.intake.flush();
+    }
+
+    /// Empties the queue, as the round does, and answers nothing.
+    fn arrivals(&self) -> Vec<Arrival> {
+        self.admission.take().into_iter().flat_map(|submission| submission.arrivals).collect()
+    }
+
+    async fn wait(&self, ms: u64) {
+        self.context.sleep(Duration::from_millis(ms)).await;
+    }
+
+    /// Takes what has been sent to an address.
+    fn responses(&self, to: usize) -> Vec<Response> {
+        let sent: Vec<_> = self.responses.lock().extract_if(.., |(address, _)| *address == to).collect();
+        sent.iter().filter_map(|(_, bytes)| Some(coap::read_response(bytes)?.1)).collect()
+    }
+}

@@ -1,0 +1,52 @@
+//! Where a round's answers go.
+
+use super::ingress::Answers;
+use gridsum_aggregator::RequestId;
+use gridsum_protocol::answer::Answer;
+use std::collections::BTreeMap;
+
+/// The requests that have been handed to a round, each with how many answers are still to come.
+///
+/// A stalled round answers nobody, and senders that hang up could leave a channel here for each of their reports.
+/// So those are swept out whenever the count has doubled.
+#[derive(Default)]
+pub(super) struct Requests {
+    open: BTreeMap<RequestId, (Answers, usize)>,
+    /// How many the last sweep left.
+    swept: usize,
+}
+
+impl Requests {
+    pub fn expect(&mut self, request: RequestId, answers: Answers, reports: usize) {
+        self.open.insert(request, (answers, reports));
+        if self.open.len() > 2 * self.swept {
+            self.open.retain(|_, (answers, _)| !answers.is_closed());
+            self.swept = self.open.len();
+        }
+    }
+
+    pub fn answer(&mut self, request: RequestId, answers: Vec<(u16, Answer)>) {
+        let Some((sender, remaining)) = self.open.get_mut(&request) else { return };
+        *remaining = remaining.saturating_sub(answers.len());
+        if sender.send(answers).is_err() || *remaining == 0 {
+            self.open.remove(&request);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_protocol::answer::Verdict;
+    use tokio::sync::mpsc::unbounded_channel;
+
+    #[test]
+    fn senders_that_hang_up_are_forgotten_and_one_that_waits_is_not() {
+        let (mut requests, (answers, mut patient)) = (Requests::default(), unbounded_channel());
+        requests.expect(RequestId(0), answers, 1);
+        (1..10_000).for_each(|number| requests.expect(RequestId(number), unbounded_channel().0, 1));
+        assert!(requests.open.len() <= 4);
+        requests.answer(RequestId(0), vec![(0, Answer::Verdict(Verdict::Saved))]);
+        assert!(patient.try_recv().is_ok() && patient.is_closed());
+    }
+}
