@@ -2,12 +2,13 @@
 //!
 //! A real meter has a processor to itself. Here millions share a few, and verifying five signatures costs ten times
 //! as much as all the rest. So the work is split in two. [`Shard`]s send, receive and keep time, and never touch a
-//! signature. When a meter holds enough verdicts to be done, its [`Flight`] goes to a verifier, where it may wait
+//! signature. When a meter holds enough verdicts to be done, its [`flight`] goes to a verifier, where it may wait
 //! for a core without holding up any send. Its answer is dated by when the datagram came.
 
 mod flight;
 mod network;
 mod shard;
+mod verifiers;
 mod wire;
 
 pub use network::{Lossy, Network};
@@ -16,14 +17,14 @@ pub(crate) use wire::{Tally, Wire};
 use super::fates::Fates;
 use crate::gauge::{self, Gauge, Sockets};
 use anyhow::{Result, anyhow};
-use flight::Flight;
 use gridsum_udp::Socket;
-use shard::{Shard, Verifiers};
+use shard::Shard;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use verifiers::Verifiers;
 
-/// One shard plays some 25,000 direct meters a second. More than this many would only make batches smaller.
+/// More than this many would only make batches smaller.
 const SHARDS_MAX: usize = 16;
 /// A fleet this small needs one thread of each kind.
 const SENDS_A_THREAD: usize = 1000;
@@ -43,13 +44,20 @@ impl Datagrams {
         gauge::allow_many_files();
         let (cores, sends) = (thread::available_parallelism()?.get(), fates.fleet.sends.len());
         let threads = |most: usize| most.min(sends / SENDS_A_THREAD).max(1);
-        let (count, verifiers) = (threads((cores / 2).min(SHARDS_MAX)), Verifiers::start(threads(cores))?);
+        let count = threads((cores / 2).min(SHARDS_MAX));
+        // A small fleet costs the nodes nothing, and on a busy machine would only starve.
+        let niceness = if sends < SENDS_A_THREAD { 0 } else { 19 };
         let (mut shards, mut sockets) = (Vec::new(), Vec::new());
         for index in 0..count {
             let wire = Wire::open(network, Ipv4Addr::UNSPECIFIED, (PORTS / count).min(PORTS_A_SHARD_MAX))?;
             sockets.extend_from_slice(wire.sockets());
             let sends = fates.fleet.sends.iter().copied().skip(index).step_by(count).collect();
-            let shard = Shard::new(fates.clone(), sends, wire, verifiers.clone());
+            let shard = Shard::new(
+                fates.clone(),
+                sends,
+                wire,
+                Verifiers::start(threads(cores).div_ceil(count), niceness)?,
+            );
             shards.push(thread::Builder::new().name("meters".into()).spawn(move || shard.run())?);
         }
         Ok(Self { shards, _sockets: sockets })

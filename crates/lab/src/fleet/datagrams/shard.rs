@@ -1,18 +1,17 @@
 //! A thread that plays its share of the meters: first sends, then answers, then timers, a few of each in turn.
 
-use super::Flight;
+use super::flight::Flight;
+use super::verifiers::Verifiers;
 use super::wire::{Arrival, Tally, Wire};
 use crate::clock::Ms;
 use crate::fleet::fates::Fates;
 use crate::fleet::plan::Send;
-use anyhow::Result;
 use gridsum_client::now_ms;
 use gridsum_protocol::UnixMs;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 /// The most meters that are started, or woken, in one turn. It takes about two milliseconds.
@@ -36,9 +35,6 @@ pub(super) struct Shard {
     timers: BinaryHeap<Reverse<(UnixMs, usize)>>,
     wire: Wire,
     verifiers: Verifiers,
-    verified: (mpsc::Sender<Box<Flight>>, mpsc::Receiver<Box<Flight>>),
-    /// How many flights are at the verifiers.
-    backlog: usize,
 }
 
 enum Slot {
@@ -49,21 +45,10 @@ enum Slot {
     Done,
 }
 
-/// Threads that yield to the aggregators, which in real life would not pay for meters' verifications.
-#[derive(Clone)]
-pub(super) struct Verifiers(Arc<ThreadPool>);
-
-impl Verifiers {
-    pub fn start(threads: usize) -> Result<Self> {
-        let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "verify".into());
-        Ok(Self(Arc::new(pool.start_handler(|_| _ = rustix::process::nice(10)).build()?)))
-    }
-}
-
 impl Shard {
     pub fn new(fates: Arc<Fates>, sends: Vec<Send>, wire: Wire, verifiers: Verifiers) -> Self {
         let (slots, timers) = (Vec::with_capacity(sends.len()), BinaryHeap::new());
-        Self { fates, sends, slots, timers, wire, verifiers, verified: mpsc::channel(), backlog: 0 }
+        Self { fates, sends, slots, timers, wire, verifiers }
     }
 
     /// Runs until the sortie is stopped.
@@ -132,7 +117,7 @@ impl Shard {
                     woken += 1;
                     flight.retransmit(&mut self.wire, now);
                     // One of the answers that it holds may be bad, and then that operator must be asked again.
-                    if flight.has_unverified() && self.backlog < BACKLOG_SHORT {
+                    if flight.has_unverified() && self.verifiers.backlog() < BACKLOG_SHORT {
                         self.verify(flight);
                     } else {
                         self.place(flight, None, now);
@@ -146,7 +131,7 @@ impl Shard {
     }
 
     fn take_back(&mut self) -> usize {
-        let flights: Vec<_> = self.verified.1.try_iter().take(4 * WAVE_METERS).collect();
+        let flights = self.verifiers.exchange(4 * WAVE_METERS);
         let count = flights.len();
         flights.into_iter().for_each(|flight| self.resume(flight));
         count
@@ -154,7 +139,6 @@ impl Shard {
 
     fn resume(&mut self, mut flight: Box<Flight>) {
         let now = now_ms();
-        self.backlog -= 1;
         let lag_ms_max = &mut self.wire.tally.figures.verify_lag_ms_max;
         match std::mem::replace(&mut self.slots[flight.slot], Slot::Done) {
             Slot::Verifying(missed) if flight.next_due(now).is_some() => {
@@ -187,14 +171,9 @@ impl Shard {
         }
     }
 
-    fn verify(&mut self, mut flight: Box<Flight>) {
-        let back = self.verified.0.clone();
+    fn verify(&mut self, flight: Box<Flight>) {
         self.slots[flight.slot] = Slot::Verifying(Vec::new());
-        self.backlog += 1;
-        self.verifiers.0.spawn_fifo(move || {
-            flight.verify();
-            let _ = back.send(flight);
-        });
+        self.verifiers.give(flight);
     }
 
     fn idle_time(&self) -> Duration {
@@ -216,10 +195,10 @@ impl Shard {
                 other => self.slots[slot] = other,
             }
         }
-        while self.backlog > 0
-            && let Ok(flight) = self.verified.1.recv()
-        {
-            self.resume(flight);
+        while self.verifiers.backlog() > 0 {
+            if self.take_back() == 0 {
+                std::thread::sleep(TICK);
+            }
         }
         self.wire.close()
     }

@@ -7,9 +7,10 @@ use gridsum_client::now_ms;
 use gridsum_protocol::UnixMs;
 use gridsum_udp::{Receiver, Sender, Socket};
 use rand::rngs::SmallRng;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{Timespec, epoll};
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 /// IPv4's and UDP's.
@@ -24,6 +25,8 @@ pub(crate) struct Wire {
     addresses: Vec<Option<SocketAddr>>,
     conditions: Vec<Condition>,
     sockets: Vec<Socket>,
+    /// Names each socket by its position.
+    epoll: OwnedFd,
     senders: Vec<Sender>,
     receivers: Vec<Receiver>,
     /// Delayed datagrams, by when they are due and then in order.
@@ -60,6 +63,10 @@ impl Wire {
         let bind = |_| Socket::bind((source, 0).into());
         let sockets: Vec<_> =
             (0..ports).map(bind).collect::<Result<_, _>>().context("cannot open a UDP socket")?;
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        for (socket, position) in sockets.iter().zip(0..) {
+            epoll::add(&epoll, socket, epoll::EventData::new_u64(position), epoll::EventFlags::IN)?;
+        }
         let mut network = network.clone();
         let addresses = network.addresses().collect();
         Ok(Self {
@@ -73,6 +80,7 @@ impl Wire {
             arrivals: Vec::new(),
             rng: rand::make_rng(),
             sockets,
+            epoll,
             network,
         })
     }
@@ -101,15 +109,16 @@ impl Wire {
 
     /// Waits at most this long for a datagram, and returns at most a batch from each port.
     pub fn receive(&mut self, timeout: Duration) -> Vec<Arrival> {
-        let mut fds: Vec<_> = self.sockets.iter().map(|socket| PollFd::new(socket, PollFlags::IN)).collect();
+        let (mut ready, timeout) =
+            (Vec::with_capacity(self.sockets.len()), Timespec::try_from(timeout).unwrap_or_default());
         // A signal only makes the wait shorter.
-        let _ = poll(&mut fds, Some(&Timespec::try_from(timeout).unwrap_or_default()));
+        let _ = epoll::wait(&self.epoll, rustix::buffer::spare_capacity(&mut ready), Some(&timeout));
         if self.network.faults.has_changed().is_ok_and(|changed| changed) {
             self.conditions = self.network.conditions();
         }
         let mut taken = Vec::new();
-        for (receiver, _) in self.receivers.iter_mut().zip(fds).filter(|(_, fd)| !fd.revents().is_empty()) {
-            for datagram in receiver.read().into_iter().flatten() {
+        for event in ready {
+            for datagram in self.receivers[event.data.u64() as usize].read().into_iter().flatten() {
                 let from = self.addresses.iter().position(|address| *address == Some(datagram.from.remote));
                 taken.extend(from.map(|server| (server, datagram.bytes.to_vec(), datagram.arrived_ms)));
             }
