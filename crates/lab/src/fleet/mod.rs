@@ -83,6 +83,6 @@ impl std::str::FromStr for Part {
 }
 
 /// Real meters do not wait for an aggregator's cores. Without the right to this, the thread competes as an equal.
-fn be_punctual() {
+pub(crate) fn be_punctual() {
     let _ = rustix::process::nice(-20);
 }

@@ -20,7 +20,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 /// What one thread is asked to send in a second.
-const DATAGRAMS_A_THREAD: u64 = 80_000;
+const DATAGRAMS_A_THREAD: u64 = 50_000;
 const PORTS_A_THREAD: usize = 32;
 /// How long answers are awaited after the last datagram. A node holds a request for less.
 const LINGER: Duration = Duration::from_millis(1500);
@@ -120,6 +120,7 @@ impl DatagramFlood {
         rate: u64,
         duration: Duration,
     ) -> Tally {
+        crate::fleet::be_punctual();
         let (start, rng, mut turn) = (Instant::now(), &mut rand::make_rng::<SmallRng>(), 0);
         while start.elapsed() < duration + LINGER {
             let due =
