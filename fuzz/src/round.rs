@@ -48,7 +48,6 @@ enum Lie {
     Repeat([u8; 3]),
     Status {
         heads: [u8; 7],
-        meters: u32,
         decided: bool,
         heard: u16,
     },
@@ -200,9 +199,9 @@ impl Play {
             Lie::Repeat(numbers) => {
                 Message::Batches(numbers.iter().filter_map(|&n| pick(&batches, n)).collect())
             }
-            Lie::Status { heads: numbers, meters, decided, heard } => {
+            Lie::Status { heads: numbers, decided, heard } => {
                 let heard = OperatorSet(heard);
-                Message::Status(Status { heads: heads(numbers), meters, decided, sums: heard, endorsements: heard })
+                Message::Status(Status { heads: heads(numbers), decided, sums: heard, endorsements: heard })
             }
             Lie::Pull { author, after } => Message::Pull { author: Operator(author), after: after.into() },
             Lie::Trace { head: number, after, skip } => Message::Trace { head: head(number), after: after.into(), skip },
