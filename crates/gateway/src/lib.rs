@@ -3,7 +3,7 @@
 //! It holds no secret of a meter's and keeps nothing on disk. A meter keeps its own report until it has verified
 //! the receipt, so a gateway that crashes or lies can cost time and nothing else.
 //!
-//! Meters speak CoAP to the `desk`, or HTTP where UDP is blocked. Either way the parcel goes through `gateway` to a courier.
+//! Meters speak CoAP to a `desk`, or HTTP where UDP is blocked. Either way the parcel goes through `gateway` to a courier.
 
 mod admin;
 mod couriers;

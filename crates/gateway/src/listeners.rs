@@ -6,26 +6,32 @@ use gridsum_udp::Socket;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
+use std::thread::available_parallelism;
 
 const ADMIN_PORT: u16 = 7490;
+/// A desk does half of the work for a reading, and the courier the rest.
+const CORES_PER_DESK: usize = 2;
+const DESKS_MAX: usize = 4;
 /// A port that the kernel chooses for TCP is now and then taken for UDP.
 const PORT_TRIES: usize = 8;
 
 /// Where a gateway listens.
 pub struct Listeners {
     pub(crate) public: Server,
-    pub(crate) datagrams: Option<Socket>,
+    pub(crate) datagrams: Vec<Socket>,
     pub(crate) admin: Server,
 }
 
 impl Listeners {
     /// Without an address of its own, `/metrics` is on loopback: port 7490 or, if that is taken, a free one.
     pub fn bind(address: SocketAddr, admin: Option<SocketAddr>, settings: &Settings) -> anyhow::Result<Self> {
+        let cores = available_parallelism().map_or(1, usize::from);
         // A datagram has no room for a token.
-        let sockets = usize::from(settings.access.anonymous_uploads);
+        let sockets =
+            if settings.access.anonymous_uploads { cores.div_ceil(CORES_PER_DESK).min(DESKS_MAX) } else { 0 };
         let bind = || {
             let public = Server::bind(address, settings.clone())?;
-            anyhow::Ok((public.bind_datagrams(sockets)?.pop(), public))
+            anyhow::Ok((public.bind_datagrams(sockets)?, public))
         };
         let retries = if address.port() == 0 { PORT_TRIES } else { 0 };
         let bound = (0..retries).fold(bind(), |bound, _| bound.or_else(|_| bind()));
@@ -48,8 +54,8 @@ impl Listeners {
         self.admin.url()
     }
 
-    /// The socket for datagrams, unless meters need tokens.
-    pub fn datagrams(&self) -> Option<&Socket> {
-        self.datagrams.as_ref()
+    /// The sockets for datagrams, unless meters need tokens.
+    pub fn datagrams(&self) -> &[Socket] {
+        &self.datagrams
     }
 }

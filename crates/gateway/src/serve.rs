@@ -1,8 +1,9 @@
 //! Starting and stopping.
 
-use crate::desk::Desk;
+use crate::desk::{Desk, Table};
 use crate::gateway::Gateway;
 use crate::{Couriers, Limits, Listeners, admin, http};
+use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,9 +25,10 @@ pub async fn serve(
     let gateway = Arc::new(Gateway::new(couriers, limits, public.counts()));
     let couriers = &gateway.couriers;
     let closing = Closing(&gateway);
-    let desk = datagrams.map(|socket| Desk::new(gateway.clone(), socket));
-    // Such a thread is inside the runtime, as it must be to make a new epoch's courier.
-    let desk = spawn_blocking(|| desk.map(|desk| desk.run(DRAIN)));
+    let table = Arc::new(Mutex::new(Table::new(limits.receipts_max)));
+    let desks = datagrams.into_iter().map(|socket| Desk::new(gateway.clone(), table.clone(), socket));
+    // Such threads are inside the runtime, as they must be to make a new epoch's courier.
+    let desks: Vec<_> = desks.map(|desk| spawn_blocking(|| desk.run(DRAIN))).collect();
     let stop = async move {
         stop.await;
         drop(closing);
@@ -40,11 +42,13 @@ pub async fn serve(
     for courier in couriers.all() {
         let _ = timeout(DRAIN, courier.idle()).await;
     }
-    desk.await?;
+    for desk in desks {
+        desk.await?;
+    }
     Ok(())
 }
 
-/// Stops the desk when it is dropped, however serving ends.
+/// Stops the desks when it is dropped, however serving ends.
 struct Closing<'a>(&'a Gateway);
 
 impl Drop for Closing<'_> {

@@ -1,10 +1,13 @@
-//! CoAP: one thread, which takes parcels and answers for them.
+//! CoAP: a thread for each socket, which takes parcels and answers for them. All share one table, since a meter's NAT
+//! may move it to another socket, and a replay may come to any.
 //!
-//! Parcels go to the courier as they are read. All else waits until the socket is empty, so in a flood of polls or
-//! replays it is receipts that are delayed, and never readings.
+//! Parcels go to the courier as they are read, and their receipts go out as they come. All else waits until the socket
+//! is empty. Sending is half of a datagram's cost, so a flood that would crowd out readings first loses its answers.
 
 mod recent;
 mod table;
+
+pub(crate) use table::Table;
 
 use crate::gateway::Gateway;
 use crate::metrics::Event;
@@ -12,47 +15,59 @@ use gridsum_client::now_ms;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{HOLD_MS, Request, Response};
 use gridsum_protocol::parcel::Parcel;
+use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Hash, coap};
 use gridsum_udp::{BATCH_DATAGRAMS, Datagram, Peer, Receiver, Sender, Socket};
+use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
-use table::{Asker, Table};
+use table::Asker;
 
 /// While meters wait, the thread works this often and not for each datagram. Waking costs more than relaying.
-const TICK: Duration = Duration::from_millis(2);
+const TICK: Duration = Duration::from_millis(5);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 /// How many batches are read before those who already wait get their answers.
 const READS_MAX: usize = 32;
 /// How many requests may wait for the socket to be empty. More get no answer, and their senders try again.
-const DEFERRED_MAX: usize = 8192;
+const DEFERRED_MAX: usize = 16_384;
 /// How soon a meter that is turned away for the moment should come back.
 const RETRY_MS: u16 = 1000;
 
 pub(crate) struct Desk {
     gateway: Arc<Gateway>,
+    table: Arc<Mutex<Table>>,
     socket: Socket,
     sender: Sender,
-    table: Table,
     deferred: VecDeque<(Instant, Deferred)>,
-    /// The courier sends one for each parcel in the table, which bounds them.
+    /// The courier sends one for each parcel that this desk took, and all are handled between reads.
     results: (mpsc::Sender<Outcome>, mpsc::Receiver<Outcome>),
 }
 
 /// A parcel's digest, and its receipt or why there is none.
-type Outcome = (Hash, Response);
+type Outcome = (Hash, Result<Receipt, Notice>);
+
+/// A parcel that has been read and hashed.
+struct Arrival {
+    at: Instant,
+    asker: Asker,
+    digest: Hash,
+    parcel: Parcel,
+}
 
 enum Deferred {
     Poll(Asker, Hash),
-    Reply(Peer, Vec<u8>),
+    Hint(Asker, Notice),
+    /// CoAP's own response to something that is no request of ours.
+    Error(Peer, Vec<u8>),
 }
 
 impl Desk {
-    pub fn new(gateway: Arc<Gateway>, socket: Socket) -> Self {
-        let (sender, table) = (Sender::new(&socket), Table::new(gateway.limits.receipts_max));
-        Self { gateway, socket, sender, table, deferred: VecDeque::new(), results: mpsc::channel() }
+    pub fn new(gateway: Arc<Gateway>, table: Arc<Mutex<Table>>, socket: Socket) -> Self {
+        let sender = Sender::new(&socket);
+        Self { gateway, table, socket, sender, deferred: VecDeque::new(), results: mpsc::channel() }
     }
 
     /// Serves until the gateway stops, and then for at most `drain` while meters still wait.
@@ -67,7 +82,7 @@ impl Desk {
             }
         }
         let end = Instant::now() + drain;
-        while !self.table.is_idle() && Instant::now() < end {
+        while !self.is_idle() && Instant::now() < end {
             sleep(TICK);
             self.answer();
         }
@@ -81,95 +96,119 @@ impl Desk {
             return true;
         };
         let (drained, now, now_ms) = (batch.drained(), Instant::now(), now_ms());
-        for datagram in batch {
+        let arrivals = batch.filter_map(|datagram| {
             let waited = Duration::from_millis(now_ms.saturating_sub(datagram.arrived_ms).min(HOLD_MS));
-            let arrived = now.checked_sub(waited).unwrap_or(now);
-            match self.take(datagram, arrived) {
-                Some(request) if self.deferred.len() < DEFERRED_MAX => {
-                    self.deferred.push_back((arrived, request))
-                }
-                Some(_) => self.gateway.metrics.note(Event::Shed),
-                None => {}
-            }
-        }
+            self.sort(datagram, now.checked_sub(waited).unwrap_or(now))
+        });
+        let (arrivals, table) = (arrivals.collect::<Vec<_>>(), self.table.clone());
+        let mut table = table.lock();
+        arrivals.into_iter().for_each(|arrival| self.relay(&mut table, arrival));
         drained
     }
 
-    /// Sends a new parcel on its way. Returns whatever else is to be done.
-    fn take(&mut self, Datagram { from: peer, bytes, .. }: Datagram, arrived: Instant) -> Option<Deferred> {
-        let (caller, request) = match coap::read_request(bytes) {
-            Ok(request) => request,
-            Err(reply) => {
-                self.gateway.metrics.note(Event::Malformed);
-                return Some(Deferred::Reply(peer, reply?));
+    /// Returns a parcel, and defers anything else.
+    fn sort(&mut self, Datagram { from: peer, bytes, .. }: Datagram, at: Instant) -> Option<Arrival> {
+        let request = coap::read_request(bytes).map(|(caller, request)| (Asker { peer, caller }, request));
+        if !matches!(request, Ok((_, Request::Relay(_) | Request::RelayPoll(_)))) {
+            self.gateway.metrics.note(Event::Malformed);
+        }
+        let deferred = match request {
+            Ok((asker, Request::Relay(parcel))) => {
+                return Some(Arrival { at, asker, digest: parcel.digest(), parcel });
             }
+            Ok((asker, Request::RelayPoll(digest))) => Deferred::Poll(asker, digest),
+            Ok((asker, Request::Report(..) | Request::Poll(..))) => Deferred::Hint(asker, Notice::Malformed),
+            Err(response) => Deferred::Error(peer, response?),
         };
-        let asker = Asker { peer, caller };
-        let notice = match request {
-            Request::Relay(parcel) => {
-                let digest = parcel.digest();
-                if self.table.knows(&digest) {
-                    return Some(Deferred::Poll(asker, digest));
-                }
-                let Err(notice) = self.relay(parcel, digest, peer) else {
-                    self.table.handle_parcel(arrived, asker, digest);
-                    return None;
-                };
-                notice
-            }
-            Request::RelayPoll(digest) => return Some(Deferred::Poll(asker, digest)),
-            Request::Report(..) | Request::Poll(..) => {
-                self.gateway.metrics.note(Event::Malformed);
-                Notice::Malformed
-            }
-        };
-        Some(Deferred::Reply(peer, caller.respond(&hint(notice))?))
+        self.defer(at, deferred);
+        None
     }
 
-    fn relay(&self, parcel: Parcel, digest: Hash, from: Peer) -> Result<(), Notice> {
+    fn relay(&mut self, table: &mut Table, Arrival { at, asker, digest, parcel }: Arrival) {
+        if table.knows(&digest) {
+            return self.defer(at, Deferred::Poll(asker, digest));
+        }
         let results = self.results.0.clone();
-        self.gateway.relay(parcel, Some(from.remote.ip()), move |result| {
-            // The desk may have closed.
-            let _ = results.send((digest, result.map_or_else(hint, Response::Receipt)));
-        })
+        let then = move |result| drop(results.send((digest, result)));
+        match self.gateway.relay(parcel, Some(asker.peer.remote.ip()), then) {
+            Ok(()) => table.handle_parcel(at, asker, digest),
+            Err(notice) => self.defer(at, Deferred::Hint(asker, notice)),
+        }
     }
 
+    fn defer(&mut self, since: Instant, request: Deferred) {
+        if self.deferred.len() < DEFERRED_MAX {
+            self.deferred.push_back((since, request));
+        } else {
+            self.gateway.metrics.note(Event::Shed);
+        }
+    }
+
+    /// Tells those who wait what there is to tell.
     fn answer(&mut self) {
         let now = Instant::now();
-        for (digest, response) in self.results.1.try_iter() {
-            self.table.handle_result(now, digest, response);
-        }
-        self.table.handle_timeout(now);
-        self.send();
-    }
-
-    /// Serves a few batches' worth, so that the socket is soon read again.
-    fn serve_deferred(&mut self) {
-        let (now, count) = (Instant::now(), self.deferred.len().min(4 * BATCH_DATAGRAMS));
-        for (arrived, request) in self.deferred.drain(..count) {
-            match request {
-                _ if now - arrived > Duration::from_millis(HOLD_MS) => self.gateway.metrics.note(Event::Shed),
-                Deferred::Poll(asker, digest) => {
-                    self.gateway.metrics.note(Event::Polled);
-                    self.table.handle_poll(now, asker, &digest);
+        loop {
+            let results: Vec<_> = self.results.1.try_iter().take(BATCH_DATAGRAMS).collect();
+            let (is_last, mut refused) = (results.len() < BATCH_DATAGRAMS, Vec::new());
+            self.update(|table| {
+                for (digest, result) in results {
+                    match result {
+                        Ok(receipt) => table.handle_receipt(now, digest, receipt),
+                        Err(notice) => {
+                            refused.extend(table.handle_notice(now, digest, notice).zip(Some(notice)))
+                        }
+                    }
                 }
-                Deferred::Reply(peer, bytes) => self.sender.push(peer, bytes),
+                if is_last {
+                    table.handle_timeout(now);
+                }
+            });
+            refused.into_iter().for_each(|(asker, notice)| self.defer(now, Deferred::Hint(asker, notice)));
+            if is_last {
+                return;
             }
         }
-        self.send();
     }
 
-    fn send(&mut self) {
-        self.table.poll_transmit().for_each(|(peer, bytes)| self.sender.push(peer, bytes));
+    /// Serves a batch, so that the socket is soon read again.
+    fn serve_deferred(&mut self) {
+        let (now, count, mut polls) = (Instant::now(), self.deferred.len().min(BATCH_DATAGRAMS), Vec::new());
+        for (since, request) in self.deferred.drain(..count) {
+            match request {
+                _ if now - since > Duration::from_millis(HOLD_MS) => self.gateway.metrics.note(Event::Shed),
+                Deferred::Poll(asker, digest) => {
+                    self.gateway.metrics.note(Event::Polled);
+                    polls.push((asker, digest));
+                }
+                Deferred::Hint(Asker { peer, caller }, notice) => {
+                    caller.respond(&hint(notice)).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
+                }
+                Deferred::Error(peer, bytes) => self.sender.push(peer, bytes),
+            }
+        }
+        self.update(|table| polls.iter().for_each(|(asker, digest)| table.handle_poll(now, *asker, digest)));
+    }
+
+    /// Changes the table, and sends what that gives once the others can use it again.
+    fn update(&mut self, change: impl FnOnce(&mut Table)) {
+        let mut table = self.table.lock();
+        change(&mut table);
+        let responses = table.poll_transmit();
+        drop(table);
+        responses.into_iter().for_each(|(peer, bytes)| self.sender.push(peer, bytes));
         self.sender.flush();
     }
 
     fn rest(&self) {
-        match (self.deferred.is_empty(), self.table.is_idle()) {
+        match (self.deferred.is_empty(), self.is_idle()) {
             (false, _) => {}
             (true, false) => sleep(TICK),
             (true, true) => self.socket.wait(IDLE_TICK),
         }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.table.lock().is_idle()
     }
 }
 

@@ -10,11 +10,12 @@ use gridsum_protocol::Hash;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::coap::Caller;
 use gridsum_protocol::datagram::{HOLD_MS, Response};
+use gridsum_protocol::receipt::Receipt;
 use gridsum_udp::Peer;
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-/// Leaves the desk time to send within [`HOLD_MS`].
+/// Leaves a desk time to send within [`HOLD_MS`].
 const HOLD: Duration = Duration::from_millis(HOLD_MS - 50);
 /// A meter is told to wait this many times as long as it has so far, within these limits. It then polls about 5, 20,
 /// 50 and 80 s after sending.
@@ -24,12 +25,12 @@ const WAIT_MS_MAX: u128 = 30_000;
 
 /// Where a response goes.
 #[derive(Clone, Copy)]
-pub(super) struct Asker {
+pub(crate) struct Asker {
     pub peer: Peer,
     pub caller: Caller,
 }
 
-pub(super) struct Table {
+pub(crate) struct Table {
     /// One for each parcel that the courier has, which bounds them.
     waiting: HashMap<Hash, Waiter>,
     /// When each parcel's sender must be answered, soonest first.
@@ -83,20 +84,21 @@ impl Table {
         self.outbox.extend(bytes.map(|bytes| (peer, bytes)));
     }
 
-    /// Takes a receipt, a refusal, or a passing notice if the courier has given up.
-    pub fn handle_result(&mut self, now: Instant, digest: Hash, response: Response) {
-        let Some(Waiter { asker, told_to_wait, .. }) = self.waiting.remove(&digest) else { return };
-        let is_receipt = matches!(response, Response::Receipt(_));
-        if is_receipt || !told_to_wait {
-            self.outbox.extend(asker.caller.respond(&response).map(|bytes| (asker.peer, bytes)));
+    pub fn handle_receipt(&mut self, now: Instant, digest: Hash, receipt: Receipt) {
+        let Some(Waiter { asker, .. }) = self.waiting.remove(&digest) else { return };
+        let response = Response::Receipt(receipt);
+        self.outbox.extend(asker.caller.respond(&response).map(|bytes| (asker.peer, bytes)));
+        self.receipts.insert(now, digest, response);
+    }
+
+    /// Takes a refusal, or a passing notice if the courier has given up. Returns the sender, if it is still owed a
+    /// response. Otherwise it will learn from its next poll.
+    pub fn handle_notice(&mut self, now: Instant, digest: Hash, notice: Notice) -> Option<Asker> {
+        let Waiter { asker, told_to_wait, .. } = self.waiting.remove(&digest)?;
+        if told_to_wait && !notice.is_passing() {
+            self.refusals.insert(now, digest, hint(notice));
         }
-        match response {
-            Response::Receipt(_) => self.receipts.insert(now, digest, response),
-            Response::Hint { notice, .. } if told_to_wait && !notice.is_passing() => {
-                self.refusals.insert(now, digest, response);
-            }
-            _ => {}
-        }
+        (!told_to_wait).then_some(asker)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -112,8 +114,8 @@ impl Table {
         self.refusals.prune(now);
     }
 
-    pub fn poll_transmit(&mut self) -> impl Iterator<Item = (Peer, Vec<u8>)> {
-        self.outbox.drain(..)
+    pub fn poll_transmit(&mut self) -> Vec<(Peer, Vec<u8>)> {
+        std::mem::take(&mut self.outbox)
     }
 }
 
@@ -142,7 +144,7 @@ mod tests {
         table.handle_timeout(now);
         while now - start < Duration::from_secs(100) {
             let responses: Vec<_> =
-                table.poll_transmit().filter_map(|(_, it)| coap::read_response(&it)).collect();
+                table.poll_transmit().into_iter().filter_map(|(_, it)| coap::read_response(&it)).collect();
             let [(_, Response::Hint { notice: Notice::Pending, wait_ms })] = responses[..] else {
                 return Err(format!("{responses:?}").into());
             };

@@ -11,7 +11,12 @@ use gridsum_udp::{Receiver, Sender, Socket};
 use std::fs;
 use std::time::{Duration, Instant};
 
-const SENDERS: usize = 4;
+/// As the real program has.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Enough for the kernel to spread them over the gateway's sockets.
+const SENDERS: usize = 16;
 
 #[test]
 #[ignore = "a benchmark"]
@@ -59,7 +64,7 @@ fn measure(roles: [Role; 7], rate: u64, junk: u32, afterwards: Duration) {
                     u64::from(matches!(coap::read_response(datagram.bytes), Some((_, Response::Receipt(_)))));
             }
             if drained {
-                std::thread::sleep(Duration::from_micros(500));
+                std::thread::sleep(Duration::from_millis(2));
             }
         }
         (receipts, wire_bytes)

@@ -122,11 +122,11 @@ fn a_gateway_that_gets_nothing_through_shares_what_room_it_has_and_then_says_so(
 fn what_the_kernel_drops_shows_in_the_status_and_the_metrics() {
     let mut dropped = 0;
     let site = Site::with([ACKS; 7], 1000, |listeners| {
-        let socket = listeners.datagrams().unwrap();
-        socket.set_receive_buffer_bytes(8192).unwrap();
-        let mut crowd = Wire::to(socket.local_addr());
+        let sockets = listeners.datagrams();
+        sockets.iter().for_each(|socket| socket.set_receive_buffer_bytes(8192).unwrap());
+        let mut crowd = Wire::to(sockets[0].local_addr());
         (0..200).for_each(|meter| crowd.request(Request::relay(&report(meter))));
-        dropped = socket.dropped().unwrap();
+        dropped = sockets.iter().map(|socket| socket.dropped().unwrap()).sum();
     });
     let status: GatewayStatus = serde_json::from_str(&get(site.address, "/v1/status")).unwrap();
     assert!(dropped > 100 && status.dropped.datagrams == dropped && status.dropped.last_ms.is_some());
