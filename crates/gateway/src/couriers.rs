@@ -18,7 +18,7 @@ pub type MakeCourier = Box<dyn Fn(Arc<Committee>) -> Result<Courier, String> + S
 pub struct Couriers {
     pub(crate) follower: Follower,
     make: MakeCourier,
-    /// By epoch. One that is not used has no connections, and costs next to nothing.
+    /// By epoch. One that is not used has no connections.
     made: Mutex<BTreeMap<u32, Made>>,
 }
 
@@ -39,6 +39,7 @@ impl Couriers {
         if let Some((_, result)) = made.get(&epoch).filter(stands) {
             return result.clone();
         }
+        committee.prepare_keys();
         let result = (self.make)(committee.clone()).inspect_err(|error| tracing::error!("{error}"));
         made.insert(epoch, (Instant::now(), result.clone()));
         result

@@ -1,7 +1,7 @@
 //! Answers that may be asked for again.
 
-use gridsum_protocol::Hash;
 use gridsum_protocol::datagram::Response;
+use gridsum_protocol::{Hash, wire};
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,8 @@ const KEPT: Duration = Duration::from_secs(60);
 
 /// The latest responses, by parcel. Forgetting one only makes its meter send the parcel again.
 pub(super) struct Recent {
-    responses: HashMap<Hash, Response>,
+    /// Encoded, since a receipt is smaller so, and few are asked for.
+    responses: HashMap<Hash, Box<[u8]>>,
     order: VecDeque<(Instant, Hash)>,
     count_max: usize,
 }
@@ -20,12 +21,16 @@ impl Recent {
         Self { responses: HashMap::new(), order: VecDeque::new(), count_max }
     }
 
-    pub fn get(&self, digest: &Hash) -> Option<&Response> {
-        self.responses.get(digest)
+    pub fn contains(&self, digest: &Hash) -> bool {
+        self.responses.contains_key(digest)
     }
 
-    pub fn insert(&mut self, now: Instant, digest: Hash, response: Response) {
-        if self.responses.insert(digest, response).is_none() {
+    pub fn get(&self, digest: &Hash) -> Option<Response> {
+        wire::decode(self.responses.get(digest)?).ok()
+    }
+
+    pub fn insert(&mut self, now: Instant, digest: Hash, response: &Response) {
+        if self.responses.insert(digest, wire::encode(response)[..].into()).is_none() {
             self.order.push_back((now + KEPT, digest));
         }
         self.prune(now);

@@ -61,7 +61,7 @@ impl Table {
 
     /// Whether this parcel is on its way or has its receipt, so that a copy is only a poll.
     pub fn knows(&self, digest: &Hash) -> bool {
-        self.waiting.contains_key(digest) || self.receipts.get(digest).is_some()
+        self.waiting.contains_key(digest) || self.receipts.contains(digest)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -78,7 +78,7 @@ impl Table {
         let known = self.receipts.get(digest).or_else(|| self.refusals.get(digest));
         let bytes = match (self.waiting.get(digest), known) {
             (Some(waiter), _) => caller.respond(&pending(now - waiter.arrived)),
-            (None, Some(response)) => caller.respond(response),
+            (None, Some(response)) => caller.respond(&response),
             (None, None) => caller.respond(&hint(Notice::Missing)),
         };
         self.outbox.extend(bytes.map(|bytes| (peer, bytes)));
@@ -88,7 +88,7 @@ impl Table {
         let Some(Waiter { asker, .. }) = self.waiting.remove(&digest) else { return };
         let response = Response::Receipt(receipt);
         self.outbox.extend(asker.caller.respond(&response).map(|bytes| (asker.peer, bytes)));
-        self.receipts.insert(now, digest, response);
+        self.receipts.insert(now, digest, &response);
     }
 
     /// Takes a refusal, or a passing notice if the courier has given up. Returns the sender, if it is still owed a
@@ -96,7 +96,7 @@ impl Table {
     pub fn handle_notice(&mut self, now: Instant, digest: Hash, notice: Notice) -> Option<Asker> {
         let Waiter { asker, told_to_wait, .. } = self.waiting.remove(&digest)?;
         if told_to_wait && !notice.is_passing() {
-            self.refusals.insert(now, digest, hint(notice));
+            self.refusals.insert(now, digest, &hint(notice));
         }
         (!told_to_wait).then_some(asker)
     }

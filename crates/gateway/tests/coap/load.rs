@@ -76,8 +76,10 @@ fn measure(roles: [Role; 7], rate: u64, junk: u32, afterwards: Duration) {
         results.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1))
     });
     println!(
-        "{rate}/s: {receipts} receipts for {meters} meters, {} dropped; each cost {:.1} us, {} bytes of memory and {} on the wire",
+        "{rate}/s: {receipts} receipts for {meters} meters, {} dropped, {} busy, {} given up; each cost {:.1} us, {} bytes of memory and {} on the wire",
         site.metric("gridsum_kernel_drops_total{kind=\"datagram\"}"),
+        site.events("busy"),
+        site.events("given_up"),
         cpu_ns().saturating_sub(cpu_before) as f64 / 1e3 / meters as f64,
         memory_bytes("VmHWM").saturating_sub(memory_before) / meters,
         wire_bytes / meters,

@@ -1,5 +1,6 @@
 //! The committee file: the one thing that a meter or an auditor has to trust.
 
+mod prepared;
 mod terms;
 
 pub use terms::{Member, Terms, WORKERS_MAX, Worker};
@@ -10,7 +11,9 @@ use crate::wire;
 use crate::{Hash, MeterId, Operator, OperatorSet, Slice, Threshold};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::{ThresholdError, hash};
+use prepared::PreparedKey;
 use serde::{Deserialize, Serialize};
+use std::sync::{Arc, OnceLock};
 
 /// A committee file whose every rule and signature has been checked.
 #[derive(Clone, Debug)]
@@ -19,6 +22,7 @@ pub struct Committee {
     threshold: Threshold,
     fingerprint: Hash,
     keyset: Hash,
+    prepared: OnceLock<Arc<[PreparedKey]>>,
 }
 
 impl Committee {
@@ -35,7 +39,7 @@ impl Committee {
         if file.signatures.len() > threshold.size() {
             return Err(CommitteeError::Rule("there are more signatures than members"));
         }
-        Ok(Self { keyset: file.terms.keyset(), file, threshold, fingerprint })
+        Ok(Self { keyset: file.terms.keyset(), file, threshold, fingerprint, prepared: OnceLock::new() })
     }
 
     /// Reads and checks the text of a committee file.
@@ -104,7 +108,16 @@ impl Committee {
 
     /// Whether `operator` is a member and signed `digest`.
     pub fn signed_by(&self, operator: Operator, digest: &Hash, signature: &Signature) -> bool {
-        self.member(operator).is_some_and(|member| member.key.verify(digest, signature))
+        match self.prepared.get() {
+            Some(keys) => keys.get(operator.index()).is_some_and(|key| key.verify(digest, signature)),
+            None => self.member(operator).is_some_and(|member| member.key.verify(digest, signature)),
+        }
+    }
+
+    /// Makes [`Self::signed_by`] faster from now on, for 640 KiB a member. It is for those who verify thousands.
+    pub fn prepare_keys(&self) {
+        self.prepared
+            .get_or_init(|| self.terms().members.iter().map(|member| PreparedKey::new(member.key)).collect());
     }
 
     /// The members whose endorsements of `digest` verify. A list longer than the committee is not read further.
