@@ -1,7 +1,7 @@
 //! What is done with a parcel, whether it came in a datagram or over HTTP.
 
 use crate::metrics::{Event, Metrics};
-use crate::rations::Rations;
+use crate::rations::{Origin, Rations};
 use crate::{Couriers, Limits};
 use gridsum_client::{Courier, now_ms};
 use gridsum_protocol::answer::Notice;
@@ -10,20 +10,13 @@ use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::status::GatewayStatus;
 use gridsum_server::Counts;
 use parking_lot::Mutex;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
-use tokio::sync::Semaphore;
-
-/// An HTTP request that waits costs several times the memory of its report, and one connection can carry thousands.
-const REQUESTS_MAX: usize = 100_000;
 
 pub(crate) struct Gateway {
     pub couriers: Couriers,
     pub limits: Limits,
-    /// Places for HTTP requests that wait.
-    pub requests: Semaphore,
     pub callers: Arc<Counts>,
     pub metrics: Arc<Metrics>,
     pub stopping: AtomicBool,
@@ -33,7 +26,7 @@ pub(crate) struct Gateway {
 impl Gateway {
     pub fn new(couriers: Couriers, limits: Limits, callers: Arc<Counts>) -> Self {
         let (metrics, stopping, rations) = Default::default();
-        Self { couriers, limits, requests: Semaphore::new(REQUESTS_MAX), callers, metrics, stopping, rations }
+        Self { couriers, limits, callers, metrics, stopping, rations }
     }
 
     /// Sends a parcel on its way at once, or says why not. It goes on even if its meter has gone to sleep.
@@ -42,7 +35,7 @@ impl Gateway {
     pub fn relay(
         &self,
         parcel: Parcel,
-        from: Option<IpAddr>,
+        from: Origin,
         then: impl FnOnce(Result<Receipt, Notice>) + Send + 'static,
     ) -> Result<(), Notice> {
         let relayed = self.admit(&parcel, from).and_then(|courier| {
@@ -78,7 +71,7 @@ impl Gateway {
         }
     }
 
-    fn admit(&self, parcel: &Parcel, from: Option<IpAddr>) -> Result<Courier, Notice> {
+    fn admit(&self, parcel: &Parcel, from: Origin) -> Result<Courier, Notice> {
         let courier = self.couriers.to(parcel.interval()).or(Err(Notice::Busy))?;
         let (schedule, interval, now) = (courier.committee().schedule(), parcel.interval(), now_ms());
         if parcel.epoch() != courier.committee().terms().epoch {
@@ -88,12 +81,9 @@ impl Gateway {
             return Err(Notice::Future);
         }
         let is_old = now > schedule.cutoff(interval).max(schedule.opening(interval.saturating_add(1)));
-        let allowed = match from {
-            _ if is_old => self.rations.lock().allow_old(Instant::now()),
-            Some(address) if courier.is_congested() => {
-                self.rations.lock().allow_from(Instant::now(), address)
-            }
-            _ => true,
+        let allowed = match is_old {
+            true => self.rations.lock().allow_old(Instant::now()),
+            false => !courier.is_congested() || self.rations.lock().allow_from(Instant::now(), from),
         };
         allowed.then_some(courier).ok_or(Notice::Busy)
     }

@@ -11,12 +11,30 @@ const OLD_PARCELS: u32 = 1000;
 /// full, addresses share it equally. A meter needs one.
 const PARCELS_PER_ADDRESS: u32 = 4;
 
+/// Whose share a parcel comes out of.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Origin {
+    /// A datagram's IPv4 address, or its IPv6 /64.
+    Address(IpAddr),
+    /// The party behind an HTTP request. A datagram with a forged address cannot use up its share.
+    Caller(u64),
+}
+
+impl From<IpAddr> for Origin {
+    fn from(address: IpAddr) -> Self {
+        Self::Address(match address.to_canonical() {
+            IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() & u128::MAX << 64).into(),
+            v4 => v4,
+        })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Rations {
     since: Option<Instant>,
     old: u32,
     /// It has no more entries than parcels can be read in a second.
-    by_address: HashMap<IpAddr, u32>,
+    by_origin: HashMap<Origin, u32>,
 }
 
 impl Rations {
@@ -25,13 +43,9 @@ impl Rations {
         take(&mut self.old, OLD_PARCELS)
     }
 
-    pub fn allow_from(&mut self, now: Instant, address: IpAddr) -> bool {
+    pub fn allow_from(&mut self, now: Instant, origin: Origin) -> bool {
         self.renew(now);
-        let subscriber = match address.to_canonical() {
-            IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() & u128::MAX << 64).into(),
-            v4 => v4,
-        };
-        take(self.by_address.entry(subscriber).or_default(), PARCELS_PER_ADDRESS)
+        take(self.by_origin.entry(origin).or_default(), PARCELS_PER_ADDRESS)
     }
 
     fn renew(&mut self, now: Instant) {
@@ -54,8 +68,8 @@ mod tests {
     fn an_address_uses_only_its_own_share_and_gets_a_new_one_each_second() {
         let (mut rations, now) = (Rations::default(), Instant::now());
         let network = |host| IpAddr::from([0x2001, 0xdb8, 0, 0, 0, 0, 0, host]);
-        assert_eq!((0..100).filter(|&host| rations.allow_from(now, network(host))).count(), 4);
-        assert!(rations.allow_from(now, [10, 0, 0, 1].into()));
-        assert!(rations.allow_from(now + Duration::from_secs(1), network(0)));
+        assert_eq!((0..100).filter(|&host| rations.allow_from(now, network(host).into())).count(), 4);
+        assert!(rations.allow_from(now, IpAddr::from([10, 0, 0, 1]).into()));
+        assert!(rations.allow_from(now + Duration::from_secs(1), network(0).into()));
     }
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 /// How a [`Courier`](super::Courier) works. The default suits a gateway or a fleet.
 #[derive(Clone)]
 pub struct CourierConfig {
-    /// `None` sends each report to each operator as a request of its own.
-    pub batching: Option<Batching>,
+    /// How reports are gathered into uploads.
+    pub batching: Batching,
     /// Connections to each worker. One core serves a connection, and a node allows it 65,536 open requests.
     pub connections: usize,
     /// How long a request may go on after all its reports have their final answers.
@@ -32,7 +32,7 @@ pub struct CourierConfig {
 impl Default for CourierConfig {
     fn default() -> Self {
         Self {
-            batching: Some(Batching::default()),
+            batching: Batching::default(),
             connections: 4,
             straggler_grace: Duration::from_secs(20),
             straggler_bytes_max: 512 << 20,

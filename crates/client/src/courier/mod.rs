@@ -1,4 +1,4 @@
-//! Delivering reports to a committee, for one meter or for millions.
+//! Delivering reports to a committee, in batches, as a gateway does.
 //!
 //! Reports that arrive together are gathered in a batch, and the batch becomes one upload. A task for each upload
 //! sends the same reports to every operator, and asks each again at its own pace, so no operator waits for another.
@@ -156,16 +156,12 @@ impl Depot {
         let now = now_ms();
         let key = BatchKey::new(&self.committee, &parcel, options, options.first_sent_ms.unwrap_or(now));
         self.room.occupy(1);
-        let Some(batching) = self.config.batching else {
-            let mut batch = self.begin(key);
-            batch.push(parcel, reply);
-            return self.ship(batch);
-        };
-        let mut batches = self.batches.lock();
+        let (batching, mut batches) = (self.config.batching, self.batches.lock());
         let mut entry = match batches.entry(key) {
             Entry::Occupied(entry) => entry,
             Entry::Vacant(entry) => {
-                let batch = self.begin(key);
+                self.room.occupy(UPLOAD_PLACES);
+                let batch = Batch::new(key, self.batches_begun.fetch_add(1, Relaxed));
                 let linger = key.linger(self.committee.schedule(), batching.linger, now);
                 self.tasks.spawn_on(self.clone().ship_after(linger, key, batch.serial), &self.runtime);
                 entry.insert_entry(batch)
@@ -175,11 +171,6 @@ impl Depot {
         if entry.get().parcels.len() >= batching.reports_max.min(UPLOAD_REPORTS_MAX) {
             self.ship(entry.remove());
         }
-    }
-
-    fn begin(&self, key: BatchKey) -> Batch {
-        self.room.occupy(UPLOAD_PLACES);
-        Batch::new(key, self.batches_begun.fetch_add(1, Relaxed))
     }
 
     async fn ship_after(self: Arc<Self>, linger: Duration, key: BatchKey, serial: u64) {

@@ -13,7 +13,7 @@ use tokio::runtime::Builder;
 #[ignore = "a benchmark"]
 fn in_batches() {
     for reports_max in [1024, 32, 4, 1] {
-        let batching = Some(Batching { reports_max, ..Batching::default() });
+        let batching = Batching { reports_max, ..Batching::default() };
         println!("up to {reports_max} in an upload:");
         measure(
             1000 * reports_max.max(50) as u64,
@@ -32,13 +32,6 @@ fn two_million_outstanding_with_two_operators_paused() {
         [Role::Paused, Role::Stonewalls, slow, slow, slow, slow, slow],
         CourierConfig::default(),
     );
-}
-
-#[test]
-#[ignore = "a benchmark"]
-fn one_by_one() {
-    let config = CourierConfig { batching: None, ..CourierConfig::default() };
-    measure(100_000, [Role::Slow(Duration::from_secs(10)); 7], config);
 }
 
 /// Memory must stay level, though one operator takes no request and never hangs up.

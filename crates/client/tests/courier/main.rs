@@ -56,9 +56,10 @@ async fn all_operators_get_the_same_upload_and_each_report_a_small_receipt() {
 }
 
 #[tokio::test]
-async fn without_batching_each_report_is_a_request() {
+async fn in_batches_of_one_each_report_is_a_request() {
     let stage = Stage::new([ACKS; 7], 1).await;
-    let courier = stage.courier(CourierConfig { batching: None, ..CourierConfig::default() });
+    let batching = Batching { reports_max: 1, ..Batching::default() };
+    let courier = stage.courier(CourierConfig { batching, ..CourierConfig::default() });
     let deliveries = deliver(&courier, 0..600, SendOptions::default()).await;
     assert!(deliveries.iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));
     courier.idle().await;
@@ -68,7 +69,7 @@ async fn without_batching_each_report_is_a_request() {
 #[tokio::test]
 async fn batches_split_by_size_slice_and_lateness() {
     let stage = Stage::new([ACKS; 7], 2).await;
-    let batching = Some(Batching { reports_max: 40, ..Batching::default() });
+    let batching = Batching { reports_max: 40, ..Batching::default() };
     let courier = stage.courier(CourierConfig { batching, ..CourierConfig::default() });
     let cutoff = stage.committee.schedule().cutoff(0);
     let send = |meter| courier.deliver(report(meter), SendOptions::default().first_sent(cutoff + meter % 2));

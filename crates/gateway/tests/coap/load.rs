@@ -7,8 +7,9 @@ use crate::site::{GATEWAY_THREADS, Site};
 use crate::stage::{ACKS, Role, report, spoiled};
 use gridsum_protocol::coap;
 use gridsum_protocol::datagram::{Request, Response};
-use gridsum_udp::{Receiver, Sender, Socket};
+use gridsum_udp::{Peer, Receiver, Sender, Socket};
 use std::fs;
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 /// As the real program has.
@@ -17,43 +18,51 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Enough for the kernel to spread them over the gateway's sockets.
 const SENDERS: usize = 16;
+const METERS_ADDRESS: [u8; 4] = [127, 0, 0, 1];
 
 #[test]
 #[ignore = "a benchmark"]
 fn at_rising_rates() {
     for rate in [1_000, 5_000, 20_000, 50_000, 100_000, 200_000] {
-        measure([ACKS; 7], rate, 0, Duration::from_secs(2));
+        measure([ACKS; 7], rate, &[], Duration::from_secs(2));
     }
 }
 
 #[test]
 #[ignore = "a benchmark"]
 fn beside_five_times_as_much_junk() {
-    measure([ACKS; 7], 20_000, 5, Duration::from_secs(2));
+    for source in [METERS_ADDRESS, [127, 0, 0, 2]] {
+        println!("junk from {source:?}:");
+        measure([ACKS; 7], 20_000, &[source; 5], Duration::from_secs(2));
+    }
 }
 
 #[test]
 #[ignore = "a benchmark"]
 fn while_acks_take_ten_seconds() {
-    measure([Role::Slow(Duration::from_secs(10)); 7], 50_000, 0, Duration::from_secs(12));
+    measure([Role::Slow(Duration::from_secs(10)); 7], 50_000, &[], Duration::from_secs(12));
 }
 
-/// Sends for five seconds, and listens for `afterwards`.
-fn measure(roles: [Role; 7], rate: u64, junk: u32, afterwards: Duration) {
+/// Sends for five seconds, and listens for `afterwards`. With each reading goes a forgery from each of `junk`.
+fn measure(roles: [Role; 7], rate: u64, junk: &[[u8; 4]], afterwards: Duration) {
     let (site, meters, burst) = (Site::with(roles, 500_000, |_| {}), 5 * rate, Duration::from_secs(5));
-    let parcels = |meter| (0..junk).map(move |n| spoiled(meter, crate::EVERYONE, n)).chain([report(meter)]);
-    let request = |parcel| coap::request(1, b"test", Request::relay(&parcel));
+    let forgeries = |meter| (0..).zip(junk).map(move |(n, &from)| (from, spoiled(meter, crate::EVERYONE, n)));
+    let parcels = |meter| forgeries(meter).chain([(METERS_ADDRESS, report(meter))]);
+    let request = |(from, parcel)| {
+        let peer = Peer { remote: site.address, local: Some(IpAddr::from(from)) };
+        (peer, coap::request(1, b"test", Request::relay(&parcel)))
+    };
     let requests: Vec<_> = (0..meters).flat_map(parcels).map(request).collect();
     let (cpu_before, memory_before, start) = (cpu_ns(), memory_bytes("VmRSS"), Instant::now());
-    let crowd = |requests: &[Vec<u8>]| {
-        let socket = Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let crowd = |requests: &[(Peer, Vec<u8>)]| {
+        let socket = Socket::bind(([0; 4], 0).into()).unwrap();
         let (mut sender, mut receiver) = (Sender::new(&socket), Receiver::new(&socket));
         let (mut sent, mut receipts, mut wire_bytes) = (0, 0, 0);
         while start.elapsed() < burst + afterwards {
             let due = (start.elapsed().div_duration_f64(burst).min(1.0) * requests.len() as f64) as usize;
-            for request in &requests[std::mem::replace(&mut sent, due)..due] {
+            for (peer, request) in &requests[std::mem::replace(&mut sent, due)..due] {
                 wire_bytes += request.len() as u64 + 28;
-                sender.push(site.address, request.clone());
+                sender.push(*peer, request.clone());
             }
             sender.flush();
             let batch = receiver.read().unwrap();

@@ -60,8 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let follower = Follower::new(Charter::new(committee), &config.access, Vec::new(), true)?;
             let make = move |committee| {
                 let (_, config) = args.sending.load().map_err(|error| format!("{error:#}"))?;
-                let config =
-                    CourierConfig { batching: Some(batching), relayed_reports_max, relay_patience, ..config };
+                let config = CourierConfig { batching, relayed_reports_max, relay_patience, ..config };
                 Courier::new(committee, config).map_err(|e| e.to_string())
             };
             let couriers = Couriers::new(follower, Box::new(make));

@@ -19,7 +19,7 @@ const WAVE_SENDS: usize = 512;
 
 /// Plays every send of the fleet through the courier that it returns.
 pub(super) fn launch(fates: &Arc<Fates>, batching: Batching) -> Result<Courier> {
-    let config = CourierConfig { batching: Some(batching), ..CourierConfig::default() };
+    let config = CourierConfig { batching, ..CourierConfig::default() };
     let courier = Courier::new(fates.committee.clone(), config)?;
     let dispatcher =
         Dispatcher { fates: fates.clone(), courier: courier.clone(), runtime: Handle::current() };
