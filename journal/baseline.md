@@ -13,7 +13,7 @@ machine's load was 200, so that run's times mean nothing.
 
 `scripts/benchmark` runs either binary, so both get the same workload and the same arithmetic on their records.
 
-- **The unit has its own program**, `crates/crypto/examples/unit.rs`. The `costs` example times it on one thread, and
+- **The unit has its own program**, `crates/core/crypto/examples/unit.rs`. The `costs` example times it on one thread, and
   nodes under load do not have the chip to themselves. It is taken before and after each run, and ranged from 46 to 55 µs.
 - **Killed nodes are left out of the mean.** They do half the work, and would make a fault look like a saving.
 - **The two versions take turns**, each run on a new seed. The second pair was the slowest for both, unit included, which

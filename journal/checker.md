@@ -3,7 +3,7 @@
 **Problem.** A fault test is only as good as its judge. One that reuses the system's parsers or its rule for the
 inclusion list repeats the system's mistakes. One that demands too much under faults teaches people to ignore it.
 
-**Choice.** `crates/check` was written from the promises and the file formats, without reading the rest of the code,
+**Choice.** `crates/testing/check` was written from the promises and the file formats, without reading the rest of the code,
 and depends on no other crate of ours. The price is a second parser for scenarios.
 
 The promises speak of when a reading *arrives*, and a record shows only when it was *sent*. So the checker has three

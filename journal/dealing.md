@@ -52,7 +52,7 @@ recovery, on the path to the deadline, which any one hacked meter could trigger.
 
 With derived shares, all seven lie on one polynomial whatever the meter does. Commitments that fit three of them
 fit all, so a certificate proves that every operator can get its share from any copy of the report.
-`commitments_fit_all_shares_or_at_most_f` in `crates/crypto/tests/api/sharing.rs` tries every way to fool up to `f`.
+`commitments_fit_all_shares_or_at_most_f` in `crates/core/crypto/tests/api/sharing.rs` tries every way to fool up to `f`.
 
 ## What it costs
 

@@ -1,7 +1,7 @@
 # Three things look like a damaged file, and only one is
 
 The store's rule is that whatever cannot be read is missing, and is fetched again. That is simple, and right for damage. Tests
-on real processes (`crates/gridsum/tests/operating/disk.rs`) were written first and run against it: every file of a node torn,
+on real processes (`crates/bin/gridsum/tests/operating/disk.rs`) were written first and run against it: every file of a node torn,
 bit-flipped or replaced by noise; a full 8 MB tmpfs; a file size limit of zero; a file of a newer version.
 
 | case | the first run |

@@ -50,10 +50,10 @@ meters (`wiped-then-needed`). The new machine did take a full part in the four r
 
 ## Three tests that had been changed after a first run
 
-- **A full disk** (`crates/gridsum/tests/operating/disk.rs`). The new form is stricter than the old, which looked at three reports and
+- **A full disk** (`crates/bin/gridsum/tests/operating/disk.rs`). The new form is stricter than the old, which looked at three reports and
   passed if they timed out: it counts every ack of every live node. But it could compare the counts before the reports had arrived,
   and never showed that they move. It now waits for the cutoff, and checks that they rise once there is room.
-- **The door's forger** (`crates/aggregator/src/door/`). The limit went from 64 forgeries to 2,048 with the design, but the test went to
+- **The door's forger** (`crates/core/aggregator/src/door/`). The limit went from 64 forgeries to 2,048 with the design, but the test went to
   100,000, and took its other bound from the constants under test. It now pins both ends with written numbers, and checks that a
   gateway which carries the victim's report is no suspect.
 - **Tampered reports** (`tests/python/test_live.py`). Sorting is right, and loses nothing. It makes all seven operators damage the same

@@ -14,7 +14,7 @@ one home. A new draw in each interval would spread as evenly, but a meter that r
 
 ## Three faults of the first timers
 
-The first version had CoAP's timers and little else. Model servers on a model network (`crates/meter/tests/exchange`) were run against it
+The first version had CoAP's timers and little else. Model servers on a model network (`crates/edge/meter/tests/exchange`) were run against it
 and against the second. These are single runs.
 
 | case | first | second | the change |

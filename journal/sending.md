@@ -3,7 +3,7 @@
 A gateway or a fleet must send every report to all seven operators and verify five signed acks for each, while any
 two may hang, lie or flood it. The aim was 400,000 reports a second from one process, with 2 million outstanding.
 
-The numbers come from `crates/client/tests/courier/load.rs`: a release build on loopback, against actors that sign
+The numbers come from `crates/edge/client/tests/courier/load.rs`: a release build on loopback, against actors that sign
 real answers and judge nothing. The 32-core machine was shared and at times heavily loaded, so the figure to trust is
 the CPU time of the courier's own threads, kernel time included. Each is a single run.
 

@@ -2,7 +2,7 @@
 
 #![no_main]
 
-#[path = "../../crates/crypto/tests/api/oracle.rs"]
+#[path = "../../crates/core/crypto/tests/api/oracle.rs"]
 mod oracle;
 
 use arbitrary::Arbitrary;

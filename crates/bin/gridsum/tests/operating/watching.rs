@@ -175,5 +175,5 @@ fn has_prometheus() -> bool {
 }
 
 fn deploy(file: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy").join(file)
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../deploy").join(file)
 }

@@ -74,7 +74,7 @@ fn a_wrong_setting_is_named() {
 
 #[test]
 fn the_sample_settings_are_valid_and_show_the_true_defaults() {
-    let sample = include_str!("../../../../deploy/node.toml");
+    let sample = include_str!("../../../../../deploy/node.toml");
     let read = |text: &str| {
         let config: gridsum_node::Config = toml::from_str(text).unwrap();
         format!("{:?}", (config.limits, config.retention))

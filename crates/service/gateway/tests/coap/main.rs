@@ -4,7 +4,7 @@
 mod load;
 mod site;
 #[allow(dead_code, reason = "it is the courier's stage")]
-#[path = "../../../client/tests/courier/stage.rs"]
+#[path = "../../../../edge/client/tests/courier/stage.rs"]
 mod stage;
 
 use gridsum_client::access::Access;

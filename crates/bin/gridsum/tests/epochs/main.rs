@@ -23,7 +23,8 @@ fn the_example_takes_seven_operators_through_two_epochs_without_missing_an_inter
     let _turn = support::Turn::wait();
     let ports: Vec<_> = (0..17).map(|_| Port::reserve().unwrap()).collect();
     let numbers: Vec<_> = ports.iter().map(|port| port.address().port().to_string()).collect();
-    let mut example = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/seven-operators.sh"));
+    let mut example =
+        Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/seven-operators.sh"));
     example.env("GRIDSUM", support::PROGRAM).env("PORTS", numbers.join(" "));
     assert!(support::expect(0, &mut example).contains("No interval was missed."));
 }

@@ -27,7 +27,7 @@ fn reading(meter: MeterId) -> i64 {
 }
 
 pub fn pin(name: &str, value: Value) {
-    let path = format!("{}/../../docs/vectors/{name}.json", env!("CARGO_MANIFEST_DIR"));
+    let path = format!("{}/../../../docs/vectors/{name}.json", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("GRIDSUM_WRITE_VECTORS").is_some() {
         std::fs::write(&path, format!("{value:#}\n")).unwrap();
     }

@@ -85,7 +85,7 @@ fn each_rule_can_fail_and_is_documented() {
     for &rule in Rule::ALL {
         assert!(violate(rule, &mut Run::good()).broken().contains(&rule), "{rule:?} did not fail");
         let row = format!("| {} | `{}` | {} |", rule.promise(), rule.name(), rule.statement());
-        assert!(include_str!("../../../../docs/checking.md").contains(&row), "the docs lack {row}");
+        assert!(include_str!("../../../../../docs/checking.md").contains(&row), "the docs lack {row}");
     }
 }
 
