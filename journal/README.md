@@ -29,6 +29,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Liars beside narrow links](narrow-links.md): a missed deadline, three things that did not mend it, and counting before guessing.
 - [Long lanes](long-lanes.md): liars that show theirs to all but one.
 - [Sending](sending.md) two million reports to seven operators.
+- [Gateways that speak datagrams](gateways.md): send the receipt and do not predict it, and make room for newcomers.
 
 ## Running and using it
 

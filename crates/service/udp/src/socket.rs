@@ -21,7 +21,7 @@ pub struct Socket {
 
 impl Socket {
     /// The buffer that is asked for in each direction, as `net.core.rmem_max` counts. The kernel doubles it for its
-    /// own bookkeeping, and then holds some 29,000 reports. It takes the memory only while they wait.
+    /// own bookkeeping, and then holds tens of thousands of reports. It takes the memory only while they wait.
     pub const BUFFER_BYTES: usize = 32 << 20;
 
     /// Binds one socket, which has the address to itself.

@@ -19,7 +19,7 @@ pub struct CourierConfig {
     pub straggler_grace: Duration,
     /// The most bytes of such requests to hold for one operator. This is what a paused operator costs.
     pub straggler_bytes_max: usize,
-    /// The most reports that [`Courier::relay`](super::Courier::relay) holds, at about a kilobyte each.
+    /// The most reports that [`Courier::relay`](super::Courier::relay) holds, at about 2 kB each with their senders' state.
     pub relayed_reports_max: usize,
     /// How long it goes on asking again about one.
     pub relay_patience: Duration,
