@@ -204,7 +204,9 @@ impl Play {
                 Message::Status(Status { heads: heads(numbers), decided, sums: heard, endorsements: heard })
             }
             Lie::Pull { author, after } => Message::Pull { author: Operator(author), after: after.into() },
-            Lie::Trace { head: number, after, skip } => Message::Trace { head: head(number), after: after.into(), skip },
+            Lie::Trace { head: number, after, skip } => {
+                Message::Trace { head: head(number), after: after.into(), skip }
+            }
             Lie::Fork(a, b) => Message::Fork(Box::new(
                 [pick(&batches, a)?, pick(&batches, b)?].map(|batch| batch.link(&scope)),
             )),

@@ -21,7 +21,10 @@ pub fn run(input: &[u8]) {
         }
         1 => {
             let Ok(upload) = Upload::decode(&Bytes::copy_from_slice(bytes)) else { return };
-            assert_eq!(Upload::split(&bytes[..bytes.len() - 8 * upload.tickets.len()]).count(), upload.reports.len());
+            assert_eq!(
+                Upload::split(&bytes[..bytes.len() - 8 * upload.tickets.len()]).count(),
+                upload.reports.len()
+            );
             let mut stage = Stage::new(&FOUR);
             stage.submit(Operator(1), upload);
             (0..3).for_each(|_| stage.step());

@@ -1,6 +1,6 @@
 //! What the commands that run for months have in common: a log, and a way to be stopped.
 
-pub use gridsum_server::stop_signal;
+pub use gridsum_http::stop_signal;
 
 use std::io::{self, IsTerminal};
 use tracing_subscriber::EnvFilter;

@@ -15,7 +15,7 @@ mod service;
 mod totals;
 
 pub use archive::{Archive, Missing, Pieces};
-pub use gridsum_server::Problem;
+pub use gridsum_http::Problem;
 
 use axum::body::Bytes;
 use axum::http::Method;

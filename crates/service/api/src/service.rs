@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use gridsum_server::{Crew, Party, Priority};
+use gridsum_http::{Crew, Party, Priority};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;

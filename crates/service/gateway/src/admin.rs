@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use gridsum_client::Courier;
-use gridsum_server::Refusal;
+use gridsum_http::Refusal;
 use prometheus::process_collector::ProcessCollector;
 use prometheus::{IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! A gateway's sockets: TCP and UDP on one port for meters, and one for its administrator.
 
 use anyhow::Context;
-use gridsum_server::{Server, Settings};
+use gridsum_http::{Server, Settings};
 use gridsum_udp::Socket;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};

@@ -1,7 +1,7 @@
 //! What is set aside for work that no open interval waits for: a runtime, a folder and threads of its own.
 
 use commonware_runtime::{Runner as _, tokio as runtime};
-use gridsum_server::{Crew, Party, Priority};
+use gridsum_http::{Crew, Party, Priority};
 use std::io;
 use std::path::Path;
 use std::thread::JoinHandle;

@@ -1,7 +1,7 @@
 //! A node's configuration file.
 
+use gridsum_http::{Access, Limits, Tls};
 use gridsum_protocol::Slice;
-use gridsum_server::{Access, Limits, Tls};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -50,7 +50,7 @@ pub struct Config {
 impl Config {
     /// Reads a configuration file under the environment: `GRIDSUM_NODE_LIMITS__IDLE_S` sets `limits.idle_s`.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let mut config: Self = gridsum_server::load(Some(path), "GRIDSUM_NODE_")?;
+        let mut config: Self = gridsum_http::load(Some(path), "GRIDSUM_NODE_")?;
         let folder = path.parent().unwrap_or(Path::new("."));
         for file in [&mut config.committee, &mut config.roster, &mut config.key_file, &mut config.data_dir] {
             *file = folder.join(&*file);

@@ -59,7 +59,7 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
                 }
             }
         };
-        let stop = gridsum_server::stop_signal()?;
+        let stop = gridsum_http::stop_signal()?;
         // Nothing that was promised is only in memory, so stopping owes callers no more than their last answers.
         tokio::select! {
             served = outer.handle.spawn(listeners.serve(node, stop)) => served?.context("the HTTP server failed"),

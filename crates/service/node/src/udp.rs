@@ -3,7 +3,7 @@
 use crate::worker::{Intake, Worker};
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{Spawner, Supervisor};
-use gridsum_server::Server;
+use gridsum_http::Server;
 use gridsum_udp::{Peer, Receiver, Sender, Socket};
 use std::io;
 use std::num::NonZeroUsize;

@@ -3,7 +3,7 @@
 use crate::provisions::Provisions;
 use crate::scenario::Fault;
 use anyhow::{Context, Result};
-use gridsum_liars::Score;
+use gridsum_adversary::Score;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, Slice};
 use serde::{Deserialize, Serialize};

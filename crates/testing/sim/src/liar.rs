@@ -7,8 +7,8 @@ use crate::plan::{Plan, Role};
 use crate::stock::{Pick, Stock};
 use crate::town::Term;
 use commonware_runtime::{Clock, Spawner, Supervisor};
+use gridsum_adversary::{Liar, Orders, Strategy};
 use gridsum_aggregator::message::Message;
-use gridsum_liars::{Liar, Orders, Strategy};
 use gridsum_node::net::Envelope;
 use gridsum_node::{NoTap, Tap};
 use gridsum_protocol::Operator;
@@ -68,7 +68,7 @@ async fn lie(machine: Machine, liar: Arc<Liar>, orders: Orders) {
         Strategy::All => "lies.all",
     };
     // A flood at full rate would cost more than all the other seeds together.
-    let period_ms = gridsum_liars::TICK_MS * if orders.strategy == Strategy::Flood { 25 } else { 2 };
+    let period_ms = gridsum_adversary::TICK_MS * if orders.strategy == Strategy::Flood { 25 } else { 2 };
     loop {
         let score = liar.tick(ORIGIN_MS + elapsed_ms(machine.world()), Some(&orders));
         log::count(name, score.sent);

@@ -2,7 +2,7 @@
 
 use crate::files::create;
 use anyhow::{Context, ensure};
-use gridsum_server::Issued;
+use gridsum_http::Issued;
 use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -6,8 +6,8 @@ use clap::value_parser;
 use gridsum_client::courier::Batching;
 use gridsum_client::{Courier, CourierConfig, Follower};
 use gridsum_gateway::{Couriers, Limits, Listeners};
+use gridsum_http::Settings;
 use gridsum_protocol::charter::Charter;
-use gridsum_server::Settings;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -50,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (relayed_reports_max, relay_patience) =
         (args.reports_max as usize, Duration::from_secs(args.timeout.into()));
     let limits = Limits { receipts_max: relayed_reports_max.div_ceil(2), patience: relay_patience };
-    let mut settings: Settings = gridsum_server::load(args.config.as_deref(), "GRIDSUM_GATEWAY_")?;
+    let mut settings: Settings = gridsum_http::load(args.config.as_deref(), "GRIDSUM_GATEWAY_")?;
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
     let listeners = Listeners::bind(args.listen, args.admin_listen, &settings)?;

@@ -1,7 +1,7 @@
 //! `gridsum token`.
 
 use crate::files;
-use gridsum_server::Token;
+use gridsum_http::Token;
 use std::path::PathBuf;
 use std::process::ExitCode;
 

@@ -3,13 +3,13 @@
 use crate::stage::{Role, Stage};
 use gridsum_client::{Courier, CourierConfig, Follower, now_ms};
 use gridsum_gateway::{Couriers, Limits, Listeners};
+use gridsum_http::Settings;
 use gridsum_meter::exchange::Relayed;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::charter::Charter;
 use gridsum_protocol::coap;
 use gridsum_protocol::datagram::Response;
 use gridsum_protocol::parcel::Parcel;
-use gridsum_server::Settings;
 use gridsum_udp::{Peer, Receiver, Sender, Socket};
 use std::collections::VecDeque;
 use std::io::{Read, Write};

@@ -7,8 +7,8 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use gridsum_http::Refusal;
 use gridsum_protocol::status::Status;
-use gridsum_server::Refusal;
 use prometheus::{Gauge, GaugeVec, IntCounterVec, Registry, TextEncoder};
 use std::sync::Arc;
 

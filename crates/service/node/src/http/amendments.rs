@@ -6,8 +6,8 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use gridsum_http::Caller;
 use gridsum_protocol::amendment::AMENDMENT_BYTES_MAX;
-use gridsum_server::Caller;
 use std::sync::Arc;
 
 /// Hand in an amendment that the utility has signed

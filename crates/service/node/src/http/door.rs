@@ -6,8 +6,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
+use gridsum_http::Caller;
 use gridsum_protocol::upload::{UPLOAD_BYTES_MAX, Upload};
-use gridsum_server::Caller;
 use std::convert::Infallible;
 use std::sync::Arc;
 

@@ -4,7 +4,7 @@ use super::{Node, admin};
 use crate::Config;
 use crate::net::HANDSHAKES_MAX;
 use anyhow::Context;
-use gridsum_server::{Counts, Limits, Server, Settings};
+use gridsum_http::{Counts, Limits, Server, Settings};
 use std::net::Ipv4Addr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;

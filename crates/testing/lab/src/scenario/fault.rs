@@ -2,7 +2,7 @@
 
 use crate::clock::{Ms, ms_from_seconds, seconds};
 use anyhow::{Context, Result, bail, ensure};
-pub use gridsum_liars::Strategy;
+pub use gridsum_adversary::Strategy;
 use gridsum_protocol::{Operator, OperatorSet, Slice};
 use serde::{Deserialize, Serialize};
 

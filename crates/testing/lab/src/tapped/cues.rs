@@ -4,7 +4,7 @@ use crate::clock::{Clock, Ms};
 use crate::folder::NodeFolder;
 use crate::scenario::{Fault, FaultKind, Strategy};
 use anyhow::Result;
-use gridsum_liars::Score;
+use gridsum_adversary::Score;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, OperatorSet, Slice};
 use parking_lot::Mutex;

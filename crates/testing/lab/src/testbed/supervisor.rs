@@ -156,7 +156,7 @@ impl Supervisor {
         };
         let score = |index: usize, fault: &Fault| {
             let scores = self.keepers.iter().map(|keeper| keeper.folder.score(index));
-            matches!(fault.kind, FaultKind::Lie(_)).then(|| scores.sum::<gridsum_liars::Score>())
+            matches!(fault.kind, FaultKind::Lie(_)).then(|| scores.sum::<gridsum_adversary::Score>())
         };
         let struck = |(index, Tracked { fault, struck_ms, ended_ms, .. }): (usize, &Tracked)| Struck {
             kind: fault.kind.name(),

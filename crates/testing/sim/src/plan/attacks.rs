@@ -4,7 +4,7 @@
 use super::{Cue, Draft, Effect, Hosts, Loss, Role, Start, UNREAD_MS, one_of, weighted};
 use crate::stock::{Kind, NOTICE_INTERVALS, Pick, SCHEDULE};
 use crate::town::{LEAVER, METERS, NEWCOMER};
-use gridsum_liars::Strategy;
+use gridsum_adversary::Strategy;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 

@@ -3,7 +3,7 @@
 use super::{Draft, Effect, Hosts, Loss, Role, Start, one_of};
 use crate::stock::{Kind, Pick, SCHEDULE};
 use crate::town::METERS;
-use gridsum_liars::Strategy;
+use gridsum_adversary::Strategy;
 use gridsum_protocol::{Interval, MeterId};
 use rand::RngExt;
 use rand::seq::IteratorRandom;

@@ -11,8 +11,8 @@ pub(crate) use sendings::{Path, Sending};
 
 use crate::Rng;
 use crate::stock::SCHEDULE;
+use gridsum_adversary::Strategy;
 use gridsum_aggregator::{Peer, Tuning};
-use gridsum_liars::Strategy;
 use gridsum_protocol::{Interval, Operator, OperatorSet, Slice, Threshold};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};

@@ -5,7 +5,7 @@
 
 use super::{Cue, Draft, Effect, Fault, Hosts, Loss, Role, Start, one_of, weighted};
 use crate::stock::SCHEDULE;
-use gridsum_liars::Strategy;
+use gridsum_adversary::Strategy;
 use gridsum_protocol::{Operator, OperatorSet};
 use rand::RngExt;
 use rand::seq::IteratorRandom;

@@ -8,7 +8,7 @@ mod submit;
 
 use crate::sending::Sending;
 use gridsum_client::uplink::{Route, Transport, Uplink};
-use gridsum_home::{Outcome, Station};
+use gridsum_meter_daemon::{Outcome, Station};
 use gridsum_protocol::answer::Verdict;
 use std::path::PathBuf;
 use std::process::ExitCode;

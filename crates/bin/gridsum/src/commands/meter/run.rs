@@ -2,7 +2,7 @@
 
 use crate::service::{self, Log};
 use clap::value_parser;
-use gridsum_home::{Clock, Framing, Source, Timing};
+use gridsum_meter_daemon::{Clock, Framing, Source, Timing};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;

@@ -1,8 +1,8 @@
 //! `gridsum meter submit`.
 
 use anyhow::Context;
-use gridsum_home::StationError;
 use gridsum_meter::OutboxError;
+use gridsum_meter_daemon::StationError;
 use gridsum_protocol::Interval;
 use std::process::ExitCode;
 

@@ -5,7 +5,7 @@ use axum::Router;
 use axum::routing::get;
 use bytes::Bytes;
 use gridsum_client::access::Access;
-use gridsum_server::Refusal;
+use gridsum_http::Refusal;
 use parking_lot::RwLock;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

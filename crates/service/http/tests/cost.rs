@@ -1,6 +1,6 @@
 //! What the server costs for each request, beside plain axum. Linux only.
 //!
-//! `cargo test -p gridsum-server --test cost -- --ignored --nocapture`
+//! `cargo test -p gridsum-http --test cost -- --ignored --nocapture`
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
@@ -9,7 +9,7 @@ use axum::routing::post;
 use axum::{Extension, Router};
 use futures::StreamExt;
 use gridsum_client::access::Access;
-use gridsum_server::{Caller, Issued, Server, Token};
+use gridsum_http::{Caller, Issued, Server, Token};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 

@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::routing::post;
 use axum::{Extension, Router};
 use gridsum_client::access::Access;
-use gridsum_server::{Caller, Counts, Issued, Refusal, Server, Settings, Token};
+use gridsum_http::{Caller, Counts, Issued, Refusal, Server, Settings, Token};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
