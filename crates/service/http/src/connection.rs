@@ -3,7 +3,7 @@
 use crate::crowd::{Crowd, Guest};
 use crate::gate::{Gate, is_upload};
 use crate::memory::Pool;
-use crate::response::{Counted, PIECE_BYTES};
+use crate::response::{Counted, OpenClaim, PIECE_BYTES};
 use crate::session::{Session, Streams};
 use crate::valve::{Allowance, Valve};
 use crate::{Caller, Counts, Limits, Party, Refusal};
@@ -16,6 +16,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::num::NonZeroU32;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -35,6 +36,7 @@ const LAST_RESPONSES: Duration = Duration::from_secs(3600);
 /// About what an open request costs before it has any body, and each of its headers besides its text.
 const REQUEST_BYTES: usize = 4096;
 const HEADER_BYTES: usize = 96;
+const ANSWERS_MIB: NonZeroU32 = NonZeroU32::new(64).unwrap();
 
 /// What all of a server's connections share.
 pub(crate) struct Host {
@@ -45,6 +47,8 @@ pub(crate) struct Host {
     /// For strangers, then for the holders of tokens.
     upload_pools: [Arc<Pool>; 2],
     read_pools: [Arc<Pool>; 2],
+    /// For uploads whose answers are ready and not taken. They are cheap to cause, so they get little room.
+    answer_pools: [Arc<Pool>; 2],
     readers: Arc<Crowd>,
     counts: Arc<Counts>,
 }
@@ -67,8 +71,8 @@ impl Host {
     pub fn new(router: Router, gate: Gate, limits: Limits, readers: Arc<Crowd>, counts: Arc<Counts>) -> Self {
         let pools = |mib| [(); 2].map(|()| Pool::new(mib, counts.clone()));
         let (upload_pools, read_pools) = (pools(limits.upload_memory_mib), pools(limits.read_memory_mib));
-        let stopping = CancellationToken::new();
-        Self { stopping, router, gate, limits, upload_pools, read_pools, readers, counts }
+        let (answer_pools, stopping) = (pools(ANSWERS_MIB), CancellationToken::new());
+        Self { stopping, router, gate, limits, upload_pools, read_pools, answer_pools, readers, counts }
     }
 
     fn idle(&self) -> Duration {
@@ -162,7 +166,16 @@ impl Connection {
         self.session.charge_to(party);
 
         let pool = &if uploads { &host.upload_pools } else { &host.read_pools }[usize::from(party.is_known)];
-        let (claim, fits) = pool.claim(party.id, self.session.clone(), overhead(&request));
+        let bytes = overhead(&request);
+        let (claim, fits) = pool.claim(party.id, self.session.clone(), bytes);
+        let unsent: OpenClaim = if uploads {
+            let (pool, session) =
+                (host.answer_pools[usize::from(party.is_known)].clone(), self.session.clone());
+            Box::new(move || pool.claim(party.id, session.clone(), bytes).0)
+        } else {
+            let claim = claim.clone();
+            Box::new(move || claim.clone())
+        };
         let posts = request.method() == Method::POST;
         let admitted = admitted.and_then(|_| fits.then_some(()).ok_or(Refusal::NoRoom));
         let response = admitted.map_err(|refusal| host.counts.note(refusal)).map(|()| {
@@ -184,7 +197,7 @@ impl Connection {
                 Ok(response) => response.await?,
                 Err(refusal) => refusal.into_response(),
             };
-            Ok(response.map(|body| Counted::new(body, claim)))
+            Ok(response.map(|body| Counted::new(body, claim, unsent)))
         }
     }
 

@@ -5,28 +5,37 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 
 /// A request shows progress by moving this much, in either direction.
 pub(crate) const PIECE_BYTES: usize = 16 << 10;
 
+/// What the HTTP library keeps with each chunk, which matters when they are tiny.
+const CHUNK_BYTES: usize = 256;
+
+/// Opens the claim that a response's unsent bytes count against. It is called again whenever all have left.
+pub(crate) type OpenClaim = Box<dyn Fn() -> Arc<Claim> + Send>;
+
 /// Hands a body over in pieces, so that a caller who is taking a long one can be told from one who is not.
 pub(crate) struct Counted {
     body: Body,
     rest: Bytes,
-    claim: Arc<Claim>,
+    request: Arc<Claim>,
+    unsent: Weak<Claim>,
+    open: OpenClaim,
 }
 
 /// Lives for as long as any piece of it is in a buffer of the HTTP library's.
 struct Chunk {
     bytes: Bytes,
     _payload: Payload,
+    _request: Arc<Claim>,
 }
 
 impl Counted {
-    pub fn new(body: Body, claim: Arc<Claim>) -> Self {
-        let mut counted = Self { body, rest: Bytes::new(), claim };
+    pub fn new(body: Body, request: Arc<Claim>, open: OpenClaim) -> Self {
+        let mut counted = Self { body, rest: Bytes::new(), request, unsent: Weak::new(), open };
         // A body that was built whole takes its memory now, and the library may never ask for it.
         if counted.body.size_hint().exact().is_some() {
             let _ = counted.refill(&mut Context::from_waker(std::task::Waker::noop()));
@@ -36,10 +45,12 @@ impl Counted {
 
     fn refill(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<(), axum::Error>>> {
         Poll::Ready(ready!(Pin::new(&mut self.body).poll_frame(context)).map(|frame| {
-            let (bytes, mut payload) =
-                (frame?.into_data().unwrap_or_default(), Payload::new(self.claim.clone()));
-            payload.grow(bytes.len());
-            self.rest = Bytes::from_owner(Chunk { bytes, _payload: payload });
+            let bytes = frame?.into_data().unwrap_or_default();
+            let unsent = self.unsent.upgrade().unwrap_or_else(&self.open);
+            self.unsent = Arc::downgrade(&unsent);
+            let mut payload = Payload::new(unsent);
+            payload.grow(CHUNK_BYTES + bytes.len());
+            self.rest = Bytes::from_owner(Chunk { bytes, _payload: payload, _request: self.request.clone() });
             Ok(())
         }))
     }
@@ -57,7 +68,7 @@ impl HttpBody for Counted {
             return Poll::Ready(None);
         }
         let piece = if self.rest.len() > PIECE_BYTES {
-            self.claim.progress();
+            self.unsent.upgrade().inspect(|unsent| unsent.progress());
             self.rest.split_to(PIECE_BYTES)
         } else {
             std::mem::take(&mut self.rest)

@@ -2,11 +2,12 @@
 
 use crate::{BODY_BYTES_MAX, Stage, is_served, last_words, stall_on, until};
 use axum::Router;
-use axum::routing::get;
+use axum::routing::{get, post};
 use bytes::Bytes;
 use gridsum_client::access::Access;
 use gridsum_http::Refusal;
 use parking_lot::RwLock;
+use std::future::{Ready, ready};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -21,6 +22,14 @@ struct Tracked(Vec<u8>, #[expect(dead_code, reason = "it is only counted")] Arc<
 impl AsRef<[u8]> for Tracked {
     fn as_ref(&self) -> &[u8] {
         &self.0
+    }
+}
+
+fn tracked(alive: &Arc<()>, made: &Arc<AtomicUsize>) -> impl Fn() -> Ready<Bytes> + Clone + use<> {
+    let (alive, made) = (Arc::downgrade(alive), made.clone());
+    move || {
+        made.fetch_add(1, Relaxed);
+        ready(Bytes::from_owner(Tracked(vec![0; MIB], alive.upgrade().unwrap())))
     }
 }
 
@@ -47,12 +56,10 @@ async fn a_thousand_addresses_that_stall_their_uploads_keep_nobody_out() {
 #[tokio::test]
 async fn responses_that_nobody_takes_fill_one_pool_and_keep_nobody_out() {
     let (alive, made) = (Arc::new(()), Arc::new(AtomicUsize::new(0)));
-    let (counter, count) = (Arc::downgrade(&alive), made.clone());
-    let large = async move || {
-        count.fetch_add(1, Relaxed);
-        Bytes::from_owner(Tracked(vec![0; MIB], counter.upgrade().unwrap()))
-    };
-    let stage = Stage::with("[limits]\nread_memory_mib = 16", Router::new().route("/large", get(large)));
+    let stage = Stage::with(
+        "[limits]\nread_memory_mib = 16",
+        Router::new().route("/large", get(tracked(&alive, &made))),
+    );
     let mut hoard = Vec::new();
     for host in 0..1000 {
         hoard.push(ask(&stage, host, "/large").await);
@@ -62,6 +69,20 @@ async fn responses_that_nobody_takes_fill_one_pool_and_keep_nobody_out() {
     let http = Access::default().client().unwrap().build().unwrap();
     let response = http.get(format!("{}/large", stage.url)).send().await.unwrap();
     assert_eq!(response.bytes().await.unwrap().len(), MIB);
+}
+
+#[tokio::test]
+async fn answers_to_uploads_that_nobody_takes_hold_little_of_the_uploads_memory() {
+    let (alive, made) = (Arc::new(()), Arc::new(AtomicUsize::new(0)));
+    let stage = Stage::with("", Router::new().route("/large", post(tracked(&alive, &made))));
+    let mut hoard = Vec::new();
+    for host in 0..300 {
+        let mut socket = stage.connect_from(host).await;
+        socket.write_all(b"POST /large HTTP/1.1\r\nhost: a\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+        hoard.push(socket);
+    }
+    until(async || made.load(Relaxed) == 300 && Arc::strong_count(&alive) <= 1 + 64).await;
+    assert_eq!(stage.status(&Access::default(), BODY_BYTES_MAX).await, 200);
 }
 
 #[tokio::test]

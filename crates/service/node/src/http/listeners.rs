@@ -10,6 +10,8 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 
 const ADMIN_PORT: u16 = 7390;
+/// More would only cost memory: an upload takes a few microseconds for each report.
+const THREADS_MAX: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const ADMIN_CONNECTIONS: u64 = 256;
 
 pub(crate) struct Listeners {
@@ -25,7 +27,7 @@ impl Listeners {
             + ADMIN_CONNECTIONS
             + config.retention.lists.saturating_add(config.retention.reports).min(1 << 20);
         let public = Server::bind_sparing(config.listen, settings, files);
-        let public = public.context("cannot serve on `listen`")?.with_threads(threads);
+        let public = public.context("cannot serve on `listen`")?.with_threads(threads.min(THREADS_MAX));
         if config.tls.is_none() && !config.listen.ip().is_loopback() {
             tracing::warn!("serving without TLS: tokens, and who reports when, can be overheard; set [tls]");
         }
