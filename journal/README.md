@@ -34,6 +34,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## Running and using it
 
 - [The door](the-door.md): keeping strangers from using up a node.
+- [Strangers](strangers.md): two sides that share nothing, and no queue that is first come, first served.
 - [Dialling](dialling.md): one of each pair calls.
 - [Disks](disks.md): three things look like a damaged file.
 - [Seeing it](seeing-it.md): saying why a total is late.
