@@ -6,6 +6,7 @@
 
 use async_task::Runnable;
 use parking_lot::{Condvar, Mutex};
+use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -24,6 +25,14 @@ const JOBS_MAX: usize = 1024;
 const JOB_PATIENCE: Duration = Duration::from_secs(20);
 /// Accounts are cleared out when there are this many, or twice as many as the last clearing left.
 const ACCOUNTS_MIN: usize = 1024;
+
+/// A step this long is worth waking another thread for. Waking one for every short step costs more than the step.
+const LONG_STEP: Duration = Duration::from_micros(200);
+
+thread_local! {
+    /// The address of the queue that this thread works for.
+    static OWN_QUEUE: Cell<usize> = const { Cell::new(0) };
+}
 
 /// Whom work is charged to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -120,22 +129,30 @@ impl Queue {
         if !state.is_stopped {
             state.push(party, task);
             drop(state);
-            self.arrivals.notify_one();
+            // One of the crew's own threads is about to come back for it.
+            if OWN_QUEUE.get() != std::ptr::from_ref(self).addr() {
+                self.arrivals.notify_one();
+            }
         }
     }
 
     fn work(&self) {
-        let mut state = self.state.lock();
+        OWN_QUEUE.set(std::ptr::from_ref(self).addr());
+        let (mut state, mut cost) = (self.state.lock(), Duration::ZERO);
         while !state.is_stopped {
             let Some((party, task)) = state.pop() else {
                 self.arrivals.wait(&mut state);
                 continue;
             };
+            let needs_help = state.line.len() > usize::from(cost < LONG_STEP);
             drop(state);
+            if needs_help {
+                self.arrivals.notify_one();
+            }
             let began = Instant::now();
             // A panic ends its own task, and has been logged.
             let _ = catch_unwind(AssertUnwindSafe(|| task.run()));
-            let cost = began.elapsed();
+            cost = began.elapsed();
             state = self.state.lock();
             state.charge(party, cost);
         }
