@@ -59,7 +59,7 @@ impl Term {
         (alone, (pool.iter().map(|&district| vouched(district)).sum::<usize>() >= 50).then_some(pool))
     }
 
-    fn vouches(self, meter: MeterId) -> bool {
+    pub fn vouches(self, meter: MeterId) -> bool {
         match self {
             Self::First => true,
             Self::Amended => meter != NEWCOMER && !RETURNERS.contains(&meter),

@@ -180,6 +180,11 @@ impl Judge {
                 format!("interval {interval} has (meters, Wh) {published:?}, not {expected:?}"),
             );
         }
+        let vouched =
+            districts.iter().map(|set| set.iter().filter(|pick| term.vouches(pick.meter)).count() as u64);
+        if !vouched.zip(&statements).all(|(vouched, statement)| statement.vouched == vouched) {
+            self.fail(Rule::Total, format!("interval {interval} miscounts a district's vouched meters"));
+        }
         let is_dark = |statement: &&Statement| statement.vouched >= 50 && statement.wh().is_none();
         log::count("totals.intervals", 1);
         log::count("totals.districts_opened", alone.len() as u64);

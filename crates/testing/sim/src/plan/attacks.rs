@@ -12,14 +12,16 @@ type Theme = (&'static str, fn(&mut Draft));
 
 /// Each with its weight.
 pub(super) const THEMES: &[(Theme, u32)] = &[
-    (("plan.weather", Draft::weather), 80),
+    (("plan.weather", Draft::weather), 84),
     (("plan.rot", Draft::rot), 2),
+    (("plan.lost_chunk", Draft::lost_chunk), 1),
     (("plan.long_partition", Draft::long_partition), 2),
     (("plan.long_absence", Draft::long_absence), 1),
     (("plan.new_roster", Draft::new_roster), 2),
     (("plan.blackout", Draft::blackout), 2),
     (("plan.hearsay", Draft::hearsay), 3),
     (("plan.straggler", Draft::straggler), 8),
+    (("plan.mixed_answers", Draft::mixed_answers), 1),
     (("plan.turncoats", Draft::turncoats), 4),
     (("plan.feint", Draft::feint), 4),
     (("plan.poisoned_well", Draft::poisoned_well), 4),
@@ -52,6 +54,21 @@ impl Draft {
         self.strike(hosts, Effect::Kill(Loss::Memory), start, Some(down_ms));
         (0..3).for_each(|_| self.strike(hosts, Effect::Corrupt, start, Some(0)));
         self.add_surprise();
+    }
+
+    /// An operator finds that its disk has lost reports that it has summed, and cannot fetch them again in time.
+    fn lost_chunk(&mut self) {
+        self.plan.intervals = 1;
+        let operator = self.cast(Role::Unreliable);
+        let (loser, everyone) = (self.plan.hosts_of([operator].into_iter().collect()), self.plan.everyone());
+        let reports: Vec<_> = (0..70).map(|meter| Pick { interval: 0, meter, kind: Kind::Honest }).collect();
+        (self.plan.tuning.patience_ms, self.plan.tuning.fetch_delay_ms) = (0, 100);
+        let early = self.send_to_all(SCHEDULE.opening(0) + 300, 0, reports.clone());
+        (early.to, early.persistent) = (loser, false);
+        self.send_to_all(SCHEDULE.close(0), 0, reports).to = everyone.without(loser);
+        let lasts_ms = Some(SCHEDULE.cutoff(0) + 3_000);
+        self.strike(everyone, Effect::Withhold { to: everyone, kind: Cue::Reports }, Start::At(0), lasts_ms);
+        self.strike(loser, Effect::Corrupt, Start::At(SCHEDULE.opening(0) + 1_500), Some(0));
     }
 
     /// No side has a quorum for up to nine intervals, and all must be published once that heals.
@@ -161,6 +178,29 @@ impl Draft {
             }
         }
         self.add_surprise();
+    }
+
+    /// One honest operator acks a straggler, and its seal is not chosen. Half of the others reject that as a conflict
+    /// and half as late, and the faulty say nothing.
+    fn mixed_answers(&mut self) {
+        let (report, cutoff_ms) = (self.lone_report(), SCHEDULE.cutoff(0));
+        let faulty = self.cast_all(Role::Unreliable);
+        let (everyone, (acker, rest)) = (self.plan.everyone(), self.split_honest(1));
+        let half = rest.iter().take(rest.iter().count() / 2).collect();
+        self.send_once(SCHEDULE.close(0), Pick { kind: Kind::OutOfRange, ..report }, half);
+        self.send_once(cutoff_ms - 50, report, acker);
+        self.send_to_all(cutoff_ms + 50, 0, vec![report]).to = everyone.without(self.plan.hosts_of(faulty));
+        let (start, silence_ms) = (Start::At(cutoff_ms - 100), 900 + self.plan.tuning.grace_ms);
+        self.strike(acker, Effect::Lose { to: everyone, percent: 100 }, start, Some(silence_ms));
+        let withheld = [
+            (everyone, everyone, Cue::Vote, 3_000),
+            (everyone, acker, Cue::End, 3_000),
+            (everyone, acker, Cue::Seal, 3_000),
+            (acker, everyone, Cue::Seal, 8_000),
+        ];
+        for (from, to, kind, longer_ms) in withheld {
+            self.strike(from, Effect::Withhold { to, kind }, start, Some(silence_ms + longer_ms));
+        }
     }
 
     /// Twins help `f + 1` honest operators to ack one of a meter's two readings. Those restart, and from then
