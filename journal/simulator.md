@@ -57,6 +57,9 @@ The first 65,000 seeds of the long run, at `6574ae2`, failed four times, for two
 6. **An auditor could be served too few reports.** A listed report that the disk lost after it was summed was left out, and the rest served
    as if they were all. The audit would have noticed, but an honest node would have looked like a liar. 1 seed. Now it says that it lacks them.
 
+Before admission went by tickets, seeds 0 to 99,999 passed at `054bbf5`, and 1,000,000 to 1,099,999 at `93c2aa3`.
+[What came after](attacking-admission.md) has a page of its own.
+
 ## Wrong guesses
 
 - We took the runtime's determinism for granted, and the replay test passed. It failed once two tasks waited on one
