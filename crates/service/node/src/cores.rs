@@ -41,7 +41,7 @@ pub(crate) fn pool(
 }
 
 /// Only Linux gives each thread its own priority. Where this fails, the threads simply compete as equals.
-fn be_nice(_niceness: i32) {
+pub(crate) fn be_nice(_niceness: i32) {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(_niceness);
 }

@@ -18,6 +18,9 @@ const GATHER: Duration = Duration::from_millis(2);
 /// How often a silent socket moves the watermark, and so how long it can delay the end of admission.
 const IDLE: Duration = Duration::from_millis(10);
 
+/// Verifying can wait, and reading cannot: what overflows a socket's buffer is lost. So a reader gets a core first.
+const READER_NICENESS: i32 = -10;
+
 /// Sockets that share one address.
 pub(crate) struct Sockets(Vec<Socket>);
 
@@ -41,6 +44,7 @@ impl Sockets {
             });
             let (socket, worker, failed) = (socket.clone(), worker.clone(), failed.clone());
             std::thread::Builder::new().name("udp".into()).spawn(move || {
+                crate::cores::be_nice(READER_NICENESS);
                 if let Err(error) = read(&socket, &worker, intake, || failed.is_closed()) {
                     let _ = failed.try_send(error);
                 }
