@@ -173,7 +173,7 @@ impl<E: Runtime> Driver<E> {
 
     fn report_progress(&mut self) {
         let progress = self.round.progress();
-        self.handle.admission.note_progress(&progress);
+        self.handle.admission.note_progress(&progress, self.worker.now(), self.worker.cores.count());
         let (phase, counters) = (progress.phase, progress.counters);
         let before = self.handle.progress.lock().replace(progress);
         let metrics = self.worker.metrics();

@@ -3,6 +3,7 @@
 //! It never makes a sender wait, and never refuses a meter's first report: there is one for each meter, so the
 //! roster bounds them. All else is a repeat, which can be asked again, and gets what room is left.
 
+use super::pace::Pace;
 use gridsum_aggregator::{Arrival, Phase, Progress, RequestId, Seat};
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::datagram::Credential;
@@ -33,7 +34,8 @@ pub(crate) struct Admission {
     queue: Mutex<Vec<Submission>>,
     repeats_queued: AtomicUsize,
     requests: AtomicU64,
-    unanswered: AtomicUsize,
+    pace: Mutex<Pace>,
+    backlog_ms: AtomicU64,
     has_list: AtomicBool,
 }
 
@@ -66,7 +68,8 @@ impl Admission {
             queue: Mutex::default(),
             repeats_queued: 0.into(),
             requests: 0.into(),
-            unanswered: 0.into(),
+            pace: Mutex::default(),
+            backlog_ms: 0.into(),
             has_list: false.into(),
         }
     }
@@ -117,14 +120,16 @@ impl Admission {
         std::mem::take(&mut self.queue.lock())
     }
 
-    pub fn note_progress(&self, progress: &Progress) {
-        self.unanswered.store(progress.unanswered, Relaxed);
+    pub fn note_progress(&self, progress: &Progress, now: UnixMs, cores: usize) {
+        let mut pace = self.pace.lock();
+        pace.note(now, progress.counters.admitted + progress.counters.fetched, progress.backlog as u64);
+        self.backlog_ms.store(pace.time_ms(progress.unanswered, cores), Relaxed);
         self.has_list.store(progress.phase > Phase::Counting, Relaxed);
     }
 
-    /// About how many meters wait for a verdict.
-    pub fn unanswered(&self) -> usize {
-        self.unanswered.load(Relaxed)
+    /// About how long it will take to answer all who wait.
+    pub fn backlog_ms(&self) -> u64 {
+        self.backlog_ms.load(Relaxed)
     }
 
     /// Whether the round can give every verdict.

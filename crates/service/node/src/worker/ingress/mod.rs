@@ -7,6 +7,7 @@
 mod admission;
 mod allowance;
 mod datagrams;
+mod pace;
 mod responder;
 #[cfg(test)]
 mod tests;

@@ -23,10 +23,8 @@ const PERIOD: Duration = Duration::from_millis(20);
 const MAIL_MAX: usize = 1024;
 /// Batches of questions about past intervals that may wait for the disk. The rest are told that the worker is busy.
 const LOOKUPS_MAX: usize = 64;
-/// A little under what one core judges in a second.
-const VERDICTS_PER_CORE_S: usize = 12_500;
 /// About the time from a report to its ack, when there is no backlog.
-const WAIT_MS_MIN: usize = 500;
+const WAIT_MS_MIN: u64 = 500;
 
 /// Answers what one [`super::Intake`] takes.
 pub struct Responder<E: Runtime, A> {
@@ -113,8 +111,8 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
         let (worker, now) = (&self.worker, self.worker.context.current());
         let mut verdicts = BTreeMap::<(Interval, Verdict), Vec<_>>::new();
         self.held.retain_mut(|Held { questions, admission, until }| {
-            let (interval, unanswered) =
-                (questions.interval, admission.as_ref().map_or(0, |it| it.unanswered()));
+            let (interval, backlog_ms) =
+                (questions.interval, admission.as_ref().map_or(0, |it| it.backlog_ms()));
             let mut give = |question: Question<A>, answer| {
                 worker.metrics().note_answers(answer, 1);
                 match answer {
@@ -122,9 +120,7 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
                         verdicts.entry((interval, verdict)).or_default().push(question)
                     }
                     Answer::Notice(notice) => {
-                        responses.extend(
-                            question.notice(notice, wait_ms(notice, unanswered, worker.cores.count())),
-                        );
+                        responses.extend(question.notice(notice, wait_ms(notice, backlog_ms)));
                     }
                 }
             };
@@ -158,8 +154,7 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
 
 /// The time that it takes to answer all who wait. So a meter polls about once, and all polls together come no faster
 /// than verdicts could, however long a round is stalled.
-fn wait_ms(notice: Notice, unanswered: usize, cores: usize) -> u16 {
-    let backlog_ms = unanswered * 1000 / (cores * VERDICTS_PER_CORE_S);
+fn wait_ms(notice: Notice, backlog_ms: u64) -> u16 {
     if notice == Notice::Missing { 0 } else { backlog_ms.max(WAIT_MS_MIN).try_into().unwrap_or(u16::MAX) }
 }
 

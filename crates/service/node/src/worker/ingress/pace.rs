@@ -1,0 +1,65 @@
+//! How fast a round gets through its backlog, so that a meter can be told when its verdict will be ready.
+//!
+//! Counting cores is not enough. A node that shares its machine would call meters back far too soon, and answering
+//! their polls would then take the time that it lacks.
+
+use gridsum_protocol::UnixMs;
+
+/// A little under what one core judges in a second.
+const VERDICTS_PER_CORE_S: u64 = 12_500;
+const SAMPLE_MS: u64 = 500;
+/// With a shorter backlog the cores may have been idle, and what they did says nothing of what they can do.
+const BUSY_REPORTS: u64 = 2_000;
+/// However little was done, a node is taken to be at most this many times slower than its cores should be.
+const SLOWDOWN_MAX: u64 = 32;
+
+#[derive(Default)]
+pub(super) struct Pace {
+    /// When the current sample began, and how many reports were judged by then.
+    since: Option<(UnixMs, u64)>,
+    /// Reports judged a second in the last sample, if the node is still busy.
+    measured: Option<u64>,
+}
+
+impl Pace {
+    /// Takes the reports that have come so far, and how many of them wait to be judged.
+    pub fn note(&mut self, now: UnixMs, arrived: u64, backlog: u64) {
+        let judged = arrived.saturating_sub(backlog);
+        match self.since {
+            _ if backlog < BUSY_REPORTS => *self = Self::default(),
+            Some((then, _)) if (then..then + SAMPLE_MS).contains(&now) => {}
+            since => {
+                let rate = |(then, before)| {
+                    (judged.saturating_sub(before) * 1000).checked_div(now.saturating_sub(then))
+                };
+                *self = Self { since: Some((now, judged)), measured: since.and_then(rate) };
+            }
+        }
+    }
+
+    /// The time that this many verdicts will take.
+    pub fn time_ms(&self, verdicts: usize, cores: usize) -> u64 {
+        let nominal = cores.max(1) as u64 * VERDICTS_PER_CORE_S;
+        verdicts as u64 * 1000 / self.measured.unwrap_or(nominal).clamp(nominal / SLOWDOWN_MAX, nominal)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_judges_slowly_says_so_until_its_backlog_is_gone() {
+        let mut pace = Pace::default();
+        let mut after = |now, arrived, backlog| {
+            pace.note(now, arrived, backlog);
+            pace.time_ms(100_000, 8)
+        };
+        assert_eq!(after(0, 100_000, 100_000), 1000, "nothing is measured yet");
+        assert_eq!(after(499, 100_000, 99_000), 1000);
+        assert_eq!(after(500, 200_000, 195_000), 10_000, "5,000 in half a second");
+        assert_eq!(after(1000, 200_000, 195_000), 32_000, "a stall is not for ever");
+        assert_eq!(after(1500, 200_000, 5000), 1000, "a lucky half second promises no more");
+        assert_eq!(after(9000, 200_000, 0), 1000);
+    }
+}
