@@ -47,6 +47,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## Attacking it
 
 - [The lab](lab.md) and [the checker](checker.md).
+- [The fleet](fleet.md): millions of separate meters on a few cores, and two things that they found in the node.
 - [Liars](liars.md): six attacks that worked.
 - [The simulator](simulator.md): six bugs that it found.
 - [Attacking admission](attacking-admission.md): the simulator on both paths, and five bugs found by reading.
