@@ -6,7 +6,7 @@ Every figure below is from a 32-core machine that had other work, so the load av
 
 ## Verifying without holding up the sends
 
-A meter's five verifications took 280 to 300 µs, which is ten core-minutes for two million. That cannot fit in a 10 s burst, on
+A meter's five verifications took 270 to 310 µs, which is ten core-minutes for two million. (They have since used tables of the operators' keys, as gateways do.) That cannot fit in a 10 s burst, on
 32 cores or on a part's one. A cache of verified signatures would fit, since 32 meters share each, but it is the shortcut that no real meter has.
 
 So verifying waits, and three rules keep the wait out of the record:

@@ -42,6 +42,7 @@ pub(super) struct Datagrams {
 impl Datagrams {
     pub fn launch(fates: &Arc<Fates>, network: &Network) -> Result<Self> {
         gauge::allow_many_files();
+        fates.committee.prepare_keys();
         let (cores, sends) = (thread::available_parallelism()?.get(), fates.fleet.sends.len());
         let threads = |most: usize| most.min(sends / SENDS_A_THREAD).max(1);
         let count = threads((cores / 2).min(SHARDS_MAX));
