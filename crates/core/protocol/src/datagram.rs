@@ -1,8 +1,7 @@
 //! What a meter and an operator, or a gateway, say to each other over UDP. [`crate::coap`] carries it.
 //!
 //! Each request is answered within about a second, and never with more bytes than it had, so a forged sender address
-//! amplifies nothing. An operator keeps nothing for a meter between its datagrams. A gateway that has said "pending"
-//! follows that with the receipt, which still fits.
+//! amplifies nothing. A server that has said "pending" follows that with the verdict or receipt, which still fits.
 
 use crate::answer::{GROUP_REPORTS, Group, Notice, Verdict};
 use crate::keys::Signature;

@@ -1,7 +1,8 @@
-//! Answering the datagrams of one socket: each once, and within [`HOLD_MS`].
+//! Answering the datagrams of one socket, each within [`HOLD_MS`].
 //!
 //! Verdicts that are ready at the same moment share a signature, through a Merkle tree over their reports. A meter
-//! whose verdict is not ready in time is told when to ask again, and is then forgotten.
+//! whose verdict is not ready in time is told so, and the verdict follows unasked. It polls only if that is lost:
+//! a poll from every meter would double what comes in, just when the link is fullest.
 
 use super::{Admission, Answers};
 use crate::Runtime;
@@ -19,6 +20,10 @@ use tokio::sync::mpsc;
 
 /// How often answers go out. The longer, the fuller the groups.
 const PERIOD: Duration = Duration::from_millis(20);
+/// How long a verdict may follow its notice. A NAT has forgotten the meter by then, or soon will.
+const FOLLOW_UP: Duration = Duration::from_secs(30);
+/// The least time that a meter is told to give it.
+const FOLLOW_UP_MS_MIN: u16 = 3_000;
 /// A second of batches.
 const MAIL_MAX: usize = 1024;
 /// Batches of questions about past intervals that may wait for the disk. The rest are told that the worker is busy.
@@ -44,7 +49,7 @@ pub(super) enum Mail<A> {
 /// Requests about one interval, each until it is answered.
 pub(super) struct Questions<A> {
     interval: Interval,
-    open: Vec<Option<Question<A>>>,
+    open: BTreeMap<u16, Question<A>>,
     answers: mpsc::UnboundedReceiver<Vec<(u16, Answer)>>,
 }
 
@@ -61,7 +66,9 @@ pub(super) struct Question<A> {
 struct Held<A> {
     questions: Questions<A>,
     admission: Option<Arc<Admission>>,
-    until: std::time::SystemTime,
+    since: std::time::SystemTime,
+    /// Whether the questions that are still open have had their notice.
+    is_pending: bool,
 }
 
 type Lookup = (Vec<Subject>, Answers);
@@ -103,39 +110,41 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
                 (questions, None)
             }
         };
-        let until = self.worker.context.current() + Duration::from_millis(HOLD_MS) - 2 * PERIOD;
-        self.held.push(Held { questions, admission, until });
+        self.held.push(Held {
+            questions,
+            admission,
+            since: self.worker.context.current(),
+            is_pending: false,
+        });
     }
 
     fn answer(&mut self, responses: &mut Vec<(A, Vec<u8>)>) {
         let (worker, now) = (&self.worker, self.worker.context.current());
         let mut verdicts = BTreeMap::<(Interval, Verdict), Vec<_>>::new();
-        self.held.retain_mut(|Held { questions, admission, until }| {
+        self.held.retain_mut(|Held { questions, admission, since, is_pending }| {
             let (interval, backlog_ms) =
                 (questions.interval, admission.as_ref().map_or(0, |it| it.backlog_ms()));
-            let mut give = |question: Question<A>, answer| {
+            let wait_ms = |notice| wait_ms(notice, backlog_ms);
+            let may_hear_more = questions.take_answers(&mut |mut question, answer| {
                 worker.metrics().note_answers(answer, 1);
                 match answer {
                     Answer::Verdict(verdict) => {
                         verdicts.entry((interval, verdict)).or_default().push(question)
                     }
-                    Answer::Notice(notice) => {
-                        responses.extend(question.notice(notice, wait_ms(notice, backlog_ms)));
-                    }
+                    Answer::Notice(notice) => responses.extend(question.notice(notice, wait_ms(notice))),
                 }
-            };
+            });
             // A clock that is set back must not keep questions for ever.
-            let is_held = now < *until && *until <= now + Duration::from_millis(HOLD_MS);
-            let may_hear_more = questions.take_answers(&mut give) && is_held;
-            if !may_hear_more {
+            let age = now.duration_since(*since).unwrap_or(FOLLOW_UP);
+            let is_due = !may_hear_more || age + 2 * PERIOD >= Duration::from_millis(HOLD_MS);
+            if is_due && !std::mem::replace(is_pending, true) {
                 let notice = if admission.is_some() { Notice::Pending } else { Notice::Busy };
-                questions
-                    .open
-                    .drain(..)
-                    .flatten()
-                    .for_each(|question| give(question, Answer::Notice(notice)));
+                // A poll should come well after the verdict is expected.
+                let wait_ms = wait_ms(notice).saturating_mul(2).saturating_add(FOLLOW_UP_MS_MIN);
+                worker.metrics().note_answers(Answer::Notice(notice), questions.open.len() as u32);
+                responses.extend(questions.open.values_mut().filter_map(|it| it.notice(notice, wait_ms)));
             }
-            may_hear_more
+            may_hear_more && !questions.open.is_empty() && age < FOLLOW_UP
         });
         for ((interval, verdict), questions) in verdicts {
             let committee = worker.committee_at(interval).fingerprint();
@@ -170,11 +179,11 @@ impl<A> Questions<A> {
         questions: Vec<Question<A>>,
         answers: mpsc::UnboundedReceiver<Vec<(u16, Answer)>>,
     ) -> Self {
-        Self { interval, open: questions.into_iter().map(Some).collect(), answers }
+        Self { interval, open: (0..).zip(questions).collect(), answers }
     }
 
     fn subjects(&self) -> impl Iterator<Item = Subject> {
-        self.open.iter().flatten().map(|it| Subject { interval: self.interval, meter: it.meter, id: it.id })
+        self.open.values().map(|it| Subject { interval: self.interval, meter: it.meter, id: it.id })
     }
 
     /// Only a question's first answer counts. Returns whether more may come.
@@ -185,7 +194,7 @@ impl<A> Questions<A> {
                 Err(error) => return error == mpsc::error::TryRecvError::Empty,
             };
             for (position, answer) in answers {
-                if let Some(question) = self.open.get_mut(usize::from(position)).and_then(Option::take) {
+                if let Some(question) = self.open.remove(&position) {
                     give(question, answer);
                 }
             }
@@ -194,15 +203,16 @@ impl<A> Questions<A> {
 }
 
 impl<A: Copy> Question<A> {
-    fn notice(&self, notice: Notice, wait_ms: u16) -> Option<(A, Vec<u8>)> {
-        self.respond(match self.key {
+    fn notice(&mut self, notice: Notice, wait_ms: u16) -> Option<(A, Vec<u8>)> {
+        let response = match self.key {
             Some(key) => Response::Notice {
                 notice,
                 wait_ms,
                 tag: key.notice_tag(&self.id, self.counter, notice, wait_ms),
             },
             None => Response::Hint { notice, wait_ms },
-        })
+        };
+        Some((self.from, self.caller.respond_for_now(&response)?))
     }
 
     fn respond(&self, response: Response) -> Option<(A, Vec<u8>)> {

@@ -91,7 +91,7 @@ fn reports_are_admitted_while_the_responder_is_stuck() {
 }
 
 #[test]
-fn a_request_gets_one_response_in_time_whether_or_not_its_round_answers() {
+fn a_request_is_answered_in_time_and_a_slow_verdict_follows_unasked() {
     play(async |mut rig| {
         let reports = [0, 1].map(|meter| rig.report(meter, OPEN));
         (0..2).for_each(|meter| rig.send(meter, &rig.copy(&reports[meter], 7), 1));
@@ -100,11 +100,25 @@ fn a_request_gets_one_response_in_time_whether_or_not_its_round_answers() {
         rig.wait(HOLD_MS).await;
         assert_eq!(verdicts(rig.responses(0)), [Verdict::Saved]);
         let [Response::Notice { notice: Notice::Pending, wait_ms, tag }] = rig.responses(1)[..] else {
-            panic!("the other is told to ask again");
+            panic!("the other is told to wait");
         };
         let key = rig.meters[1].ticket_keys()[0];
         assert_eq!(tag, key.notice_tag(&reports[1].id(), 7, Notice::Pending, wait_ms));
+        submissions[1].answers.send(vec![(0, Answer::Verdict(Verdict::Saved))]).unwrap();
+        rig.wait(HOLD_MS).await;
+        assert_eq!(verdicts(rig.responses(1)), [Verdict::Saved]);
         assert!(submissions.iter().all(|submission| submission.answers.is_closed()), "both are forgotten");
+    });
+}
+
+#[test]
+fn a_request_whose_round_never_answers_is_forgotten() {
+    play(async |mut rig| {
+        rig.send(0, &rig.copy(&rig.report(0, OPEN), 7), 1);
+        let submissions = rig.admission.take();
+        rig.wait(31_000).await;
+        assert_eq!(rig.responses(0).len(), 1);
+        assert!(submissions[0].answers.is_closed());
     });
 }
 
