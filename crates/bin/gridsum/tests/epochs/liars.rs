@@ -3,7 +3,7 @@
 use crate::deployment::{Deployment, METERS, eventually, row, secret};
 use crate::town::Town;
 use gridsum_ceremony::files::read_secrets;
-use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
+use gridsum_protocol::amendment::{Amendment, Change, Place, RUN_AMENDMENTS_MAX, RosterChange};
 use gridsum_protocol::roster::{Class, Enrolment};
 use gridsum_protocol::{Interval, MeterId, UnixMs, wire};
 use std::sync::atomic::Ordering::Relaxed;
@@ -128,6 +128,26 @@ fn liars_that_crowd_the_registrar_do_not_keep_the_utility_out() {
             scope.spawn(move || hand_in(operator));
         }
     });
+}
+
+/// One node alone adopts nothing, so all that it takes goes on waiting.
+#[test]
+fn a_thief_with_the_utility_key_cannot_leave_a_handover_no_room() {
+    let meters = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
+    let mut it = Deployment::found(&[1, 2, 3, 4], meters, "--interval 60s --cutoff 1s");
+    let next = it.ceremony("epoch1", &[1, 2, 3, 4], 1, "--after epoch0");
+    it.start_node((1, 0));
+    eventually("the node", || it.ask((1, 0), "/healthz", None).is_some());
+    let utility = read_secrets(&it.path("utility.key")).unwrap().signing;
+    let place = Place { sequence: 0, previous: it.committee("epoch0").fingerprint() };
+    let hand_in = |change| {
+        let body = wire::encode_versioned(&Amendment::sign(place, change, &utility));
+        it.ask((1, 0), "/v1/amendments", Some(body)).unwrap().0
+    };
+    let rival = |meter| Change::Roster(RosterChange { remove: vec![meter], enrol: Vec::new() });
+    (0..RUN_AMENDMENTS_MAX as u64).for_each(|meter| assert_eq!(hand_in(rival(meter)), 202));
+    assert_eq!(hand_in(rival(1000)), 503);
+    eventually("room for the handover", || hand_in(Change::Committee(Box::new(next.file().clone()))) == 202);
 }
 
 fn filibustered(schedule: &str) -> Deployment {

@@ -44,10 +44,13 @@ impl Docket {
         amendment.place() == next || self.following(next).iter().any(|before| leads_to(before, amendment))
     }
 
-    /// All that continue the chain from `next`, consents first, and each after the one that it follows.
+    /// All that continue the chain from `next`, each after the one that it follows. Consents come first, and committees
+    /// before their rivals, since a peer whose docket is full fetches only the first that it lacks.
     pub fn following(&self, next: Place) -> Vec<Arc<Amendment>> {
         let mut sorted: Vec<_> = self.0.values().cloned().collect();
-        sorted.sort_by_key(|amendment| (amendment.consent().is_none(), amendment.place().sequence));
+        sorted.sort_by_key(|a| {
+            (a.consent().is_none(), a.place().sequence, matches!(a.change(), Change::Roster(_)))
+        });
         let mut linked: Vec<Arc<Amendment>> = Vec::new();
         for amendment in sorted {
             if amendment.place() == next || linked.iter().any(|before| leads_to(before, &amendment)) {

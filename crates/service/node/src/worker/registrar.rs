@@ -25,6 +25,8 @@ const RETRY_MS: u64 = 2_000;
 const BOOKMARK_INTERVALS: Interval = 16;
 /// How many consents may wait, beside the utility's amendments. Each took a quorum to sign, so rivals are rare.
 const CONSENTS_MAX: usize = 8;
+/// More than a docket holds, with its consents and its reserved places.
+const CLAIMS_MAX: usize = 2 * RUN_AMENDMENTS_MAX;
 /// How many of peers' messages may wait, and how many amendments that were handed in.
 pub(super) const QUEUE_MAX: usize = 64;
 
@@ -178,9 +180,12 @@ impl<E: Runtime> Registrar<E> {
         } else if self.docket.changes() >= RUN_AMENDMENTS_MAX {
             // Committees that nobody approves must not keep all else out.
             let unapproved = self.docket.following(next).into_iter().find(|waiting| !self.approves(waiting));
-            self.docket
-                .remove(&unapproved.filter(|_| self.approves(&amendment)).ok_or(SubmitError::Full)?.digest());
-            self.register.retain(|digest| self.docket.get(digest).is_some()).await?;
+            if let Some(unapproved) = unapproved.filter(|_| self.approves(&amendment)) {
+                self.docket.remove(&unapproved.digest());
+                self.register.retain(|digest| self.docket.get(digest).is_some()).await?;
+            } else if !self.has_reserved_place(&amendment, next) {
+                return Err(SubmitError::Full);
+            }
         }
         self.register.add(&amendment).await?;
         tracing::info!(sequence = amendment.place().sequence, %digest, "took an amendment");
@@ -188,15 +193,18 @@ impl<E: Runtime> Registrar<E> {
         Ok(())
     }
 
+    /// A handover is what revokes a stolen utility key, so the thief must not be able to leave it no room. Each approved
+    /// file makes one amendment at the next place, which bounds these.
+    fn has_reserved_place(&self, amendment: &Amendment, next: Place) -> bool {
+        let Change::Committee(file) = amendment.change() else { return false };
+        amendment.place() == next && self.worker.tenure.approved.read().iter().any(|it| *it.file() == **file)
+    }
+
     async fn receive(&mut self, from: PublicKey, message: AmendmentMessage) {
         let history = self.worker.standing().history;
         match message {
             AmendmentMessage::Waiting { after, mut amendments } => {
-                amendments.truncate(if after == history.next_place().previous {
-                    RUN_AMENDMENTS_MAX
-                } else {
-                    0
-                });
+                amendments.truncate(if after == history.next_place().previous { CLAIMS_MAX } else { 0 });
                 self.claims.insert(from, (self.worker.now(), amendments));
             }
             AmendmentMessage::Want(digest) => {
@@ -242,17 +250,14 @@ impl<E: Runtime> Registrar<E> {
             });
             voters.count() + 1 >= round.seat.threshold().quorum()
         };
-        // Liars can pretend to back a committee that lacks the votes, and that must not keep all else waiting. So
-        // changes of the roster, which every honest operator backs, go first, and committees take turns. A consent
-        // goes before both, or the utility could keep it waiting for ever.
+        // A consent goes before all else, or the utility could keep it waiting for ever.
         let is_consent = |digest: &&Hash| self.docket.get(digest).is_some_and(|a| a.consent().is_some());
         let consent = accept.iter().filter(has_votes).find(is_consent);
         let is_roster =
             |digest: &Hash| self.docket.get(digest).is_some_and(|a| matches!(a.change(), Change::Roster(_)));
         let (rosters, committees): (Vec<_>, Vec<_>) =
             accept.iter().filter(has_votes).copied().partition(is_roster);
-        let turn = settled.checked_rem(committees.len() as u64).map(|turn| committees[turn as usize]);
-        let propose = consent.or(rosters.last()).copied().or(turn);
+        let propose = consent.or(in_turn(settled, rosters.last(), &committees)).copied();
         let _ = round.events.try_send(Event::Amendments { propose, accept });
     }
 
@@ -309,4 +314,25 @@ impl<E: Runtime> Registrar<E> {
 /// The same consent, with the same signatures, for another place.
 fn moved(consent: &Amendment, place: Place) -> Arc<Amendment> {
     Arc::new(Amendment::new(place, consent.change().clone(), consent.warrant().clone()))
+}
+
+/// Neither kind may always go first. A thief with the utility's key can always have a change of the roster waiting, and
+/// liars can always pretend to back a committee that lacks the votes.
+fn in_turn<'a, T>(interval: Interval, roster: Option<&'a T>, committees: &'a [T]) -> Option<&'a T> {
+    let committee =
+        (interval / 2).checked_rem(committees.len() as u64).map(|turn| &committees[turn as usize]);
+    if interval.is_multiple_of(2) { committee.or(roster) } else { roster.or(committee) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::in_turn;
+
+    #[test]
+    fn nothing_that_waits_can_keep_another_from_its_turn() {
+        let turns = |roster, committees| Vec::from_iter((0..4).flat_map(|k| in_turn(k, roster, committees)));
+        assert_eq!(turns(Some(&'r'), &['a', 'b']), [&'a', &'r', &'b', &'r']);
+        assert_eq!(turns(Some(&'r'), &[]), [&'r'; 4]);
+        assert_eq!(turns(None, &['a']), [&'a'; 4]);
+    }
 }
