@@ -3,6 +3,9 @@
 //! A first-come queue gives a thousand connections a thousand turns. Here the next turn goes to the party that has had
 //! the least of the threads' time. This is start-time fair queueing (Goyal, Vin and Cheng, 1996), with a head start
 //! for parties that have been quiet, as in Linux's CFS.
+//!
+//! Addresses are cheap, so equal shares would let a crowd starve a gateway. A party's share therefore grows with its
+//! *credit*: what it has lately brought that no stranger could have made.
 
 use async_task::Runnable;
 use parking_lot::{Condvar, Mutex};
@@ -19,6 +22,11 @@ use tokio::runtime::Handle;
 const HEAD_START_NS: u64 = 20_000_000;
 /// The holder of a token gets as much time as this many addresses.
 const KNOWN_WEIGHT: u64 = 1000;
+/// What each further unit of weight adds to the head start, up to as much again. Otherwise a heavy party that pauses
+/// would wait behind every newcomer for each of its turns.
+const HEAD_START_PER_WEIGHT_NS: u64 = 1000;
+/// Credit lasts for one to two of these, and so from one interval to the next.
+const CREDIT_PERIOD: Duration = Duration::from_secs(3600);
 /// How many of one party's jobs may wait.
 const JOBS_MAX: usize = 1024;
 /// How long a job may take, waiting included.
@@ -136,6 +144,10 @@ impl Queue {
         }
     }
 
+    pub fn credit(&self, party: Party, units: u64) {
+        self.state.lock().credit(party, units, Instant::now());
+    }
+
     fn work(&self) {
         OWN_QUEUE.set(std::ptr::from_ref(self).addr());
         let (mut state, mut cost) = (self.state.lock(), Duration::ZERO);
@@ -167,6 +179,9 @@ struct State<T = Runnable> {
     arrivals: u64,
     /// What a party that was always busy would have used by now.
     fair_ns: u64,
+    /// Of this period, and of the one before.
+    credits: [HashMap<Party, u64>; 2],
+    period_began: Instant,
     is_stopped: bool,
 }
 
@@ -185,14 +200,30 @@ impl<T> Default for State<T> {
             accounts_max: ACCOUNTS_MIN,
             line,
             arrivals: 0,
-            fair_ns: HEAD_START_NS,
+            fair_ns: 2 * HEAD_START_NS,
+            credits: Default::default(),
+            period_began: Instant::now(),
             is_stopped: false,
         }
     }
 }
 
 impl<T> State<T> {
+    fn credit(&mut self, party: Party, units: u64, now: Instant) {
+        if now - self.period_began >= CREDIT_PERIOD {
+            (self.credits, self.period_began) = ([HashMap::new(), std::mem::take(&mut self.credits[0])], now);
+        }
+        *self.credits[0].entry(party).or_default() += units;
+    }
+
+    /// As how many addresses a party counts.
+    fn weight(&self, party: Party) -> u64 {
+        let credit: u64 = self.credits.iter().filter_map(|credits| credits.get(&party)).sum();
+        credit + if party.is_known { KNOWN_WEIGHT } else { 1 }
+    }
+
     fn push(&mut self, party: Party, task: T) {
+        let further_ns = ((self.weight(party) - 1) * HEAD_START_PER_WEIGHT_NS).min(HEAD_START_NS);
         if self.accounts.len() >= self.accounts_max {
             self.accounts.retain(|_, account| !account.waiting.is_empty() || account.used_ns > self.fair_ns);
             self.accounts_max = ACCOUNTS_MIN.max(2 * self.accounts.len());
@@ -202,7 +233,7 @@ impl<T> State<T> {
         if account.waiting.is_empty() {
             self.arrivals += 1;
             account.arrival = self.arrivals;
-            account.used_ns = account.used_ns.max(self.fair_ns - HEAD_START_NS);
+            account.used_ns = account.used_ns.max(self.fair_ns - HEAD_START_NS - further_ns);
             self.line.insert((account.used_ns, account.arrival), party);
         }
         account.waiting.push_back(task);
@@ -224,7 +255,7 @@ impl<T> State<T> {
     }
 
     fn charge(&mut self, party: Party, cost: Duration) {
-        let cost_ns = cost.as_nanos() as u64 / if party.is_known { KNOWN_WEIGHT } else { 1 };
+        let cost_ns = cost.as_nanos() as u64 / self.weight(party);
         let Some(account) = self.accounts.get_mut(&party) else { return };
         // Without this, an endless stream of newcomers would all go ahead of anyone who has had a turn.
         if account.used_ns < self.fair_ns - HEAD_START_NS / 2 {
@@ -277,6 +308,31 @@ mod tests {
         (0..20_000).for_each(|_| state.push(gateway, 50 * MS));
         let turns = (0..20_000).filter(|_| turn(&mut state) == gateway).count();
         assert!((9000..12_000).contains(&turns), "{turns}");
+    }
+
+    /// The crowd comes just before the gateway, with its head starts unspent, and each address is used once.
+    #[test]
+    fn a_crowd_of_newcomers_does_not_starve_an_address_that_has_brought_readings() {
+        let (mut state, gateway) = (State::default(), address(0));
+        state.credit(gateway, 5000, Instant::now());
+        (1..=2000).for_each(|id| state.push(address(id), MS));
+        for id in 2001..3000 {
+            state.push(address(id), MS);
+            state.push(gateway, MS);
+            assert_eq!(turn(&mut state), gateway);
+            turn(&mut state);
+        }
+    }
+
+    #[test]
+    fn credit_outlasts_one_period_but_not_two() {
+        let (mut state, now) = (State::<()>::default(), Instant::now());
+        state.credit(address(0), 9, now);
+        let weights = [1, 2].map(|periods| {
+            state.credit(address(1), 1, now + periods * CREDIT_PERIOD);
+            state.weight(address(0))
+        });
+        assert_eq!(weights, [10, 1]);
     }
 
     #[test]

@@ -30,6 +30,7 @@ pub(super) async fn upload(
     let upload = upload.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
     drop(received);
     let reply = node.worker.upload(caller.party(), arrived, upload).await;
+    caller.credit(reply.firsts);
     let frames = futures::stream::unfold(reply, async |mut reply| {
         let mut bytes = Vec::new();
         reply.next().await?.iter().for_each(|frame| frame.write(&mut bytes));

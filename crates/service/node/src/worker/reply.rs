@@ -19,6 +19,8 @@ const LINGER: Duration = Duration::from_millis(60);
 
 /// The response to one upload.
 pub struct Reply<E> {
+    /// How many of the upload's reports were their meters' first on time.
+    pub(crate) firsts: usize,
     /// Shared, since making a child of a context takes time in proportion to the children that it has.
     context: Arc<E>,
     /// The fingerprint of the interval's committee.
@@ -59,7 +61,7 @@ impl<E: Runtime> Reply<E> {
         let groups = upload.reports.chunks(GROUP_REPORTS).map(pending).collect();
         let (sender, answers) = mpsc::unbounded_channel();
         let began = context.current();
-        (sender, Self { context, committee, key, metrics, answers, groups, began, flush_at: None })
+        (sender, Self { firsts: 0, context, committee, key, metrics, answers, groups, began, flush_at: None })
     }
 
     /// The next frames, or `None` once every report has had one.

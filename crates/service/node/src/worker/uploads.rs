@@ -18,7 +18,7 @@ impl<E: Runtime> Worker<E> {
     /// Takes an upload whose last byte came at `arrived`. One for an open interval waits for nothing.
     /// One for a past interval waits for its turn among the other parties.
     pub async fn upload(self: &Arc<Self>, party: u64, arrived: Stamp, upload: Upload) -> Reply<E> {
-        let (answers, reply) = Reply::new(
+        let (answers, mut reply) = Reply::new(
             self.context.clone(),
             self.committee_at(upload.interval).fingerprint(),
             self.tenure.key.clone(),
@@ -26,7 +26,7 @@ impl<E: Runtime> Worker<E> {
             &upload,
         );
         match self.route(upload.interval) {
-            Ok(Route::Round(admission)) => self.admit(&admission, &arrived, upload, answers),
+            Ok(Route::Round(admission)) => reply.firsts = self.admit(&admission, &arrived, upload, answers),
             Ok(Route::List) => {
                 drop(arrived);
                 let questions = self.questions(upload, &answers);
@@ -40,15 +40,19 @@ impl<E: Runtime> Worker<E> {
         reply
     }
 
-    fn admit(&self, admission: &Admission, arrived: &Stamp, upload: Upload, answers: Answers) {
+    /// Returns how many reports were their meters' first on time.
+    fn admit(&self, admission: &Admission, arrived: &Stamp, upload: Upload, answers: Answers) -> usize {
         let Upload { interval, late, reports, tickets } = upload;
         let (request, on_time) = (admission.next_request(), arrived.time() <= admission.cutoff);
-        let arrival = |report: Option<Report>, ticket, position| {
+        let mut firsts = 0;
+        let mut arrival = |report: Option<Report>, ticket, position| {
             let report = report.ok_or(Notice::Malformed)?;
             let entry = Entry { slot: admission.seat.screen(interval, report.header())?, id: report.id() };
             check_ticket(&admission.seat, &entry, Credential { counter: 0, ticket })?;
             // Anyone who has seen a ticket can say that it is late, so that must not use up the meter's place.
-            if !admission.is_first(entry.slot, on_time && !late) && !admission.has_room_for_repeat() {
+            let is_first = admission.is_first(entry.slot, on_time && !late);
+            firsts += usize::from(is_first && on_time && !late);
+            if !is_first && !admission.has_room_for_repeat() {
                 return Err(Notice::Busy);
             }
             // A copy, or one report could keep a whole upload in memory.
@@ -65,6 +69,7 @@ impl<E: Runtime> Worker<E> {
         at_once.extend(self.outbox.tap.arrivals(interval, &arrivals));
         let _ = answers.send(at_once);
         admission.submit(Submission { request, arrivals, answers });
+        firsts
     }
 
     /// Keeps only what the list is to be asked, so that the upload's memory is free while it waits.

@@ -39,6 +39,18 @@ fn readings_among_forgeries_are_all_admitted_and_nothing_else_is() {
 }
 
 #[test]
+fn only_a_meters_first_report_earns_its_bearer_credit() {
+    play(async |rig| {
+        let readings: Vec<_> = (0..4).map(|meter| rig.report(meter, OPEN)).collect();
+        let firsts = async |upload| rig.worker.upload(0, rig.worker.stamp(), upload).await.firsts;
+        assert_eq!(firsts(Upload { tickets: vec![Ticket::default(); 4], ..rig.upload(&readings) }).await, 0);
+        assert_eq!(firsts(Upload { late: true, ..rig.upload(&readings) }).await, 0);
+        assert_eq!(firsts(rig.upload(&readings[..3])).await, 3);
+        assert_eq!(firsts(rig.upload(&readings)).await, 1);
+    });
+}
+
+#[test]
 fn whoever_says_that_a_report_is_late_does_not_take_its_place() {
     play(async |rig| {
         let report = rig.report(0, OPEN);
