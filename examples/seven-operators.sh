@@ -3,15 +3,14 @@
 # the replacement of one of them, without missing a total. It follows docs/ceremony.md and docs/epochs.md.
 #
 # Each party has a folder of its own here, where it would have a machine. Intervals last 3 s, so this takes a minute.
+# gridsum and gridsum-meter come from the path, or else from this repository's release build.
 #
 #   examples/seven-operators.sh [FOLDER]    FOLDER must be new, and is kept. By default a temporary one is used.
-#   GRIDSUM   the program (default: gridsum on the path, or else this repository's release build)
 #   PORTS     17 free ports on 127.0.0.1 (default: 7400 to 7416)
 set -euo pipefail
 
-PATH=$PATH:$(dirname "$0")/../target/release
-GRIDSUM=$(command -v "${GRIDSUM:-gridsum}") || { echo "no gridsum; run: cargo build --release" >&2 && exit 1; }
-GRIDSUM=$(realpath "$GRIDSUM")
+PATH=$PATH:$(realpath -m "$(dirname "$0")/../target/release")
+hash gridsum gridsum-meter || { echo "run: cargo build --release" >&2 && exit 1; }
 read -ra PORTS <<<"${PORTS:-$(seq -s ' ' 7400 7416)}"
 INTERVAL=3
 EARLY=5 # An interval opens this many seconds before its close.
@@ -30,7 +29,6 @@ finish() {
 }
 trap finish EXIT
 
-gridsum() { "$GRIDSUM" "$@"; }
 say() { printf '\n== %s\n' "$*"; }
 fail() { echo "FAILED: $*" >&2 && exit 1; }
 field() { grep -Eo "\"$1\": ?\"?[-0-9a-f]+" | grep -Eo '[-0-9a-f]+$'; }
@@ -39,9 +37,9 @@ eventually() {
     for _ in {1..600}; do "$@" &>/dev/null && return; sleep 0.1; done
     fail "gave up waiting for: $*"
 }
-start() { "$GRIDSUM" "${@:2}" <&0 &>>"logs/$1.log" & running[$1]=$!; }
+start() { "${@:2}" <&0 &>>"logs/$1.log" & running[$1]=$!; }
 stop() { kill "${running[$1]}" && wait "${running[$1]}" && unset "running[$1]"; }
-start_node() { start "operator$1" node --config "operator$1/node.toml" --log error,gridsum=info; }
+start_node() { start "operator$1" gridsum node --config "operator$1/node.toml" --log error,gridsum=info; }
 is_up() { curl -fsS --cacert authorities.pem "$(url "$1")/healthz"; }
 is_ready() { curl -fsS --cacert authorities.pem "$(url "$1")/readyz"; }
 
@@ -77,7 +75,7 @@ secure() {
 # A meter knows only the first committee file and its gateway. Its registers come through a pipe.
 start_meter() {
     mkfifo "meter$1/registers"
-    start "meter$1" meter run --dir "meter$1" --csv --tolerance 1 --log error,gridsum=info \
+    start "meter$1" gridsum-meter run --dir "meter$1" --csv --tolerance 1 --log error,gridsum=info \
         --gateway "https://127.0.0.1:${PORTS[0]}" --no-direct --ca gateway/tls/ca.pem <>"meter$1/registers"
 }
 is_reading() { grep -q 'reading standard input' "logs/meter$1.log"; }
@@ -90,7 +88,7 @@ use_energy() {
 
 say "Each meter makes its own key, and the utility collects the public halves"
 mkdir utility gateway
-for m in $(seq $METERS); do gridsum meter init --dir "meter$m" --meter "$m" --district Harbour; done >utility/meters.csv
+for m in $(seq $METERS); do gridsum-meter init --dir "meter$m" --meter "$m" --district Harbour; done >utility/meters.csv
 
 say "The first ceremony"
 first_close=$(($(date +%s) + 14))
@@ -102,7 +100,7 @@ as_utility=(--utility-key utility/utility.key --tokens utility/tokens.toml --jso
 say "The operators, a gateway and the meters start"
 for i in {1..7}; do secure "$i" epoch0 && start_node "$i"; done
 gridsum certificate --host 127.0.0.1 --out "$PWD/gateway/tls" >gateway/gateway.toml 2>/dev/null
-start gateway gateway --listen "127.0.0.1:${PORTS[0]}" --config gateway/gateway.toml --tokens gateway/tokens.toml
+start gateway gridsum gateway --listen "127.0.0.1:${PORTS[0]}" --config gateway/gateway.toml --tokens gateway/tokens.toml
 for i in {1..7}; do eventually is_ready "$i"; done
 for m in $(seq $METERS); do start_meter "$m"; done
 for m in $(seq $METERS); do eventually is_reading "$m"; done
@@ -113,7 +111,7 @@ for m in $(seq $METERS); do use_energy "$m" >"meter$m/registers"; done
 gridsum totals --interval "$first" --wait 120
 
 say "The utility enrols meter 100 and removes meter 1"
-gridsum meter init --dir meter100 --meter 100 --district Harbour >utility/joining.csv
+gridsum-meter init --dir meter100 --meter 100 --district Harbour >utility/joining.csv
 echo 1 >utility/leaving.csv
 start_meter 100
 eventually is_reading 100

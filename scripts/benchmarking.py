@@ -12,14 +12,15 @@ ROOT = Path(__file__).resolve().parent.parent
 
 def add_programs(parser):
     add = parser.add_argument
-    add("--gridsum", default=os.environ.get("GRIDSUM"), help="time this program (default: build it)")
+    add("--gridsum", default=os.environ.get("GRIDSUM_LAB"), help="time this gridsum-lab (default: build it)")
     add("--unit", default=os.environ.get("GRIDSUM_UNIT"), help="the program that times the unit (default: build it)")
     add("--features", default="", help="build with these; gridsum-curve/no-avx512 leaves the AVX2 engine")
     add("--dir", type=Path, default=ROOT / "target", help="scratch space, on a real disk (default: target/)")
 
 
 def build_programs(args):
-    args.gridsum = args.gridsum or build("gridsum", "-p", "gridsum", "-p", "gridsum-curve", "--features", args.features)
+    packages = ["-p", "gridsum-lab-cli", "-p", "gridsum-curve"]
+    args.gridsum = args.gridsum or build("gridsum-lab", *packages, "--features", args.features)
     args.unit = args.unit or build("unit", "-p", "gridsum-crypto", "--example", "unit")
 
 

@@ -14,8 +14,11 @@ import pytest
 import requests
 
 ROOT = Path(__file__).resolve().parent.parent
-GRIDSUM = os.environ.get("GRIDSUM", ROOT / "target/debug/gridsum")
+PROGRAMS = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
+GRIDSUM, GRIDSUM_METER, GRIDSUM_LAB = (PROGRAMS / name for name in ("gridsum", "gridsum-meter", "gridsum-lab"))
 PATIENCE_S = 300
+# Every committee here is the demo's.
+os.environ["GRIDSUM_ALLOW_LAB_KEYS"] = "1"
 
 
 @dataclass
@@ -53,7 +56,7 @@ def run_demo(folder):
     """The demo, once it has published interval 0."""
     log = folder / "demo.log"
     with log.open("w") as output:
-        command = [GRIDSUM, "demo", "--keep-running", "--meters", "600"]
+        command = [GRIDSUM_LAB, "demo", "--keep-running", "--meters", "600"]
         demo = subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
     try:
         deadline = time.monotonic() + PATIENCE_S

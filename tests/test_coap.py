@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import aiocoap
 import pytest
 
-from conftest import GRIDSUM, PATIENCE_S
+from conftest import GRIDSUM, GRIDSUM_METER, PATIENCE_S
 
 OPERATORS = range(1, 8)
 #: Operators take reports from this long before the close.
@@ -50,7 +50,7 @@ class Meter:
 
     def run(self, verb, *arguments):
         common = ["--dir", self.home, "--committee", self.committee.file, "--interval", self.interval]
-        command = [str(word) for word in [GRIDSUM, "meter", verb, *common, *arguments]]
+        command = [str(word) for word in [GRIDSUM_METER, verb, *common, *arguments]]
         return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
 
     def deliver(self, post, operator=None, gateway=None):

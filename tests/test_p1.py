@@ -1,19 +1,16 @@
-"""`gridsum meter inspect` against dsmr-parser, which Home Assistant uses to read the same meters."""
+"""`gridsum-meter inspect` against dsmr-parser, which Home Assistant uses to read the same meters."""
 
 import json
-import os
 import random
 import subprocess
 from decimal import Decimal
-from pathlib import Path
 
 import pytest
+from conftest import GRIDSUM_METER, ROOT
 from dsmr_parser import telegram_specifications as specifications
 from dsmr_parser.exceptions import InvalidChecksumError
 from dsmr_parser.parsers import TelegramParser
 
-ROOT = Path(__file__).resolve().parent.parent
-GRIDSUM = os.environ.get("GRIDSUM", ROOT / "target/debug/gridsum")
 RECORDINGS = ROOT.parent / "shared/data/p1"
 
 # For each of dsmr-parser's dialects: the registers that its meters send, and how they write a value.
@@ -64,7 +61,7 @@ def test_both_refuse_a_changed_digit():
 
 
 def ours(text):
-    command = [GRIDSUM, "meter", "inspect", "-", "--json"]
+    command = [GRIDSUM_METER, "inspect", "-", "--json"]
     said = json.loads(subprocess.run(command, input=text.encode(), capture_output=True, check=False).stdout)
     return (said["import_wh"], said["export_wh"]) if said["usable"] else said["error"]
 

@@ -1,4 +1,4 @@
-"""A second, small judge of a record, in case `gridsum check` itself is wrong. The two share no code."""
+"""A second, small judge of a record, in case `gridsum-lab check` itself is wrong. The two share no code."""
 
 import csv
 import json

@@ -19,7 +19,7 @@ class Scenario:
     habit: str = "usual"
     # Intervals, each with the time by which its totals must be out.
     due_s: tuple[tuple[int, float], ...] = ()
-    # Rules of `gridsum check` that must have had something to judge.
+    # Rules of `gridsum-lab check` that must have had something to judge.
     aims_at: tuple[str, ...] = ()
 
     @property

@@ -1,4 +1,4 @@
-"""The towns that the campaign is played in. They share no code with `gridsum scenario`."""
+"""The towns that the campaign is played in. They share no code with `gridsum-lab scenario`."""
 
 import csv
 import random

@@ -1,15 +1,4 @@
-//! The `gridsum` program. Each command parses its arguments, calls a library and prints the result.
-
-mod amending;
-mod commands;
-mod exposure;
-mod files;
-mod flapping;
-mod lab;
-mod remote;
-mod roster_csv;
-mod sending;
-mod service;
+//! The program for operators, the utility and readers.
 
 use clap::Parser;
 use std::process::ExitCode;
@@ -20,18 +9,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Exact energy totals while no party sees one household's reading.
 ///
-/// Exit codes: 0 success; 1 the answer is no (a check failed, a reading was rejected); 2 a wrong command
-/// line; 3 the command could not do its work.
+/// This program is for operators, the utility and readers. A home runs gridsum-meter. The demo and all
+/// experiments are in gridsum-lab.
 #[derive(Parser)]
-#[command(name = "gridsum", version)]
+#[command(name = "gridsum", version, after_long_help = gridsum_cli::EXIT_CODES)]
 struct Cli {
     #[command(subcommand)]
-    command: commands::Command,
+    command: gridsum::Command,
 }
 
 fn main() -> ExitCode {
-    Cli::parse().command.run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::from(3)
-    })
+    gridsum_cli::exit(Cli::parse().command.run())
 }

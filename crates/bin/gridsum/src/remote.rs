@@ -1,7 +1,7 @@
 //! The options of every command that reads from a committee.
 
-use crate::files::{read_ca, read_committee, read_tokens};
 use anyhow::{Context, ensure};
+use gridsum_cli::{Trust, read_ca, read_tokens};
 use gridsum_client::access::Access;
 use gridsum_client::reader::{NoTotals, Reader, Stale, WAIT_MAX, Which};
 use gridsum_protocol::committee::Committee;
@@ -30,9 +30,8 @@ pub struct Remote {
 
 #[derive(clap::Args)]
 pub struct Connection {
-    /// The committee file, of this epoch or an earlier one. Everything is verified from it, so get it from a source that you trust
-    #[arg(long, value_name = "FILE", env = "GRIDSUM_COMMITTEE")]
-    committee: PathBuf,
+    #[command(flatten)]
+    trust: Trust,
     /// Ask only this operator, and take its word that there is nothing newer. It cannot show which interval is the latest
     #[arg(long, value_name = "N")]
     operator: Option<u8>,
@@ -49,7 +48,7 @@ pub struct Connection {
 
 impl Connection {
     pub fn committee(&self) -> anyhow::Result<Committee> {
-        read_committee(&self.committee)
+        self.trust.committee()
     }
 
     pub fn access(&self) -> anyhow::Result<Access> {

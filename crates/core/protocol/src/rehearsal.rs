@@ -10,6 +10,13 @@ use crate::{Hash, Operator, Slice, Threshold, wire};
 use gridsum_crypto::pad::ExchangeSecret;
 use rand_core::CryptoRng;
 
+/// The utility's key in every committee file that the lab writes, whatever its seed.
+///
+/// It is no secret, and is there to be recognised: see [`Committee::has_lab_keys`].
+pub fn lab_utility() -> SigningKey {
+    SigningKey::from_seed(&gridsum_crypto::hash("gridsum/1 lab utility", &[]).0)
+}
+
 /// Every secret of a committee, and terms that may be edited before they are signed.
 #[derive(Clone, Debug)]
 pub struct Rehearsal {

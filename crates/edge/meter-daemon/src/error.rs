@@ -32,7 +32,7 @@ pub enum StationError {
         seconds: u64,
     },
     /// Another process runs this meter.
-    #[error("another `gridsum meter run` is using {0}")]
+    #[error("another `gridsum-meter run` is using {0}")]
     InUse(PathBuf),
     /// A recording cannot be read.
     #[error("cannot read {0}: {1}")]

@@ -65,7 +65,7 @@ pub enum IdentityError {
     #[error(transparent)]
     Store(#[from] StoreError),
     /// No key file.
-    #[error("{0} holds no meter's key; make one with `gridsum meter init`")]
+    #[error("{0} holds no meter's key; make one with `gridsum-meter init`")]
     Missing(PathBuf),
     /// Another meter's key file.
     #[error("{0} already holds the key of meter {1}, with other details; choose another folder")]

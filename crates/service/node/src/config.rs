@@ -14,6 +14,9 @@ use std::path::{Path, PathBuf};
 pub struct Config {
     /// The committee file.
     pub committee: PathBuf,
+    /// Whether to accept a committee that the lab made, whose keys protect nothing.
+    #[serde(default)]
+    pub allow_lab_keys: bool,
     /// The roster that the committee file names.
     pub roster: PathBuf,
     /// This operator's secrets.

@@ -62,6 +62,12 @@ impl Usher {
             "{} is not the first committee file; a node starts from that one, and follows the rest",
             config.committee.display()
         );
+        ensure!(
+            config.allow_lab_keys || !first.has_lab_keys(),
+            "{} has lab keys, so anyone can open its readings and forge its totals; \
+             for an experiment, set allow_lab_keys = true",
+            config.committee.display()
+        );
         let keys = KeyFolder::around(&config.key_file);
         let key = keys.check(&first, config.worker)?;
         let usher = Self {

@@ -138,6 +138,7 @@ fn config(committee: &Committee, slice: Slice, addresses: &Addresses, threads: O
         (i64::from(slice), addresses.listen.to_string(), addresses.peer_listen.to_string());
     let mut config = toml::toml! {
         committee = "committee.toml"
+        allow_lab_keys = true
         roster = "roster"
         key_file = "operator.key"
         data_dir = "data"

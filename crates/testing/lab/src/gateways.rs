@@ -39,7 +39,7 @@ impl Gateways {
             fs::create_dir_all(logs)?;
             let (port, log) = (Port::reserve()?, logs.join(format!("gateway-{number}.log")));
             let (mut command, file) = (tethered(program), File::create(&log)?);
-            command.arg("gateway").arg("--committee").arg(committee);
+            command.args(["gateway", "--allow-lab-keys", "--committee"]).arg(committee);
             command.args(["--listen", &port.address().to_string(), "--reports-max", &reports_max]);
             command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
             commands.push((command, port, log));

@@ -8,7 +8,7 @@ use gridsum_crypto::hash;
 use gridsum_meter::{MeterSecret, Recipient};
 use gridsum_protocol::committee::{Committee, Terms};
 use gridsum_protocol::keys::OperatorSecrets;
-use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::rehearsal::{Rehearsal, lab_utility};
 use gridsum_protocol::{Hash, MeterId, Operator, Slice, Threshold, UnixMs};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -53,7 +53,7 @@ impl Keys {
         self.unplaced().terms
     }
 
-    /// Signs the committee file. `addresses` gives each worker's peer address and URL.
+    /// Signs the committee file, marked as the lab's. `addresses` gives each worker's peer address and URL.
     pub fn committee(
         &self,
         script: &Script,
@@ -63,6 +63,7 @@ impl Keys {
         addresses: impl Fn(Operator, Slice) -> (String, String),
     ) -> Result<Committee> {
         let mut rehearsal = self.rehearsal(roster, slices, addresses);
+        rehearsal.terms.utility = lab_utility().public();
         rehearsal.terms.schedule = script.schedule(zero);
         rehearsal.terms.coverage_min_percent = script.coverage_min_percent;
         // A partition may leave all of a scenario's intervals undecided at once.
@@ -90,5 +91,20 @@ impl Keys {
 
     fn meter_secret(&self, tag: &str, meter: MeterId) -> MeterSecret {
         MeterSecret::from_bytes(hash(tag, &[&self.seed.to_le_bytes(), &meter.to_le_bytes()]).0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_committee_file_is_known_as_the_labs_whatever_the_seed() -> Result<()> {
+        let (script, nowhere) = (Script::new(10.0, 3.0, 1, Vec::new())?, |_, _| Default::default());
+        for (seed, operators) in [(0, 7), (1, 4), (u64::MAX, 10)] {
+            let keys = Keys { seed, threshold: Threshold::new(operators)? };
+            assert!(keys.committee(&script, 0, Hash::default(), 1, nowhere)?.has_lab_keys());
+        }
+        Ok(())
     }
 }

@@ -133,7 +133,7 @@ pub struct Detachment<'a> {
     pub transport: Transport,
     /// How reports are gathered, if they share uploads.
     pub batching: Batching,
-    /// The `gridsum` program.
+    /// The `gridsum-lab` program.
     pub program: &'a Path,
     /// The gatherer's URL, if there is one.
     pub upload: Option<&'a str>,

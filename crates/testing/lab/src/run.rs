@@ -25,7 +25,7 @@ const CATCH_UP: Duration = Duration::from_secs(60);
 /// How to play a scenario.
 #[derive(Clone, Debug)]
 pub struct Run {
-    /// The `gridsum` program.
+    /// The `gridsum-lab` program.
     pub program: PathBuf,
     /// The keys, and the size of the committee.
     pub keys: Keys,

@@ -67,7 +67,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_the_rare_paths() {
     let summary = campaign(0..300, 5);
     assert!(
         summary.failures.is_empty(),
-        "replay with `gridsum simulate --replay SEED`: {:#?}",
+        "replay with `gridsum-lab simulate --replay SEED`: {:#?}",
         summary.failures
     );
     for path in PATHS {

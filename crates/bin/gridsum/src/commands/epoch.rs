@@ -3,7 +3,7 @@
 use super::ceremony::Folder;
 use crate::amending::Amending;
 use crate::exposure;
-use crate::files::read_committee;
+use gridsum_ceremony::files::read_committee;
 use gridsum_protocol::Hash;
 use gridsum_protocol::amendment::Change;
 use std::path::PathBuf;

@@ -1,8 +1,7 @@
 //! `gridsum gateway`.
 
-use crate::sending::Sending;
-use crate::service::{self, Log};
 use clap::value_parser;
+use gridsum_cli::{Log, Sending};
 use gridsum_client::courier::Batching;
 use gridsum_client::{Courier, CourierConfig, Follower};
 use gridsum_gateway::{Couriers, Limits, Listeners};
@@ -65,7 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             };
             let couriers = Couriers::new(follower, Box::new(make));
             couriers.to(0).map_err(anyhow::Error::msg)?;
-            let stop = service::stop_signal()?;
+            let stop = gridsum_http::stop_signal()?;
             println!("listening on {}", listeners.url()?);
             tracing::info!(admin = listeners.admin_url()?, "serving metrics");
             gridsum_gateway::serve(listeners, couriers, limits, stop).await?;

@@ -3,41 +3,23 @@
 mod audit;
 mod ceremony;
 mod certificate;
-mod check;
-mod demo;
 mod epoch;
 mod export;
-mod fleet;
-mod flood;
 mod gateway;
 mod history;
-mod lab;
-mod lab_node;
-mod meter;
 mod node;
 mod page;
 mod roster;
-mod run;
-mod scenario;
-mod siege;
-mod simulate;
 mod status;
 mod token;
 mod totals;
 
 use std::process::ExitCode;
 
-// In the order of `--help`: for a newcomer, for senders, for readers, for operators, and the lab.
+// In the order of `--help`: for readers, for operators, and for the utility.
+/// The commands of `gridsum`.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Watch seven aggregators total a small town, on this machine.
-    Demo(demo::Args),
-
-    /// Be a meter: make its key, send a reading, or follow a P1 port.
-    Meter(meter::Args),
-    /// Batch meters' reports to the operators, and hand back receipts.
-    Gateway(gateway::Args),
-
     /// Fetch an interval's totals, verify them, and print them.
     Totals(totals::Args),
     /// Check one interval from public data: every report and every sum.
@@ -59,34 +41,19 @@ pub enum Command {
     Certificate(certificate::Args),
     /// Make a token for a gateway or a reader.
     Token(token::Args),
+    /// Batch meters' reports to the operators, and hand back receipts.
+    Gateway(gateway::Args),
+
     /// Change the roster of a running committee, or print it.
     Roster(roster::Args),
     /// Hand over to the next committee: new keys, operators or workers.
     Epoch(epoch::Args),
-
-    /// Lab: generate meters, their readings and behaviour, and faults.
-    Scenario(scenario::Args),
-    /// Lab: play a scenario against real processes, and record it.
-    Run(run::Args),
-    /// Lab: judge the record of a run against each promise.
-    Check(check::Args),
-    /// Lab: prepare and observe a run on many machines.
-    Lab(lab::Args),
-    /// Lab: play a scenario's meters against a running lab committee.
-    Fleet(fleet::Args),
-    /// Lab: run the node's code in a simulated world, from a seed.
-    Simulate(simulate::Args),
-    /// A node that skews its clock or lies, as the faults.toml beside its configuration says.
-    #[command(hide = true)]
-    LabNode(lab_node::Args),
 }
 
 impl Command {
+    /// Does what the command line asks.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
-            Self::Demo(args) => demo::run(args),
-            Self::Meter(args) => meter::run(args),
-            Self::Gateway(args) => gateway::run(args),
             Self::Totals(args) => totals::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Export(args) => export::run(args),
@@ -97,15 +64,9 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Certificate(args) => certificate::run(args),
             Self::Token(args) => token::run(args),
+            Self::Gateway(args) => gateway::run(args),
             Self::Roster(args) => roster::run(args),
             Self::Epoch(args) => epoch::run(args),
-            Self::Scenario(args) => scenario::run(args),
-            Self::Run(args) => run::run(args),
-            Self::Check(args) => check::run(args),
-            Self::Lab(args) => lab::run(args),
-            Self::Fleet(args) => fleet::run(args),
-            Self::Simulate(args) => simulate::run(args),
-            Self::LabNode(args) => lab_node::run(args),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! `gridsum node`.
 
-use crate::service::Log;
+use gridsum_cli::Log;
 use gridsum_node::{Config, NoTap};
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -82,6 +82,13 @@ impl Committee {
         self.keyset
     }
 
+    /// Whether the lab made this committee. Then its secrets follow from a small number, and protect nothing.
+    ///
+    /// This guards against a mistake. Someone who means harm can make weak keys that nothing gives away.
+    pub fn has_lab_keys(&self) -> bool {
+        self.terms().utility == crate::rehearsal::lab_utility().public()
+    }
+
     /// One member.
     pub fn member(&self, operator: Operator) -> Option<&Member> {
         self.terms().members.get(operator.index())

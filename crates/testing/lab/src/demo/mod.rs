@@ -6,6 +6,7 @@ mod visitor;
 
 pub use stage::{Stage, Wishes};
 pub use town::{Prepared, Town};
+pub use visitor::stand_ins;
 
 use crate::cache::Cache;
 use crate::clock::Ms;

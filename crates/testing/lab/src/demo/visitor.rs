@@ -1,15 +1,17 @@
-//! The one meter that the demo leaves to whoever is watching, to be played with `gridsum meter`.
+//! The one meter that the demo leaves to whoever is watching, to be played with `gridsum-meter`.
 
 use super::Town;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use gridsum_meter::Outbox;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Hash, Interval};
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 /// A meter's folder with an enrolled key in it, and the shell settings that lead to it.
 pub(super) struct Visitor {
-    /// A file for `source`, after which `gridsum` is on the path and needs no `--committee` or `--dir`.
+    /// A file for `source`, after which `gridsum` and `gridsum-meter` are on the path and need no `--committee` or `--dir`.
     pub settings: PathBuf,
     outbox: Outbox,
 }
@@ -20,12 +22,12 @@ impl Visitor {
         let (home, settings) = (folder.join("meter"), folder.join("env"));
         let outbox = Outbox::open(&home, &town.visitor()?.establish(&home)?, committee)?;
         let exports = format!(
-            "export PATH={}:\"$PATH\" GRIDSUM_COMMITTEE={} GRIDSUM_METER_DIR={}\n",
-            quoted(program.parent().context("the program is in no folder")?),
+            "export PATH={}:\"$PATH\" GRIDSUM_COMMITTEE={} GRIDSUM_METER_DIR={} GRIDSUM_ALLOW_LAB_KEYS=1\n",
+            quoted(&stand_ins(folder, program)?),
             quoted(&folder.join("committee.toml")),
             quoted(&home),
         );
-        std::fs::write(&settings, exports)?;
+        fs::write(&settings, exports)?;
         Ok(Self { settings, outbox })
     }
 
@@ -33,6 +35,17 @@ impl Visitor {
     pub fn sent(&self, interval: Interval) -> Option<(Hash, i64)> {
         Some((self.outbox.posted(interval).ok()?.report.id(), self.outbox.reading(interval).ok()?))
     }
+}
+
+/// Makes a folder for the path, whose `gridsum` and `gridsum-meter` call `program`: it may be the only one built.
+pub fn stand_ins(folder: &Path, program: &Path) -> Result<PathBuf> {
+    let bin = folder.join("bin");
+    fs::create_dir(&bin)?;
+    for (name, command) in [("gridsum", ""), ("gridsum-meter", " meter")] {
+        fs::write(bin.join(name), format!("#!/bin/sh\nexec {}{command} \"$@\"\n", quoted(program)))?;
+        fs::set_permissions(bin.join(name), Permissions::from_mode(0o755))?;
+    }
+    Ok(bin)
 }
 
 fn quoted(path: &Path) -> String {

@@ -60,7 +60,7 @@ pub struct Testbed {
 /// How to run the nodes.
 #[derive(Clone, Debug)]
 pub struct Setting {
-    /// The `gridsum` program.
+    /// The `gridsum-lab` program.
     pub program: PathBuf,
     /// Gets a folder for each worker, and the committee file. The caller removes it.
     pub folder: PathBuf,

@@ -16,7 +16,7 @@ pub(crate) fn tethered(program: &Path) -> Command {
     command
 }
 
-/// The child's side: asks the kernel for a SIGKILL when `parent` goes, then becomes `gridsum ARGUMENTS`.
+/// The child's side: asks the kernel for a SIGKILL when `parent` goes, then becomes `gridsum-lab ARGUMENTS`.
 pub fn tether(parent: u32, arguments: &[OsString]) -> Result<Infallible> {
     #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;

@@ -25,7 +25,7 @@ pub struct Args {
     /// For a later epoch: the exchange folder of the ceremony before. The roster and the intervals carry on
     #[arg(long, value_name = "DIR", conflicts_with_all = ["meters", "first_close", "interval", "notice"])]
     after: Option<PathBuf>,
-    /// The first roster: a CSV of the rows that `gridsum meter init` prints
+    /// The first roster: a CSV of the rows that `gridsum-meter init` prints
     #[arg(long, value_name = "FILE", required_unless_present = "after")]
     meters: Option<PathBuf>,
     /// When interval 0 closes, as in 2027-03-01T00:15:00Z

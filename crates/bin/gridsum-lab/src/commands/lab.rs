@@ -1,0 +1,117 @@
+//! `gridsum-lab lab`: the steps of a run on many machines, besides `node` and `fleet`.
+
+use super::flood;
+use crate::lab::{self, KeyArgs};
+use gridsum_lab::cache::Cache;
+use gridsum_lab::folder::NodeFolder;
+use gridsum_lab::remote::{self, Host, Placement};
+use gridsum_lab::scenario::Scenario;
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Step {
+    /// Derive one worker's roster and pads; with --zero-at, also write its folder for one run.
+    Prepare(Prepare),
+    /// Fetch every total and list, gather the fleet's outcomes, and write the record.
+    Observe(Observe),
+    /// Flood the doors of a committee on this machine with junk.
+    Flood(flood::Args),
+    /// Besiege a committee on this machine with reads, from many addresses, and take few of the responses.
+    Siege(super::siege::Args),
+    /// Run a command that dies with its parent.
+    #[command(hide = true)]
+    Tether {
+        parent: u32,
+        #[arg(last = true)]
+        arguments: Vec<OsString>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Prepare {
+    /// A folder with scenario.toml, meters.csv and readings.csv
+    scenario_dir: PathBuf,
+    /// Every worker's HOST[:PORT[:PEER_PORT]], operator 1's workers first. The ports default to 7400 and 7401
+    #[arg(long, value_delimiter = ',', required = true)]
+    hosts: Vec<Host>,
+    /// Which of --hosts this is, counted from 0
+    #[arg(long)]
+    index: usize,
+    /// Where the roster and the pads are kept
+    #[arg(long, value_name = "DIR")]
+    state: PathBuf,
+    /// When interval 0 closes. It must be the same on every machine
+    #[arg(long, value_name = "UNIX_MS", requires = "dir")]
+    zero_at: Option<u64>,
+    /// The worker's folder. The data of an earlier run in it is deleted
+    #[arg(long, requires = "zero_at")]
+    dir: Option<PathBuf>,
+    /// Threads for the node [default: its own]
+    #[arg(long)]
+    threads: Option<usize>,
+    #[command(flatten)]
+    keys: KeyArgs,
+}
+
+#[derive(clap::Args)]
+pub struct Observe {
+    /// A folder with scenario.toml, meters.csv and readings.csv
+    scenario_dir: PathBuf,
+    /// The committee file, or the URL of a node to fetch it from
+    #[arg(long, value_name = "FILE|URL")]
+    committee: String,
+    /// The folder for the record
+    #[arg(long, value_name = "RECORD_DIR")]
+    out: PathBuf,
+    /// Listen here for the outcomes that `gridsum-lab fleet --upload` sends
+    #[arg(long, value_name = "IP:PORT", requires = "parts")]
+    gather: Option<SocketAddr>,
+    /// How many parts to wait for
+    #[arg(long, requires = "gather")]
+    parts: Option<usize>,
+    /// Print the summary as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(step: Step) -> anyhow::Result<ExitCode> {
+    match step {
+        Step::Prepare(args) => prepare(args),
+        Step::Observe(args) => observe(&args),
+        Step::Flood(args) => flood::run(args),
+        Step::Siege(args) => super::siege::run(&args),
+        Step::Tether { parent, arguments } => match gridsum_lab::testbed::tether(parent, &arguments)? {},
+    }
+}
+
+fn prepare(args: Prepare) -> anyhow::Result<ExitCode> {
+    lab::log();
+    let keys = args.keys.keys()?;
+    let scenario = Scenario::load(&args.scenario_dir, keys.threshold)?;
+    let placement = Placement { hosts: args.hosts, position: args.index };
+    let provisions = placement.provision(&scenario, keys, &Cache::open(&args.state)?)?;
+    if let Some((zero, dir)) = args.zero_at.zip(args.dir) {
+        let folder = NodeFolder::at(&dir)?;
+        let committee = placement.install(&folder, &provisions, &scenario, zero, args.threads)?;
+        println!(
+            "Committee {}. Start: gridsum node --config {}",
+            committee.fingerprint(),
+            folder.config().display()
+        );
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn observe(args: &Observe) -> anyhow::Result<ExitCode> {
+    lab::log();
+    lab::until_interrupted(async {
+        let committee = remote::committee(&args.committee).await?;
+        let scenario = Scenario::load(&args.scenario_dir, committee.threshold())?;
+        let ending = remote::observe(&scenario, committee, args.gather.zip(args.parts), &args.out).await?;
+        lab::print_ending(&ending, args.json)?;
+        Ok(ExitCode::SUCCESS)
+    })
+}

@@ -1,0 +1,35 @@
+//! `gridsum-lab lab siege`.
+
+use crate::lab;
+use gridsum_lab::remote;
+use gridsum_lab::scenario::Scenario;
+use gridsum_lab::siege::Siege;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario that the committee plays, for something to ask about
+    scenario_dir: PathBuf,
+    /// The committee file, or the URL of a node to fetch it from
+    #[arg(long, value_name = "FILE|URL")]
+    committee: String,
+    /// How many addresses each keep a connection to every worker
+    #[arg(long, default_value_t = 1000)]
+    addresses: u16,
+    /// For how long
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    lab::until_interrupted(async {
+        let committee = remote::committee(&args.committee).await?;
+        let scenario = Scenario::load(&args.scenario_dir, committee.threshold())?;
+        let siege = Siege::of_every_route(&committee, &scenario);
+        drop(scenario);
+        println!("{}", siege.run(args.addresses, Duration::from_secs(args.seconds)).await?);
+        Ok(ExitCode::SUCCESS)
+    })
+}

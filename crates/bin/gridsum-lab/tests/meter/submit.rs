@@ -1,0 +1,50 @@
+//! `gridsum-meter init` and `gridsum-meter submit`.
+
+use crate::support::{expect, gridsum};
+use crate::{Home, OTHERS_WH, committee, total};
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+#[test]
+fn init_makes_one_private_key_and_never_replaces_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let init = |code, meter| {
+        let mut command = gridsum(&format!("meter init --header --meter {meter} --dir m"));
+        expect(code, command.args(["--district", "Oost, Zuid"]).current_dir(&folder))
+    };
+    let row = init(0, 7);
+    assert!(
+        row.starts_with("meter,district,class,signing_key,exchange_key\n7,\"Oost, Zuid\",household,"),
+        "{row}"
+    );
+    assert_eq!(init(0, 7), row);
+    assert!(init(3, 8).contains("already holds the key of meter 7"));
+
+    let key = folder.path().join("m/key.json");
+    assert_eq!(key.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    fs::set_permissions(key, Permissions::from_mode(0o644)).unwrap();
+    assert!(init(3, 7).contains("chmod 600"));
+}
+
+#[test]
+fn a_submitted_reading_counts_once_and_every_refusal_says_why() {
+    let running = committee();
+    let home = Home::new(&running, 51);
+    let submit = |home: &Home, code, arguments| expect(code, &mut home.meter(&format!("submit {arguments}")));
+    assert!(submit(&home, 1, "--interval 0 --wh 40000").contains("outside this meter's class"));
+    assert!(submit(&home, 0, "--interval 0 --wh -700").contains("saved"));
+    assert!(submit(&home, 0, "--interval 0 --wh -700 --json").contains(r#""outcome":"saved""#));
+    assert!(submit(&home, 1, "--interval 0 --wh -701").contains("already signed a different reading"));
+    assert!(submit(&home, 3, "--interval 1000 --wh 1").contains("check the number and the clock"));
+    assert!(submit(&Home::new(&running, 999), 1, "--interval 0 --wh 1").contains("not enrolled"));
+
+    // With its outbox gone, the meter no longer knows better. The committee does.
+    let receipt = running.folder.path().join("receipt.json");
+    fs::rename(home.folder.join("receipts/0.json"), &receipt).unwrap();
+    fs::remove_dir_all(home.folder.join("readings")).unwrap();
+    assert!(submit(&home, 1, "--interval 0 --wh 5").contains("conflict"));
+
+    assert_eq!(total(&running), (OTHERS_WH - 700, 51));
+    assert!(submit(&Home::new(&running, 52), 1, "--interval 0 --wh 9").contains("late"));
+    expect(0, gridsum("audit --wait 60 --receipt").arg(receipt).arg("--committee").arg(&home.committee));
+}

@@ -1,0 +1,199 @@
+//! What tests of real processes have in common: the program, a running committee, and scenarios to play.
+
+#![allow(dead_code, reason = "each test program uses a part of this")]
+#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
+
+use gridsum_client::access::Access;
+use gridsum_client::reader::{Reader, WAIT_MAX, Which};
+use gridsum_lab::cache::Cache;
+use gridsum_lab::fleet::{Fleet, Lossy, Part, Route, Sortie};
+use gridsum_lab::keys::Keys;
+use gridsum_lab::provisions::Provisions;
+use gridsum_lab::scenario::{Behaviour, Meter, Row, Scenario, Script};
+use gridsum_lab::testbed::{Setting, Testbed};
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::totals::Publication;
+use gridsum_protocol::{Interval, OperatorSet, Threshold};
+use parking_lot::{Condvar, Mutex};
+use std::path::PathBuf;
+use std::process::{Child, Command, Output};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+/// It has the commands of all three programs, and is the only one that Cargo keeps fresh for these tests.
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_gridsum-lab");
+
+/// The program, willing to use lab keys, with arguments that hold no spaces.
+pub fn gridsum(arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.args(arguments.split_whitespace()).env("GRIDSUM_ALLOW_LAB_KEYS", "1");
+    command
+}
+
+/// Runs a command that must exit with `code`, and returns all that it printed.
+#[track_caller]
+pub fn expect(code: i32, command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    let text = String::from_utf8_lossy(&[stdout, stderr].concat()).into_owned();
+    assert_eq!(status.code(), Some(code), "{command:?}\n{text}");
+    text
+}
+
+/// A file of the optional data folder beside the repository. If it is missing, the test should return.
+pub fn shared_data(name: &str) -> Option<PathBuf> {
+    let path = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../../../shared/data").join(name);
+    if !path.exists() {
+        eprintln!("skipped: there is no {}", path.display());
+    }
+    path.exists().then_some(path)
+}
+
+/// A process that is killed when this is dropped.
+pub struct Guarded(pub Child);
+
+impl Drop for Guarded {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// Permission to run a committee. A small machine runs few at once, so that they do not starve each other.
+pub struct Turn(());
+
+static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+impl Turn {
+    pub fn wait() -> Self {
+        let most = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8);
+        let mut running = RUNNING.0.lock();
+        RUNNING.1.wait_while(&mut running, |running| *running >= most);
+        *running += 1;
+        Self(())
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *RUNNING.0.lock() -= 1;
+        RUNNING.1.notify_one();
+    }
+}
+
+/// Households numbered from 1, in districts of these sizes. Meter `m` sends `m` Wh in interval 0, at its close.
+///
+/// Edit the result to choose other meters, readings, times or faults. A meter with no row is the test's to play.
+pub fn town(districts: &[(&str, usize)]) -> Scenario {
+    let places = districts.iter().enumerate().flat_map(|(district, &(_, size))| vec![district; size]);
+    let meters: Vec<_> =
+        places.zip(1..).map(|(district, id)| Meter { id, district, class: Class::Household }).collect();
+    let row =
+        |meter: usize| Row { meter, interval: 0, wh: meter as i64 + 1, send_ms: 0, behaviour: Behaviour::Ok };
+    Scenario {
+        script: Script::new(10.0, 3.0, 1, Vec::new()).unwrap(),
+        districts: districts.iter().map(|(name, _)| (*name).to_owned()).collect(),
+        rows: (0..meters.len()).map(row).collect(),
+        meters,
+    }
+}
+
+/// Those of a [`Running`] committee of this size.
+pub fn keys(operators: usize) -> Keys {
+    Keys { seed: 0, threshold: Threshold::new(operators).unwrap() }
+}
+
+/// A committee of real processes, playing a scenario. Dropping it stops them.
+pub struct Running {
+    /// The scenario's meters.
+    pub sortie: Sortie,
+    /// The committee, the clock, each node's folder, and more faults on request.
+    pub testbed: Testbed,
+    /// Every meter's and operator's secrets.
+    pub keys: Keys,
+    pub reader: Reader,
+    pub runtime: Runtime,
+    /// Holds `committee.toml` and `logs/`, and has room for the test's own files.
+    pub folder: TempDir,
+    _turn: Turn,
+}
+
+impl Running {
+    /// Seven operators with one worker each. Returns a moment before interval 0 closes.
+    pub fn start(scenario: &Scenario) -> Self {
+        Self::start_with(scenario, 7, 1)
+    }
+
+    pub fn start_with(scenario: &Scenario, operators: usize, workers: u16) -> Self {
+        Self::start_routed(scenario, operators, workers, |_| Route::default())
+    }
+
+    /// The same as [`Self::start`], but each meter sends its own datagrams.
+    pub fn start_direct(scenario: &Scenario) -> Self {
+        Self::start_routed(scenario, 7, 1, |testbed| Route::Datagrams(testbed.network(Lossy::default())))
+    }
+
+    fn start_routed(
+        scenario: &Scenario,
+        operators: usize,
+        workers: u16,
+        route: fn(&Testbed) -> Route,
+    ) -> Self {
+        let turn = Turn::wait();
+        let folder = tempfile::tempdir().unwrap();
+        let keys = keys(operators);
+        let cache = Cache::open(&folder.path().join("cache")).unwrap();
+        let provisions = Provisions::prepare(scenario, keys, workers, None, &cache).unwrap();
+        let fleet = Fleet::prepare(scenario, Part::WHOLE, keys, None).unwrap();
+        let setting = Setting {
+            program: PROGRAM.into(),
+            folder: folder.path().to_owned(),
+            logs: folder.path().join("logs"),
+            threads: Some(2),
+            tapped: OperatorSet::default(),
+            gateways: 0,
+        };
+        let runtime = Runtime::new().unwrap();
+        let (testbed, sortie) = runtime.block_on(async {
+            let testbed = Testbed::start(&setting, &provisions, &scenario.script).await.unwrap();
+            let sortie = Sortie::launch(fleet, testbed.committee().clone(), route(&testbed)).unwrap();
+            (testbed, sortie)
+        });
+        let reader = Reader::new(testbed.committee().clone(), &Access::default()).unwrap();
+        Self { sortie, testbed, keys, reader, runtime, folder, _turn: turn }
+    }
+
+    /// What to give `--committee`.
+    pub fn committee_file(&self) -> PathBuf {
+        self.folder.path().join("committee.toml")
+    }
+
+    /// Waits for an interval's verified totals.
+    pub fn publication(&self, interval: Interval) -> Publication {
+        let deadline = Instant::now() + Duration::from_secs(180);
+        loop {
+            match self.runtime.block_on(self.reader.publication(Which::Interval(interval), WAIT_MAX)) {
+                Ok(publication) => return publication,
+                Err(error) => assert!(Instant::now() < deadline, "interval {interval}: {error}"),
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+}
+
+impl Drop for Running {
+    /// A failing test shows the nodes' logs.
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            print_logs(&self.folder.path().join("logs"));
+        }
+    }
+}
+
+pub fn print_logs(folder: &std::path::Path) {
+    for log in std::fs::read_dir(folder).into_iter().flatten().flatten() {
+        let text = std::fs::read_to_string(log.path()).unwrap_or_default();
+        let lines: Vec<_> = text.lines().collect();
+        eprintln!("--- {}\n{}", log.path().display(), lines[lines.len().saturating_sub(20)..].join("\n"));
+    }
+}

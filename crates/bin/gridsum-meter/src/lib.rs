@@ -1,0 +1,135 @@
+//! The commands of `gridsum-meter`. They are a library so that the demo can offer them too.
+
+mod init;
+mod inspect;
+mod payloads;
+mod run;
+mod submit;
+
+use gridsum_cli::Sending;
+use gridsum_client::uplink::{Route, Transport, Uplink};
+use gridsum_meter_daemon::{Outcome, Station};
+use gridsum_protocol::answer::Verdict;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+/// The commands of `gridsum-meter`.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a meter's own key, and print its row for the utility's roster.
+    Init(init::Args),
+    /// Send one reading, print the outcome, and keep the receipt.
+    Submit(submit::Args),
+    /// Read a real meter, and report each interval's net energy.
+    Run(run::Args),
+    /// Print what a P1 telegram says, or why it is unusable.
+    Inspect(inspect::Args),
+    /// Write the payload of a CoAP request to a file, for another client to send.
+    Request(payloads::RequestArgs),
+    /// Verify the payloads of CoAP responses, and keep the receipt if they make one.
+    Response(payloads::ResponseArgs),
+}
+
+impl Command {
+    /// Does what the command line asks.
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Init(args) => init::run(args),
+            Self::Submit(args) => submit::run(args),
+            Self::Run(args) => run::run(args),
+            Self::Inspect(args) => inspect::run(args),
+            Self::Request(args) => payloads::request(args),
+            Self::Response(args) => payloads::response(args),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+struct Folder {
+    /// The meter's folder: its key, its readings and its receipts
+    #[arg(long, value_name = "DIR", env = "GRIDSUM_METER_DIR", default_value = "meter")]
+    dir: PathBuf,
+}
+
+/// The options that `submit` and `run` share.
+#[derive(clap::Args)]
+struct Reporting {
+    #[command(flatten)]
+    folder: Folder,
+    #[command(flatten)]
+    sending: Sending,
+    /// Send through this gateway (https://, http:// or coap://); may be repeated. They are tried in order, and then the operators themselves
+    #[arg(long, value_name = "URL", env = "GRIDSUM_GATEWAYS", value_delimiter = ',')]
+    gateway: Vec<String>,
+    /// Never go straight to the operators
+    #[arg(long, requires = "gateway")]
+    no_direct: bool,
+    /// What carries reports: CoAP over UDP, HTTP, or with `auto` UDP first and HTTP where that gets no answer
+    #[arg(long, env = "GRIDSUM_TRANSPORT", default_value = "auto", value_parser = ["auto", "udp", "http"])]
+    transport: String,
+    /// How long to wait for a final answer. A reading that gets none stays in the outbox
+    #[arg(long, value_name = "SECONDS", default_value_t = 180, value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: u32,
+    /// Print each outcome as a line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Reporting {
+    fn station(&self) -> anyhow::Result<Station> {
+        let (committee, config) = self.sending.load()?;
+        let routes = self
+            .gateway
+            .iter()
+            .cloned()
+            .map(Route::Gateway)
+            .chain((!self.no_direct).then_some(Route::Direct));
+        let transport = match self.transport.as_str() {
+            "udp" => Transport::Udp,
+            "http" => Transport::Http,
+            _ => Transport::Auto,
+        };
+        let uplink = Uplink::new(committee.clone(), routes.collect(), transport, config)?;
+        Ok(Station::open(&self.folder.dir, committee, uplink, Duration::from_secs(self.timeout.into()))?)
+    }
+
+    /// Prints an outcome, and returns the exit code for it. The reading itself is never printed.
+    fn announce(&self, Outcome { meter, interval, report, answer }: &Outcome) -> u8 {
+        let (outcome, meaning, code) = match answer {
+            Ok((verdict, _)) => {
+                let (name, meaning) = explain(*verdict);
+                (name, meaning.into(), (*verdict != Verdict::Saved).into())
+            }
+            Err(undelivered) => ("none", undelivered.to_string(), if undelivered.refused { 1 } else { 3 }),
+        };
+        let receipt = answer.as_ref().ok().map(|(_, path)| path.display().to_string());
+        if self.json {
+            let line = serde_json::json!({
+                "meter": meter.to_string(), "interval": interval, "report_id": report,
+                "outcome": outcome, "detail": meaning, "receipt": receipt,
+            });
+            println!("{line}");
+        } else {
+            let keepsake =
+                receipt.map_or("It stays in the outbox.".into(), |path| format!("Receipt: {path}"));
+            println!("meter {meter}, interval {interval}: {outcome} ({meaning}). {keepsake}");
+        }
+        code
+    }
+}
+
+/// A verdict's name, and what it means.
+fn explain(verdict: Verdict) -> (&'static str, &'static str) {
+    match verdict {
+        Verdict::Saved => ("saved", "it will be counted"),
+        Verdict::Late => ("late", "the interval was decided without it"),
+        Verdict::Conflict => ("conflict", "this key signed another reading too"),
+        Verdict::Invalid => ("invalid", "its proof or its shares are bad"),
+    }
+}
+
+/// One meter has little to do, and may run on a small machine.
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}

@@ -1,0 +1,16 @@
+//! The program for a home.
+
+use clap::Parser;
+use std::process::ExitCode;
+
+/// Report a home's energy to a gridsum committee, so that no operator sees a reading.
+#[derive(Parser)]
+#[command(name = "gridsum-meter", version, after_long_help = gridsum_cli::EXIT_CODES)]
+struct Cli {
+    #[command(subcommand)]
+    command: gridsum_meter_cli::Command,
+}
+
+fn main() -> ExitCode {
+    gridsum_cli::exit(Cli::parse().command.run())
+}

@@ -1,0 +1,136 @@
+//! `gridsum-meter request` and `gridsum-meter response`, between which any CoAP client can carry a reading.
+
+use anyhow::{Context, ensure};
+use gridsum_cli::Trust;
+use gridsum_client::now_ms;
+use gridsum_client::uplink::coap_url;
+use gridsum_meter::exchange::counter_at;
+use gridsum_meter::{Identity, Outbox};
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::datagram::{Credential, Request, Response, Subject};
+use gridsum_protocol::receipt::{Placement, Receipt};
+use gridsum_protocol::{Interval, Operator, wire};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+struct Reading {
+    #[command(flatten)]
+    folder: crate::Folder,
+    #[command(flatten)]
+    trust: Trust,
+    /// The interval's number
+    #[arg(long, value_name = "K")]
+    interval: Interval,
+}
+
+impl Reading {
+    fn open(&self) -> anyhow::Result<(Committee, Outbox)> {
+        let committee = self.trust.committee()?;
+        let outbox = Outbox::open(&self.folder.dir, &Identity::load(&self.folder.dir)?, &committee)?;
+        Ok((committee, outbox))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RequestArgs {
+    #[command(flatten)]
+    reading: Reading,
+    /// The interval's net energy in Wh. Without it, the request is a poll about the reading that was signed before
+    #[arg(long, allow_negative_numbers = true)]
+    wh: Option<i64>,
+    /// The operator that it is for, whose CoAP address is then printed. Without it, the request is for a gateway
+    #[arg(long, value_name = "NUMBER")]
+    operator: Option<u8>,
+    /// Where to write the payload
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+pub fn request(RequestArgs { reading, wh, operator, out }: RequestArgs) -> anyhow::Result<ExitCode> {
+    let ((committee, outbox), interval, now) = (reading.open()?, reading.interval, now_ms());
+    // A mistyped interval must not be signed: the real reading would be refused when its time came.
+    ensure!(
+        committee.schedule().opening(interval) <= now,
+        "interval {interval} has not closed yet; check the number and the clock"
+    );
+    let posted = wh.map_or_else(|| outbox.posted(interval), |wh| outbox.post(interval, wh, now))?;
+    let (parcel, is_poll) = (posted.parcel(), wh.is_none());
+    let payload = match operator.map(Operator) {
+        None if is_poll => Request::relay_poll(&parcel.digest(), committee.threshold()),
+        None => Request::relay(&parcel),
+        Some(operator) => {
+            let worker = committee.worker(operator, committee.slice_of(parcel.meter()));
+            let worker = worker.with_context(|| format!("the committee has no operator {operator}"))?;
+            println!("{}", coap_url(&worker.url)?);
+            let counter = counter_at(committee.schedule(), interval, now);
+            let ticket = posted.ticket_keys[operator.index()].ticket(&parcel.id(), counter);
+            match is_poll {
+                true => Request::poll(Credential { counter, ticket }, Subject::from(&parcel)),
+                false => Request::report(Credential { counter, ticket }, parcel.report()),
+            }
+        }
+    };
+    std::fs::write(&out, payload).with_context(|| format!("cannot write {}", out.display()))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+#[derive(clap::Args)]
+pub struct ResponseArgs {
+    #[command(flatten)]
+    reading: Reading,
+    /// Files that each hold the payload of one response
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+}
+
+pub fn response(ResponseArgs { reading, files }: ResponseArgs) -> anyhow::Result<ExitCode> {
+    let (committee, outbox) = reading.open()?;
+    let subject @ Subject { interval, meter, id: report } =
+        Subject::from(&outbox.posted(reading.interval)?.report);
+    let mut placements = Vec::new();
+    for file in &files {
+        match verify(file, &committee, subject) {
+            Ok(verified) => placements.extend(verified.into_iter().inspect(|it| describe(file, it))),
+            Err(error) => println!("{}: {error:#}", file.display()),
+        }
+    }
+    let receipt = Receipt { epoch: committee.terms().epoch, meter, interval, report, placements };
+    let Ok(verdict) = receipt.verify(&committee) else {
+        println!(
+            "meter {meter}, interval {interval}: none (too few verdicts so far). It stays in the outbox."
+        );
+        return Ok(3.into());
+    };
+    outbox.keep(&receipt)?;
+    let path = outbox.receipt_path(interval);
+    println!("meter {meter}, interval {interval}: {}. Receipt: {}", name(verdict), path.display());
+    Ok(u8::from(verdict != Verdict::Saved).into())
+}
+
+/// The signed verdicts in a response. Which operator it is from shows in whose key it verifies under.
+fn verify(file: &Path, committee: &Committee, subject: Subject) -> anyhow::Result<Vec<Placement>> {
+    let mut placements: Vec<_> = match wire::decode_versioned(&std::fs::read(file)?)? {
+        Response::Verdict(it) => {
+            committee.threshold().operators().map(|by| it.clone().into_placement(by)).collect()
+        }
+        Response::Receipt(receipt) => receipt.placements,
+        Response::Notice { notice, wait_ms, .. } | Response::Hint { notice, wait_ms } => {
+            anyhow::bail!("no verdict: {notice} (wait {wait_ms} ms)")
+        }
+    };
+    placements.retain(|placement| placement.verify(committee, subject).is_ok());
+    ensure!(!placements.is_empty(), "no operator of this committee signed it for this report");
+    Ok(placements)
+}
+
+fn describe(file: &Path, placement: &Placement) {
+    for signed in &placement.verdicts {
+        println!("{}: {}, signed by operator {}", file.display(), name(signed.verdict), signed.operator);
+    }
+}
+
+fn name(verdict: Verdict) -> &'static str {
+    crate::explain(verdict).0
+}

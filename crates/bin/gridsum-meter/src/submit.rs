@@ -1,0 +1,32 @@
+//! `gridsum-meter submit`.
+
+use anyhow::Context;
+use gridsum_meter::OutboxError;
+use gridsum_meter_daemon::StationError;
+use gridsum_protocol::Interval;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The interval's net energy in Wh, negative for export
+    #[arg(long, allow_negative_numbers = true)]
+    wh: i64,
+    /// The interval's number. The default is the one that closed last
+    #[arg(long, value_name = "K")]
+    interval: Option<Interval>,
+    #[command(flatten)]
+    reporting: crate::Reporting,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let station = args.reporting.station()?;
+    let interval =
+        args.interval.or(station.last_closed()).context("no interval has closed yet; --interval 0 waits")?;
+    match crate::runtime()?.block_on(station.submit(interval, args.wh)) {
+        Err(StationError::Outbox(refusal @ (OutboxError::SecondReading(_) | OutboxError::OutOfRange(_)))) => {
+            eprintln!("refused: {refusal}");
+            Ok(ExitCode::FAILURE)
+        }
+        outcome => Ok(args.reporting.announce(&outcome?).into()),
+    }
+}

@@ -1,0 +1,13 @@
+//! The commands of `gridsum`. Each parses its arguments, calls a library and prints the result.
+//!
+//! They are a library so that `gridsum-lab` can run the very same node and gateway.
+
+mod amending;
+mod commands;
+mod exposure;
+mod files;
+mod flapping;
+mod remote;
+mod roster_csv;
+
+pub use commands::Command;
