@@ -48,7 +48,7 @@ the others would have to wait for.
 ## Result
 
 One quiet 32-core machine, every node's links 12 ms slower, the liars leading the first two views. Old and new ran alternately, three times each, and every
-run passed `gridsum check`. `all` changes strategy by the clock, so it was played with six cutoffs, from 22 to 32 s. All but the last row ran side by side.
+run passed `gridsum-lab check`. `all` changes strategy by the clock, so it was played with six cutoffs, from 22 to 32 s. All but the last row ran side by side.
 
 | milliseconds, at the last honest node | before | after |
 |---|--:|--:|

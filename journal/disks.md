@@ -1,7 +1,7 @@
 # Three things look like a damaged file, and only one is
 
 The store's rule is that whatever cannot be read is missing, and is fetched again. That is simple, and right for damage. Tests
-on real processes (`crates/bin/gridsum/tests/operating/disk.rs`) were written first and run against it: every file of a node torn,
+on real processes (`crates/bin/gridsum-lab/tests/operating/disk.rs`) were written first and run against it: every file of a node torn,
 bit-flipped or replaced by noise; a full 8 MB tmpfs; a file size limit of zero; a file of a newer version.
 
 | case | the first run |
@@ -29,7 +29,7 @@ Not done: nothing reads old totals unprompted, so rot there is found only by a r
 ## The soak
 
 `scripts/soak` played 200 intervals of 2 s on seven nodes, with 500 meters of every behaviour, keeping 24 lists. The figures
-are medians over the nodes, from a development build. `gridsum check` passed.
+are medians over the nodes, from a development build. `gridsum-lab check` passed.
 
 | up to interval | 25 | 50 | 75 | 100 | 125 | 150 | 175 | 200 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|

@@ -10,7 +10,7 @@ readings, though never a saved one, and twice missed the deadline. [9368f83](#ev
 
 ## Choices
 
-**A town of its own,** and not that of `gridsum scenario`, whose blind spots the lab's tests already share. It adds districts of exactly 49
+**A town of its own,** and not that of `gridsum-lab scenario`, whose blind spots the lab's tests already share. It adds districts of exactly 49
 and 50, readings at both ends of each class, meters 0 and 2^64 - 1, forgeries that arrive just before the real report, and
 meters that die after reaching exactly three honest nodes, or only the two liars.
 
@@ -18,7 +18,7 @@ meters that die after reaching exactly three honest nodes, or only the two liars
 struck again has to recover from a recovery. At 393e84b all 65 runs passed, with totals after 0.7 s with no faults, and at most 3.7 s with two nodes faulty. The 31 runs with one worker took 8.6 minutes, three at a time on a busy machine.
 All 65, six at a time on 32 overloaded cores, took 10.4 minutes with the proofs already made.
 
-**A second judge of 70 lines,** for sums and lists only. It never disagreed with `gridsum check`. It did object to each of four
+**A second judge of 70 lines,** for sums and lists only. It never disagreed with `gridsum-lab check`. It did object to each of four
 records that were spoilt by hand: an entry dropped, an entry doubled, a total changed, and a listed reading called late.
 
 ## Two liars can slow a large committee
@@ -50,7 +50,7 @@ meters (`wiped-then-needed`). The new machine did take a full part in the four r
 
 ## Three tests that had been changed after a first run
 
-- **A full disk** (`crates/bin/gridsum/tests/operating/disk.rs`). The new form is stricter than the old, which looked at three reports and
+- **A full disk** (`crates/bin/gridsum-lab/tests/operating/disk.rs`). The new form is stricter than the old, which looked at three reports and
   passed if they timed out: it counts every ack of every live node. But it could compare the counts before the reports had arrived,
   and never showed that they move. It now waits for the cutoff, and checks that they rise once there is room.
 - **The door's forger** (`crates/core/aggregator/src/door/`). The limit went from 64 forgeries to 2,048 with the design, but the test went to

@@ -52,7 +52,7 @@ signatures for 32 reports should be 6. In a backlog a node answers a group in se
 
 ## Results
 
-One gateway, seven real nodes on the same machine, and 200,000 meters in 10 s. Every run passed `gridsum check`.
+One gateway, seven real nodes on the same machine, and 200,000 meters in 10 s. Every run passed `gridsum-lab check`.
 
 | run | median wait, s | slowest 1%, s | µs a reading | units | meter's bytes | peak MB |
 |---|--:|--:|--:|--:|--:|--:|

@@ -74,7 +74,7 @@ Three more came from reading the code, and have no run that fails without them:
 
 ## Where it stands
 
-50,000 meters of every behaviour, two liars, cutoff 14 s. `gridsum check` passed each run.
+50,000 meters of every behaviour, two liars, cutoff 14 s. `gridsum-lab check` passed each run.
 
 | strategy | cutoff to total, ms | CPU-s, honest node | peak MB | lies sent | heard |
 |---|---|---|---|---|---|

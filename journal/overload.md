@@ -1,6 +1,6 @@
 # Overload: slow the senders, and refuse nobody
 
-Every failure here was found by a run with 2 million meters on separate machines, judged by `gridsum check`. None showed
+Every failure here was found by a run with 2 million meters on separate machines, judged by `gridsum-lab check`. None showed
 at 100,000 on one machine.
 
 ## When is a report on time?

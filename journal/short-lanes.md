@@ -24,7 +24,7 @@ Only the last was built. The other figures are arithmetic.
 ## Measured
 
 Seven nodes and the meters shared one 32-core machine with AVX-512 IFMA. Meters sent within 10 s and 0.5% died; the cutoff was 15 s,
-or 45 s for a million. Every run passed `gridsum check`. Each cell is whole batches, then short ones. These are the last pairs at
+or 45 s for a million. Every run passed `gridsum-lab check`. Each cell is whole batches, then short ones. These are the last pairs at
 200,000, when other work on the machine had nearly stopped, and every pair at a million. That size saturates the machine, and the first
 pair had heavy other work beside it.
 
@@ -48,7 +48,7 @@ The likely cause is that a request for ids, and its reply, each wait for a sync 
 
 ## On separate machines, and the choice
 
-Two million meters on seven 8-core machines, 30 to 80 ms apart. The two builds took turns, on the same readings. Every run passed `gridsum check`.
+Two million meters on seven 8-core machines, 30 to 80 ms apart. The two builds took turns, on the same readings. Every run passed `gridsum-lab check`.
 
 | whole / short | bytes to peers | CPU, µs | ack p99, s | cutoff to total, s |
 |---|---|---|---|---|

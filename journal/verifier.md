@@ -135,7 +135,7 @@ figure is the least of three runs, because the machine's load average was 100 to
 - **Long sums.** Always taking 512 costs 50 µs against 42 with 1% bad, so the round chooses from its own counts. The threshold, one bad
   report for 2,048 proofs, is an estimate of where a search eats the saving. It was not tuned.
 
-Whole nodes, in µs of CPU a reading, old and new alternately, three runs each of `gridsum run` with a 10 s burst:
+Whole nodes, in µs of CPU a reading, old and new alternately, three runs each of `gridsum-lab run` with a 10 s burst:
 
 | | before | after |
 |---|---|---|
@@ -145,7 +145,7 @@ Whole nodes, in µs of CPU a reading, old and new alternately, three runs each o
 
 That is 6%, 7% and 20%. The machine was so busy that acks took seconds, so batches were larger than on an idle one, and these runs say
 nothing about latency. One run of `scripts/benchmark` for each, side by side, at 200,000 meters with two killed, gave 1.69 and 1.50 units.
-Both passed `gridsum check`. The fuzzers found no difference from the libraries in 45,000 inputs for sums and 10,000 for proofs, 100 s each.
+Both passed `gridsum-lab check`. The fuzzers found no difference from the libraries in 45,000 inputs for sums and 10,000 for proofs, 100 s each.
 
 | tried | effect | kept |
 |---|---|---|
