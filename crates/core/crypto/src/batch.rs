@@ -6,7 +6,7 @@
 use alloc::{vec, vec::Vec};
 use core::iter::successors;
 use core::ops::Range;
-use gridsum_curve::{Bases, Element, Engine, Factor};
+use gridsum_curve::{Element, Engine, Factor};
 use rand_core::CryptoRng;
 use zeroize::{Zeroize, Zeroizing};
 
@@ -31,8 +31,8 @@ impl Drop for Equation {
 /// The bases that all the equations of a batch share.
 #[derive(Clone, Copy)]
 pub(crate) enum Fixed<'a> {
-    /// Multiplied in constant time.
-    Secret(&'a Bases),
+    /// `G` and `H`, multiplied in constant time.
+    Secret,
     /// Multiplied along with the equations' own points, which is quicker but reveals the multiples.
     Public(&'a [Element]),
 }
@@ -129,7 +129,7 @@ impl Hunt<'_> {
             fixed.iter_mut().zip(&equation.fixed).for_each(|((_, sum), factor)| *sum += scaled(*factor));
         }
         match self.bases {
-            Fixed::Secret(bases) => Engine::fastest().public_sum(own) + bases.sum(&fixed),
+            Fixed::Secret => Engine::fastest().public_sum(own) + crate::bases::sum(&fixed),
             Fixed::Public(bases) => {
                 let fixed = fixed.iter().map(|&(base, factor)| (factor, &bases[base]));
                 Engine::fastest().public_sum(own.into_iter().chain(fixed))

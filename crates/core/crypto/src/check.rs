@@ -1,7 +1,7 @@
 //! Checking many dealings at once, and finding the bad ones among them.
 
 use crate::batch::{self, Equation, Fixed};
-use crate::group::{pedersen_bases, to_factor};
+use crate::group::to_factor;
 use crate::{Commitments, Operator, Share, range};
 use alloc::{vec, vec::Vec};
 use gridsum_curve::{Engine, Factor};
@@ -64,10 +64,7 @@ fn shares(operator: Operator, items: &[Item<'_>], weights: &[Factor]) -> Vec<boo
         let fixed = [&item.share.value, &item.share.blinding].map(|secret| -weight * to_factor(secret));
         Some(Equation { own: vec![(weight, committed)], fixed: fixed.into() })
     };
-    batch::solve(
-        Fixed::Secret(pedersen_bases()),
-        &items.iter().zip(committed).zip(weights).map(equation).collect::<Vec<_>>(),
-    )
+    batch::solve(Fixed::Secret, &items.iter().zip(committed).zip(weights).map(equation).collect::<Vec<_>>())
 }
 
 /// Checks the proofs of the items that are still valid.

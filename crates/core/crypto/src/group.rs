@@ -3,14 +3,11 @@
 //! The public interface speaks `curve25519-dalek`'s types. Work in bulk is done in `gridsum-curve`'s, and
 //! values cross between the two as their encodings.
 
-use crate::hash::hash_wide;
-use alloc::{boxed::Box, vec::Vec};
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
-use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
+use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use gridsum_curve::{Bases, Element, Engine, Factor};
-use once_cell::race::OnceBox;
+use gridsum_curve::{Element, Engine, Factor};
 use serde::{Deserialize, Serialize};
 
 /// The encoding of a group element, not yet checked.
@@ -53,35 +50,7 @@ impl From<RistrettoPoint> for Point {
 
 /// Returns `value G + blinding H`, in constant time.
 pub fn commit(value: &Scalar, blinding: &Scalar) -> RistrettoPoint {
-    RistrettoPoint::mul_base(value) + blinding * blinding_base()
-}
-
-/// `H`, which comes from a hash so that nobody knows its logarithm to `G`.
-fn blinding_base() -> &'static RistrettoBasepointTable {
-    static TABLE: OnceBox<RistrettoBasepointTable> = OnceBox::new();
-    TABLE.get_or_init(|| Box::new(RistrettoBasepointTable::create(&pedersen_points()[BLINDING])))
-}
-
-/// Where `G` is in every set of [`Bases`].
-pub(crate) const VALUE: usize = 0;
-/// Where `H` is in every set of [`Bases`].
-pub(crate) const BLINDING: usize = 1;
-
-pub(crate) fn pedersen_points() -> [RistrettoPoint; 2] {
-    [
-        RISTRETTO_BASEPOINT_POINT,
-        RistrettoPoint::from_uniform_bytes(&hash_wide("gridsum/1 blinding base", &[])),
-    ]
-}
-
-/// `G` and `H`.
-pub(crate) fn pedersen_bases() -> &'static Bases {
-    static BASES: OnceBox<Bases> = OnceBox::new();
-    BASES.get_or_init(|| Box::new(Bases::new(Engine::fastest(), &pedersen_points().map(to_element))))
-}
-
-pub(crate) fn to_element(point: RistrettoPoint) -> Element {
-    Point::decode_all([point.into()])[0].expect("every element's encoding decodes")
+    crate::bases::commit(value, blinding)
 }
 
 pub(crate) fn from_element(element: Element) -> RistrettoPoint {

@@ -11,6 +11,7 @@
 
 extern crate alloc;
 
+mod bases;
 mod batch;
 pub mod check;
 mod dealing;

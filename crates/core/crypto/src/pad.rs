@@ -3,14 +3,13 @@
 //! Each coalition has a key pair whose secret only the *other* operators hold. A meter's pad for that
 //! coalition comes from Diffie-Hellman with it, so enrolment needs nothing but the meter's public key.
 
+use crate::bases::ExchangeKeys;
 use crate::group::{random_scalar, to_factor};
 use crate::hash::SecretHasher;
 use crate::{Hash, OperatorSet, Point};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use core::fmt;
-use curve25519_dalek::ristretto::RistrettoBasepointTable;
-use curve25519_dalek::traits::IsIdentity;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use gridsum_curve::Engine;
 use rand_core::CryptoRng;
@@ -54,24 +53,21 @@ impl ExchangeSecret {
 pub struct Pad(pub [u8; 16]);
 
 /// The public keys of all coalitions, ready for use by any number of meters.
-pub struct CoalitionKeys(Vec<(OperatorSet, RistrettoBasepointTable)>);
+pub struct CoalitionKeys {
+    coalitions: Vec<OperatorSet>,
+    keys: ExchangeKeys,
+}
 
 impl CoalitionKeys {
     /// Returns `None` if a key is not a group element, or is the identity, whose pad anyone could derive.
     pub fn new(keys: impl IntoIterator<Item = (OperatorSet, Point)>) -> Option<Self> {
-        let table = |(set, key): (OperatorSet, Point)| {
-            let key = key.decode().filter(|key| !key.is_identity())?;
-            Some((set, RistrettoBasepointTable::create(&key)))
-        };
-        keys.into_iter().map(table).collect::<Option<_>>().map(Self)
+        let (coalitions, keys): (_, Vec<_>) = keys.into_iter().unzip();
+        Some(Self { coalitions, keys: ExchangeKeys::new(&keys)? })
     }
 
     /// The meter's side: one pad for each coalition.
     pub fn pads(&self, keyset: &Hash, meter: u64, secret: &ExchangeSecret) -> Vec<Pad> {
-        let shared = Zeroizing::new(self.0.iter().map(|(_, key)| key * &secret.0).collect::<Vec<_>>());
-        // Encoding the doubles lets all the points share one field inversion.
-        let encoded = Zeroizing::new(RistrettoPoint::double_and_compress_batch(shared.iter()));
-        derive(keyset, meter, self.0.iter().zip(encoded.iter()).map(|((set, _), point)| (*set, &point.0)))
+        derive(keyset, meter, self.coalitions.iter().copied().zip(self.keys.shared(&secret.0).iter()))
     }
 }
 

@@ -4,7 +4,6 @@
 //! on every input, and nobody but the signer can turn one valid signature into another.
 
 use crate::batch::{self, Equation, Fixed};
-use crate::group::pedersen_bases;
 use crate::hash::hash_to_factor;
 use crate::{Hash, Point, hash_to_scalar};
 use alloc::{vec, vec::Vec};
@@ -88,10 +87,7 @@ impl Claim {
 
 /// Says of each claim what [`Claim::verify`] would, at a fraction of the cost.
 pub fn verify_all(keyset: &Hash, claims: &[Claim], rng: &mut impl CryptoRng) -> Vec<bool> {
-    batch::solve(
-        Fixed::Secret(pedersen_bases()),
-        &equations(keyset, claims, &batch::weights(claims.len(), rng)),
-    )
+    batch::solve(Fixed::Secret, &equations(keyset, claims, &batch::weights(claims.len(), rng)))
 }
 
 /// `R + c A - s G` for each claim.

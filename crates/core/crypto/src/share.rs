@@ -1,6 +1,7 @@
 //! Shares and commitments. Both add, which is what lets operators total readings that they cannot see.
 
-use crate::group::{BLINDING, VALUE, from_element, pedersen_bases, to_factor};
+use crate::bases::{self, BLINDING, VALUE};
+use crate::group::{from_element, to_factor};
 use crate::{Operator, Point, commit};
 use alloc::vec::Vec;
 use core::fmt;
@@ -37,7 +38,7 @@ impl Share {
 
     /// As [`Self::commitment`].
     pub(crate) fn element(&self) -> Element {
-        pedersen_bases().sum(&[(VALUE, to_factor(&self.value)), (BLINDING, to_factor(&self.blinding))])
+        bases::sum(&[(VALUE, to_factor(&self.value)), (BLINDING, to_factor(&self.blinding))])
     }
 
     fn add_scaled(&mut self, other: &Self, factor: &Scalar) {

@@ -17,6 +17,11 @@ pub(crate) struct Point<F> {
 impl Point<Serial> {
     pub const IDENTITY: Self = Self { x: ZERO, y: ONE, z: ONE, t: ZERO };
 
+    /// As [`Self::add`], with one product fewer.
+    pub fn add_affine(&self, other: &Affine, negate: Mask) -> Self {
+        self.add_parts(other.0.each_ref(), self.z + self.z, negate)
+    }
+
     #[inline(always)]
     pub fn splat<L: Lanes>(&self, lanes: L) -> Point<L::Field> {
         Point {
@@ -57,10 +62,16 @@ impl<F: Field> Point<F> {
     /// Adds `other`, but subtracts it in the lanes of `negate`.
     #[inline(always)]
     pub fn add(&self, other: &Addend<F>, negate: Mask) -> Self {
-        // Negating `other` swaps its sum and difference and changes the sign of `c`, which swaps `f` and `g`.
-        let a = (self.y - self.x) * other.difference.select(other.sum, negate);
-        let b = (self.y + self.x) * other.sum.select(other.difference, negate);
-        let (c, d) = (self.t * other.twice_dt, self.z * other.twice_z);
+        self.add_parts([&other.sum, &other.difference, &other.twice_dt], self.z * other.twice_z, negate)
+    }
+
+    /// `d` is twice the product of the two points' `z`.
+    #[inline(always)]
+    fn add_parts(&self, [sum, difference, twice_dt]: [&F; 3], d: F, negate: Mask) -> Self {
+        // Negating a point swaps its sum and difference and changes the sign of `c`, which swaps `f` and `g`.
+        let a = (self.y - self.x) * difference.select(*sum, negate);
+        let b = (self.y + self.x) * sum.select(*difference, negate);
+        let c = self.t * *twice_dt;
         let (f, g) = (d - c, d + c);
         Self::complete(b - a, f.select(g, negate), g.select(f, negate), b + a)
     }
@@ -144,5 +155,15 @@ impl<F: Field> Addend<F> {
             twice_z: self.twice_z.select(other.twice_z, mask),
             twice_dt: self.twice_dt.select(other.twice_dt, mask),
         }
+    }
+}
+
+/// An [`Addend`] whose `z` is 1: the sum, the difference and `2 d t`.
+pub(crate) struct Affine(pub [Serial; 3]);
+
+impl Affine {
+    /// Takes a point whose `z` is 1.
+    pub fn new(&Point { x, y, t, .. }: &Point<Serial>) -> Self {
+        Self([y + x, y - x, t * TWICE_D])
     }
 }

@@ -23,8 +23,10 @@ mod horner;
 mod ranking;
 mod ristretto;
 mod secret;
+mod stored;
 
 pub use comb::Bases;
 pub use element::Element;
 pub use engine::Engine;
 pub use factor::Factor;
+pub use stored::StoredBases;

@@ -5,7 +5,6 @@
 //! `std`, proves in a time that depends on the reading, and is several times slower. Names follow
 //! `docs/wire-format.md`, and `docs/verifier.md` has the algebra.
 
-mod generators;
 mod lockstep;
 mod proof;
 mod prover;

@@ -4,11 +4,11 @@
 //! Here only their *coefficients* are folded, so every point is a sum over the same precomputed bases.
 
 use super::Statement;
-use super::generators::Generators;
 use super::proof::Proof;
 use super::transcript::Transcript;
 use crate::Point;
-use crate::group::{BLINDING, VALUE, to_factor};
+use crate::bases::{self, BLINDING, VALUE};
+use crate::group::to_factor;
 use alloc::{vec, vec::Vec};
 use core::iter::successors;
 use curve25519_dalek::Scalar;
@@ -19,10 +19,10 @@ use tari_merlin::TranscriptRng;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 pub(super) fn prove(statement: &Statement, value: u64, blinding: &Scalar, seed: &[u8; 32]) -> Option<Proof> {
-    let (bits, generators) = (statement.width.bits(), Generators::of(statement.width));
+    let bits = statement.width.bits();
     let witness = Zeroizing::new([&value.to_le_bytes()[..], blinding.as_bytes()].concat());
     let blinding = Zeroizing::new(to_factor(blinding));
-    let opened = generators.bases.sum(&[(VALUE, value.into()), (BLINDING, *blinding)]);
+    let opened = bases::sum(&[(VALUE, value.into()), (BLINDING, *blinding)]);
     if value >> bits != 0 || Point::encode_each([opened]) != [statement.commitment] {
         return None;
     }
@@ -33,12 +33,12 @@ pub(super) fn prove(statement: &Statement, value: u64, blinding: &Scalar, seed: 
     let mut reseed = |transcript: &Transcript| transcript.randomness(&witness, &mut rng);
 
     let [alpha] = *draw(&mut reseed(&transcript));
-    let [a] = Point::encode_each([commit_to_bits(generators, bits, value, alpha)]);
+    let [a] = Point::encode_each([commit_to_bits(bits, value, alpha)]);
     transcript.append_bits(&a);
     let mut randomness = reseed(&transcript);
     let (y, z) = (transcript.challenge(b"y")?, transcript.challenge(b"z")?);
 
-    let mut argument = Argument::new(generators, bits, value, y, z);
+    let mut argument = Argument::new(bits, value, y, z);
     argument.alpha = alpha + z.square() * argument.y_powers[bits + 1] * *blinding;
     let mut rounds = Vec::new();
     while argument.a.len() > 1 {
@@ -59,9 +59,9 @@ pub(super) fn prove(statement: &Statement, value: u64, blinding: &Scalar, seed: 
 }
 
 /// `A`: `G_i` for each bit that is set, `-H_i` for each that is clear, and a mask.
-fn commit_to_bits(generators: &Generators, bits: usize, value: u64, alpha: Factor) -> Element {
-    (0..bits).fold(generators.bases.sum(&[(BLINDING, alpha)]), |sum, i| {
-        let (g, h) = (generators.elements[generators.g(i)], generators.elements[generators.h(i)]);
+fn commit_to_bits(bits: usize, value: u64, alpha: Factor) -> Element {
+    (0..bits).fold(bases::sum(&[(BLINDING, alpha)]), |sum, i| {
+        let (g, h) = (bases::element(bases::g(i)), bases::element(bases::h(i)));
         (sum - h).select(&(sum + g), (value >> i) as u8 & 1)
     })
 }
@@ -86,12 +86,10 @@ struct Argument {
     h: Vec<Factor>,
     y_powers: Vec<Factor>,
     y_inverse_powers: Vec<Factor>,
-    #[zeroize(skip)]
-    generators: &'static Generators,
 }
 
 impl Argument {
-    fn new(generators: &'static Generators, bits: usize, value: u64, y: Factor, z: Factor) -> Self {
+    fn new(bits: usize, value: u64, y: Factor, z: Factor) -> Self {
         let powers = |base| successors(Some(Factor::ONE), move |&power| Some(power * base));
         let y_powers: Vec<_> = powers(y).take(bits + 2).collect();
         let bit = |i: usize| Factor::from(value >> i & 1);
@@ -104,7 +102,6 @@ impl Argument {
             h: vec![Factor::ONE; bits],
             y_inverse_powers: powers(y.invert()).take(bits / 2 + 1).collect(),
             y_powers,
-            generators,
         }
     }
 
@@ -120,7 +117,7 @@ impl Argument {
                 terms.extend(self.on_g(b_start + k, a * scale).chain(self.on_h(a_start + k, b)));
             }
             terms.extend([(VALUE, product), (BLINDING, mask)]);
-            self.generators.bases.sum(&terms)
+            bases::sum(&terms)
         };
         [cross(0, half, self.y_inverse_powers[half], masks[0]), cross(half, 0, self.y_powers[half], masks[1])]
     }
@@ -143,20 +140,20 @@ impl Argument {
 
     /// `A1` and `B`.
     fn last_terms(&self, [r, s, d, eta]: [Factor; 4]) -> [Element; 2] {
-        let (y, bases) = (self.y_powers[1], &self.generators.bases);
+        let y = self.y_powers[1];
         let mut terms = Zeroizing::new(Vec::with_capacity(2 * self.g.len() + 2));
         terms.extend(self.on_g(0, r).chain(self.on_h(0, s)));
         terms.extend([(VALUE, y * (r * self.b[0] + s * self.a[0])), (BLINDING, d)]);
-        [bases.sum(&terms), bases.sum(&[(VALUE, r * y * s), (BLINDING, eta)])]
+        [bases::sum(&terms), bases::sum(&[(VALUE, r * y * s), (BLINDING, eta)])]
     }
 
     /// The terms that make up `factor` times the folded `G_k`.
     fn on_g(&self, k: usize, factor: Factor) -> impl Iterator<Item = (usize, Factor)> {
-        (k..self.g.len()).step_by(self.a.len()).map(move |i| (self.generators.g(i), factor * self.g[i]))
+        (k..self.g.len()).step_by(self.a.len()).map(move |i| (bases::g(i), factor * self.g[i]))
     }
 
     /// The terms that make up `factor` times the folded `H_k`.
     fn on_h(&self, k: usize, factor: Factor) -> impl Iterator<Item = (usize, Factor)> {
-        (k..self.h.len()).step_by(self.b.len()).map(move |i| (self.generators.h(i), factor * self.h[i]))
+        (k..self.h.len()).step_by(self.b.len()).map(move |i| (bases::h(i), factor * self.h[i]))
     }
 }

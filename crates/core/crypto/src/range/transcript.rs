@@ -4,10 +4,9 @@ use super::lockstep::Lockstep;
 use super::proof::Proof;
 use super::{Statement, Width};
 use crate::Point;
-use crate::group::pedersen_points;
-use alloc::{boxed::Box, vec, vec::Vec};
+use crate::bases::PEDERSEN;
+use alloc::{vec, vec::Vec};
 use gridsum_curve::Factor;
-use once_cell::race::OnceBox;
 use rand_core::CryptoRng;
 use tari_merlin::TranscriptRng;
 
@@ -76,8 +75,7 @@ pub(super) fn replay(width: Width, proofs: &[(&Statement, &Proof)]) -> Vec<Optio
 
 /// The messages that all proofs of a width share.
 fn parameters(width: Width, mut append: impl FnMut(&'static [u8], &[u8])) {
-    static BASES: OnceBox<[Point; 2]> = OnceBox::new();
-    let [value_base, blinding_base] = BASES.get_or_init(|| Box::new(pedersen_points().map(Point::from)));
+    let [value_base, blinding_base] = PEDERSEN;
     append(b"dom-sep", b"Bulletproofs+ Range Proof");
     // The format calls the value's base H and the blinding's G, the other way round from us.
     append(b"H", &value_base.0);

@@ -1,9 +1,9 @@
 //! Turns proofs into equations for [`batch`].
 
-use super::generators::Generators;
 use super::proof::Proof;
 use super::{Statement, Width, transcript};
 use crate::Point;
+use crate::bases::{self, BLINDING, VALUE};
 use crate::batch::{self, Equation, Fixed};
 use alloc::{vec, vec::Vec};
 use core::iter::successors;
@@ -48,7 +48,11 @@ pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor], proofs_in_a_s
             .zip(each)
             .map(|(replay, (points, inverses))| replay.equation(points, inverses))
             .collect();
-        let bases = Fixed::Public(&Generators::of(width).elements);
+        let bits = 0..width.bits();
+        let indices =
+            [VALUE, BLINDING].into_iter().chain(bits.clone().map(bases::g)).chain(bits.map(bases::h));
+        let elements: Vec<_> = indices.map(bases::element).collect();
+        let bases = Fixed::Public(&elements);
         let verdicts = equations.chunks(proofs_in_a_sum).flat_map(|group| batch::solve(bases, group));
         for (i, holds) in positions.into_iter().zip(verdicts) {
             valid[i] = holds;

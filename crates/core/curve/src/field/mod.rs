@@ -10,6 +10,9 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
+#[cfg(not(target_pointer_width = "64"))]
+mod narrow;
+#[cfg(target_pointer_width = "64")]
 mod serial;
 
 #[cfg(target_arch = "x86_64")]
@@ -17,16 +20,21 @@ pub(crate) use avx2::FourLanes;
 use core::ops::{Add, Mul, Sub};
 #[cfg(target_arch = "x86_64")]
 pub(crate) use ifma::EightLanes;
-pub(crate) use serial::{OneLane, Serial};
+#[cfg(not(target_pointer_width = "64"))]
+pub(crate) use narrow::Narrow as Serial;
+#[cfg(target_pointer_width = "64")]
+pub(crate) use serial::Serial;
 
 /// The most lanes that any form has.
-pub(crate) const LANES_MAX: usize = 8;
+pub(crate) const LANES_MAX: usize = if cfg!(target_arch = "x86_64") { 8 } else { 1 };
 
 /// One bit for each lane. Bits beyond the last lane mean nothing.
 pub(crate) type Mask = u8;
 
+#[cfg(target_pointer_width = "64")]
 const LIMB_MASK: u64 = (1 << 51) - 1;
 /// Added before a subtraction, so that no limb goes below zero.
+#[cfg(target_pointer_width = "64")]
 const TWICE_P: [u64; 5] = [2 * (LIMB_MASK - 18), 2 * LIMB_MASK, 2 * LIMB_MASK, 2 * LIMB_MASK, 2 * LIMB_MASK];
 
 /// Proof that the processor can work on this many lanes.
@@ -56,5 +64,29 @@ pub(crate) trait Field:
     fn scatter(self, put: impl FnMut(usize, Serial));
 }
 
-#[cfg(test)]
+/// For any processor.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct OneLane;
+
+impl Lanes for OneLane {
+    const COUNT: usize = 1;
+    type Field = Serial;
+
+    #[inline(always)]
+    fn enter<T>(self, work: impl FnOnce() -> T) -> T {
+        work()
+    }
+
+    #[inline(always)]
+    fn splat(self, value: &Serial) -> Serial {
+        *value
+    }
+
+    #[inline(always)]
+    fn gather<'a>(self, lane: impl Fn(usize) -> &'a Serial) -> Serial {
+        *lane(0)
+    }
+}
+
+#[cfg(all(test, target_pointer_width = "64"))]
 mod tests;

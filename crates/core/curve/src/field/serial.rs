@@ -1,6 +1,6 @@
-//! One lane, for any processor. Products come from fiat-crypto's verified code.
+//! One field element on a 64-bit processor. Products come from fiat-crypto's verified code.
 
-use super::{Field, LIMB_MASK, Lanes, Mask, TWICE_P};
+use super::{Field, LIMB_MASK, Mask, TWICE_P};
 use core::array::from_fn;
 use core::ops::{Add, Mul, Sub};
 use fiat_crypto::curve25519_64::{
@@ -8,34 +8,16 @@ use fiat_crypto::curve25519_64::{
     fiat_25519_loose_field_element as Loose, fiat_25519_tight_field_element as Tight, fiat_25519_to_bytes,
 };
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct OneLane;
-
-impl Lanes for OneLane {
-    const COUNT: usize = 1;
-    type Field = Serial;
-
-    #[inline(always)]
-    fn enter<T>(self, work: impl FnOnce() -> T) -> T {
-        work()
-    }
-
-    #[inline(always)]
-    fn splat(self, value: &Serial) -> Serial {
-        *value
-    }
-
-    #[inline(always)]
-    fn gather<'a>(self, lane: impl Fn(usize) -> &'a Serial) -> Serial {
-        *lane(0)
-    }
-}
-
 /// One field element.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Serial(pub [u64; 5]);
 
 impl Serial {
+    /// Takes five limbs of 51 bits.
+    pub const fn from_limbs(limbs: [u64; 5]) -> Self {
+        Self(limbs)
+    }
+
     /// Reads 255 bits, and ignores the last.
     pub fn from_bytes(mut bytes: [u8; 32]) -> Self {
         bytes[31] &= 0x7f;
