@@ -72,7 +72,7 @@ mod tests {
         let scalars: Vec<_> = (0..COUNT).map(|_| random_scalar(&mut rng)).collect();
         let terms: Vec<_> = scalars.iter().map(to_factor).enumerate().collect();
         assert!((0..=COUNT).all(|length| small::sum(&terms[..length]) == sum(&terms[..length])));
-        // Among these are the factors whose recoded bits are all clear, and the most that can be set.
+        // Among these are the factors whose recoded bits are all clear, and those next to a wrap at the order.
         let power = |n| (0..n).fold(Factor::ONE, |power, _| power + power);
         let half = Factor::from(2).invert();
         for edge in (0..=256).flat_map(|n| [power(n), -power(n), half - power(n), -half - power(n)]) {

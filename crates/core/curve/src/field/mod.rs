@@ -2,6 +2,7 @@
 //!
 //! Values rest as [`Serial`]: five limbs of 51 bits, each below `2^51 + 2^15`. Every operation of every form
 //! restores its bounds, so results can be combined freely. Nothing here branches on a value.
+//! On a 32-bit processor, `Serial` names the eight words of `narrow.rs` instead.
 //!
 //! The compiler only emits vector instructions for code that is inlined into [`Lanes::enter`]. That is why
 //! generic code in this crate is `#[inline(always)]`, and prefers loops to iterator adaptors.
@@ -10,7 +11,7 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
-#[cfg(not(target_pointer_width = "64"))]
+#[cfg(any(test, not(target_pointer_width = "64")))]
 mod narrow;
 #[cfg(target_pointer_width = "64")]
 mod serial;

@@ -1,5 +1,6 @@
 //! Random values almost never reach a limb's bounds, so these tests aim at them.
 
+use super::narrow::Narrow;
 use super::{Field, LIMB_MASK, Lanes, OneLane, Serial};
 use alloc::vec::Vec;
 use fiat_crypto::curve25519_64 as fiat;
@@ -53,6 +54,39 @@ fn extreme_limbs_give_right_answers_within_bounds() {
     #[cfg(target_arch = "x86_64")]
     if let Some(lanes) = super::EightLanes::detect() {
         agrees(lanes);
+    }
+}
+
+/// Eight full words can carry, or borrow, from the first all the way to the last.
+#[test]
+fn extreme_words_give_the_answers_of_verified_limbs() {
+    let lowest = [0, 1, 18, 19, 38, u32::MAX - 37, u32::MAX - 19, u32::MAX - 18, u32::MAX];
+    let highest = [0, 1, 2, (1 << 31) - 1, 1 << 31, (1 << 31) + 1, (1 << 31) + 2, u32::MAX - 1, u32::MAX];
+    let mut values = Vec::new();
+    for middle in 0..64 {
+        let word = |i: usize| if middle >> i & 1 == 1 { u32::MAX } else { 0 };
+        for (low, high) in lowest.into_iter().flat_map(|low| highest.map(|high| (low, high))) {
+            values.push(Narrow([low, word(0), word(1), word(2), word(3), word(4), word(5), high]));
+        }
+    }
+    // All zeros and all ones in the middle are where carries run furthest.
+    let rights = values[..81].iter().chain(&values[63 * 81..]).chain(values.iter().step_by(97));
+    for (&a, &b) in rights.flat_map(|b| values.iter().map(move |a| (a, b))) {
+        let results = [a + b, a - b, a * b, a.square()].map(Narrow::to_bytes);
+        assert_eq!(results, expected(a.into(), b.into()), "{a:?} {b:?}");
+    }
+    for &value in &values {
+        assert_eq!(value.to_bytes(), Serial::from(value).to_bytes());
+        assert_eq!(Narrow::from_bytes(value.to_bytes()).to_bytes(), value.to_bytes());
+    }
+    assert_eq!(Narrow::from_limbs(crate::constants::D.0).to_bytes(), crate::constants::D.to_bytes());
+}
+
+/// Without any of `Narrow`'s own arithmetic.
+impl From<Narrow> for Serial {
+    fn from(Narrow(words): Narrow) -> Self {
+        let low = Serial::from_bytes(core::array::from_fn(|i| words[i / 4].to_le_bytes()[i % 4]));
+        low + Serial([19 * u64::from(words[7] >> 31), 0, 0, 0, 0])
     }
 }
 
