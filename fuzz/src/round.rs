@@ -205,7 +205,7 @@ impl Play {
             }
             Lie::Pull { author, after } => Message::Pull { author: Operator(author), after: after.into() },
             Lie::Trace { head: number, after, skip } => {
-                Message::Trace { head: head(number), after: after.into(), skip }
+                Message::Backfill { head: head(number), after: after.into(), skip }
             }
             Lie::Fork(a, b) => Message::Fork(Box::new(
                 [pick(&batches, a)?, pick(&batches, b)?].map(|batch| batch.link(&scope)),

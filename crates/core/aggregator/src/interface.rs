@@ -1,7 +1,6 @@
 //! What a round is told, and what it asks for.
 
-use crate::message::Message;
-use crate::{Asker, Chunk, ChunkId, Done, List};
+use crate::{Chunk, ChunkId, Done, List, Message};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_protocol::answer::Answer;
@@ -9,6 +8,7 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::{Batch, Entry, Proposal};
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Operator, Slice, UnixMs};
+use std::num::NonZeroU16;
 use std::sync::Arc;
 
 /// Something that has happened.
@@ -50,6 +50,31 @@ pub struct Arrival {
     pub on_time: bool,
     /// Whether the asker waits for a verdict. If not, it gets a notice when there is none yet.
     pub waits: bool,
+}
+
+/// Where an answer goes: one report of one request.
+#[derive(Clone, Copy, Debug)]
+#[repr(Rust, packed(2))]
+pub struct Asker {
+    request: RequestId,
+    /// Counted from 1, which leaves zero to stand for no asker.
+    ordinal: NonZeroU16,
+}
+
+impl Asker {
+    /// The report at this position of a request.
+    pub fn new(request: RequestId, position: u16) -> Self {
+        Self { request, ordinal: NonZeroU16::MIN.saturating_add(position) }
+    }
+
+    pub(crate) fn request(self) -> RequestId {
+        self.request
+    }
+
+    /// That position.
+    pub fn position(self) -> u16 {
+        self.ordinal.get() - 1
+    }
 }
 
 /// Something to do.
@@ -105,7 +130,7 @@ pub enum Record {
     /// The next batch of the branch that this operator follows.
     Followed(Batch),
     /// A batch off the followed branch, which some seal reaches.
-    Reached(Batch),
+    Backfilled(Batch),
     /// A proposal that this operator made or examined.
     Proposed(Proposal),
     /// The decision.

@@ -1,14 +1,11 @@
 //! The heavy arithmetic, packed so that it can run on any thread.
 
-use crate::chunk::Place;
-use crate::table::Key;
-use crate::tally::{Sheet, Sum};
-use crate::{Chunk, ChunkId, Seat};
+use crate::totals::{Accumulator, Sum};
+use crate::verify::checks::{Checks, Finding, Loaded, authenticate, weigh};
+use crate::{Chunk, ChunkId, Key, Located, Seat};
 use bytes::Bytes;
-use gridsum_crypto::check::{self, Outlook};
-use gridsum_crypto::{Commitments, schnorr};
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::lane::{Entry, Slot};
+use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::{Interval, Operator};
 use rand_chacha::ChaCha20Rng;
@@ -27,35 +24,14 @@ pub struct Job {
 pub(crate) enum Task {
     /// Check the signatures of reports from a peer.
     Receive { from: Operator, request: u32, reports: Vec<Bytes> },
-    /// Check shares, and perhaps signatures and proofs, and add the good reports to the sheet.
-    Judge { reports: Vec<Located>, proofs: bool, outlook: Outlook, sheet: Sheet },
+    /// Check shares, and perhaps signatures and proofs, and add the good reports to the accumulator.
+    Verify(Checks, Accumulator),
     /// Extract shares and commitments from reports that the sums should, or should not, have.
     Weigh(Vec<Located>),
     /// Turn one meter's reports into evidence.
     Expose(Vec<Located>),
     /// Read reports for a peer.
     Serve { to: Operator, request: u32, reports: Vec<Located> },
-}
-
-/// A stored report.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Located {
-    pub key: Key,
-    pub entry: Entry,
-    pub place: Place,
-    pub signed: bool,
-}
-
-type Loaded = (Located, Report);
-
-/// What judging made of a report.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Opinion {
-    Unreadable,
-    Forged,
-    /// Signed, with a bad proof or share.
-    Bad,
-    Good,
 }
 
 /// The result of a [`Job`].
@@ -69,7 +45,7 @@ pub struct Done {
 #[derive(Debug)]
 pub(crate) enum Outcome {
     Received { from: Operator, request: u32, reports: Vec<(Slot, Report)>, signed: Vec<bool> },
-    Judged { opinions: Vec<(Key, Opinion)>, sheet: Sheet },
+    Verified { findings: Vec<(Key, Finding)>, accumulator: Accumulator },
     Weighed(Vec<(Key, Option<Sum>)>),
     Exposed(Option<Evidence>),
     Served { to: Operator, request: u32, reports: Vec<Bytes> },
@@ -94,17 +70,11 @@ impl Job {
                     authenticate(&seat, reports.iter().map(|(slot, report)| (*slot, report)), &mut rng);
                 Outcome::Received { from, request, reports, signed }
             }
-            Task::Judge { proofs, outlook, mut sheet, .. } => {
-                let (loaded, forged) = sift(&seat, loaded, &mut rng);
-                let mut opinions: Vec<_> =
-                    unreadable.iter().map(|it| (it.key, Opinion::Unreadable)).collect();
-                opinions.extend(forged.iter().map(|(located, _)| (located.key, Opinion::Forged)));
-                let sums = judge(&seat, &loaded, proofs, outlook, &mut rng);
-                for ((key, sum), (located, _)) in sums.iter().zip(&loaded) {
-                    opinions.push((*key, if sum.is_some() { Opinion::Good } else { Opinion::Bad }));
-                    sum.iter().for_each(|sum| sheet[seat.roll.district_of(located.entry.slot)] += sum);
-                }
-                Outcome::Judged { opinions, sheet }
+            Task::Verify(checks, mut accumulator) => {
+                let mut findings: Vec<_> =
+                    unreadable.iter().map(|it| (it.key, Finding::Unreadable)).collect();
+                findings.extend(checks.run(loaded, &mut accumulator, &seat, &mut rng));
+                Outcome::Verified { findings, accumulator }
             }
             Task::Weigh(_) => Outcome::Weighed(weigh(&seat, &loaded)),
             Task::Expose(_) => {
@@ -123,7 +93,7 @@ impl Job {
 impl Task {
     fn located(&self) -> &[Located] {
         match self {
-            Self::Judge { reports, .. }
+            Self::Verify(Checks { reports, .. }, _)
             | Self::Weigh(reports)
             | Self::Expose(reports)
             | Self::Serve { reports, .. } => reports,
@@ -144,52 +114,4 @@ fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<Loaded>, 
         }
     }
     (loaded, unreadable)
-}
-
-fn authenticate<'a>(
-    seat: &Seat,
-    reports: impl Iterator<Item = (Slot, &'a Report)>,
-    rng: &mut ChaCha20Rng,
-) -> Vec<bool> {
-    let claims: Vec<_> =
-        reports.map(|(slot, report)| report.claim(seat.roll.meter(slot).signing_key)).collect();
-    schnorr::verify_all(&seat.committee.keyset(), &claims, rng)
-}
-
-/// Parts the reports that their meters signed from the rest. Only those not known to be signed are checked.
-fn sift(seat: &Seat, reports: Vec<Loaded>, rng: &mut ChaCha20Rng) -> (Vec<Loaded>, Vec<Loaded>) {
-    let doubtful = reports.iter().filter(|(located, _)| !located.signed);
-    let doubtful = doubtful.map(|(located, report)| (located.entry.slot, report));
-    let mut signed = authenticate(seat, doubtful, rng).into_iter();
-    reports.into_iter().partition(|(located, _)| located.signed || signed.next() == Some(true))
-}
-
-fn weigh(seat: &Seat, reports: &[Loaded]) -> Vec<(Key, Option<Sum>)> {
-    let points: Vec<_> = reports.iter().map(|(_, report)| &report.header().commitments[..]).collect();
-    let sum = |((located, report), commitments): (&Loaded, _)| {
-        let parts = seat.extract(located.entry.slot, report.header()).zip(commitments);
-        (located.key, parts.map(|(share, commitments)| Sum { share, commitments }))
-    };
-    reports.iter().zip(Commitments::decode_all(&points)).map(sum).collect()
-}
-
-fn judge(
-    seat: &Seat,
-    reports: &[Loaded],
-    proofs: bool,
-    outlook: Outlook,
-    rng: &mut ChaCha20Rng,
-) -> Vec<(Key, Option<Sum>)> {
-    let mut sums = weigh(seat, reports);
-    let keyset = seat.committee.keyset();
-    let items = sums.iter().zip(reports).filter_map(|((_, sum), (_, report))| {
-        let Sum { share, commitments } = sum.as_ref()?;
-        let proof = proofs.then(|| (report.header().range_statement(&keyset), report.proof()));
-        Some(check::Item { share, commitments, proof })
-    });
-    let good = check::dealings(seat.me.operator, &items.collect::<Vec<_>>(), outlook, rng);
-    for ((_, sum), good) in sums.iter_mut().filter(|(_, sum)| sum.is_some()).zip(good) {
-        sum.take_if(|_| !good);
-    }
-    sums
 }

@@ -3,60 +3,70 @@
 //! A [`Round`] is fed [`Event`]s and the time. It answers with [`Action`]s for the disk and the network, and
 //! with [`Job`]s, which hold all the heavy arithmetic and may run on any thread.
 //!
-//! # The way of one report
+//! # The protocol
 //!
-//! With seven operators, of which two may be faulty:
+//! There are `3f + 1` operators, of which `f` may be Byzantine; the numbers here are for seven. Each writes a
+//! *lane*, a signed hash chain of batches as in Autobahn (Giridharan et al., SOSP 2024), and follows the others'.
 //!
-//! 1. **Admission** (`round/intake.rs`). The report, whose ticket the caller has checked, is spooled to disk if it
-//!    arrived by the cutoff and is its meter's first.
-//! 2. **Vouching** (`round/vouching.rs`). If its signature, its range proof and this operator's share are good, the
-//!    operator *passes* it in its lane: one report for each meter, ever. Three passes include an honest one, so a
-//!    report that has three needs only its share checked. Five passes *certify* it, and it is acked.
-//!    A report that a peer mentions and this operator lacks is fetched and judged too (`round/fetching.rs`).
-//!    Passes travel without their ids, which the receiver puts back (`short.rs`, `round/guessing.rs`).
-//! 3. **Closing** (`round/closing.rs`). When all that arrived by the cutoff is judged, the lane *ends*. Once five lanes
-//!    have ended and every pass in them is settled, the operator *seals*: it signs the head of each lane.
-//! 4. **Deciding** (`round/deciding.rs`). The engine agrees on five seals. An operator votes only when it has
-//!    every batch that they reach (`reach/`). Limits on how fast a lane may grow keep that small (`round/pacing.rs`).
-//! 5. **Counting** (`round/counting.rs`). The list is every report with five passers in those batches. The
-//!    running sums are corrected to cover exactly the list.
-//! 6. **Opening** (`opening/`). Operators exchange their sums over sets of 50 or more, and sign the totals.
+//! | upon | do | in |
+//! |---|---|---|
+//! | a meter's first report, arrived by the cutoff | store it, unverified | `admission/` |
+//! | its turn, or three passes for it | verify this operator's share; and the signature and range proof, unless three have passed it | `verify/` |
+//! | a good report | add it to the running sums, and *pass* it in the lane: one for each meter, ever | `verify/` |
+//! | a bad report that another lane passed | *fail* it in the lane | `verify/` |
+//! | a peer's next batch | follow it; fetch and verify the reports that it names and no meter brings | `lanes/`, `sync/` |
+//! | five passes, which *certify* a report | ack it, unless this operator has sealed | `admission/` |
+//! | two batches in one place of a lane | follow that lane no further, and publish the proof | `sync/` |
+//! | the cutoff, with all that came by then verified | *end* the lane | `round.rs` |
+//! | five ended lanes, whose every pass is certified, invalid or in conflict | *seal*: sign the head of every lane | `lanes/` |
+//! | a seal | backfill the batches that it reaches | `sync/` |
+//! | five such seals, with those batches | propose them, or vote for them, in the consensus engine | `agreement.rs` |
+//! | the decision | list each report with five passers in those batches, correct the sums to match, and answer all who wait | `totals/` |
+//! | the corrected sums of all this operator's workers | send peers its shares of the totals that the privacy rule allows | `totals/opening/` |
+//! | three shares that fit their commitments | reconstruct the totals and sign them; with five signatures, publish | `totals/opening/` |
+//! | a peer's status | ask for what this operator lacks, and resend what the peer does | `sync/` |
+//! | a restart | replay the log, and sign nothing until four peers confirm that it is whole | `sync/` |
 //!
-//! Links may lose any message. Peers tell each other where they stand, and ask again for what they lack
-//! (`round/syncing.rs`). The same exchange brings a restarted operator up to date before it acts.
+//! Links may lose any message. One that is of no use is dropped for a named [`Misbehaviour`].
 
-mod agenda;
-mod chunk;
-mod draft;
-mod fetcher;
+mod admission;
+mod agreement;
+mod clock;
+mod context;
 mod interface;
 mod job;
 mod keyring;
 mod lanes;
-mod list;
 pub mod message;
-mod opening;
+mod misbehaviour;
+mod params;
 mod progress;
-mod reach;
+mod reports;
 mod round;
 mod seat;
-mod short;
-mod supplier;
-mod table;
-mod tally;
-mod tuning;
-mod verdict;
-mod waiters;
-mod waiting;
+mod stage;
+mod sync;
+mod totals;
+mod verify;
 
-pub use chunk::{Chunk, ChunkId};
-pub use interface::{Action, Arrival, Counted, Decision, Event, Origin, Peer, Record, RequestId};
+pub use interface::{Action, Arrival, Asker, Counted, Decision, Event, Origin, Peer, Record, RequestId};
 pub use job::{Done, Job};
 pub use keyring::Keyring;
-pub use list::List;
+pub use lanes::CompactBatch;
+pub use misbehaviour::Misbehaviour;
+pub use params::Tuning;
 pub use progress::{Counters, Phase, Progress};
+pub use reports::{Chunk, ChunkId};
 pub use round::Round;
 pub use seat::{Roll, Seat};
-pub use short::ShortBatch;
-pub use tuning::Tuning;
-pub use waiters::Asker;
+pub use totals::List;
+
+// What nearly every part is handed.
+use clock::{Clock, Uptime};
+use context::Context;
+use job::Task;
+use lanes::Lanes;
+use message::Message;
+use misbehaviour::{Handled, ensure};
+use reports::{Key, Located, Table, Verification};
+use stage::Stage;

@@ -1,6 +1,6 @@
 //! What workers say to each other about one interval.
 
-use crate::ShortBatch;
+use crate::CompactBatch;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_crypto::Point;
@@ -18,7 +18,7 @@ pub const RUN_BATCHES_MAX: usize = 128;
 /// A run of batches stops growing once it has this many entries.
 pub const RUN_ENTRIES_MAX: usize = 2 * BATCH_ENTRIES_MAX;
 /// The most pages of a branch that are asked of one peer at a time: 5 MB.
-pub const TRACE_PAGES_MAX: u8 = 8;
+pub const BACKFILL_PAGES_MAX: u8 = 8;
 /// The most reports in one request.
 pub const FETCH_REPORTS_MAX: usize = 512;
 /// The most such requests that may be open between two workers, each way.
@@ -29,7 +29,7 @@ pub const FETCH_REQUESTS_MAX: usize = 4;
 pub enum Message {
     /// Where the sender stands.
     Status(Status),
-    /// A new batch of the sender's, or the reply to a [`Message::Pull`] or [`Message::Trace`].
+    /// A new batch of the sender's, or the reply to a [`Message::Pull`] or [`Message::Backfill`].
     Batches(Vec<Batch>),
     /// Asks for a lane as the receiver follows it, oldest batch first.
     Pull {
@@ -39,7 +39,7 @@ pub enum Message {
         after: u32,
     },
     /// Asks for one [`page`] of the branch that ends in a given head, newest batch first.
-    Trace {
+    Backfill {
         /// The head.
         head: Head,
         /// How many of the branch's first batches to leave out.
@@ -75,9 +75,9 @@ pub enum Message {
     Sums(PartialSums),
     /// The sender's signature on the totals.
     Endorsed(Summary, Signature),
-    /// A new batch of the sender's, in short.
-    Short(ShortBatch),
-    /// Asks for the ids that the sender could not put back into a [`Message::Short`].
+    /// A new batch of the sender's, without most of its ids.
+    Compact(CompactBatch),
+    /// Asks for the ids that the sender could not put back into a [`Message::Compact`].
     WantIds {
         /// How many batches of the receiver's lane precede that one.
         after: u32,
@@ -96,7 +96,7 @@ pub enum Message {
 impl Message {
     /// The shortest message that tells peers of a new batch.
     pub fn announcing(batch: &Batch) -> Self {
-        ShortBatch::new(batch).map_or_else(|| Self::Batches(vec![batch.clone()]), Self::Short)
+        CompactBatch::new(batch).map_or_else(|| Self::Batches(vec![batch.clone()]), Self::Compact)
     }
 
     /// Roughly how many microseconds of the round's thread this message takes, at worst.
@@ -106,10 +106,10 @@ impl Message {
         const SIGNATURE: usize = 60;
         let cost = match self {
             Self::Batches(batches) => batches.iter().map(|batch| SIGNATURE + batch.body.entries() / 8).sum(),
-            Self::Short(short) => SIGNATURE + (short.passes.len() + short.fails.len()) / 4,
+            Self::Compact(compact) => SIGNATURE + (compact.passes.len() + compact.fails.len()) / 4,
             Self::WantIds { positions, .. } => positions.len() / 8,
             Self::Ids { ids, .. } => ids.len() / 64,
-            Self::Pull { .. } | Self::Trace { .. } => RUN_ENTRIES_MAX / 8,
+            Self::Pull { .. } | Self::Backfill { .. } => RUN_ENTRIES_MAX / 8,
             Self::Fetch { entries, .. } => 4 * entries.len(),
             Self::Reports { reports, .. } => reports.len(),
             Self::Proposal(proposal) => {

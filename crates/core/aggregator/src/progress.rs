@@ -1,5 +1,6 @@
 //! How far a round has got, for operators. Nothing here is about a single meter.
 
+use crate::Misbehaviour;
 use gridsum_protocol::OperatorSet;
 pub use gridsum_protocol::status::Phase;
 
@@ -10,7 +11,7 @@ pub struct Progress {
     pub phase: Phase,
     /// The operators that this step still waits for. It may need only some of them.
     pub waiting_for: OperatorSet,
-    /// Reports that have arrived and are not yet judged.
+    /// Reports that have arrived and are not yet verified.
     pub backlog: usize,
     /// About how many meters wait for a verdict.
     pub unanswered: usize,
@@ -40,15 +41,17 @@ pub struct Counters {
     /// Lanes seen to fork.
     pub forks: u64,
     /// Batches fetched off the followed branches.
-    pub batches_traced: u64,
+    pub batches_backfilled: u64,
     /// Requests for batches that were missed.
     pub pulls: u64,
-    /// Ids that could not be put back into short batches, and were asked for.
+    /// Ids that could not be put back into compact batches, and were asked for.
     pub ids_asked: u64,
-    /// Short batches that were put back together, and turned out not to be what their author signed.
-    pub wrong_guesses: u64,
-    /// Spooled reports that could not be read back.
+    /// Compact batches that were put back together, and turned out not to be what their author signed.
+    pub wrong_reconstructions: u64,
+    /// Stored reports that could not be read back.
     pub unreadable: u64,
     /// Reports added to the sums, or taken out, after the decision.
     pub corrections: u64,
+    /// Messages from peers that were dropped, for each of [`Misbehaviour::ALL`].
+    pub dropped: [u64; Misbehaviour::ALL.len()],
 }

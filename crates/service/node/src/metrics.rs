@@ -2,7 +2,7 @@
 //!
 //! No name, label or value is about a single meter.
 
-use gridsum_aggregator::{Counters, Phase};
+use gridsum_aggregator::{Counters, Misbehaviour, Phase};
 use gridsum_protocol::Operator;
 use gridsum_protocol::answer::{Answer, Notice, Verdict};
 use prometheus::core::Collector;
@@ -73,6 +73,7 @@ pub(crate) struct Metrics {
     pub sync_seconds: Histogram,
     answers: [IntCounter; ANSWERS.len()],
     datagrams: [IntCounter; FATES.len()],
+    /// In the order of [`named`], and then of [`Misbehaviour::ALL`].
     events: Vec<IntCounter>,
     accusations: IntCounterVec,
     close_seconds: Histogram,
@@ -91,6 +92,7 @@ impl Metrics {
         let answers = family("answers_total", "Answers sent, one for each report or poll.", "answer");
         let datagrams = family("datagrams_total", "Datagrams read, by what became of them.", "fate");
         let events = family("round_events_total", "What has happened to reports and lanes.", "event");
+        let drops = family("round_messages_dropped_total", "Peers' messages that a round refused.", "reason");
         let steps = about("last_close_step_seconds", "Time after the cutoff in each step of the last close.");
         Self {
             peer_sent_bytes: counter("peer_sent_bytes_total", "Messages to peers, before encryption."),
@@ -106,6 +108,7 @@ impl Metrics {
             datagrams: FATES.map(|fate| datagrams.with_label_values(&[fate])),
             events: named(&Counters::default())
                 .map(|(event, _)| events.with_label_values(&[event]))
+                .chain(Misbehaviour::ALL.iter().map(|why| drops.with_label_values(&[why.label()])))
                 .collect(),
             accusations: family(
                 "accusations_total",
@@ -132,7 +135,9 @@ impl Metrics {
 
     pub fn note_counters(&self, before: &Counters, now: &Counters) {
         if before != now {
-            for (event, ((_, before), (_, now))) in self.events.iter().zip(named(before).zip(named(now))) {
+            let values =
+                |counters: &Counters| named(counters).map(|(_, value)| value).chain(counters.dropped);
+            for (event, (before, now)) in self.events.iter().zip(values(before).zip(values(now))) {
                 event.inc_by(now.saturating_sub(before));
             }
         }
@@ -201,7 +206,7 @@ fn answer_position(answer: Answer) -> usize {
     }
 }
 
-fn named(counters: &Counters) -> impl Iterator<Item = (&'static str, u64)> {
+fn named(counters: &Counters) -> impl Iterator<Item = (&'static str, u64)> + use<> {
     [
         ("admitted", counters.admitted),
         ("fetched", counters.fetched),
@@ -213,7 +218,7 @@ fn named(counters: &Counters) -> impl Iterator<Item = (&'static str, u64)> {
         ("fork", counters.forks),
         ("pull", counters.pulls),
         ("id_asked", counters.ids_asked),
-        ("wrong_guess", counters.wrong_guesses),
+        ("wrong_reconstruction", counters.wrong_reconstructions),
         ("unreadable", counters.unreadable),
         ("correction", counters.corrections),
     ]

@@ -81,7 +81,7 @@ impl Scene {
             Message::Pull { author, after } if *author == self.me => {
                 story?.run_after(*after).map(Message::Batches)
             }
-            Message::Trace { head, skip, .. } => {
+            Message::Backfill { head, skip, .. } => {
                 let mut branches = hidden.map(|(branch, _)| branch).chain(story);
                 branches.find_map(|branch| branch.page_before(head, *skip)).map(Message::Batches)
             }

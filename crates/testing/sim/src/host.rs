@@ -341,10 +341,10 @@ impl State {
             log::count("round.invalid", counters.invalid);
             log::count("round.conflicts", counters.conflicts);
             log::count("round.forks", counters.forks);
-            log::count("round.batches_traced", counters.batches_traced);
+            log::count("round.batches_backfilled", counters.batches_backfilled);
             log::count("round.pulls", counters.pulls);
             log::count("round.ids_asked", counters.ids_asked);
-            log::count("round.wrong_guesses", counters.wrong_guesses);
+            log::count("round.wrong_reconstructions", counters.wrong_reconstructions);
             log::count("round.unreadable", counters.unreadable);
             log::count("round.corrections", counters.corrections);
         }

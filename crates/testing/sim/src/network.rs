@@ -195,7 +195,7 @@ fn cue(envelope: &Envelope) -> Option<(Cue, Interval)> {
                     Body::End => Cue::End,
                     Body::Seal(_) => Cue::Seal,
                 },
-                Message::Short(_) => Cue::Pass,
+                Message::Compact(_) => Cue::Pass,
                 Message::Proposal(_) => Cue::Proposal,
                 Message::Sums(_) | Message::Tally(_) => Cue::Sums,
                 Message::Endorsed(..) => Cue::Endorsement,

@@ -224,7 +224,7 @@ fn a_liars_seal_cannot_bring_in_more_batches_than_an_honest_one_could() {
         heads[5] = head;
         hand(&mut bench, 1, [Body::Seal(heads)]);
         bench.tell(1, Event::Message(seat.me, Message::Batches(last)));
-        assert_eq!(bench.counters(1).batches_traced, traced);
+        assert_eq!(bench.counters(1).batches_backfilled, traced);
     }
 }
 
@@ -257,5 +257,5 @@ fn an_operator_that_followed_no_lane_draws_up_the_list_from_traced_batches() {
     bench.run_until(CUTOFF_MS + 1_000);
     bench.link = |from, _, message| !(from == 7 && matches!(message, Message::Pull { .. }));
     assert_eq!(bench.finish().statements[0].wh(), Some(50));
-    assert!(bench.counters(7).batches_traced > 0);
+    assert!(bench.counters(7).batches_backfilled > 0);
 }

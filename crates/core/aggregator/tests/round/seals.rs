@@ -74,7 +74,7 @@ fn a_page_fits_in_a_message_even_if_its_batches_all_claim_the_last_place_in_thei
     }
     seal(&mut bench, LIAR, [vec![Head::default(); 6], vec![head]].concat());
     branch.into_iter().rev().for_each(|batch| say(&mut bench, LIAR, 1, Message::Batches(vec![batch])));
-    say(&mut bench, LIAR, 1, Message::Trace { head, after: 0, skip: 0 });
+    say(&mut bench, LIAR, 1, Message::Backfill { head, after: 0, skip: 0 });
     for (_, _, message) in &bench.in_flight {
         if let Message::Batches(page) = message {
             assert!(page.len() <= RUN_BATCHES_MAX, "{} batches", page.len());
@@ -126,5 +126,5 @@ fn a_slow_clock_does_not_keep_an_operator_from_tracing_what_honest_seals_reach()
     }
     bench.run_until(CUTOFF_MS + 2_000);
     bench.finish();
-    assert!(bench.counters(1).batches_traced > 1536);
+    assert!(bench.counters(1).batches_backfilled > 1536);
 }

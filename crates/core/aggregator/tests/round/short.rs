@@ -2,7 +2,7 @@
 
 use crate::bench::{ALL, Bench, CUTOFF_MS};
 use gridsum_aggregator::message::Message;
-use gridsum_aggregator::{Event, Record, ShortBatch};
+use gridsum_aggregator::{CompactBatch, Event, Record};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
@@ -123,9 +123,9 @@ fn wrong_tags_parities_and_ids_never_change_what_is_followed() {
     let (seat, body) = (bench.node(7).seat.clone(), Body::Judged { passes, fails: Vec::new() });
     let (batch, _) = Batch::sign(&seat.scope(0), Operator(7), Head::default(), body, &seat.secrets.signing);
 
-    let mut short = ShortBatch::new(&batch).expect("it is long enough");
+    let mut short = CompactBatch::new(&batch).expect("it is long enough");
     short.passes[3] ^= 1 << 31;
-    say(&mut bench, 1, Message::Short(short.clone()));
+    say(&mut bench, 1, Message::Compact(short.clone()));
     assert_eq!(
         bench.node(1).ledger.last(),
         Some(&Record::Followed(batch.clone())),
@@ -133,13 +133,16 @@ fn wrong_tags_parities_and_ids_never_change_what_is_followed() {
     );
 
     short.parities.fill(Hash([9; 32]));
-    say(&mut bench, 2, Message::Short(short.clone()));
+    say(&mut bench, 2, Message::Compact(short.clone()));
     short.passes.iter_mut().for_each(|pass| *pass ^= 1 << 30);
-    say(&mut bench, 3, Message::Short(short));
+    say(&mut bench, 3, Message::Compact(short));
     say(&mut bench, 3, Message::Ids { after: 0, ids: vec![Hash([9; 32]); 20] });
     for to in [2, 3] {
         let counters = bench.counters(to);
-        assert_eq!((entries_followed(&mut bench, to)[6], counters.wrong_guesses, counters.pulls), (0, 1, 1));
+        assert_eq!(
+            (entries_followed(&mut bench, to)[6], counters.wrong_reconstructions, counters.pulls),
+            (0, 1, 1)
+        );
         say(&mut bench, to, Message::Batches(vec![batch.clone()]));
         assert_eq!(entries_followed(&mut bench, to)[6], 20);
     }
@@ -164,10 +167,10 @@ fn a_liar_can_keep_only_so_many_batches_and_entries_waiting() {
         let (mut batch, _) = phantoms(&mut bench, Head::default(), 1);
         batch.body =
             Body::Judged { passes: vec![Entry { slot: 0, id: Hash([1; 32]) }; size], fails: Vec::new() };
-        let mut short = ShortBatch::new(&batch).expect("it is long enough");
+        let mut short = CompactBatch::new(&batch).expect("it is long enough");
         for after in 0..200 {
             short.previous.batches = after;
-            say(&mut bench, 1, Message::Short(short.clone()));
+            say(&mut bench, 1, Message::Compact(short.clone()));
         }
         assert_eq!(bench.counters(1).ids_asked, kept * size as u64);
     }

@@ -4,7 +4,7 @@
 use super::{Attack, Fate};
 use crate::plot::Plot;
 use bytes::Bytes;
-use gridsum_aggregator::ShortBatch;
+use gridsum_aggregator::CompactBatch;
 use gridsum_aggregator::message::{MESSAGE_BYTES_MAX, Message, Status};
 use gridsum_node::net::{ArchiveMessage, EngineChannel, Envelope};
 use gridsum_protocol::keys::{Endorsement, Signature};
@@ -68,7 +68,7 @@ fn small(plot: &mut Plot, interval: Interval) -> Option<Envelope> {
     let message = match plot.rng.random_range(0..15) {
         0 => Message::Status(Status { heads, decided: true, sums: everyone, endorsements: everyone }),
         1 => Message::Pull { author: anyone, after: number },
-        2 => Message::Trace { head, after: number, skip: number as u8 },
+        2 => Message::Backfill { head, after: number, skip: number as u8 },
         3 => Message::Fetch { request: REQUEST, entries: vec![plot.phantom(number, 0)] },
         4 => Message::Certificate(noise(plot, 400)),
         5 => Message::Proposal(Proposal { seals: plot.seals_with(interval, &heads, 0), amendment: None }),
@@ -88,7 +88,7 @@ fn small(plot: &mut Plot, interval: Interval) -> Option<Envelope> {
             let channels = [EngineChannel::Votes, EngineChannel::Certificates, EngineChannel::Repair];
             return Some(Envelope::Engine(interval, *channels.choose(&mut plot.rng)?, noise(plot, 100)));
         }
-        11 => Message::Short(unsigned_short(plot, interval)?),
+        11 => Message::Compact(unsigned_short(plot, interval)?),
         12 => Message::WantIds { after: number, positions: (0..plot.rng.random_range(0..100)).collect() },
         13 => Message::Ids { after: number, ids: vec![Hash::default(); plot.rng.random_range(0..3)] },
         _ => return Some(Envelope::Archive(ArchiveMessage::WantList { interval, after: number })),
@@ -142,13 +142,13 @@ fn unsigned(author: Operator, previous: Head, body: Body) -> Batch {
 }
 
 /// Phantoms at or just beyond the tip of the lane, where a receiver works on them and keeps them waiting.
-fn unsigned_short(plot: &mut Plot, interval: Interval) -> Option<ShortBatch> {
+fn unsigned_short(plot: &mut Plot, interval: Interval) -> Option<CompactBatch> {
     let me = plot.me;
     let mut previous = *plot.scene(interval).heads.get(me.index())?;
     previous.batches += plot.rng.random_range(0..4);
     let count = plot.rng.random_range(0..=plot.meters().min(BATCH_ENTRIES_MAX));
     let passes = (0..count as Slot).map(|slot| plot.phantom(slot, 0)).collect();
-    ShortBatch::new(&unsigned(me, previous, Body::Judged { passes, fails: Vec::new() }))
+    CompactBatch::new(&unsigned(me, previous, Body::Judged { passes, fails: Vec::new() }))
 }
 
 fn noise(plot: &mut Plot, length: usize) -> Bytes {

@@ -102,7 +102,7 @@ impl Attack for Phantom {
                 false
             }
             // The worker inside is spared its accomplice's hidden branches, so that it is fit to lead.
-            Envelope::Round(_, Message::Trace { .. }) => !plot.is_liar(from),
+            Envelope::Round(_, Message::Backfill { .. }) => !plot.is_liar(from),
             _ => true,
         }
     }

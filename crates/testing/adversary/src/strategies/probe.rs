@@ -74,7 +74,7 @@ fn request(plot: &mut Plot, interval: Interval, turn: u32) -> Option<Envelope> {
         }
         4 => Message::Tally(wire::decode(&[0; 4]).ok()?),
         5 => Message::Pull { author: *plot.honest().choose(&mut plot.rng)?, after: 0 },
-        6 => Message::Trace {
+        6 => Message::Backfill {
             head: *plot.scene(interval).heads.clone().choose(&mut plot.rng)?,
             after: 0,
             skip: 0,

@@ -44,7 +44,7 @@ impl Judge {
                 });
                 ("judged", entries.map(|entry| entry.id).collect())
             }
-            Message::Short(short) => ("failed", short.fails.iter().map(|entry| entry.id).collect()),
+            Message::Compact(short) => ("failed", short.fails.iter().map(|entry| entry.id).collect()),
             _ => return,
         };
         if let Some(pick) = ids.iter().find_map(|id| self.unsigned.get(id)) {

@@ -85,7 +85,7 @@ impl Judge {
                     self.require_one_branch(from, interval, batch.previous, batch.signature);
                 }
             }
-            Message::Short(short) if self.plan.role(operator) == Role::Honest => {
+            Message::Compact(short) if self.plan.role(operator) == Role::Honest => {
                 self.require_one_branch(from, interval, short.previous, short.signature);
             }
             _ => {}

@@ -1,0 +1,101 @@
+//! Which arriving reports are stored, until when, and the answers that go back.
+//!
+//! Nothing is verified here, so admission keeps up with any link. The arrivals' tickets show that they came from
+//! their meters, and each meter has one place, so the roster bounds what is stored.
+
+mod verdict;
+mod waiters;
+
+use crate::{Action, Arrival, Context, Key, Stage, Table};
+use bytes::Bytes;
+use gridsum_protocol::answer::{Answer, Notice};
+use gridsum_protocol::lane::Slot;
+use gridsum_protocol::{OperatorSet, UnixMs};
+use verdict::final_answer;
+use waiters::Waiters;
+
+#[derive(Default)]
+pub(crate) struct Admission {
+    /// All that arrived by the cutoff has been admitted.
+    closed: bool,
+    waiters: Waiters,
+    /// Every waiter is to be looked at again.
+    review_due: bool,
+}
+
+impl Admission {
+    pub fn is_open(&self) -> bool {
+        !self.closed
+    }
+
+    /// The reports among these that are to be stored: at most one for each meter.
+    pub fn select(
+        &self,
+        arrivals: &[Arrival],
+        stage: Stage,
+        table: &mut Table,
+        cx: &mut Context,
+    ) -> Vec<(Key, Bytes)> {
+        table.prefetch(arrivals.iter().map(|arrival| arrival.entry.slot));
+        let wanted = arrivals.iter().filter(|it| stage < Stage::Listed && self.has_place_for(it, table));
+        let mut wanted: Vec<_> = wanted.filter_map(|it| Some((it.entry, it.report.clone()?))).collect();
+        wanted.sort_by_key(|(entry, _)| entry.slot);
+        wanted.dedup_by_key(|(entry, _)| entry.slot);
+        cx.counters.admitted += wanted.len() as u64;
+        wanted.into_iter().map(|(entry, report)| (table.intern(&entry), report)).collect()
+    }
+
+    /// A meter that signs a second report is promised nothing, so that one is dealt with only if a lane mentions it.
+    ///
+    /// A copy that comes late is as good as one from a peer, if it would otherwise have to be fetched.
+    fn has_place_for(&self, Arrival { entry, on_time, .. }: &Arrival, table: &Table) -> bool {
+        let is_mentioned = || table.find(entry).is_some_and(|key| table[key].is_lacking());
+        !table.stores_any(entry.slot) && ((self.is_open() && *on_time) || is_mentioned())
+    }
+
+    pub fn answer_or_wait(&mut self, arrival: &Arrival, stage: Stage, table: &mut Table, cx: &Context) {
+        let Arrival { asker, entry, on_time, waits, .. } = *arrival;
+        let answer = match final_answer(&entry, stage, table, cx.threshold) {
+            Some(answer) => answer,
+            None if waits => return self.waiters.wait(asker, entry, table),
+            None if self.is_open() && on_time && !table.stores_any(entry.slot) => {
+                Answer::Notice(Notice::Missing)
+            }
+            None => Answer::Notice(Notice::Pending),
+        };
+        self.waiters.answer(asker, answer);
+    }
+
+    /// Admission ends at the cutoff, and nothing that a sender says or does comes into it.
+    pub fn close_if_due(&mut self, arrived_until: UnixMs, ended_lanes: OperatorSet, cx: &mut Context) {
+        // Among `2f` ended lanes some are honest, so the cutoff has passed whatever this clock says.
+        if ended_lanes.len() >= 2 * cx.threshold.faults() {
+            cx.clock.prove_cutoff();
+        }
+        self.closed |= cx.clock.was_past_cutoff(arrived_until);
+    }
+
+    pub fn close(&mut self) {
+        self.closed = true;
+    }
+
+    /// Answers whoever waits on this meter, if they now can be.
+    pub fn review(&mut self, slot: Slot, stage: Stage, table: &mut Table, cx: &Context) {
+        self.waiters.review(slot, table, |table, entry| final_answer(entry, stage, table, cx.threshold));
+    }
+
+    /// Has every waiter looked at again. That is left to the next tick, as the totals come first.
+    pub fn review_all_soon(&mut self) {
+        self.review_due = true;
+    }
+
+    /// Sends the answers that have gathered.
+    pub fn tick(&mut self, stage: Stage, table: &mut Table, cx: &mut Context) {
+        if std::mem::take(&mut self.review_due) {
+            self.waiters.slots(table).into_iter().for_each(|slot| self.review(slot, stage, table, cx));
+        }
+        for (request, answers) in self.waiters.take_answers() {
+            cx.act(Action::Answer(request, answers));
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! What an operator may tell a meter, and when.
+
+use crate::{Stage, Table, Verification};
+use gridsum_protocol::Threshold;
+use gridsum_protocol::answer::{Answer, Notice, Verdict};
+use gridsum_protocol::lane::Entry;
+
+/// The final answer on a report, if one can be given yet.
+pub(super) fn final_answer(
+    entry: &Entry,
+    stage: Stage,
+    table: &Table,
+    threshold: Threshold,
+) -> Option<Answer> {
+    if table.find(entry).is_some_and(|key| table[key].verification == Verification::Forged) {
+        return Some(Answer::Notice(Notice::BadSignature));
+    }
+    verdict(entry, stage, table, threshold).map(Answer::Verdict)
+}
+
+/// A rejection is only for what can never count.
+fn verdict(entry: &Entry, stage: Stage, table: &Table, threshold: Threshold) -> Option<Verdict> {
+    let key = table.find(entry);
+    let candidate = key.map(|key| &table[key]);
+    let mut rivals = table.keys_of(entry.slot).filter(|rival| Some(*rival) != key);
+    match (stage, candidate) {
+        (Stage::Recovering, _) => None,
+        (Stage::Listed, _) if key.is_some_and(|key| table.marks(key).listed) => Some(Verdict::Saved),
+        (Stage::Saving, Some(candidate)) if candidate.is_certified(threshold) => Some(Verdict::Saved),
+        (Stage::Sealed | Stage::Decided, Some(candidate)) if candidate.is_certified(threshold) => None,
+        (_, Some(candidate)) if candidate.is_invalid(threshold) => Some(Verdict::Invalid),
+        (Stage::Listed, _) if rivals.any(|rival| table.marks(rival).listed || table[rival].is_held()) => {
+            Some(Verdict::Conflict)
+        }
+        (Stage::Listed, _) => Some(Verdict::Late),
+        _ => rivals.any(|rival| table[rival].is_certified(threshold)).then_some(Verdict::Conflict),
+    }
+}

@@ -1,0 +1,69 @@
+//! Askers waiting for a verdict, and answers waiting to go out.
+
+use crate::params::EXTRA_WAITERS_MAX;
+use crate::{Asker, RequestId, Table};
+use gridsum_protocol::Hash;
+use gridsum_protocol::answer::{Answer, Notice};
+use gridsum_protocol::lane::{Entry, Slot};
+use std::collections::BTreeMap;
+
+/// A known report's first waiter is kept in its candidate, where it costs no search. The rest are here.
+#[derive(Default)]
+pub(super) struct Waiters {
+    extras: BTreeMap<Slot, Vec<(Asker, Hash)>>,
+    answers: BTreeMap<RequestId, Vec<(u16, Answer)>>,
+}
+
+impl Waiters {
+    pub fn answer(&mut self, asker: Asker, answer: Answer) {
+        self.answers.entry(asker.request()).or_default().push((asker.position(), answer));
+    }
+
+    pub fn wait(&mut self, asker: Asker, entry: Entry, table: &mut Table) {
+        if let Some(key) = table.find(&entry).filter(|&key| table[key].waiter.is_none()) {
+            table[key].waiter = Some(asker);
+            return;
+        }
+        let extras = self.extras.entry(entry.slot).or_default();
+        extras.push((asker, entry.id));
+        if extras.len() > EXTRA_WAITERS_MAX {
+            let (oldest, _) = extras.remove(0);
+            self.answer(oldest, Answer::Notice(Notice::Pending));
+        }
+    }
+
+    /// Answers those of a meter's waiters for whom there now is a final answer.
+    pub fn review(
+        &mut self,
+        slot: Slot,
+        table: &mut Table,
+        final_answer: impl Fn(&Table, &Entry) -> Option<Answer>,
+    ) {
+        let mut next = table.keys_of(slot).next();
+        while let Some(key) = next {
+            if let Some(asker) = table[key].waiter
+                && let Some(answer) = final_answer(table, &table[key].entry())
+            {
+                table[key].waiter = None;
+                self.answer(asker, answer);
+            }
+            next = table.after(key);
+        }
+        for (asker, id) in self.extras.remove(&slot).unwrap_or_default() {
+            match final_answer(table, &Entry { slot, id }) {
+                Some(answer) => self.answer(asker, answer),
+                None => self.extras.entry(slot).or_default().push((asker, id)),
+            }
+        }
+    }
+
+    /// The meters for which someone waits.
+    pub fn slots(&self, table: &Table) -> Vec<Slot> {
+        let firsts = table.keys().map(|key| &table[key]).filter(|candidate| candidate.waiter.is_some());
+        firsts.map(|candidate| candidate.slot).chain(self.extras.keys().copied()).collect()
+    }
+
+    pub fn take_answers(&mut self) -> BTreeMap<RequestId, Vec<(u16, Answer)>> {
+        std::mem::take(&mut self.answers)
+    }
+}

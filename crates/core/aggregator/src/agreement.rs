@@ -1,0 +1,178 @@
+//! What the consensus engine needs from a round: proposals to make, and opinions on those of others.
+
+use crate::lanes::{Lanes, sealed_heads};
+use crate::sync::Backfill;
+use crate::{Action, Context, Decision, Handled, Message, Misbehaviour, Record, ensure};
+use bytes::Bytes;
+use gridsum_protocol::keys::Signature;
+use gridsum_protocol::lane::{Batch, Head, Proposal};
+use gridsum_protocol::{Hash, Operator, OperatorSet};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(crate) struct Agreement {
+    started: bool,
+    decision: Option<Decision>,
+    /// The amendments to vote for, and the one to propose.
+    amendments: Vec<Hash>,
+    motion: Option<Hash>,
+    /// How often this worker has led.
+    leads: u64,
+    /// The leaders that the engine has been told to refuse.
+    deposed: OperatorSet,
+    /// Proposals on disk, each with the heads of its seals.
+    proposals: BTreeMap<Hash, (Proposal, Vec<Head>)>,
+    /// The proposal on which the engine awaits an opinion. It asks about one at a time.
+    examining: Option<Hash>,
+}
+
+impl Agreement {
+    /// Any `2f + 1` seals include one of the `f + 1` honest operators that acked a saved report.
+    pub fn check(
+        proposal: &Proposal,
+        lanes: &Lanes,
+        cx: &Context,
+        signed_by: impl Fn(Operator, &Hash, &Signature) -> bool,
+    ) -> Handled {
+        let Proposal { seals, amendment } = proposal;
+        let sealers: OperatorSet = seals.iter().map(|seal| seal.author).collect();
+        let is_well_formed = seals.len() == cx.threshold.quorum()
+            && sealers.len() == seals.len()
+            && (amendment.is_none() || cx.scope.slice == 0)
+            && seals.iter().all(|seal| lanes.is_well_formed(seal) && !sealed_heads(seal).is_empty());
+        ensure(is_well_formed, Misbehaviour::MalformedProposal)?;
+        if !seals.iter().all(|seal| signed_by(seal.author, &seal.head(&cx.scope).digest, &seal.signature)) {
+            return Err(Misbehaviour::ForgedSeal);
+        }
+        Ok(())
+    }
+
+    /// Whether the engine has been started.
+    pub fn has_started(&self) -> bool {
+        self.started
+    }
+
+    pub fn decision(&self) -> Option<&Decision> {
+        self.decision.as_ref()
+    }
+
+    pub fn proposal(&self, digest: &Hash) -> Option<&Proposal> {
+        self.proposals.get(digest).map(|(proposal, _)| proposal)
+    }
+
+    /// The decided proposal, once it and every batch that it reaches are at hand.
+    pub fn decided(&self, backfill: &Backfill) -> Option<&Proposal> {
+        self.resolved(&self.decision.as_ref()?.proposal, backfill)
+    }
+
+    /// The proposal that matters now, if it is not at hand.
+    pub fn wanted(&self) -> Option<Hash> {
+        let digest = self.decision.as_ref().map(|decision| decision.proposal).or(self.examining);
+        digest.filter(|digest| !self.proposals.contains_key(digest))
+    }
+
+    /// Starts the engine once there is something to propose, and answers it once there is something to approve.
+    pub fn advance(&mut self, backfill: &Backfill, lanes: &Lanes, cx: &mut Context) {
+        self.depose_cheats(lanes, cx);
+        if !self.started && choose_seals(backfill, lanes, cx).is_some() {
+            self.started = true;
+            cx.act(Action::StartEngine);
+        }
+        let is_acceptable = |proposal: &Proposal| {
+            proposal.amendment.is_none_or(|amendment| self.amendments.contains(&amendment))
+        };
+        if let Some(digest) =
+            self.examining.filter(|it| self.resolved(it, backfill).is_some_and(is_acceptable))
+        {
+            self.examining = None;
+            cx.act(Action::Approve(digest));
+        }
+    }
+
+    pub fn consider(&mut self, motion: Option<Hash>, amendments: Vec<Hash>) {
+        (self.motion, self.amendments) = (motion, amendments);
+    }
+
+    pub fn lead(&mut self, backfill: &mut Backfill, lanes: &Lanes, cx: &mut Context) {
+        let Some(seals) = choose_seals(backfill, lanes, cx) else { return };
+        // Liars can promise a motion their votes and withhold them, so after its first try a leader leaves it out
+        // every other time. Which times depends on the interval, or slow links could keep it out for ever.
+        let moves = self.leads == 0 || (self.leads + cx.scope.interval % 2).is_multiple_of(2);
+        self.leads += 1;
+        let proposal = Proposal { seals, amendment: self.motion.filter(|_| moves && cx.scope.slice == 0) };
+        let digest = proposal.digest(&cx.scope);
+        self.adopt(proposal.clone(), backfill, lanes, cx);
+        cx.broadcast(Message::Proposal(proposal));
+        cx.act(Action::Propose(digest));
+    }
+
+    pub fn examine(&mut self, digest: Hash) {
+        self.examining = Some(digest);
+    }
+
+    /// Takes the decision, and returns whether it is news.
+    pub fn decide(&mut self, decision: Decision, cx: &mut Context) -> bool {
+        let is_news = self.decision.is_none();
+        if is_news {
+            cx.record(Record::Decided(decision.clone()));
+            cx.act(Action::StopEngine);
+            self.decision = Some(decision);
+        }
+        is_news
+    }
+
+    /// Takes the decision from the log.
+    pub fn restore(&mut self, decision: Decision) {
+        self.decision = Some(decision);
+    }
+
+    pub fn receive_certificate(&self, certificate: Bytes, cx: &mut Context) -> Handled {
+        ensure(self.decision.is_none(), Misbehaviour::Unneeded)?;
+        cx.act(Action::CheckCertificate(certificate));
+        Ok(())
+    }
+
+    /// Writes down a proposal. Only those that the engine names are, so liars cannot fill the disk with them.
+    pub fn adopt(&mut self, proposal: Proposal, backfill: &mut Backfill, lanes: &Lanes, cx: &mut Context) {
+        cx.record(Record::Proposed(proposal.clone()));
+        self.keep(proposal, backfill, lanes, cx);
+    }
+
+    /// Takes a proposal that is on disk, and has what its seals reach backfilled.
+    pub fn keep(&mut self, proposal: Proposal, backfill: &mut Backfill, lanes: &Lanes, cx: &Context) {
+        let heads: Vec<_> = proposal.seals.iter().map(|seal| seal.head(&cx.scope)).collect();
+        heads.iter().zip(&proposal.seals).for_each(|(head, seal)| backfill.add(*head, seal, lanes));
+        self.proposals.insert(proposal.digest(&cx.scope), (proposal, heads));
+    }
+
+    /// A proposal, if it and every batch that it reaches are at hand.
+    fn resolved(&self, digest: &Hash, backfill: &Backfill) -> Option<&Proposal> {
+        let (proposal, seals) = self.proposals.get(digest)?;
+        seals.iter().all(|seal| backfill.is_resolved(seal)).then_some(proposal)
+    }
+
+    /// A leader is given time because it may be honest and slow. One whose own signatures show that it cheats gets
+    /// none. Refusing is always safe, and only liars and operators that lost their disks can have frozen lanes.
+    fn depose_cheats(&mut self, lanes: &Lanes, cx: &mut Context) {
+        for operator in cx.others().filter(|&operator| lanes.lane(operator).frozen) {
+            if !self.deposed.contains(operator) {
+                self.deposed.insert(operator);
+                cx.act(Action::Depose(cx.peer(operator)));
+            }
+        }
+    }
+}
+
+/// A quorum of resolved seals, preferring those that will cost the voters no backfill.
+fn choose_seals(backfill: &Backfill, lanes: &Lanes, cx: &Context) -> Option<Vec<Batch>> {
+    let mut resolved: Vec<_> = backfill.resolved().collect();
+    resolved.sort_by_key(|reach| (lanes.lane(reach.seal.author).frozen, reach.strays));
+    let mut by_author = BTreeMap::new();
+    for reach in resolved {
+        by_author.entry(reach.seal.author).or_insert(&reach.seal);
+        if by_author.len() == cx.threshold.quorum() {
+            return Some(by_author.into_values().cloned().collect());
+        }
+    }
+    None
+}

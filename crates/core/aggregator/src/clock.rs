@@ -1,0 +1,84 @@
+//! A round's two kinds of time: the wall clock for the schedule, and its own for timers.
+
+use gridsum_protocol::UnixMs;
+use std::ops::{Add, Sub};
+
+/// How many milliseconds a round has been running. A wall clock can be set back, which would stall every timer,
+/// but this only rises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Uptime(pub u64);
+
+impl Add<u64> for Uptime {
+    type Output = Self;
+
+    fn add(self, ms: u64) -> Self {
+        Self(self.0 + ms)
+    }
+}
+
+impl Sub for Uptime {
+    type Output = u64;
+
+    /// The milliseconds since an earlier time.
+    fn sub(self, earlier: Self) -> u64 {
+        self.0 - earlier.0
+    }
+}
+
+/// The time, and where it lies in one interval's schedule.
+pub(crate) struct Clock {
+    opening: UnixMs,
+    cutoff: UnixMs,
+    /// `None` until the first event.
+    wall: Option<UnixMs>,
+    now: Uptime,
+    /// When peers first showed that the cutoff had passed.
+    cutoff_proven_at: Option<Uptime>,
+}
+
+impl Clock {
+    pub fn new(opening: UnixMs, cutoff: UnixMs) -> Self {
+        Self { opening, cutoff, wall: None, now: Uptime::default(), cutoff_proven_at: None }
+    }
+
+    pub fn set(&mut self, wall: UnixMs) {
+        let before = self.wall.replace(wall).unwrap_or(wall);
+        self.now = self.now + wall.saturating_sub(before);
+    }
+
+    pub fn now(&self) -> Uptime {
+        self.now
+    }
+
+    /// False while the log is replayed.
+    pub fn is_running(&self) -> bool {
+        self.wall.is_some()
+    }
+
+    /// Notes that the cutoff has passed, whatever the wall clock says.
+    pub fn prove_cutoff(&mut self) {
+        self.cutoff_proven_at.get_or_insert(self.now);
+    }
+
+    /// Whether the cutoff had passed when the wall clock showed `then`.
+    pub fn was_past_cutoff(&self, then: UnixMs) -> bool {
+        let since_ms = self.wall.unwrap_or_default().saturating_sub(then);
+        self.schedule_time().saturating_sub(since_ms) > self.cutoff
+    }
+
+    /// Whether the wall clock is at most this far from the cutoff, or past it.
+    pub fn is_near_cutoff(&self, lead_ms: u64) -> bool {
+        self.wall.is_some_and(|wall| wall >= self.cutoff.saturating_sub(lead_ms))
+    }
+
+    /// How long ago the interval opened.
+    pub fn age_ms(&self) -> u64 {
+        self.schedule_time().saturating_sub(self.opening)
+    }
+
+    /// The wall clock, unless peers have shown that it is slow.
+    fn schedule_time(&self) -> UnixMs {
+        let proven = self.cutoff_proven_at.map(|since| self.cutoff.saturating_add(self.now - since));
+        self.wall.max(proven).unwrap_or_default()
+    }
+}

@@ -1,0 +1,69 @@
+//! What every part of a round is handed: who and when it is, and the way out.
+
+use crate::{Action, Clock, Counters, Message, Misbehaviour, Peer, Record, Tuning, Uptime};
+use gridsum_protocol::lane::Scope;
+use gridsum_protocol::{Operator, Threshold};
+use std::collections::VecDeque;
+
+/// It holds no keys and no protocol state, so a part can be tested with nothing else.
+pub(crate) struct Context {
+    pub scope: Scope,
+    pub me: Operator,
+    pub threshold: Threshold,
+    pub tuning: Tuning,
+    pub clock: Clock,
+    /// Only ever added to. A part that decides by a count keeps its own.
+    pub counters: Counters,
+    actions: VecDeque<Action>,
+}
+
+impl Context {
+    pub fn new(scope: Scope, me: Operator, threshold: Threshold, tuning: Tuning, clock: Clock) -> Self {
+        Self { scope, me, threshold, tuning, clock, counters: Counters::default(), actions: VecDeque::new() }
+    }
+
+    pub fn now(&self) -> Uptime {
+        self.clock.now()
+    }
+
+    /// The other operators.
+    pub fn others(&self) -> impl Iterator<Item = Operator> + use<> {
+        let me = self.me;
+        self.threshold.operators().filter(move |&operator| operator != me)
+    }
+
+    /// An operator's worker for this slice.
+    pub fn peer(&self, operator: Operator) -> Peer {
+        Peer { operator, slice: self.scope.slice }
+    }
+
+    /// This slice's workers at the other operators.
+    pub fn peers(&self) -> Vec<Peer> {
+        self.others().map(|operator| self.peer(operator)).collect()
+    }
+
+    pub fn act(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub fn record(&mut self, record: Record) {
+        self.act(Action::Record(record));
+    }
+
+    pub fn send(&mut self, to: Operator, message: Message) {
+        self.act(Action::Send(vec![self.peer(to)], message));
+    }
+
+    pub fn broadcast(&mut self, message: Message) {
+        self.act(Action::Send(self.peers(), message));
+    }
+
+    /// Counts something that a peer did wrong. A handler of messages returns the reason instead.
+    pub fn blame(&mut self, why: Misbehaviour) {
+        self.counters.dropped[why as usize] += 1;
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+}

@@ -1,0 +1,255 @@
+//! How a new batch travels: without the ids of its passes, which its receivers mostly have.
+//!
+//! Each pass is four bytes: the slot, and in the bits left over a *tag* of the id, by which the receiver picks
+//! among its own candidates for the meter. A few *parities* supply the ids that it lacks. The result is only a
+//! reconstruction. The author's signature is on the whole batch, and says whether it is right. The idea is that of
+//! Bitcoin's compact blocks (BIP 152).
+
+use crate::Table;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_protocol::keys::Signature;
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head};
+use gridsum_protocol::{Hash, Operator};
+
+/// Each of the three rows of parities has one for about this many passes. That adds 1.3 bytes to a pass, and
+/// makes up for 2 or 3 unknown ids in 100.
+const PASSES_PER_PARITY: usize = 72;
+
+/// A batch of the sender's own lane, with most of its ids left out.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CompactBatch {
+    /// The head that it extends.
+    pub previous: Head,
+    /// Which bits of a pass are its slot. The others are its tag.
+    pub slot_mask: u32,
+    /// The passes, in the batch's order.
+    pub passes: Vec<u32>,
+    /// Each is the exclusive or of some of the passes' ids.
+    pub parities: Vec<Hash>,
+    /// The fails. They are rare, and travel whole.
+    pub fails: Vec<Entry>,
+    /// The signature of the whole batch.
+    pub signature: Signature,
+}
+
+impl CompactBatch {
+    /// The compact form of a batch, if it has one that is shorter.
+    pub fn new(batch: &Batch) -> Option<Self> {
+        let Body::Judged { passes, fails } = &batch.body else { return None };
+        let grid = Grid::new(passes.len());
+        if passes.len() <= grid.len() {
+            return None;
+        }
+        let slot_mask = u32::MAX >> passes.iter().fold(1, |bits, entry| bits | entry.slot).leading_zeros();
+        let mut parities = vec![Hash::default(); grid.len()];
+        for (position, entry) in passes.iter().enumerate() {
+            grid.toggle(&mut parities, position, entry.id);
+        }
+        let Batch { previous, signature, .. } = *batch;
+        let passes = passes.iter().map(|entry| shorten(entry, slot_mask, &signature)).collect();
+        Some(Self { previous, slot_mask, passes, parities, fails: fails.clone(), signature })
+    }
+
+    /// Puts back as many ids as can be worked out. Returns `None` if the sizes are impossible.
+    ///
+    /// A report that is not stored may be a liar's invention, and is considered only if it has `passes_min` passes.
+    pub(crate) fn reconstruct(
+        &self,
+        author: Operator,
+        table: &Table,
+        passes_min: usize,
+    ) -> Option<Reconstruction> {
+        let Self { previous, slot_mask, passes: shortened, mut parities, fails, signature } = self.clone();
+        let grid = Grid::new(shortened.len());
+        if shortened.len() + fails.len() > BATCH_ENTRIES_MAX || parities.len() != grid.len() {
+            return None;
+        }
+        table.prefetch(shortened.iter().map(|pass| pass & slot_mask));
+        let (mut passes, mut gaps) = (Vec::with_capacity(shortened.len()), Vec::new());
+        for (position, pass) in shortened.into_iter().enumerate() {
+            let slot = pass & slot_mask;
+            let credible = table.of(slot).filter(|it| it.is_stored() || it.passes.len() >= passes_min);
+            let fitting = credible.filter(|it| shorten(&it.entry(), slot_mask, &signature) == pass);
+            let id = fitting.max_by_key(|candidate| candidate.is_stored()).map(|candidate| candidate.id);
+            match id {
+                Some(id) => grid.toggle(&mut parities, position, id),
+                None => gaps.push(position as u16),
+            }
+            passes.push(Entry { slot, id: id.unwrap_or_default() });
+        }
+        grid.solve(parities, &mut passes, &mut gaps);
+        Some(Reconstruction {
+            batch: Batch { author, previous, body: Body::Judged { passes, fails }, signature },
+            gaps,
+        })
+    }
+}
+
+/// What a batch probably is. Nothing in it is believed until its signature has been checked.
+pub(crate) struct Reconstruction {
+    pub batch: Batch,
+    /// The positions of the passes whose ids are still unknown.
+    pub gaps: Vec<u16>,
+}
+
+impl Reconstruction {
+    /// Takes the author's word for the unknown ids.
+    pub fn fill(&mut self, ids: Vec<Hash>) {
+        if let Body::Judged { passes, .. } = &mut self.batch.body {
+            self.gaps.drain(..).zip(ids).for_each(|(position, id)| passes[usize::from(position)].id = id);
+        }
+    }
+}
+
+/// The tag is a multiply-shift hash keyed by the signature, so a meter cannot make two reports that share one.
+fn shorten(entry: &Entry, slot_mask: u32, signature: &Signature) -> u32 {
+    let words = entry.id.0.as_chunks().0.iter().map(|word| u64::from(u32::from_le_bytes(*word)));
+    let keys = signature.0.as_chunks().0.iter().map(|key| u64::from_le_bytes(*key));
+    let sum = words.zip(keys).fold(0u64, |sum, (word, key)| sum.wrapping_add(word.wrapping_mul(key)));
+    entry.slot | (sum >> 32) as u32 & !slot_mask
+}
+
+/// Which parities cover which passes: one in each of three rows.
+///
+/// The rows' widths have no common factor, so passes that share a parity in one row seldom do in another.
+#[derive(Clone, Copy)]
+struct Grid {
+    /// Of the first row. It is odd, and each further row has one more.
+    width: usize,
+}
+
+impl Grid {
+    fn new(passes: usize) -> Self {
+        Self { width: (passes / PASSES_PER_PARITY) | 1 }
+    }
+
+    fn len(self) -> usize {
+        3 * self.width + 3
+    }
+
+    fn cells(self, position: usize) -> [usize; 3] {
+        let width = self.width;
+        [position % width, width + position % (width + 1), 2 * width + 1 + position % (width + 2)]
+    }
+
+    /// Adds an id to its parities, or takes it out again.
+    fn toggle(self, parities: &mut [Hash], position: usize, id: Hash) {
+        for cell in self.cells(position) {
+            parities[cell].0.iter_mut().zip(id.0).for_each(|(byte, other)| *byte ^= other);
+        }
+    }
+
+    /// With the known ids taken out, a parity that covers only one gap is that gap's id. Taking that out in turn
+    /// may leave another gap on its own.
+    fn solve(self, mut parities: Vec<Hash>, passes: &mut [Entry], gaps: &mut Vec<u16>) {
+        let mut covered = vec![Vec::new(); self.len()];
+        for position in gaps.iter().copied().map(usize::from) {
+            self.cells(position).into_iter().for_each(|cell| covered[cell].push(position));
+        }
+        let mut promising: Vec<_> = (0..self.len()).collect();
+        while let Some(cell) = promising.pop() {
+            let [position] = covered[cell][..] else { continue };
+            passes[position].id = parities[cell];
+            self.toggle(&mut parities, position, passes[position].id);
+            for cell in self.cells(position) {
+                covered[cell].retain(|&other| other != position);
+                promising.push(cell);
+            }
+        }
+        *gaps = covered[..self.width].iter().flatten().map(|&position| position as u16).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_protocol::wire;
+    use rand::{RngExt, SeedableRng};
+
+    const METERS: usize = 1 << 16;
+
+    fn entry(slot: u32, salt: u32) -> Entry {
+        Entry { slot, id: wire::digest("test", &(slot, salt)) }
+    }
+
+    fn batch(passes: u32) -> Batch {
+        let passes = (0..passes).map(|index| entry(index * 7919 % METERS as u32, 0)).collect();
+        let signature = Signature(std::array::from_fn(|index| entry(index as u32, 0).id.0[0]));
+        let body = Body::Judged { passes, fails: vec![entry(5, 5)] };
+        Batch { author: Operator(1), previous: Head::default(), body, signature }
+    }
+
+    fn passes(batch: &Batch) -> &[Entry] {
+        let Body::Judged { passes, .. } = &batch.body else { return &[] };
+        passes
+    }
+
+    fn table(entries: impl Iterator<Item = Entry>) -> Table {
+        let mut table = Table::new(METERS);
+        for entry in entries {
+            table.intern(&entry);
+        }
+        table
+    }
+
+    fn reconstruct(batch: &Batch, table: &Table) -> Reconstruction {
+        CompactBatch::new(batch).unwrap().reconstruct(batch.author, table, 0).unwrap()
+    }
+
+    #[test]
+    fn a_pass_takes_under_six_bytes_and_a_tiny_batch_stays_whole() {
+        assert!(wire::encode(&CompactBatch::new(&batch(800)).unwrap()).len() < 6 * 800);
+        assert_eq!(CompactBatch::new(&batch(6)), None);
+    }
+
+    #[test]
+    fn parities_supply_one_id_in_a_hundred_that_is_unknown_or_has_a_rival() {
+        for size in [7, 100, 800, 8000] {
+            let batch = batch(size);
+            let known = passes(&batch).iter().filter_map(|pass| match pass.id.0[0] {
+                0 => None,
+                1 | 2 => Some(entry(pass.slot, 1)),
+                _ => Some(*pass),
+            });
+            let guess = reconstruct(&batch, &table(known));
+            assert_eq!((guess.batch, guess.gaps), (batch, Vec::new()));
+        }
+    }
+
+    #[test]
+    fn whatever_is_unknown_the_authors_ids_complete_the_batch() {
+        let batch = batch(1000);
+        for unknown in [4, 8, 16, 128, 255] {
+            let known = passes(&batch).iter().filter(|pass| pass.id.0[0] > unknown);
+            let mut guess = reconstruct(&batch, &table(known.copied()));
+            guess.fill(guess.gaps.iter().map(|&gap| passes(&batch)[usize::from(gap)].id).collect());
+            assert_eq!((&guess.batch, guess.gaps), (&batch, Vec::new()));
+        }
+    }
+
+    #[test]
+    fn impossible_sizes_are_refused() {
+        let (table, mut compact) = (Table::new(METERS), CompactBatch::new(&batch(100)).unwrap());
+        compact.parities.pop();
+        assert!(compact.reconstruct(Operator(1), &table, 0).is_none());
+        let compact = CompactBatch::new(&batch(BATCH_ENTRIES_MAX as u32)).unwrap();
+        assert!(compact.reconstruct(Operator(1), &table, 0).is_none());
+    }
+
+    #[test]
+    fn no_damage_causes_a_panic() {
+        let (batch, mut rng) = (batch(300), rand_chacha::ChaCha20Rng::seed_from_u64(1));
+        let table = table(passes(&batch).iter().copied());
+        for _ in 0..2000 {
+            let mut bytes = wire::encode(&CompactBatch::new(&batch).unwrap());
+            for _ in 0..rng.random_range(1..30) {
+                let position = rng.random_range(0..bytes.len());
+                bytes[position] = rng.random();
+            }
+            let compact = wire::decode::<CompactBatch>(&bytes).ok();
+            if let Some(mut guess) = compact.and_then(|compact| compact.reconstruct(Operator(1), &table, 0)) {
+                guess.fill(vec![Hash::default(); rng.random_range(0..400)]);
+            }
+        }
+    }
+}

@@ -1,0 +1,359 @@
+//! The batches that a round holds: one followed branch of each lane, and whatever else seals reach.
+
+mod compact;
+
+pub use compact::CompactBatch;
+pub(crate) use compact::Reconstruction;
+
+use crate::message::{BACKFILL_PAGES_MAX, page, run};
+use crate::{Context, Key, Record, Table, Uptime};
+use gridsum_protocol::keys::{Signature, SigningKey};
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head};
+use gridsum_protocol::{Operator, OperatorSet, Threshold};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+pub(crate) struct Lanes {
+    me: Operator,
+    threshold: Threshold,
+    meters: usize,
+    batches: BTreeMap<Head, Kept>,
+    lanes: Vec<Lane>,
+    news: VecDeque<News>,
+    /// How many reports have a quorum of passes.
+    certified: usize,
+    /// When a quorum of lanes was first found settled.
+    settled_at: Option<Uptime>,
+}
+
+/// Something that a newly followed batch says. Passes and fails are already in the table.
+pub(crate) enum News {
+    /// With this pass, the report had so many `passes`.
+    Passed {
+        author: Operator,
+        key: Key,
+        passes: u8,
+    },
+    Failed {
+        author: Operator,
+        key: Key,
+    },
+    /// A lane's first seal, and the head that it makes.
+    Sealed(Head, Box<Batch>),
+}
+
+/// One operator's lane, as this operator follows it.
+#[derive(Clone, Default)]
+pub(crate) struct Lane {
+    /// The head after each batch. It only ever grows, since acks and the seal must rest on the same passes.
+    followed: Vec<Head>,
+    /// Its author has cheated, and is followed no further. That keeps forks short.
+    pub frozen: bool,
+    /// There is proof of a fork. A lane can be frozen without, and that must not hide a later fork.
+    pub convicted: bool,
+    pub sealed: bool,
+    /// The index of the batch that ended it.
+    end: Option<usize>,
+    /// Every pass before this batch, and this position in it, is settled.
+    settled: (usize, usize),
+}
+
+impl Lane {
+    pub fn head(&self) -> Head {
+        self.followed.last().copied().unwrap_or_default()
+    }
+
+    /// The head after this many batches, if the branch is that long.
+    pub fn head_after(&self, batches: u32) -> Option<Head> {
+        batches
+            .checked_sub(1)
+            .map_or(Some(Head::default()), |index| self.followed.get(index as usize).copied())
+    }
+
+    pub fn contains(&self, head: &Head) -> bool {
+        self.head_after(head.batches) == Some(*head)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.end.is_some()
+    }
+
+    /// Whether it has ended, with every pass before the end settled.
+    pub fn is_settled(&self) -> bool {
+        self.end == Some(self.settled.0)
+    }
+}
+
+/// A batch. Once it is followed, its entries are reduced to keys.
+///
+/// Until then they stay out of the table, where a liar's branch could give one meter a million candidates.
+pub(crate) struct Kept {
+    pub author: Operator,
+    pub previous: Head,
+    pub passes: Vec<Key>,
+    pub fails: Vec<Key>,
+    /// The body, unless it has been reduced.
+    body: Option<Body>,
+    signature: Signature,
+}
+
+impl Lanes {
+    pub fn new(meters: usize, &Context { me, threshold, .. }: &Context) -> Self {
+        Self {
+            me,
+            threshold,
+            meters,
+            batches: BTreeMap::new(),
+            lanes: vec![Lane::default(); threshold.size()],
+            news: VecDeque::new(),
+            certified: 0,
+            settled_at: None,
+        }
+    }
+
+    /// The rules that a batch must keep on any branch. They bound how much a liar can make others store.
+    pub fn is_well_formed(&self, batch: &Batch) -> bool {
+        let entries = batch.body.entries();
+        let body = match &batch.body {
+            Body::Judged { passes, fails } => {
+                self.are_distinct_meters(passes) && self.are_distinct_meters(fails)
+            }
+            Body::End => true,
+            Body::Seal(heads) => heads.len() == self.threshold.size(),
+        };
+        // One pass and one fail for each meter, the end and the seal.
+        let fits = batch.previous.entries as usize + entries <= 2 * self.meters + 2;
+        // Every batch has an entry. A count that had saturated would put thousands of batches on one page.
+        let is_counted = batch.previous.batches <= batch.previous.entries;
+        body && fits
+            && is_counted
+            && self.threshold.has(batch.author)
+            && (1..=BATCH_ENTRIES_MAX).contains(&entries)
+    }
+
+    fn are_distinct_meters(&self, entries: &[Entry]) -> bool {
+        let mut slots: Vec<_> = entries.iter().map(|entry| entry.slot as usize).collect();
+        slots.sort_unstable();
+        slots.is_sorted_by(|a, b| a < b) && slots.last().is_none_or(|&last| last < self.meters)
+    }
+
+    /// The caller has checked that the operator is a member.
+    pub fn lane(&self, author: Operator) -> &Lane {
+        &self.lanes[author.index()]
+    }
+
+    fn freeze(&mut self, author: Operator) {
+        self.lanes[author.index()].frozen = true;
+    }
+
+    pub fn convict(&mut self, author: Operator) {
+        self.freeze(author);
+        self.lanes[author.index()].convicted = true;
+    }
+
+    pub fn heads(&self) -> Vec<Head> {
+        self.lanes.iter().map(Lane::head).collect()
+    }
+
+    /// The operators whose lanes pass a test.
+    pub fn those(&self, test: impl Fn(&Lane) -> bool) -> OperatorSet {
+        self.threshold.operators().filter(|&operator| test(self.lane(operator))).collect()
+    }
+
+    pub fn get(&self, head: &Head) -> Option<&Kept> {
+        self.batches.get(head)
+    }
+
+    /// Keeps a well-formed batch without following it.
+    pub fn keep(&mut self, head: Head, batch: &Batch) {
+        self.batches.entry(head).or_insert_with(|| Kept {
+            author: batch.author,
+            previous: batch.previous,
+            passes: Vec::new(),
+            fails: Vec::new(),
+            body: Some(batch.body.clone()),
+            signature: batch.signature,
+        });
+    }
+
+    /// Adds a batch to this operator's own lane.
+    pub fn append(&mut self, body: Body, key: &SigningKey, table: &mut Table, cx: &mut Context) -> Batch {
+        let (batch, head) = Batch::sign(&cx.scope, cx.me, self.lane(cx.me).head(), body, key);
+        self.follow(head, batch.clone(), table, cx);
+        batch
+    }
+
+    /// Follows a well-formed, signed batch that extends its lane.
+    pub fn follow(&mut self, head: Head, batch: Batch, table: &mut Table, cx: &mut Context) {
+        self.apply(head, &batch, table);
+        cx.record(Record::Followed(batch));
+    }
+
+    /// What following a batch does in memory, now or on replay.
+    pub fn apply(&mut self, head: Head, batch: &Batch, table: &mut Table) {
+        let (author, lane) = (batch.author, &mut self.lanes[batch.author.index()]);
+        assert_eq!(lane.head(), batch.previous, "a followed branch is only ever extended");
+        lane.followed.push(head);
+        match &batch.body {
+            Body::End => lane.end = lane.end.or(Some(lane.followed.len() - 1)),
+            Body::Seal(_) if lane.sealed => {}
+            Body::Seal(_) => {
+                lane.sealed = true;
+                self.news.push_back(News::Sealed(head, Box::new(batch.clone())));
+            }
+            Body::Judged { passes, fails } => {
+                table.prefetch(passes.iter().map(|entry| entry.slot));
+                let mut keys = |entries: &[_]| entries.iter().map(|entry| table.intern(entry)).collect();
+                let (passes, fails): (Vec<_>, Vec<_>) = (keys(passes), keys(fails));
+                passes.iter().for_each(|&key| self.count_pass(author, key, table));
+                fails.iter().for_each(|&key| self.count_fail(author, key, table));
+                let Batch { previous, signature, .. } = *batch;
+                self.batches.insert(head, Kept { author, previous, passes, fails, body: None, signature });
+                return;
+            }
+        }
+        self.keep(head, batch);
+    }
+
+    fn count_pass(&mut self, author: Operator, key: Key, table: &mut Table) {
+        if table.of(table[key].slot).any(|candidate| candidate.passes.contains(author)) {
+            return self.freeze(author);
+        }
+        table[key].passes.insert(author);
+        let passes = table[key].passes.len();
+        self.certified += usize::from(passes == self.threshold.quorum());
+        self.news.push_back(News::Passed { author, key, passes: passes as u8 });
+    }
+
+    fn count_fail(&mut self, author: Operator, key: Key, table: &mut Table) {
+        // This operator's own fails are in the table from the moment that it decides on them.
+        if author != self.me && table.has_failed(author, table[key].slot) {
+            return self.freeze(author);
+        }
+        table[key].fails.insert(author);
+        self.news.push_back(News::Failed { author, key });
+    }
+
+    pub fn poll_news(&mut self) -> Option<News> {
+        self.news.pop_front()
+    }
+
+    /// How many reports have a quorum of passes on the followed branches.
+    pub fn certified(&self) -> usize {
+        self.certified
+    }
+
+    /// A report that reached `f + 1` honest operators on time is in one of any `2f + 1` ended lanes. Waiting
+    /// for those to settle therefore puts its certificate under this operator's seal, whatever the liars do.
+    ///
+    /// The lanes of other operators that are `alive` are given a little longer.
+    pub fn may_seal(&mut self, alive: OperatorSet, table: &Table, cx: &Context) -> bool {
+        self.settle(table);
+        let settled = self.those(Lane::is_settled);
+        if settled.len() < self.threshold.quorum() {
+            return false;
+        }
+        let since = *self.settled_at.get_or_insert(cx.now());
+        let awaited = alive.iter().any(|peer| !settled.contains(peer) && !self.lane(peer).frozen);
+        !awaited || cx.now() >= since + cx.tuning.grace_ms
+    }
+
+    /// Moves each lane's mark past the passes that have settled.
+    pub fn settle(&mut self, table: &Table) {
+        for lane in &mut self.lanes {
+            while !lane.is_settled()
+                && let Some(batch) = lane.followed.get(lane.settled.0).and_then(|head| self.batches.get(head))
+            {
+                let rest = &batch.passes[lane.settled.1..];
+                if let Some(stuck) = rest.iter().position(|&key| !table.is_settled(key, self.threshold)) {
+                    lane.settled.1 += stuck;
+                    break;
+                }
+                lane.settled = (lane.settled.0 + 1, 0);
+            }
+        }
+    }
+
+    /// For each key, who passed it in the batches that these heads reach, on any branch.
+    ///
+    /// A report that no followed batch mentions is given a key only if a quorum passed it.
+    pub fn passers(&self, heads: impl Iterator<Item = Head>, table: &mut Table) -> Vec<OperatorSet> {
+        let (mut seen, mut reached) = (BTreeSet::new(), Vec::new());
+        for head in heads {
+            reached
+                .extend(self.branch(head).take_while(|(head, _)| seen.insert(*head)).map(|(_, batch)| batch));
+        }
+        self.intern_certified_strays(&reached, table);
+        let mut passers = vec![OperatorSet::default(); table.len()];
+        for batch in reached {
+            let strays = batch.stray_passes().iter().filter_map(|entry| table.find(entry));
+            for key in batch.passes.iter().copied().chain(strays) {
+                passers[key.0 as usize].insert(batch.author);
+            }
+        }
+        passers
+    }
+
+    /// Only an operator that is behind on a quorum of lanes has any work here, so liars alone cause none.
+    fn intern_certified_strays(&self, batches: &[&Kept], table: &mut Table) {
+        let is_quorum = |authors: OperatorSet| authors.len() >= self.threshold.quorum();
+        let strays = batches.iter().filter(|batch| !batch.stray_passes().is_empty());
+        if !is_quorum(strays.clone().map(|batch| batch.author).collect()) {
+            return;
+        }
+        let passes = strays.flat_map(|batch| batch.stray_passes().iter().map(|entry| (entry, batch.author)));
+        let mut unknown: Vec<_> = passes.filter(|(entry, _)| table.find(entry).is_none()).collect();
+        unknown.sort_unstable_by_key(|(entry, _)| (entry.slot, entry.id));
+        for passes in unknown.chunk_by(|a, b| a.0 == b.0) {
+            if is_quorum(passes.iter().map(|(_, author)| *author).collect()) {
+                table.intern(passes[0].0);
+            }
+        }
+    }
+
+    /// One message's worth of a followed branch, oldest first.
+    pub fn run_after(&self, author: Operator, after: u32, table: &Table) -> Vec<Batch> {
+        let heads = self.lane(author).followed.iter().skip(after as usize);
+        run(heads.filter_map(|head| self.batches.get(head)).map(|batch| batch.restore(table)))
+    }
+
+    /// A page of any branch, newest first: the answer to a [`crate::message::Message::Backfill`].
+    pub fn page_before(&self, head: Head, after: u32, skip: u8, table: &Table) -> Vec<Batch> {
+        let Some(wanted) = page(&head).checked_sub(skip.into()).filter(|_| skip < BACKFILL_PAGES_MAX) else {
+            return Vec::new();
+        };
+        let older = self.branch(head).skip_while(|(head, _)| page(head) > wanted);
+        let on_page = older.take_while(|(head, _)| page(head) == wanted && head.batches > after);
+        on_page.map(|(_, batch)| batch.restore(table)).collect()
+    }
+
+    fn branch(&self, head: Head) -> impl Iterator<Item = (Head, &Kept)> {
+        let step = |head: Head| Some((head, self.batches.get(&head)?));
+        std::iter::successors(step(head), move |(_, batch)| step(batch.previous))
+    }
+}
+
+/// The heads that a batch seals: none, if it is not a seal.
+pub(crate) fn sealed_heads(batch: &Batch) -> &[Head] {
+    match &batch.body {
+        Body::Seal(heads) => heads,
+        _ => &[],
+    }
+}
+
+impl Kept {
+    /// The batch as its author signed it.
+    pub fn restore(&self, table: &Table) -> Batch {
+        let entries = |keys: &[Key]| keys.iter().map(|&key| table[key].entry()).collect();
+        let judged = || Body::Judged { passes: entries(&self.passes), fails: entries(&self.fails) };
+        let body = self.body.clone().unwrap_or_else(judged);
+        Batch { author: self.author, previous: self.previous, body, signature: self.signature }
+    }
+
+    /// Its passes, if it is not followed.
+    fn stray_passes(&self) -> &[Entry] {
+        match &self.body {
+            Some(Body::Judged { passes, .. }) => passes,
+            _ => &[],
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The reports of an interval: their bytes in a log on disk, and what is known of each in a table in memory.
+
+mod chunk;
+mod table;
+
+pub(crate) use chunk::Place;
+pub use chunk::{Chunk, ChunkId};
+pub(crate) use table::{Key, Located, Marks, Table, Verification};
+
+use crate::{Action, Context, Origin, Record};
+use bytes::Bytes;
+use chunk::CHUNK_REPORTS;
+use gridsum_protocol::lane::Entry;
+
+/// Gives each report its place on disk.
+#[derive(Default)]
+pub(crate) struct ReportLog {
+    chunks: ChunkId,
+}
+
+impl ReportLog {
+    /// Has reports written in new chunks, and says where each will be.
+    pub fn append(
+        &mut self,
+        reports: &[(Key, Bytes)],
+        origin: Origin,
+        due: bool,
+        table: &Table,
+        cx: &mut Context,
+    ) -> Vec<(Key, Place)> {
+        let mut places = Vec::with_capacity(reports.len());
+        for reports in reports.chunks(CHUNK_REPORTS) {
+            let chunk = self.chunks;
+            self.chunks += 1;
+            cx.act(Action::Spool(chunk, Chunk::new(reports.iter().map(|(_, report)| &report[..]))));
+            let entries = reports.iter().map(|(key, _)| table[*key].entry()).collect();
+            cx.record(Record::Spooled { chunk, origin, due, reports: entries });
+            places.extend(
+                reports.iter().zip(0..).map(|((key, _), position)| (*key, Place::new(chunk, position))),
+            );
+        }
+        places
+    }
+
+    /// Says where the reports are of a chunk that an earlier run wrote.
+    pub fn replay(&mut self, chunk: ChunkId, reports: &[Entry], table: &mut Table) -> Vec<(Key, Place)> {
+        self.chunks = self.chunks.max(chunk.saturating_add(1));
+        let meters = table.meters();
+        let enrolled =
+            reports.iter().zip(0..CHUNK_REPORTS).filter(|(entry, _)| (entry.slot as usize) < meters);
+        enrolled.map(|(entry, position)| (table.intern(entry), Place::new(chunk, position))).collect()
+    }
+
+    /// For each chunk, a bit for each of its reports that is listed. `None` if a listed report is not on disk.
+    pub fn listed(&self, table: &Table) -> Option<Vec<u32>> {
+        let mut listed = vec![0; self.chunks as usize];
+        for key in table.keys().filter(|&key| table.marks(key).listed) {
+            let place = table[key].place?;
+            listed[place.chunk() as usize] |= 1 << place.position();
+        }
+        Some(listed)
+    }
+}

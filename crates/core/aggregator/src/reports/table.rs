@@ -1,0 +1,295 @@
+//! All that a round knows about each report that it has heard of.
+
+use super::Place;
+use crate::{Asker, Origin};
+use gridsum_protocol::lane::{Entry, Slot};
+use gridsum_protocol::{Hash, Operator, OperatorSet, Threshold};
+use std::num::NonZeroU32;
+use std::ops::{Index, IndexMut};
+
+/// Names a [`Candidate`] in four bytes, where an [`Entry`] takes 36.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key(pub u32);
+
+/// A report that may come to be counted.
+///
+/// It fills one cache line. Nearly all of a round's own time goes in waiting for these to come from memory.
+#[derive(Clone, Debug, Default)]
+#[repr(align(64))]
+pub(crate) struct Candidate {
+    pub id: Hash,
+    pub slot: Slot,
+    /// Where it is on disk.
+    pub place: Option<Place>,
+    /// Its meter signed it: that was checked here, or by one of `f + 1` passers. The id covers the signature.
+    pub signed: bool,
+    /// Who passed it, on the branches that this operator follows.
+    pub passes: OperatorSet,
+    /// Who failed it, likewise.
+    pub fails: OperatorSet,
+    pub verification: Verification,
+    /// It came before admission ended, and the lane may not end until it is verified.
+    pub due: bool,
+    /// Some peer has been asked for it.
+    pub asked: bool,
+    /// The first asker to wait for its verdict. Admission keeps any others.
+    pub waiter: Option<Asker>,
+    known: bool,
+    /// The same meter's next candidate.
+    next: Option<NonZeroU32>,
+}
+
+const _: () = assert!(size_of::<Candidate>() == 64);
+
+impl Candidate {
+    pub fn entry(&self) -> Entry {
+        Entry { slot: self.slot, id: self.id }
+    }
+
+    pub fn is_stored(&self) -> bool {
+        self.place.is_some()
+    }
+
+    /// A hacked meter can ticket junk. So only a signed copy supports a conflict or evidence, or is served to a peer.
+    pub fn is_held(&self) -> bool {
+        self.is_stored() && self.signed
+    }
+
+    /// Whose lanes pass or fail it. They have it, unless they lie.
+    pub fn attesters(&self) -> OperatorSet {
+        OperatorSet(self.passes.0 | self.fails.0)
+    }
+
+    /// Worth asking a peer for.
+    pub fn is_lacking(&self) -> bool {
+        !self.is_stored() && self.verification != Verification::Forged
+    }
+
+    /// A quorum passed it, so it is valid, can be fetched, and is its meter's only such report.
+    pub fn is_certified(&self, threshold: Threshold) -> bool {
+        self.passes.len() >= threshold.quorum()
+    }
+
+    /// An honest operator found it bad. Then at most `f` shares fit, and no quorum can ever pass it.
+    pub fn is_invalid(&self, threshold: Threshold) -> bool {
+        self.verification == Verification::Bad || self.fails.len() >= threshold.witnesses()
+    }
+}
+
+/// Where a report is counted. These are kept apart from the candidates, so that all can be scanned in no time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Marks {
+    /// It is in the running sums.
+    pub summed: bool,
+    /// It is on the inclusion list, or before the decision on the draft of it.
+    pub listed: bool,
+}
+
+impl Marks {
+    pub fn disagree(self) -> bool {
+        self.summed != self.listed
+    }
+}
+
+/// How far this operator has got with verifying a report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Verification {
+    #[default]
+    None,
+    /// A job is working on it.
+    Pending,
+    /// Good, and chosen as this meter's one pass.
+    Passed,
+    /// A bad proof or share.
+    Bad,
+    /// Its meter did not sign it.
+    Forged,
+}
+
+/// A stored report.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Located {
+    pub key: Key,
+    pub entry: Entry,
+    pub place: Place,
+    pub signed: bool,
+}
+
+/// Candidates by meter. Nearly every meter has one, which sits at the index of its slot; the rest follow.
+pub(crate) struct Table {
+    meters: usize,
+    /// Empty until the first report, so that idle intervals cost nothing.
+    firsts: Vec<Candidate>,
+    others: Vec<Candidate>,
+    marks: Vec<Marks>,
+    stored: usize,
+}
+
+impl Table {
+    pub fn new(meters: usize) -> Self {
+        Self { meters, firsts: Vec::new(), others: Vec::new(), marks: Vec::new(), stored: 0 }
+    }
+
+    pub fn meters(&self) -> usize {
+        self.meters
+    }
+
+    /// How many reports have been stored.
+    pub fn stored(&self) -> usize {
+        self.stored
+    }
+
+    /// Notes where a report is on disk.
+    pub fn store(&mut self, key: Key, place: Place, origin: Origin) {
+        self[key].signed |= origin == Origin::Peer;
+        self.stored += usize::from(self[key].place.replace(place).is_none());
+    }
+
+    /// Where those of these candidates are that are stored.
+    pub fn locate(&self, keys: impl IntoIterator<Item = Key>) -> Vec<Located> {
+        let located = |key: Key| {
+            let candidate = &self[key];
+            Some(Located { key, entry: candidate.entry(), place: candidate.place?, signed: candidate.signed })
+        };
+        keys.into_iter().filter_map(located).collect()
+    }
+
+    /// The candidates that are listed but not summed, or summed but not listed.
+    pub fn mismatched(&self) -> impl Iterator<Item = Key> {
+        self.keys().filter(|&key| self.marks(key).disagree())
+    }
+
+    /// One more than the highest key.
+    pub fn len(&self) -> usize {
+        self.firsts.len() + self.others.len()
+    }
+
+    /// Brings these meters' first candidates into the cache. In a loop this tight the misses overlap, where
+    /// the real work would take them one at a time.
+    pub fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
+        std::hint::black_box(
+            slots.filter_map(|slot| self.firsts.get(slot as usize)).filter(|first| first.known).count(),
+        );
+    }
+
+    /// Every key, some of them of no candidate yet.
+    pub fn keys(&self) -> impl Iterator<Item = Key> + use<> {
+        (0..self.len() as u32).map(Key)
+    }
+
+    pub fn marks(&self, key: Key) -> Marks {
+        self.marks[key.0 as usize]
+    }
+
+    pub fn marks_mut(&mut self, key: Key) -> &mut Marks {
+        &mut self.marks[key.0 as usize]
+    }
+
+    pub fn find(&self, entry: &Entry) -> Option<Key> {
+        self.keys_of(entry.slot).find(|&key| self[key].id == entry.id)
+    }
+
+    /// Finds a candidate, or adds it. The caller has checked that the slot exists.
+    pub fn intern(&mut self, entry: &Entry) -> Key {
+        if let Some(key) = self.find(entry) {
+            return key;
+        }
+        if self.firsts.is_empty() {
+            self.firsts.resize(self.meters, Candidate::default());
+            self.marks.resize(self.meters, Marks::default());
+        }
+        let candidate = Candidate { id: entry.id, slot: entry.slot, known: true, ..Candidate::default() };
+        let Some(last) = self.keys_of(entry.slot).last() else {
+            self[Key(entry.slot)] = candidate;
+            return Key(entry.slot);
+        };
+        let key = Key(self.len() as u32);
+        self.others.push(candidate);
+        self.marks.push(Marks::default());
+        self[last].next = NonZeroU32::new(key.0);
+        key
+    }
+
+    /// The keys of one meter's candidates.
+    pub fn keys_of(&self, slot: Slot) -> impl Iterator<Item = Key> + Clone {
+        let first = self.firsts.get(slot as usize).filter(|first| first.known).map(|_| Key(slot));
+        std::iter::successors(first, |&key| self.after(key))
+    }
+
+    /// The same meter's next candidate.
+    pub fn after(&self, key: Key) -> Option<Key> {
+        self[key].next.map(|next| Key(next.get()))
+    }
+
+    /// One meter's candidates.
+    pub fn of(&self, slot: Slot) -> impl Iterator<Item = &Candidate> {
+        self.keys_of(slot).map(|key| &self[key])
+    }
+
+    /// Whether the meter's place is taken.
+    pub fn stores_any(&self, slot: Slot) -> bool {
+        self.of(slot).any(Candidate::is_stored)
+    }
+
+    /// Whether this operator holds two reports that the meter signed.
+    pub fn has_conflict(&self, slot: Slot) -> bool {
+        self.of(slot).filter(|candidate| candidate.is_held()).nth(1).is_some()
+    }
+
+    /// Whether this operator has used its one pass for the meter.
+    pub fn has_passed(&self, slot: Slot) -> bool {
+        self.of(slot).any(|candidate| candidate.verification == Verification::Passed)
+    }
+
+    /// Whether an operator has used its one fail for the meter.
+    pub fn has_failed(&self, operator: Operator, slot: Slot) -> bool {
+        self.of(slot).any(|candidate| candidate.fails.contains(operator))
+    }
+
+    /// Whether a stored report is still to be verified. After its meter's pass, only to see if it proves a conflict.
+    pub fn needs_verifying(&self, key: Key) -> bool {
+        let candidate = &self[key];
+        candidate.verification == Verification::None
+            && candidate.is_stored()
+            && !(candidate.signed && self.has_passed(candidate.slot))
+    }
+
+    /// Whether the meter's other reports are of no use before the decision.
+    ///
+    /// Two that it signed settle every pass here. Peers get their second from the one that `me` has mentioned.
+    pub fn has_enough(&self, slot: Slot, me: Operator) -> bool {
+        let mentioned = |it: &Candidate| it.verification == Verification::Passed || it.fails.contains(me);
+        self.has_conflict(slot) && self.of(slot).any(mentioned)
+    }
+
+    /// Whether nothing more need be learnt about a pass before sealing.
+    ///
+    /// Every pass of an honest lane gets here: the other honest operators fetch the report, and then pass it,
+    /// fail it, or mention another report of the same meter, which this operator fetches in turn.
+    pub fn is_settled(&self, key: Key, threshold: Threshold) -> bool {
+        let candidate = &self[key];
+        candidate.is_certified(threshold)
+            || candidate.is_invalid(threshold)
+            || self.has_conflict(candidate.slot)
+    }
+}
+
+impl Index<Key> for Table {
+    type Output = Candidate;
+
+    fn index(&self, key: Key) -> &Candidate {
+        match (key.0 as usize).checked_sub(self.meters) {
+            None => &self.firsts[key.0 as usize],
+            Some(index) => &self.others[index],
+        }
+    }
+}
+
+impl IndexMut<Key> for Table {
+    fn index_mut(&mut self, key: Key) -> &mut Candidate {
+        match (key.0 as usize).checked_sub(self.meters) {
+            None => &mut self.firsts[key.0 as usize],
+            Some(index) => &mut self.others[index],
+        }
+    }
+}

@@ -1,0 +1,460 @@
+//! The state machine: it holds the stage, and carries each event to the parts that it concerns.
+//!
+//! Each part owns its state and knows nothing of this file. What one must hear from another passes through here.
+
+use crate::admission::Admission;
+use crate::agreement::Agreement;
+use crate::job::{Outcome, Task};
+use crate::lanes::{Lane, Lanes, News};
+use crate::params::JOBS_PER_SERVICE;
+use crate::reports::{Key, Located, Place, ReportLog, Table};
+use crate::sync::{Local, Synchronizer};
+use crate::totals::Totals;
+use crate::verify::Verifier;
+use crate::{Action, Arrival, Clock, Context, Done, Event, Handled, Job, Message, Misbehaviour, Origin};
+use crate::{Peer, Phase, Progress, Record, Seat, Stage, Tuning};
+use bytes::Bytes;
+use gridsum_protocol::lane::{Body, Proposal};
+use gridsum_protocol::{Interval, OperatorSet, UnixMs};
+use rand_chacha::ChaCha20Rng;
+use rand_core::{CryptoRng, SeedableRng};
+use std::sync::Arc;
+
+/// One worker's part in one interval.
+pub struct Round {
+    seat: Arc<Seat>,
+    cx: Context,
+    rng: ChaCha20Rng,
+    stage: Stage,
+    /// Counts calls for jobs, so that work for peers gets its turn.
+    turn: u8,
+
+    admission: Admission,
+    table: Table,
+    log: ReportLog,
+    verifier: Verifier,
+    lanes: Lanes,
+    sync: Synchronizer,
+    agreement: Agreement,
+    totals: Totals,
+}
+
+impl Round {
+    /// Starts a round. If it has a write-ahead log, [`Self::replay`] comes next.
+    ///
+    /// `restarted` says that an earlier run of this worker may have taken part in the interval, whatever its
+    /// disk now says. The round then does nothing in its own name until it has heard from its peers.
+    pub fn new(
+        seat: Arc<Seat>,
+        interval: Interval,
+        restarted: bool,
+        tuning: Tuning,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let (schedule, meters) = (seat.committee.schedule(), seat.roll.len());
+        let clock = Clock::new(schedule.opening(interval), schedule.cutoff(interval));
+        let cx = Context::new(seat.scope(interval), seat.me.operator, seat.threshold(), tuning, clock);
+        Self {
+            rng: ChaCha20Rng::from_rng(rng),
+            stage: if restarted { Stage::Recovering } else { Stage::Saving },
+            turn: 0,
+            admission: Admission::default(),
+            table: Table::new(meters),
+            log: ReportLog::default(),
+            verifier: Verifier::new(&cx),
+            lanes: Lanes::new(meters, &cx),
+            sync: Synchronizer::new(restarted, &cx),
+            agreement: Agreement::default(),
+            totals: Totals::new(&seat),
+            seat,
+            cx,
+        }
+    }
+
+    /// Applies the next record of the write-ahead log. One that does not fit, as after damage, is passed over.
+    pub fn replay(&mut self, record: Record) {
+        assert!(!self.cx.clock.is_running(), "the log is replayed before the first event");
+        self.stage = Stage::Recovering;
+        self.sync.doubt_disk();
+        match record {
+            Record::Spooled { chunk, origin, due, reports } => {
+                for (key, place) in self.log.replay(chunk, &reports, &mut self.table) {
+                    self.shelve(key, place, origin, due);
+                }
+            }
+            Record::Followed(batch) if self.lanes.is_well_formed(&batch) => {
+                if self.lanes.lane(batch.author).head() == batch.previous {
+                    self.lanes.apply(batch.head(&self.cx.scope), &batch, &mut self.table);
+                    self.spread_news();
+                }
+            }
+            Record::Backfilled(batch) if self.lanes.is_well_formed(&batch) => {
+                self.lanes.keep(batch.head(&self.cx.scope), &batch);
+            }
+            Record::Proposed(proposal) if self.check_proposal(&proposal).is_ok() => {
+                self.agreement.keep(proposal, &mut self.sync.backfill, &self.lanes, &self.cx);
+            }
+            Record::Decided(decision) => self.agreement.restore(decision),
+            Record::Followed(_) | Record::Backfilled(_) | Record::Proposed(_) => {}
+        }
+    }
+
+    /// Takes in an event. Afterwards, drain [`Self::poll_action`].
+    pub fn handle(&mut self, now: UnixMs, event: Event) {
+        self.cx.clock.set(now);
+        match event {
+            Event::Arrived(arrivals, until) => self.admit(&arrivals, until),
+            Event::Tick => self.tick(),
+            Event::Message(from, message) => {
+                self.receive(from, message).unwrap_or_else(|why| self.cx.blame(why))
+            }
+            Event::Done(done) => self.finish(done),
+            Event::Lead => self.agreement.lead(&mut self.sync.backfill, &self.lanes, &mut self.cx),
+            Event::Examine(digest) => {
+                self.agreement.examine(digest);
+                self.sync.hurry_proposal();
+            }
+            Event::Decided(decision) => {
+                if self.agreement.decide(decision, &mut self.cx) {
+                    self.sync.hurry_proposal();
+                }
+            }
+            Event::Amendments { propose, accept } => self.agreement.consider(propose, accept),
+        }
+        self.spread_news();
+        self.advance_stage();
+        self.advance_close();
+        self.advance_vote();
+        self.advance_totals();
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.cx.poll_action()
+    }
+
+    /// The most useful work for a free core. Ask only when one is free: reports wait here, in the right order.
+    pub fn poll_job(&mut self, now: UnixMs) -> Option<Job> {
+        self.cx.clock.set(now);
+        self.turn = (self.turn + 1) % JOBS_PER_SERVICE;
+        let task = (self.verifier.next_exposure())
+            .or_else(|| self.totals.next_task(&self.table))
+            .or_else(|| if self.turn == 0 { self.sync.next_task() } else { None })
+            .or_else(|| self.next_verification())
+            .or_else(|| self.sync.next_task())?;
+        let rng = ChaCha20Rng::from_rng(&mut self.rng);
+        Some(Job { seat: self.seat.clone(), interval: self.cx.scope.interval, task, rng })
+    }
+
+    /// Where the round stands, and whom it waits for.
+    pub fn progress(&self) -> Progress {
+        let (phase, done) = self.phase();
+        // After the cutoff, any meter may be waiting to hear that it is late.
+        let asking = if self.admission.is_open() { self.table.stored() } else { self.seat.roll.len() };
+        Progress {
+            phase,
+            waiting_for: self.cx.threshold.operators().filter(|&operator| !done.contains(operator)).collect(),
+            backlog: self.verifier.backlog(),
+            unanswered: asking.saturating_sub(self.lanes.certified()),
+            lane_entries: self.lanes.heads().iter().map(|head| head.entries).collect(),
+            counters: self.cx.counters,
+        }
+    }
+
+    /// The stage in the finer steps that operators are shown, and who has done their part in the current one.
+    fn phase(&self) -> (Phase, OperatorSet) {
+        let others = self.cx.others().collect();
+        match self.stage {
+            Stage::Listed => self.totals.phase(&self.cx),
+            _ if self.agreement.decision().is_some() => (Phase::Counting, others),
+            Stage::Recovering => (Phase::Recovering, self.sync.confirmers(&self.lanes, false, &self.cx)),
+            _ if self.agreement.has_started() => (Phase::Deciding, self.sync.alive(&self.cx)),
+            Stage::Sealed => (Phase::Sealed, self.lanes.those(|lane| lane.sealed)),
+            _ if self.own_lane().has_ended() => (Phase::Settling, self.lanes.those(Lane::is_settled)),
+            _ if !self.admission.is_open() => (Phase::Judging, others),
+            _ => (Phase::Collecting, self.cx.threshold.operators().collect()),
+        }
+    }
+}
+
+/// Events, on their way to the parts.
+impl Round {
+    fn admit(&mut self, arrivals: &[Arrival], until: UnixMs) {
+        let admitted = self.admission.select(arrivals, self.stage, &mut self.table, &mut self.cx);
+        self.store(admitted, Origin::Meter);
+        for arrival in arrivals {
+            self.admission.answer_or_wait(arrival, self.stage, &mut self.table, &self.cx);
+        }
+        self.admission.close_if_due(until, self.lanes.those(Lane::has_ended), &mut self.cx);
+    }
+
+    fn tick(&mut self) {
+        self.attest();
+        self.with_sync(Synchronizer::follow_all_waiting);
+        self.lanes.settle(&self.table);
+        self.with_sync(Synchronizer::tick);
+        if self.verifier.backlog() == 0 && !self.agreement.has_started() {
+            self.totals.draft(&self.seat.roll, &mut self.table, &self.cx);
+        }
+        self.admission.tick(self.stage, &mut self.table, &mut self.cx);
+    }
+
+    fn receive(&mut self, from: Peer, message: Message) -> Handled {
+        if from.operator == self.cx.me {
+            let Message::Tally(tally) = message else { return Err(Misbehaviour::Misdirected) };
+            return self.totals.lead()?.receive_tally(from.slice, tally);
+        }
+        if from.slice != self.cx.scope.slice || !self.cx.threshold.has(from.operator) {
+            return Err(Misbehaviour::Misdirected);
+        }
+        let from = from.operator;
+        match message {
+            Message::Tally(_) => return Err(Misbehaviour::Misdirected),
+            Message::Sums(sums) => self.totals.lead()?.receive_sums(from, sums)?,
+            Message::Endorsed(summary, signature) => {
+                self.totals.lead()?.receive_endorsement(from, summary, signature, &mut self.cx)?
+            }
+            Message::Certificate(certificate) => {
+                self.agreement.receive_certificate(certificate, &mut self.cx)?
+            }
+            Message::Proposal(_) if self.stage == Stage::Listed => return Err(Misbehaviour::Unneeded),
+            Message::Proposal(proposal) => {
+                self.check_proposal(&proposal)?;
+                self.sync.receive_proposal(from, proposal, &self.cx);
+            }
+            Message::WantProposal(digest) => {
+                let proposal = self.agreement.proposal(&digest).ok_or(Misbehaviour::Unanswerable)?;
+                self.cx.send(from, Message::Proposal(proposal.clone()));
+            }
+            message => self.with_sync(|sync, local| sync.receive(from, message, local))?,
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, Done { outcome, unreadable }: Done) {
+        match outcome {
+            Outcome::Received { from, request, reports, signed } => {
+                let fetched = self.with_sync(|sync, local| sync.take_fetched(from, reports, &signed, local));
+                self.store(fetched, Origin::Peer);
+                self.with_sync(|sync, local| sync.finish_fetch(from, request, local));
+            }
+            Outcome::Verified { findings, accumulator } => {
+                self.totals.accumulators.take_back(accumulator);
+                self.table.prefetch(findings.iter().map(|(key, _)| key.0));
+                for (key, finding) in findings {
+                    self.verifier.conclude(key, finding, &mut self.table, &mut self.cx);
+                    if finding.is_rejection() {
+                        self.review(key);
+                    }
+                }
+            }
+            Outcome::Weighed(weights) => {
+                self.totals.correct(weights, &self.seat.roll, &mut self.table, &mut self.cx)
+            }
+            Outcome::Exposed(Some(evidence)) => self.cx.act(Action::Accuse(evidence)),
+            Outcome::Exposed(None) => {}
+            Outcome::Served { to, request, reports } => {
+                self.with_sync(|sync, local| sync.send_reports(to, request, reports, local))
+            }
+        }
+        unreadable.iter().for_each(|located| self.lose(located));
+    }
+
+    fn next_verification(&mut self) -> Option<Task> {
+        if !self.stage.takes_part() {
+            return None;
+        }
+        let checks = self.verifier.next_checks(&mut self.table, &mut self.cx)?;
+        Some(Task::Verify(checks, self.totals.accumulators.lend()))
+    }
+
+    fn check_proposal(&self, proposal: &Proposal) -> Handled {
+        Agreement::check(proposal, &self.lanes, &self.cx, |author, digest, signature| {
+            self.seat.committee.signed_by(author, digest, signature)
+        })
+    }
+}
+
+/// What one part must hear from another.
+impl Round {
+    /// Writes reports to disk, and has them verified or counted.
+    fn store(&mut self, mut reports: Vec<(Key, Bytes)>, origin: Origin) {
+        // A fetched report takes its meter's place, so it is as due as the copy that may yet come on time would be.
+        let due = self.admission.is_open();
+        // Reports with the same line are verified together, so each chunk is read back about once.
+        reports.sort_by_cached_key(|(key, _)| self.verifier.position(self.table[*key].slot));
+        for (key, place) in self.log.append(&reports, origin, due, &self.table, &mut self.cx) {
+            self.shelve(key, place, origin, due);
+            self.verifier.expose_conflict(key, &self.table, &mut self.cx);
+        }
+    }
+
+    fn shelve(&mut self, key: Key, place: Place, origin: Origin, due: bool) {
+        self.table.store(key, place, origin);
+        self.enqueue(key, due);
+    }
+
+    fn enqueue(&mut self, key: Key, due: bool) {
+        match self.stage {
+            Stage::Listed => self.totals.enqueue(key, &self.table),
+            _ => self.verifier.enqueue(key, due, &mut self.table, &self.cx),
+        }
+    }
+
+    /// Forgets a report that the disk did not give back, and asks for it again.
+    fn lose(&mut self, &Located { key, place, .. }: &Located) {
+        let candidate = &mut self.table[key];
+        candidate.place.take_if(|current| *current == place);
+        // It may have been fetched anew since the job was made; then only the job needs doing again.
+        if candidate.is_stored() {
+            return self.enqueue(key, false);
+        }
+        self.cx.counters.unreadable += 1;
+        self.verifier.excuse(key, &mut self.table);
+        self.sync.want(self.table[key].attesters(), key, &self.table, &self.cx);
+        self.totals.recount_if_stuck(key, &mut self.table);
+    }
+
+    /// Writes what has been verified into this operator's lane.
+    fn attest(&mut self) {
+        while let Some(body) = self.verifier.next_attestations() {
+            self.append(body);
+        }
+    }
+
+    fn append(&mut self, body: Body) {
+        assert_ne!(self.stage, Stage::Recovering, "an old disk would fork the lane");
+        let batch = self.lanes.append(body, &self.seat.secrets.signing, &mut self.table, &mut self.cx);
+        self.with_sync(|sync, local| sync.announce(batch, local));
+    }
+
+    /// Tells the parts what newly followed batches have said.
+    fn spread_news(&mut self) {
+        while let Some(news) = self.lanes.poll_news() {
+            match news {
+                News::Passed { author, key, passes } => {
+                    self.verifier.note_pass(author, key, passes.into(), &mut self.table, &mut self.cx);
+                    self.sync.want_from(author, key, &self.table, &self.cx);
+                    if usize::from(passes) == self.cx.threshold.quorum() {
+                        self.cx.counters.certified += 1;
+                        self.totals.note_certificate(self.seat.roll.district_of(self.table[key].slot));
+                        self.review(key);
+                    }
+                }
+                News::Failed { author, key } => {
+                    self.sync.want_from(author, key, &self.table, &self.cx);
+                    self.review(key);
+                }
+                // What a seal reaches is backfilled before any proposal names it, since liars can make that large.
+                News::Sealed(head, seal) => self.sync.backfill.add(head, &seal, &self.lanes),
+            }
+        }
+    }
+
+    /// Answers whoever waits on this report's meter, if they now can be.
+    fn review(&mut self, key: Key) {
+        self.admission.review(self.table[key].slot, self.stage, &mut self.table, &self.cx);
+    }
+
+    /// Lends the synchronizer what it works on, and then spreads the news of any batches that it followed.
+    fn with_sync<T>(&mut self, work: impl FnOnce(&mut Synchronizer, &mut Local) -> T) -> T {
+        let mut local = Local {
+            stage: self.stage,
+            is_admitting: self.admission.is_open(),
+            has_backlog: self.verifier.backlog() > 0,
+            is_voting: self.agreement.has_started() && self.agreement.decision().is_none(),
+            decision: self.agreement.decision(),
+            opening: self.totals.opening(),
+            committee: &self.seat.committee,
+            lanes: &mut self.lanes,
+            table: &mut self.table,
+            cx: &mut self.cx,
+        };
+        let result = work(&mut self.sync, &mut local);
+        self.spread_news();
+        result
+    }
+
+    fn own_lane(&self) -> &Lane {
+        self.lanes.lane(self.cx.me)
+    }
+}
+
+/// The steps that any event may have made possible, in the protocol's order.
+impl Round {
+    fn advance_stage(&mut self) {
+        let is_decided = self.agreement.decision().is_some();
+        if self.stage == Stage::Recovering && self.sync.has_caught_up() {
+            self.enter(Stage::Saving);
+        }
+        if self.stage == Stage::Saving && self.own_lane().sealed {
+            self.enter(Stage::Sealed);
+        }
+        if self.stage.takes_part() && is_decided {
+            self.enter(Stage::Decided);
+        }
+        if self.own_lane().has_ended() || is_decided {
+            self.admission.close();
+        }
+    }
+
+    fn enter(&mut self, stage: Stage) {
+        assert!(stage > self.stage, "a round never goes back");
+        self.stage = stage;
+        if matches!(stage, Stage::Saving | Stage::Listed) {
+            self.admission.review_all_soon();
+        }
+    }
+
+    /// From the cutoff to the seal. Every message now lies on the way to the totals, so none waits for a tick.
+    fn advance_close(&mut self) {
+        if self.admission.is_open() || !self.stage.takes_part() {
+            return;
+        }
+        let (has_ended, is_verified) = (self.own_lane().has_ended(), self.verifier.backlog() == 0);
+        if is_verified && (!has_ended || self.with_sync(|sync, local| sync.may_hurry(local))) {
+            self.attest();
+        }
+        if !has_ended {
+            if !is_verified {
+                return;
+            }
+            self.append(Body::End);
+        }
+        if self.stage == Stage::Saving
+            && self.lanes.may_seal(self.sync.alive(&self.cx), &self.table, &self.cx)
+        {
+            self.append(Body::Seal(self.lanes.heads()));
+            self.enter(Stage::Sealed);
+        }
+    }
+
+    fn advance_vote(&mut self) {
+        let wanted = self.agreement.wanted();
+        if self.stage == Stage::Listed || (self.sync.backfill.is_empty() && wanted.is_none()) {
+            return;
+        }
+        if let Some(proposal) = wanted.and_then(|digest| self.sync.obtain_proposal(digest, &mut self.cx)) {
+            self.agreement.adopt(proposal, &mut self.sync.backfill, &self.lanes, &mut self.cx);
+        }
+        self.with_sync(Synchronizer::request_backfill);
+        if self.stage.takes_part() {
+            self.agreement.advance(&self.sync.backfill, &self.lanes, &mut self.cx);
+        }
+    }
+
+    fn advance_totals(&mut self) {
+        if self.stage < Stage::Listed
+            && let Some(proposal) = self.agreement.decided(&self.sync.backfill)
+            && let Some(mismatched) =
+                self.totals.draw_up_list(proposal, &self.seat.roll, &self.lanes, &mut self.table, &self.cx)
+        {
+            self.enter(Stage::Listed);
+            for (key, passers) in mismatched {
+                self.sync.want(passers, key, &self.table, &self.cx);
+            }
+            self.with_sync(Synchronizer::request_reports);
+        }
+        self.totals.advance(&self.seat.roll, &self.table, &self.log, &mut self.rng, &mut self.cx);
+    }
+}

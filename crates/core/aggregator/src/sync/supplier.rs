@@ -1,0 +1,50 @@
+//! Serving a peer's requests for reports, at a pace that a busy node can afford.
+//!
+//! A liar can ask without end, and for reports that each lie in a chunk of their own. An honest peer lacks
+//! either a few reports or long runs of them, so it loses little when it is made to wait for what it cost.
+
+use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX};
+use crate::{Handled, Located, Misbehaviour, Uptime, ensure};
+use gridsum_protocol::lane::Entry;
+use std::collections::{BTreeSet, VecDeque};
+
+/// About what it costs to read a chunk, and to send a report.
+const CHUNK_US: usize = 30;
+const REPORT_US: usize = 8;
+/// A busy node gives each peer one part in this many of a core.
+const SHARE: usize = 10;
+
+/// One peer's requests. They are served one at a time.
+#[derive(Default)]
+pub(crate) struct Supplier {
+    waiting: VecDeque<(u32, Vec<Entry>)>,
+    serving: bool,
+    /// When the last request is paid for.
+    paid_at: Uptime,
+}
+
+impl Supplier {
+    /// Queues a request, unless it is more than an honest peer would ask.
+    pub fn push(&mut self, request: u32, entries: Vec<Entry>) -> Handled {
+        ensure(entries.len() <= FETCH_REPORTS_MAX, Misbehaviour::MalformedRequest)?;
+        ensure(self.waiting.len() + usize::from(self.serving) < FETCH_REQUESTS_MAX, Misbehaviour::Overflow)?;
+        self.waiting.push_back((request, entries));
+        Ok(())
+    }
+
+    /// The next request, if its turn has come. [`Self::charge`] and [`Self::finish`] must follow.
+    pub fn take(&mut self, now: Uptime, busy: bool) -> Option<(u32, Vec<Entry>)> {
+        let ready = !self.serving && (!busy || now >= self.paid_at);
+        self.waiting.pop_front_if(|_| ready).inspect(|_| self.serving = true)
+    }
+
+    pub fn charge(&mut self, now: Uptime, reports: &[Located]) {
+        let chunks: BTreeSet<_> = reports.iter().map(|report| report.place.chunk()).collect();
+        let cost_us = chunks.len() * CHUNK_US + reports.len() * REPORT_US;
+        self.paid_at = now + (cost_us * SHARE / 1000) as u64;
+    }
+
+    pub fn finish(&mut self) {
+        self.serving = false;
+    }
+}

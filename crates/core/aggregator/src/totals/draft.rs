@@ -1,0 +1,88 @@
+//! Drawing up the inclusion list, most of it ahead of time.
+//!
+//! Writing out and hashing two million entries takes a quarter of a second. So an idle round drafts the list from
+//! the certificates that it has. The draft is only a cache: the decision is checked against it for every report,
+//! and each district that differs is drawn again.
+
+use crate::params::DRAFT_STEP_METERS;
+use crate::{Key, List, Roll, Table};
+use gridsum_protocol::list::{Listed, Part};
+use std::collections::BTreeSet;
+
+pub(crate) struct Draft {
+    districts: Vec<District>,
+    /// Districts that have had new certificates since they were drawn.
+    stale: BTreeSet<usize>,
+}
+
+#[derive(Clone, Default)]
+struct District {
+    part: Part,
+    entries: Vec<Listed>,
+    /// The sum of the listed meters' class shifts.
+    shift: i64,
+}
+
+impl Draft {
+    pub fn new(roll: &Roll) -> Self {
+        Self { districts: vec![District::default(); roll.districts().len()], stale: BTreeSet::new() }
+    }
+
+    pub fn touch(&mut self, district: usize) {
+        self.stale.insert(district);
+    }
+
+    /// Brings some of the draft up to date.
+    pub fn step(&mut self, roll: &Roll, table: &mut Table, certified: impl Fn(&Table, Key) -> bool) {
+        let mut meters = 0;
+        while meters < DRAFT_STEP_METERS
+            && let Some(index) = self.stale.pop_last()
+        {
+            self.draw(index, roll, table, &certified);
+            meters += roll.districts()[index].slots.len();
+        }
+    }
+
+    /// The list of exactly the `certified` reports, and each district's sum of class shifts.
+    pub fn finish(
+        &mut self,
+        roll: &Roll,
+        table: &mut Table,
+        certified: impl Fn(Key) -> bool,
+    ) -> (List, Vec<i64>) {
+        let wrong = table.keys().filter(|&key| table.marks(key).listed != certified(key));
+        for index in wrong.map(|key| roll.district_of(table[key].slot)).collect::<BTreeSet<_>>() {
+            self.draw(index, roll, table, |_, key| certified(key));
+        }
+        let (districts, shifts) = self.districts.drain(..).map(|d| ((d.part, d.entries), d.shift)).unzip();
+        (List::from_districts(districts), shifts)
+    }
+
+    fn draw(
+        &mut self,
+        index: usize,
+        roll: &Roll,
+        table: &mut Table,
+        certified: impl Fn(&Table, Key) -> bool,
+    ) {
+        let (slots, district) = (roll.districts()[index].slots.clone(), &mut self.districts[index]);
+        district.entries.clear();
+        district.entries.reserve_exact(slots.len());
+        district.shift = 0;
+        for slot in slots {
+            // Only more than `f` faults can give a meter two such reports. Even then, everyone picks the same.
+            let winner =
+                table.keys_of(slot).filter(|&key| certified(table, key)).min_by_key(|&key| &table[key].id);
+            let mut next = table.keys_of(slot).next();
+            while let Some(key) = next {
+                table.marks_mut(key).listed = Some(key) == winner;
+                next = table.after(key);
+            }
+            if let Some(key) = winner {
+                district.entries.push(Listed { meter: roll.meter(slot).meter, report: table[key].id });
+                district.shift += roll.meter(slot).class.shift();
+            }
+        }
+        district.part = Part::of(&district.entries);
+    }
+}

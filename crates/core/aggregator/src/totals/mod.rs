@@ -1,0 +1,159 @@
+//! From the running sums and the decision to the signed totals.
+//!
+//! Good reports are summed as they are verified, and the list is drafted from the certificates. So the work after
+//! the decision follows the stragglers, and not the number of meters.
+
+mod accumulator;
+mod draft;
+mod list;
+mod opening;
+mod reconciliation;
+
+pub(crate) use accumulator::{Accumulator, Sum};
+pub use list::List;
+pub(crate) use opening::Opening;
+
+use crate::lanes::{Lanes, sealed_heads};
+use crate::message::{Message, Tally};
+use crate::params::DRAFT_LEAD_MS;
+use crate::reports::{Key, ReportLog, Table};
+use crate::{Action, Context, Counted, Misbehaviour, Peer, Phase, Roll, Seat, Task, Uptime};
+use accumulator::Accumulators;
+use draft::Draft;
+use gridsum_protocol::lane::Proposal;
+use gridsum_protocol::{Hash, OperatorSet};
+use rand_chacha::ChaCha20Rng;
+use reconciliation::Reconciliation;
+use std::sync::Arc;
+
+pub(crate) struct Totals {
+    pub accumulators: Accumulators,
+    draft: Draft,
+    /// From the decision on.
+    reconciliation: Option<Reconciliation>,
+    amendment: Option<Hash>,
+    /// This worker's tally, and when to send it to the lead worker again.
+    tally: Option<(Tally, Uptime)>,
+    /// Only the lead worker has one.
+    opening: Option<Opening>,
+}
+
+impl Totals {
+    pub fn new(seat: &Arc<Seat>) -> Self {
+        Self {
+            accumulators: Accumulators::new(seat.roll.districts().len()),
+            draft: Draft::new(&seat.roll),
+            reconciliation: None,
+            amendment: None,
+            tally: None,
+            opening: (seat.me.slice == 0).then(|| Opening::new(seat.clone())),
+        }
+    }
+
+    pub fn opening(&self) -> Option<&Opening> {
+        self.opening.as_ref()
+    }
+
+    /// The opening, for a message that is only ever sent to a lead worker.
+    pub fn lead(&mut self) -> Result<&mut Opening, Misbehaviour> {
+        self.opening.as_mut().ok_or(Misbehaviour::Misdirected)
+    }
+
+    pub fn note_certificate(&mut self, district: usize) {
+        self.draft.touch(district);
+    }
+
+    /// Drafts a little more of the list, if it is time to.
+    pub fn draft(&mut self, roll: &Roll, table: &mut Table, cx: &Context) {
+        if self.reconciliation.is_none() && cx.clock.is_near_cutoff(DRAFT_LEAD_MS) {
+            self.draft.step(roll, table, |table, key| table[key].is_certified(cx.threshold));
+        }
+    }
+
+    /// Lists every report with a quorum of passers in the batches that the decided seals reach.
+    ///
+    /// Returns the reports on which the list and the sums disagree, each with its passers; or `None`, having done
+    /// nothing, while a job is still adding to the sums.
+    pub fn draw_up_list(
+        &mut self,
+        decided: &Proposal,
+        roll: &Roll,
+        lanes: &Lanes,
+        table: &mut Table,
+        cx: &Context,
+    ) -> Option<Vec<(Key, OperatorSet)>> {
+        assert!(self.reconciliation.is_none(), "an interval has one list");
+        let sums = self.accumulators.gather()?;
+        let passers = lanes.passers(decided.seals.iter().flat_map(sealed_heads).copied(), table);
+        let certified = |key: Key| passers[key.0 as usize].len() >= cx.threshold.quorum();
+        let (list, shifts) = self.draft.finish(roll, table, certified);
+        let mismatched = table.mismatched().map(|key| (key, passers[key.0 as usize])).collect();
+        self.reconciliation = Some(Reconciliation::new(list, shifts, sums, table));
+        self.amendment = decided.amendment;
+        Some(mismatched)
+    }
+
+    /// Takes a report that has come to be on disk since the list was drawn up.
+    pub fn enqueue(&mut self, key: Key, table: &Table) {
+        self.reconciliation.iter_mut().for_each(|it| it.enqueue(key, table));
+    }
+
+    pub fn recount_if_stuck(&mut self, key: Key, table: &mut Table) {
+        self.reconciliation.iter_mut().for_each(|it| it.recount_if_stuck(key, table));
+    }
+
+    pub fn next_task(&mut self, table: &Table) -> Option<Task> {
+        self.reconciliation.as_mut()?.next_task(table)
+    }
+
+    /// Takes the result of such a task.
+    pub fn correct(
+        &mut self,
+        weights: Vec<(Key, Option<Sum>)>,
+        roll: &Roll,
+        table: &mut Table,
+        cx: &mut Context,
+    ) {
+        if let Some(reconciliation) = &mut self.reconciliation {
+            cx.counters.corrections += reconciliation.correct(weights, roll, table);
+        }
+    }
+
+    /// Takes every step that has become possible.
+    pub fn advance(
+        &mut self,
+        roll: &Roll,
+        table: &Table,
+        log: &ReportLog,
+        rng: &mut ChaCha20Rng,
+        cx: &mut Context,
+    ) {
+        if self.tally.is_none()
+            && let Some(reconciled) = self.reconciliation.as_ref().filter(|it| it.is_complete())
+        {
+            // The list is filed first, so whoever sees the totals can at once fetch it from any honest signer.
+            cx.act(Action::Counted(Counted { list: reconciled.list(), listed: log.listed(table) }));
+            let tally = reconciled.tally(roll, cx.threshold);
+            self.opening.iter_mut().for_each(|opening| opening.add_own_tally(tally.clone(), self.amendment));
+            self.tally = Some((tally, cx.now()));
+        }
+        match (&mut self.opening, &mut self.tally) {
+            (Some(opening), _) => opening.advance(rng, cx),
+            // The lead may restart and forget, so it is reminded for as long as this round lives.
+            (None, Some((tally, due))) if cx.now() >= *due => {
+                *due = cx.now() + cx.tuning.retry_ms;
+                cx.act(Action::Send(vec![Peer { operator: cx.me, slice: 0 }], Message::Tally(tally.clone())));
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// The step that it is on once there is a list, and the operators that have done their part in it.
+    pub fn phase(&self, cx: &Context) -> (Phase, OperatorSet) {
+        match (&self.tally, &self.opening) {
+            (None, _) => (Phase::Counting, cx.others().collect()),
+            (Some(_), Some(opening)) => opening.phase(cx),
+            (Some(_), None) => (Phase::Done, cx.threshold.operators().collect()),
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! The lead worker's last step: add up its operator's tallies, open the sums with its peers, sign the totals.
+//!
+//! Two liars and one honest partial sum open a total. So [`Opening::begin`] is the only place from which a
+//! share ever leaves an operator, and it runs once, on decided lists, for sets that have cover.
+
+mod sets;
+
+use crate::message::{Message, Tally};
+use crate::{Action, Context, Handled, Misbehaviour, Phase, Seat, ensure};
+use gridsum_crypto::{Share, check};
+use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::keys::{Endorsement, Signature};
+use gridsum_protocol::sums::{Basis, PartialSums};
+use gridsum_protocol::totals::{Publication, SignedSummary, Statement, Summary};
+use gridsum_protocol::{Hash, Operator, OperatorSet, Slice};
+use rand_chacha::ChaCha20Rng;
+use sets::Set;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub(crate) struct Opening {
+    seat: Arc<Seat>,
+    tallies: BTreeMap<Slice, Tally>,
+    amendment: Option<Hash>,
+    sets: Option<Sets>,
+    /// Each peer's first signed sums, until they are checked.
+    unchecked: BTreeMap<Operator, PartialSums>,
+    heard: OperatorSet,
+    shares: BTreeMap<Operator, Vec<Share>>,
+    totals: Option<(Summary, Vec<Statement>)>,
+    endorsements: BTreeMap<Operator, (Summary, Signature)>,
+    published: Option<SignedSummary>,
+    accused: OperatorSet,
+}
+
+/// The sets of meters that may be opened, and the statements that wait for their totals.
+struct Sets {
+    /// One for each district, and the system's.
+    statements: Vec<Statement>,
+    sets: Vec<Set>,
+    basis: Basis,
+    mine: PartialSums,
+}
+
+impl Opening {
+    pub fn new(seat: Arc<Seat>) -> Self {
+        Self {
+            seat,
+            tallies: BTreeMap::new(),
+            amendment: None,
+            sets: None,
+            unchecked: BTreeMap::new(),
+            heard: OperatorSet::default(),
+            shares: BTreeMap::new(),
+            totals: None,
+            endorsements: BTreeMap::new(),
+            published: None,
+            accused: OperatorSet::default(),
+        }
+    }
+
+    /// Takes the lead worker's own tally, and the amendment that its slice decided.
+    pub fn add_own_tally(&mut self, tally: Tally, amendment: Option<Hash>) {
+        self.tallies.insert(0, tally);
+        self.amendment = amendment;
+    }
+
+    /// Takes the tally of another of this operator's workers.
+    pub fn receive_tally(&mut self, slice: Slice, tally: Tally) -> Handled {
+        ensure((1..self.seat.committee.slices()).contains(&slice), Misbehaviour::Misdirected)?;
+        ensure(tally.0.len() == self.seat.roll.districts().len(), Misbehaviour::MalformedTally)?;
+        self.tallies.entry(slice).or_insert(tally);
+        Ok(())
+    }
+
+    pub fn receive_sums(&mut self, from: Operator, sums: PartialSums) -> Handled {
+        ensure(!self.heard.contains(from), Misbehaviour::Unneeded)?;
+        // Wrong sums are kept as evidence, so longer ones than there can be sets would bloat it.
+        if sums.shares.len() > self.seat.roll.districts().len() + 1 {
+            return Err(Misbehaviour::MalformedSums);
+        }
+        if sums.operator != from || !self.seat.committee.signed_by(from, &sums.digest(), &sums.signature) {
+            return Err(Misbehaviour::ForgedSums);
+        }
+        self.heard.insert(from);
+        self.unchecked.insert(from, sums);
+        Ok(())
+    }
+
+    pub fn receive_endorsement(
+        &mut self,
+        from: Operator,
+        summary: Summary,
+        signature: Signature,
+        cx: &mut Context,
+    ) -> Handled {
+        if summary.interval != cx.scope.interval || summary.committee != cx.scope.committee {
+            return Err(Misbehaviour::ForeignEndorsement);
+        }
+        ensure(
+            self.seat.committee.signed_by(from, &summary.digest(), &signature),
+            Misbehaviour::ForgedEndorsement,
+        )?;
+        let first = *self.endorsements.entry(from).or_insert((summary, signature));
+        if first.0 != summary {
+            let roots = [first, (summary, signature)]
+                .map(|(summary, signature)| (summary, Endorsement { operator: from, signature }));
+            self.accuse(from, Evidence::TwoRoots(Box::new(roots)), cx);
+            return Err(Misbehaviour::SecondEndorsement);
+        }
+        Ok(())
+    }
+
+    /// Takes every step that has become possible.
+    pub fn advance(&mut self, rng: &mut ChaCha20Rng, cx: &mut Context) {
+        if self.sets.is_none() && self.tallies.len() == usize::from(self.seat.committee.slices()) {
+            self.begin(cx);
+        }
+        if self.sets.is_none() {
+            return;
+        }
+        let witnesses = self.seat.threshold().witnesses();
+        // Sums that are not needed are checked only for evidence, so they wait until the totals are out.
+        while (self.shares.len() < witnesses || self.published.is_some())
+            && let Some((_, sums)) = self.unchecked.pop_first()
+        {
+            self.check(sums, rng, cx);
+        }
+        if self.totals.is_none() && self.shares.len() >= witnesses {
+            self.sign(cx);
+        }
+        self.publish(cx);
+    }
+
+    /// What a peer that has the sums and the endorsements of these operators still lacks from this one.
+    pub fn reminders(&self, sums: OperatorSet, endorsements: OperatorSet) -> impl Iterator<Item = Message> {
+        let me = self.seat.me.operator;
+        let sums =
+            self.sets.as_ref().filter(|_| !sums.contains(me)).map(|sets| Message::Sums(sets.mine.clone()));
+        let endorsement = self.endorsements.get(&me).filter(|_| !endorsements.contains(me));
+        sums.into_iter()
+            .chain(endorsement.map(|(summary, signature)| Message::Endorsed(*summary, *signature)))
+    }
+
+    /// The operators whose sums, and whose endorsements, have come.
+    pub fn heard(&self) -> (OperatorSet, OperatorSet) {
+        (self.heard, self.endorsements.keys().copied().collect())
+    }
+
+    /// The step that it is on, and the operators that have done their part in it.
+    pub fn phase(&self, cx: &Context) -> (Phase, OperatorSet) {
+        let everyone = self.seat.threshold().operators();
+        match (&self.sets, &self.totals, &self.published) {
+            (None, ..) => (Phase::Opening, cx.others().collect()),
+            (_, None, _) => (Phase::Opening, self.shares.keys().copied().collect()),
+            (_, Some((summary, _)), None) => {
+                (Phase::Signing, self.endorsers(summary).iter().map(|e| e.operator).collect())
+            }
+            (.., Some(_)) => (Phase::Done, everyone.collect()),
+        }
+    }
+
+    fn begin(&mut self, cx: &mut Context) {
+        let Some((statements, sets)) = self.group() else { return };
+        let (seat, witnesses) = (&self.seat, self.seat.threshold().witnesses());
+        let commitments = sets.iter().map(|set| set.sum.commitments.encode(witnesses)).collect();
+        let basis =
+            Basis { committee: seat.committee.fingerprint(), interval: cx.scope.interval, commitments };
+        let shares = sets.iter().map(|set| set.sum.share.to_bytes()).collect();
+        let mine = PartialSums::sign(seat.me.operator, basis.digest(), shares, &seat.secrets.signing);
+        cx.broadcast(Message::Sums(mine.clone()));
+        self.shares.insert(seat.me.operator, sets.iter().map(|set| set.sum.share.clone()).collect());
+        self.sets = Some(Sets { statements, sets, basis, mine });
+    }
+
+    fn check(&mut self, sums: PartialSums, rng: &mut ChaCha20Rng, cx: &mut Context) {
+        let Some(Sets { sets, basis, .. }) = self.sets.as_ref().filter(|sets| sets.mine.basis == sums.basis)
+        else {
+            return cx.blame(Misbehaviour::ForeignSums);
+        };
+        let fit = |shares: &Vec<Share>| {
+            let pairs = shares.iter().zip(sets.iter().map(|set| &set.sum.commitments));
+            let items: Vec<_> =
+                pairs.map(|(share, commitments)| check::Item { share, commitments, proof: None }).collect();
+            shares.len() == sets.len()
+                && check::dealings(sums.operator, &items, check::Outlook::Clean, rng)
+                    .into_iter()
+                    .all(|good| good)
+        };
+        match sums.shares.iter().map(Share::from_bytes).collect::<Option<Vec<_>>>().filter(fit) {
+            Some(shares) => drop(self.shares.insert(sums.operator, shares)),
+            None => {
+                cx.blame(Misbehaviour::WrongSums);
+                self.accuse(sums.operator, Evidence::BadSums(Box::new((basis.clone(), sums))), cx);
+            }
+        }
+    }
+
+    fn sign(&mut self, cx: &mut Context) {
+        let Some(statements) = self.statements() else { return };
+        let seat = &self.seat;
+        let summary = Summary {
+            committee: seat.committee.fingerprint(),
+            epoch: seat.committee.terms().epoch,
+            interval: cx.scope.interval,
+            roster: seat.roll.roster(),
+            amendment: self.amendment,
+            statements: statements.len() as u32,
+            root: Statement::root(&statements),
+        };
+        let signature = seat.secrets.signing.sign(&summary.digest());
+        self.endorsements.insert(seat.me.operator, (summary, signature));
+        self.totals = Some((summary, statements));
+        cx.broadcast(Message::Endorsed(summary, signature));
+    }
+
+    fn publish(&mut self, cx: &mut Context) {
+        let Some((summary, statements)) = &self.totals else { return };
+        let signatures = self.endorsers(summary);
+        if self.published.is_none() && signatures.len() >= self.seat.threshold().quorum() {
+            let signed = SignedSummary { summary: *summary, signatures };
+            cx.act(Action::Publish(Publication { signed: signed.clone(), statements: statements.clone() }));
+            self.published = Some(signed);
+        }
+        let Some(published) = self.published.clone() else { return };
+        for (operator, (summary, signature)) in self.endorsements.clone() {
+            if summary != published.summary {
+                let proof = (summary, Endorsement { operator, signature }, published.clone());
+                self.accuse(operator, Evidence::FalseRoot(Box::new(proof)), cx);
+            }
+        }
+    }
+
+    fn endorsers(&self, summary: &Summary) -> Vec<Endorsement> {
+        let agreeing = self.endorsements.iter().filter(|(_, (theirs, _))| theirs == summary);
+        agreeing
+            .map(|(operator, (_, signature))| Endorsement { operator: *operator, signature: *signature })
+            .collect()
+    }
+
+    /// One proof against an operator is enough for an interval.
+    fn accuse(&mut self, operator: Operator, evidence: Evidence, cx: &mut Context) {
+        if !self.accused.contains(operator) {
+            self.accused.insert(operator);
+            cx.act(Action::Accuse(evidence));
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Correcting the running sums until they cover exactly the inclusion list.
+
+use super::{Accumulator, List, Sum};
+use crate::message::{DistrictTally, Tally};
+use crate::params::JOB_REPORTS;
+use crate::reports::{Key, Marks, Table};
+use crate::{Roll, Task};
+use gridsum_protocol::Threshold;
+use gridsum_protocol::roster::vouched_among;
+use std::sync::Arc;
+
+pub(super) struct Reconciliation {
+    list: Arc<List>,
+    /// By district, the sum of the listed meters' class shifts.
+    shifts: Vec<i64>,
+    sums: Accumulator,
+    /// How many candidates are listed but not summed, or summed but not listed.
+    mismatched: usize,
+    /// Those of them that are stored, and not yet in a job.
+    queue: Vec<Key>,
+}
+
+impl Reconciliation {
+    pub fn new(list: List, shifts: Vec<i64>, sums: Accumulator, table: &mut Table) -> Self {
+        let mut this = Self { list: Arc::new(list), shifts, sums, mismatched: 0, queue: Vec::new() };
+        this.plan(table);
+        this
+    }
+
+    pub fn list(&self) -> Arc<List> {
+        self.list.clone()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.mismatched == 0
+    }
+
+    pub fn enqueue(&mut self, key: Key, table: &Table) {
+        if table.marks(key).disagree() {
+            self.queue.push(key);
+        }
+    }
+
+    pub fn next_task(&mut self, table: &Table) -> Option<Task> {
+        let keys = self.queue.split_off(self.queue.len().saturating_sub(JOB_REPORTS));
+        (!keys.is_empty()).then(|| Task::Weigh(table.locate(keys)))
+    }
+
+    /// Adds reports to the sums or takes them out, and returns how many.
+    ///
+    /// A listed report has `f + 1` honest passers, so every operator's share fits and needs no check here.
+    pub fn correct(&mut self, weights: Vec<(Key, Option<Sum>)>, roll: &Roll, table: &mut Table) -> u64 {
+        let before = self.mismatched;
+        for (key, weight) in weights {
+            let (slot, marks) = (table[key].slot, table.marks_mut(key));
+            let Some(weight) = weight.filter(|_| marks.disagree()) else { continue };
+            let sum = &mut self.sums[roll.district_of(slot)];
+            if marks.listed {
+                *sum += &weight;
+            } else {
+                *sum -= &weight;
+            }
+            marks.summed = marks.listed;
+            self.mismatched -= 1;
+        }
+        (before - self.mismatched) as u64
+    }
+
+    /// Starts the sums afresh if they cannot be corrected.
+    pub fn recount_if_stuck(&mut self, key: Key, table: &mut Table) {
+        if is_stuck(key, table) {
+            self.sums.fill(Sum::default());
+            table.keys().for_each(|key| table.marks_mut(key).summed = false);
+            self.plan(table);
+        }
+    }
+
+    pub fn tally(&self, roll: &Roll, threshold: Threshold) -> Tally {
+        assert!(self.is_complete(), "sums over any other set than the list must never be opened");
+        let districts = self.list.districts().iter().zip(&self.shifts).zip(&self.sums).zip(roll.districts());
+        let districts = districts.map(|((((part, listed), shift), sum), district)| DistrictTally {
+            part: *part,
+            vouched: vouched_among(listed, &district.unvouched),
+            shift: *shift,
+            share: sum.share.to_bytes(),
+            commitments: sum.commitments.encode(threshold.witnesses()),
+        });
+        Tally(districts.collect())
+    }
+
+    fn plan(&mut self, table: &mut Table) {
+        let mismatched: Vec<_> = table.mismatched().collect();
+        if let Some(&stuck) = mismatched.iter().find(|&&key| is_stuck(key, table)) {
+            return self.recount_if_stuck(stuck, table);
+        }
+        self.mismatched = mismatched.len();
+        self.queue = mismatched.into_iter().filter(|&key| table[key].is_stored()).collect();
+        self.queue.sort_by_cached_key(|&key| table[key].place);
+    }
+}
+
+/// A report that must come out of the sums, but is unreadable and may exist nowhere else.
+fn is_stuck(key: Key, table: &Table) -> bool {
+    let Marks { summed, listed } = table.marks(key);
+    summed && !listed && !table[key].is_stored()
+}

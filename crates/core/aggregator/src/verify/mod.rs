@@ -1,0 +1,185 @@
+//! Verifying stored reports, and choosing what this operator attests: at most one pass and one fail for each meter.
+
+pub(crate) mod checks;
+mod queue;
+
+use crate::params::CONFLICTS_EXPOSED_MAX;
+use crate::{Context, Key, Located, Table, Task, Verification};
+use checks::{Checks, Finding};
+use gridsum_crypto::check::Outlook;
+use gridsum_protocol::Operator;
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Slot};
+use queue::VerificationQueue;
+use std::collections::VecDeque;
+
+pub(crate) struct Verifier {
+    queue: VerificationQueue,
+    /// How many candidates are `due`.
+    backlog: usize,
+    /// Attestations for the next batch of this operator's lane.
+    passes: Vec<Entry>,
+    fails: Vec<Entry>,
+    /// How many proofs have been checked, and how many reports were bad. That decides how to batch the next.
+    proofs: u64,
+    bad: u64,
+    /// Pairs of reports that one meter signed, to be turned into evidence, and how many there have been.
+    exposures: VecDeque<Vec<Located>>,
+    exposed: usize,
+}
+
+impl Verifier {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            queue: VerificationQueue::new(cx.threshold, cx.me, cx.scope.interval),
+            backlog: 0,
+            passes: Vec::new(),
+            fails: Vec::new(),
+            proofs: 0,
+            bad: 0,
+            exposures: VecDeque::new(),
+            exposed: 0,
+        }
+    }
+
+    /// How many reports must be verified before the lane may end.
+    pub fn backlog(&self) -> usize {
+        self.backlog
+    }
+
+    /// This operator's position in the line for a meter.
+    pub fn position(&self, slot: Slot) -> usize {
+        self.queue.position(slot)
+    }
+
+    /// Takes a report that is on disk. If it is `due`, the lane may not end before it is verified.
+    pub fn enqueue(&mut self, key: Key, due: bool, table: &mut Table, cx: &Context) {
+        if table.needs_verifying(key) {
+            let due = due && !table.has_passed(table[key].slot);
+            if due && !std::mem::replace(&mut table[key].due, true) {
+                self.backlog += 1;
+            }
+            self.queue.push(cx.now(), key, table);
+        }
+    }
+
+    /// The lane need no longer wait for this report to be verified.
+    pub fn excuse(&mut self, key: Key, table: &mut Table) {
+        self.backlog -= usize::from(std::mem::take(&mut table[key].due));
+    }
+
+    /// The checks for one job, if any are due.
+    pub fn next_checks(&mut self, table: &mut Table, cx: &mut Context) -> Option<Checks> {
+        let (keys, proofs) = self.queue.take(cx.now(), table, &cx.tuning)?;
+        let outlook = Outlook::after(self.proofs, self.bad);
+        if proofs {
+            self.proofs += keys.len() as u64;
+            cx.counters.proofs_checked += keys.len() as u64;
+        }
+        Some(Checks { reports: table.locate(keys), proofs, outlook })
+    }
+
+    /// Takes what a job found.
+    pub fn conclude(&mut self, key: Key, finding: Finding, table: &mut Table, cx: &mut Context) {
+        table[key].verification = Verification::None;
+        table.marks_mut(key).summed = finding == Finding::Good;
+        if matches!(finding, Finding::Good | Finding::Bad) {
+            self.note_signed(key, table, cx);
+        }
+        match finding {
+            Finding::Unreadable => {}
+            Finding::Forged => {
+                cx.counters.forged += 1;
+                table[key].verification = Verification::Forged;
+                self.excuse(key, table);
+            }
+            Finding::Good if table.has_passed(table[key].slot) => {}
+            Finding::Good => {
+                self.choose(key, table);
+                self.passes.push(table[key].entry());
+            }
+            Finding::Bad => {
+                self.bad += 1;
+                cx.counters.invalid += 1;
+                table[key].verification = Verification::Bad;
+                self.excuse(key, table);
+                self.fail_if_passed(key, table, cx.me);
+            }
+        }
+    }
+
+    /// Hears that a lane has passed a report, which brought it to this many `passes`.
+    pub fn note_pass(
+        &mut self,
+        author: Operator,
+        key: Key,
+        passes: usize,
+        table: &mut Table,
+        cx: &mut Context,
+    ) {
+        // After a restart, its own lane is all that tells an operator what it chose.
+        if author == cx.me {
+            self.note_signed(key, table, cx);
+            self.choose(key, table);
+        }
+        self.fail_if_passed(key, table, cx.me);
+        if passes == cx.threshold.witnesses() {
+            self.note_signed(key, table, cx);
+            self.enqueue(key, false, table, cx);
+        }
+    }
+
+    /// The next batch of what has been verified and not yet attested.
+    pub fn next_attestations(&mut self) -> Option<Body> {
+        let take =
+            |entries: &mut Vec<Entry>| entries.drain(..entries.len().min(BATCH_ENTRIES_MAX / 2)).collect();
+        let has_any = !(self.passes.is_empty() && self.fails.is_empty());
+        has_any.then(|| Body::Judged { passes: take(&mut self.passes), fails: take(&mut self.fails) })
+    }
+
+    /// If a report has just come to be held, and is its meter's second, has the pair turned into evidence.
+    pub fn expose_conflict(&mut self, key: Key, table: &Table, cx: &mut Context) {
+        let held = table.keys_of(table[key].slot).filter(|&key| table[key].is_held());
+        if table[key].is_held() && held.clone().count() == 2 {
+            cx.counters.conflicts += 1;
+            if self.exposed < CONFLICTS_EXPOSED_MAX {
+                self.exposed += 1;
+                self.exposures.push_back(table.locate(held));
+            }
+        }
+    }
+
+    pub fn next_exposure(&mut self) -> Option<Task> {
+        self.exposures.pop_front().map(Task::Expose)
+    }
+
+    fn note_signed(&mut self, key: Key, table: &mut Table, cx: &mut Context) {
+        // What the log replays was exposed the first time.
+        if !std::mem::replace(&mut table[key].signed, true) && cx.clock.is_running() {
+            self.expose_conflict(key, table, cx);
+        }
+    }
+
+    /// Uses this operator's one pass for a meter. Its other reports then need no verifying: every peer will see
+    /// this pass, fetch the report, and so have the conflict that settles them.
+    fn choose(&mut self, key: Key, table: &mut Table) {
+        table[key].verification = Verification::Passed;
+        let mut next = table.keys_of(table[key].slot).next();
+        while let Some(key) = next {
+            self.excuse(key, table);
+            next = table.after(key);
+        }
+    }
+
+    /// Up to `f` shares can fit a bad report, and their holders need to hear from the others that it is bad.
+    /// One fail for each meter is enough: if they passed another report, fetching this one shows the conflict.
+    fn fail_if_passed(&mut self, key: Key, table: &mut Table, me: Operator) {
+        let candidate = &table[key];
+        if candidate.verification == Verification::Bad
+            && !candidate.passes.is_empty()
+            && !table.has_failed(me, candidate.slot)
+        {
+            self.fails.push(candidate.entry());
+            table[key].fails.insert(me);
+        }
+    }
+}
