@@ -50,7 +50,7 @@ fourth has a test of the fix only.
 
 ## Wrong guesses
 
-- With the new plans, 4 of 46 weakenings were missed in 600 seeds. One was caught by a new rule before the
+- With the new plans, 4 of 46 mutants were missed in 600 seeds. One was caught by a new rule before the
   rules that it listed. Two had always been rare, and now have themes of their own (`mixed_answers`, `lost_chunk`). For the
   fourth the judge now compares each district's count of vouched meters.
 - `lost_chunk` at first failed 15 of 1,500 seeds with nothing planted. Its sender asked one operator for ever, and was owed a quorum.

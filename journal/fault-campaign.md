@@ -267,7 +267,7 @@ for its first interval, against 52.0 s before. All seven are faulty in that inte
   something that was only ever tried by accident: a change that is proposed while nodes are still starting.
 - **9631b6b** alone was looser, since a liar that obeys the limit on batches does not test it. With **d95ffaf,** odd intervals play the original exactly. So `shun` is as strict in
   any run of two intervals or more, as in the tests and the campaign. A run of one interval plays only the new form.
-- **The weakenings** are as strict. The two new seeds must break the same rules, and the moved edit plants the same fault. All three were caught, in a weakened build from shortly before the final
+- **The mutants** are as strict. The two new seeds must break the same rules, and the moved edit plants the same fault. All three were caught, in a weakened build from shortly before the final
   commit. With nothing planted, that build and the final one pass those seeds with the same counts.
 
 ## After the limit on unanswered requests

@@ -22,15 +22,15 @@ the liars merely did not bother to sign. The judge treats `f + 1` honest acks, o
 
 **Staged themes beside chance.** The first version drew everything at random and passed 1,500 seeds on a node that had at least
 three of the bugs below. Two of them were then found by reading the code, and shown by staging them. We did not measure
-how many planted weakenings chance alone would catch.
+how many planted mutants chance alone would catch.
 
-**All weakenings in one build.** Rebuilding after a change to the aggregator took about 75 s, which for 22 patches is
+**All mutants in one build.** Rebuilding after a change to the aggregator took about 75 s, which for 22 patches is
 half an hour. Each is instead a search and replace behind a switch, in a scratch copy. That also gives a control for
 free: the same program, with the switch off, must pass the same seed.
 
 ## Bugs found
 
-Each is fixed, and is planted again in `tests/weakenings.toml` with a seed that shows it.
+Each is fixed, and is planted again in `tests/mutants.toml` with a seed that shows it.
 
 1. **An on-time reading could be dropped (P10).** A node that had just fetched a report from a peer passed over the
    meter's own copy, so the report was not marked as due, and the lane could end before it was judged. A liar who hears
@@ -64,7 +64,7 @@ Before admission went by tickets, seeds 0 to 99,999 passed at `054bbf5`, and 1,0
 
 - We took the runtime's determinism for granted, and the replay test passed. It failed once two tasks waited on one
   Tokio `watch` channel, which wakes its receivers in a random order. The simulator now sorts each step's wake-ups.
-- A planted bug was once "caught" for the wrong reason: the plant broke roster changes altogether. Each weakening lists
+- A planted bug was once "caught" for the wrong reason: the plant broke roster changes altogether. Each mutant lists
   the rules that count, and that one's list was too generous.
 - Corruption first chose files evenly, and mostly hit tiny markers. It now goes by the root of their size.
 - We expected corruption to reach the ledger's own repair code. No seed has: the journal beneath it seems to cut

@@ -86,25 +86,25 @@ fn a_seed_replays_exactly_on_any_thread() {
 }
 
 #[test]
-fn seeds_that_catch_a_weakening_or_a_former_bug_pass_on_the_real_code() {
-    for (name, weakening) in weakenings() {
-        let seed = weakening["seed"].as_integer().unwrap() as u64;
+fn seeds_that_catch_a_mutant_or_a_former_bug_pass_on_the_real_code() {
+    for (name, mutant) in mutants() {
+        let seed = mutant["seed"].as_integer().unwrap() as u64;
         assert_eq!(run(&Plan::from_seed(seed), false).violation, None, "seed {seed}, kept for {name}");
     }
 }
 
 #[test]
-fn every_weakening_still_has_its_place_in_the_code() {
-    for (name, weakening) in weakenings() {
-        for edit in weakening["edits"].as_array().unwrap() {
+fn every_mutant_still_has_its_place_in_the_code() {
+    for (name, mutant) in mutants() {
+        for edit in mutant["edits"].as_array().unwrap() {
             let [file, at] = ["file", "at"].map(|key| edit[key].as_str().unwrap());
-            assert!(read(file).contains(at), "{file} has changed; update {name} in tests/weakenings.toml");
+            assert!(read(file).contains(at), "{file} has changed; update {name} in tests/mutants.toml");
         }
     }
 }
 
-fn weakenings() -> toml::Table {
-    read("tests/weakenings.toml").parse().unwrap()
+fn mutants() -> toml::Table {
+    read("tests/mutants.toml").parse().unwrap()
 }
 
 fn read(file: &str) -> String {
