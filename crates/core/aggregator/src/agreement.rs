@@ -176,3 +176,52 @@ fn choose_seals(backfill: &Backfill, lanes: &Lanes, cx: &Context) -> Option<Vec<
     }
     None
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{METERS, actions, context};
+    use gridsum_protocol::lane::Body;
+
+    /// Seals by these authors, each of which reaches this head in every lane.
+    fn proposal(authors: &[u8], head: Head, amendment: Option<Hash>) -> Proposal {
+        let (previous, signature, body) = (Head::default(), Signature([0; 64]), Body::Seal(vec![head; 7]));
+        let seal = |&author| Batch { author: Operator(author), previous, body: body.clone(), signature };
+        Proposal { seals: authors.iter().map(seal).collect(), amendment }
+    }
+
+    fn is_approved(proposal: Proposal, amendments: Vec<Hash>) -> bool {
+        let (mut agreement, mut cx) = (Agreement::default(), context());
+        let (mut backfill, lanes) = (Backfill::new(cx.me, cx.threshold), Lanes::new(METERS, &cx));
+        agreement.consider(None, amendments);
+        agreement.examine(proposal.digest(&cx.scope));
+        agreement.adopt(proposal, &mut backfill, &lanes, &mut cx);
+        agreement.advance(&backfill, &lanes, &mut cx);
+        let actions = actions(&mut cx);
+        assert!(matches!(actions[0], Action::Record(Record::Proposed(_))), "it is on disk before any vote");
+        matches!(actions.last(), Some(Action::Approve(_)))
+    }
+
+    #[test]
+    fn a_proposal_is_the_signed_seals_of_five_different_members() {
+        let (cx, lanes) = (context(), Lanes::new(METERS, &context()));
+        let check = |authors: &[u8]| {
+            let is_signed = |author: Operator, _: &_, _: &_| author.0 != 7;
+            Agreement::check(&proposal(authors, Head::default(), None), &lanes, &cx, is_signed)
+        };
+        assert_eq!(check(&[1, 2, 3, 4, 5]), Ok(()));
+        assert_eq!(check(&[1, 2, 3, 4, 7]), Err(Misbehaviour::ForgedSeal));
+        for authors in [&[1, 2, 3, 4][..], &[1, 2, 3, 4, 4], &[1, 2, 3, 4, 8], &[1, 2, 3, 4, 5, 6]] {
+            assert_eq!(check(authors), Err(Misbehaviour::MalformedProposal), "{authors:?}");
+        }
+    }
+
+    #[test]
+    fn a_vote_needs_every_batch_that_the_seals_reach_and_the_amendment() {
+        let (authors, amendment) = ([1, 2, 3, 4, 5], Hash([1; 32]));
+        let (known, unknown) = (Head::default(), Head { batches: 1, entries: 1, digest: Hash([2; 32]) });
+        assert!(is_approved(proposal(&authors, known, Some(amendment)), vec![amendment]));
+        assert!(!is_approved(proposal(&authors, known, Some(amendment)), Vec::new()));
+        assert!(!is_approved(proposal(&authors, unknown, None), Vec::new()));
+    }
+}

@@ -82,3 +82,25 @@ impl Clock {
         self.wall.max(proven).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timers_go_on_when_the_wall_clock_is_set_back() {
+        let mut clock = Clock::new(0, 60_000);
+        [5_000, 5_100, 1_000, 1_020].into_iter().for_each(|wall| clock.set(wall));
+        assert_eq!(clock.now(), Uptime(120));
+    }
+
+    #[test]
+    fn a_slow_clock_takes_the_cutoff_from_its_peers_but_not_for_what_came_before() {
+        let mut clock = Clock::new(0, 60_000);
+        clock.set(10_000);
+        clock.prove_cutoff();
+        clock.set(10_500);
+        assert!(!clock.was_past_cutoff(10_000) && clock.was_past_cutoff(10_001));
+        assert_eq!(clock.age_ms(), 60_500);
+    }
+}

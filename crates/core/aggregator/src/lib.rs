@@ -70,3 +70,6 @@ use message::Message;
 use misbehaviour::{Handled, ensure};
 use reports::{Key, Located, Table, Verification};
 use stage::Stage;
+
+#[cfg(test)]
+mod testing;

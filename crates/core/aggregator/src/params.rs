@@ -4,6 +4,10 @@
 pub(crate) const JOB_REPORTS: usize = 512;
 /// Work for peers goes first in one job of this many. Liars can supply it without end.
 pub(crate) const JOBS_PER_SERVICE: u8 = 5;
+/// In a backlog, peers may take one part in this many longer over their proofs before this operator steps in.
+pub(crate) const SLACK_PARTS: u64 = 8;
+/// The most such slack. A long wait says more about a pause or a partition than about anyone's pace.
+pub(crate) const SLACK_MS_MAX: u64 = 1_000;
 /// How many more askers than one may wait on a meter: a retry, a reboot and a second gateway.
 pub(crate) const EXTRA_WAITERS_MAX: usize = 3;
 /// How many meters' conflicts become evidence. Each takes two reads, and a few make the point.
@@ -40,16 +44,29 @@ impl Tuning {
     }
 }
 
+const DEFAULT: Tuning = Tuning {
+    tick_ms: 20,
+    status_ms: 100,
+    retry_ms: 500,
+    linger_ms: 20,
+    patience_ms: 250,
+    fetch_delay_ms: 1_000,
+    grace_ms: 150,
+};
+
 impl Default for Tuning {
     fn default() -> Self {
-        Self {
-            tick_ms: 20,
-            status_ms: 100,
-            retry_ms: 500,
-            linger_ms: 20,
-            patience_ms: 250,
-            fetch_delay_ms: 1_000,
-            grace_ms: 150,
-        }
+        DEFAULT
     }
 }
+
+const _: () = {
+    let Tuning { tick_ms, status_ms, retry_ms, linger_ms, patience_ms, grace_ms, .. } = DEFAULT;
+    assert!(tick_ms <= status_ms && status_ms < retry_ms, "a status can cancel a retry before it is sent");
+    assert!(
+        linger_ms + tick_ms < patience_ms,
+        "those ahead in line get to send a pass before others step in"
+    );
+    assert!(linger_ms + tick_ms < grace_ms, "a peer gets to verify its last reports and end its lane");
+    assert!(JOBS_PER_SERVICE > 1, "peers cannot take every job");
+};

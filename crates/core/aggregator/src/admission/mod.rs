@@ -99,3 +99,6 @@ impl Admission {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -61,3 +61,6 @@ impl ReportLog {
         Some(listed)
     }
 }
+
+#[cfg(test)]
+mod tests;

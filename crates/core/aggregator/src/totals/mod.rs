@@ -157,3 +157,6 @@ impl Totals {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -183,3 +183,6 @@ impl Verifier {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

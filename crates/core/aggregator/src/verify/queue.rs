@@ -5,16 +5,11 @@
 //! their share when those passes arrive; if they do not, each in turn loses patience and checks the proof.
 //! Without faults that is 3/7 of the proofs each, and no operator has to decide that another is faulty.
 
-use crate::params::JOB_REPORTS;
+use crate::params::{JOB_REPORTS, SLACK_MS_MAX, SLACK_PARTS};
 use crate::{Key, Table, Tuning, Uptime, Verification};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Interval, Operator, Threshold};
 use std::collections::VecDeque;
-
-/// In a backlog, peers may take one part in this many longer than this operator before it steps in.
-const SLACK: u64 = 8;
-/// A long wait says more about a pause or a partition than about anyone's pace.
-const SLACK_MS_MAX: u64 = 1_000;
 
 /// Reports, each with when it joined.
 type Queue = VecDeque<(Key, Uptime)>;
@@ -127,6 +122,6 @@ impl Pace {
             return Some(since);
         }
         let &(_, done) = self.marks.get(self.marks.partition_point(|&(before, _)| before <= since))?;
-        Some(done + ((done - since) / SLACK).min(SLACK_MS_MAX) + turn * tuning.patience_ms)
+        Some(done + ((done - since) / SLACK_PARTS).min(SLACK_MS_MAX) + turn * tuning.patience_ms)
     }
 }

@@ -14,7 +14,7 @@ use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::roster::{Class, Roster};
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Hash, Operator, Threshold};
+use gridsum_protocol::{Hash, Operator, Slice, Threshold};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -60,6 +60,11 @@ pub struct Node {
 impl Bench {
     /// Seven operators, and districts of these sizes. Meters are numbered from 0.
     pub fn new(districts: &[usize]) -> Self {
+        Self::with_slices(districts, 1)
+    }
+
+    /// Only each operator's first worker runs.
+    pub fn with_slices(districts: &[usize], slices: Slice) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(7);
         let names = districts.iter().enumerate().flat_map(|(index, &size)| vec![format!("D{index}"); size]);
         let meters: Vec<_> =
@@ -69,7 +74,7 @@ impl Bench {
         let roster = Roster::new(enrolments).expect("the roster is sound");
         let threshold = Threshold::new(7).expect("seven is supported");
         let mut rehearsal =
-            Rehearsal::new(threshold, 1, roster.digest(), |_, _| Default::default(), &mut rng);
+            Rehearsal::new(threshold, slices, roster.digest(), |_, _| Default::default(), &mut rng);
         rehearsal.terms.schedule.first_close_ms = CLOSE_MS;
         rehearsal.terms.schedule.cutoff_ms = CUTOFF_MS;
         rehearsal.terms.schedule.window_ms = 0;
@@ -113,6 +118,10 @@ impl Bench {
 
     pub fn node(&mut self, operator: u8) -> &mut Node {
         &mut self.nodes[Operator(operator).index()]
+    }
+
+    pub fn wall(&self) -> u64 {
+        CLOSE_MS + self.now
     }
 
     pub fn counters(&mut self, operator: u8) -> Counters {

@@ -4,6 +4,7 @@ mod admission;
 mod bench;
 mod fetching;
 mod liars;
+mod misbehaviour;
 mod seals;
 mod short;
 

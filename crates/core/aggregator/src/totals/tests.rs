@@ -1,0 +1,75 @@
+use super::*;
+use crate::Origin;
+use crate::testing::{METERS, context, entry, store};
+use gridsum_crypto::{Point, Scalar, Share};
+use gridsum_protocol::roster::{Class, Enrolment, Roster};
+
+/// Meters 0 to 34 are in one district, and the rest in another.
+fn roll() -> Roll {
+    let enrol = |meter| {
+        let key = Point([meter as u8 + 1; 32]);
+        let enrolment = Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
+        (if meter < 35 { "east" } else { "west" }, enrolment)
+    };
+    Roll::new(&Roster::new((0..METERS as u64).map(enrol)).unwrap(), |_| true)
+}
+
+fn sum(value: u64) -> Sum {
+    Sum { share: Share { value: Scalar::from(value), blinding: Scalar::ZERO }, ..Sum::default() }
+}
+
+/// Meter `i` has a share of `10^i`. Meters 0 and 1 are in the running sums, and meters 1 and 2 on the list.
+fn reconciled_sum(lost: Option<Key>) -> [[u8; 32]; 2] {
+    let (roll, mut table) = (roll(), Table::new(METERS));
+    for slot in 0..3 {
+        let key = store(&mut table, entry(slot, 1), Origin::Meter);
+        table.marks_mut(key).summed = slot < 2;
+    }
+    let (list, shifts) = Draft::new(&roll).finish(&roll, &mut table, |key| matches!(key.0, 1 | 2));
+    lost.into_iter().for_each(|key| table[key].place = None);
+    let mut reconciliation = Reconciliation::new(list, shifts, vec![sum(11), sum(0)], &mut table);
+    assert!(!reconciliation.is_complete());
+    while let Some(Task::Weigh(reports)) = reconciliation.next_task(&table) {
+        let weights: Vec<_> = reports.iter().map(|it| (it.key, Some(sum(10u64.pow(it.key.0))))).collect();
+        // A report that was fetched again can be weighed twice.
+        reconciliation.correct([weights.clone(), weights].concat(), &roll, &mut table);
+    }
+    reconciliation.tally(&roll, context().threshold).0[0].share
+}
+
+#[test]
+fn the_sums_are_corrected_to_cover_exactly_the_list() {
+    assert_eq!(reconciled_sum(None), sum(110).share.to_bytes());
+}
+
+#[test]
+fn the_sums_start_afresh_if_a_report_that_must_come_out_is_lost() {
+    assert_eq!(reconciled_sum(Some(Key(0))), sum(110).share.to_bytes());
+}
+
+#[test]
+fn the_list_is_the_decided_one_whatever_was_drafted() {
+    let list = |drafted: fn(&Table, Key) -> bool| {
+        let (roll, mut table) = (roll(), Table::new(METERS));
+        (0..METERS as u32).for_each(|slot| _ = table.intern(&entry(slot, 1)));
+        let mut draft = Draft::new(&roll);
+        (0..2).for_each(|district| draft.touch(district));
+        draft.step(&roll, &mut table, drafted);
+        draft.finish(&roll, &mut table, |key| key.0 < 40)
+    };
+    let undrafted = list(|_, _| false);
+    assert_eq!(undrafted.0.districts().iter().map(|(part, _)| part.count).collect::<Vec<_>>(), [35, 5]);
+    assert_eq!(list(|_, _| true), undrafted);
+    assert_eq!(list(|_, key| key.0 % 2 == 0), undrafted);
+}
+
+#[test]
+fn the_sums_are_not_gathered_while_a_job_is_adding_to_them() {
+    let mut accumulators = Accumulators::new(1);
+    for mut accumulator in [accumulators.lend(), accumulators.lend()] {
+        assert!(accumulators.gather().is_none());
+        accumulator[0] += &sum(2);
+        accumulators.take_back(accumulator);
+    }
+    assert_eq!(accumulators.gather().unwrap()[0].share.value, Scalar::from(4u8));
+}
