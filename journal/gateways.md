@@ -27,8 +27,7 @@ a second. Counting refusals against an address was rejected: a hacked meter can 
 At 20,000 readings and 100,000 forgeries a second against actors, every reading got its receipt in the last two runs, with the junk from the meters' address and from
 another. In an earlier run from one address, 3,778 parcels were told "busy", and 629 of 100,000 meters, which there never send twice, had no receipt.
 
-**Still open:** a flood with forged addresses can fill that link with a seventh of its bandwidth. Meters then need their second route. Closing this takes a ticket that
-the gateway can check, and so a key that it shares with each meter.
+A flood with forged addresses could still fill that link with a seventh of its bandwidth, so [vetting](outside-attack.md#junk-at-a-gateway) has since replaced the shares by address.
 
 ## How many threads
 

@@ -24,6 +24,7 @@ pub mod history;
 pub mod keys;
 pub mod lane;
 pub mod list;
+pub mod manifest;
 pub mod parcel;
 pub mod receipt;
 pub mod registry;

@@ -1,11 +1,12 @@
 //! What is done with a parcel, whether it came in a datagram or over HTTP.
 
 use crate::metrics::{Event, Metrics};
-use crate::rations::{Origin, Rations};
+use crate::rations::{Holder, Rations};
+use crate::vetting::Vetting;
 use crate::{Couriers, Limits};
 use gridsum_client::{Courier, now_ms};
 use gridsum_http::Counts;
-use gridsum_protocol::answer::Notice;
+use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::status::GatewayStatus;
@@ -21,43 +22,32 @@ pub(crate) struct Gateway {
     pub metrics: Arc<Metrics>,
     pub stopping: AtomicBool,
     rations: Mutex<Rations>,
+    vetting: Vetting,
 }
+
+/// Gets the receipt, a refusal, or [`Notice::Missing`] if the courier has given up.
+pub(crate) trait Then: FnOnce(Result<Receipt, Notice>) + Send + 'static {}
+
+impl<F: FnOnce(Result<Receipt, Notice>) + Send + 'static> Then for F {}
 
 impl Gateway {
     pub fn new(couriers: Couriers, limits: Limits, callers: Arc<Counts>) -> Self {
-        let (metrics, stopping, rations) = Default::default();
-        Self { couriers, limits, callers, metrics, stopping, rations }
+        let (metrics, stopping) = Default::default();
+        let (rations, vetting) = (Mutex::new(Rations::new(Instant::now())), Vetting::new());
+        Self { couriers, limits, callers, metrics, stopping, rations, vetting }
     }
 
-    /// Sends a parcel on its way at once, or says why not. It goes on even if its meter has gone to sleep.
-    ///
-    /// `then` gets the receipt, the operators' refusal, or [`Notice::Missing`] if the courier has given up.
-    pub fn relay(
-        &self,
-        parcel: Parcel,
-        from: Origin,
-        then: impl FnOnce(Result<Receipt, Notice>) + Send + 'static,
-    ) -> Result<(), Notice> {
-        let relayed = self.admit(&parcel, from).and_then(|courier| {
-            let (metrics, threshold) = (self.metrics.clone(), courier.committee().threshold());
-            let relayed = courier.relay(parcel, move |delivery| {
-                let (event, result) = match (delivery.receipt(), delivery.notices.certain_refusal(threshold))
-                {
-                    (Some(receipt), _) => (Event::Receipt, Ok(receipt)),
-                    (None, Some(refusal)) => (Event::Refused, Err(refusal)),
-                    (None, None) => (Event::GivenUp, Err(Notice::Missing)),
-                };
-                metrics.note(event);
-                then(result);
-            });
-            relayed.or(Err(Notice::Busy))
+    /// Starts a parcel on its way, or says why not. It goes on even if its meter has gone to sleep.
+    pub fn relay(self: &Arc<Self>, parcel: Parcel, then: impl Then) -> Result<(), Notice> {
+        let started = self.admit(&parcel).and_then(|(courier, holder)| {
+            if !self.rations.lock().take_trust() {
+                return self.vet(courier, parcel, holder, then);
+            }
+            courier.make_room().or(Err(Notice::Busy))?;
+            self.forward(&courier, parcel, Some(holder), then);
+            Ok(())
         });
-        self.metrics.note(match relayed {
-            Ok(()) => Event::Relayed,
-            Err(Notice::Busy) => Event::Busy,
-            Err(_) => Event::Screened,
-        });
-        relayed
+        started.map_err(|notice| self.turn_away(notice))
     }
 
     pub fn status(&self) -> GatewayStatus {
@@ -71,20 +61,67 @@ impl Gateway {
         }
     }
 
-    fn admit(&self, parcel: &Parcel, from: Origin) -> Result<Courier, Notice> {
+    fn admit(&self, parcel: &Parcel) -> Result<(Courier, Holder), Notice> {
         let courier = self.couriers.to(parcel.interval()).or(Err(Notice::Busy))?;
         let (schedule, interval, now) = (courier.committee().schedule(), parcel.interval(), now_ms());
         if parcel.epoch() != courier.committee().terms().epoch {
             return Err(Notice::WrongEpoch);
         }
-        if now < schedule.opening(interval) {
-            return Err(Notice::Future);
+        let newest = schedule.last_opened(now).filter(|newest| interval <= *newest).ok_or(Notice::Future)?;
+        let is_old = interval < newest && now > schedule.cutoff(interval);
+        let mut rations = self.rations.lock();
+        rations.renew(Instant::now(), newest);
+        if is_old && !rations.take_old() {
+            return Err(Notice::Busy);
         }
-        let is_old = now > schedule.cutoff(interval).max(schedule.opening(interval.saturating_add(1)));
-        let allowed = match is_old {
-            true => self.rations.lock().allow_old(Instant::now()),
-            false => !courier.is_congested() || self.rations.lock().allow_from(Instant::now(), from),
+        Ok((courier, Holder { meter: parcel.meter(), is_newest: interval == newest }))
+    }
+
+    fn vet(
+        self: &Arc<Self>,
+        courier: Courier,
+        parcel: Parcel,
+        holder: Holder,
+        then: impl Then,
+    ) -> Result<(), Notice> {
+        let (gateway, onward) = (self.clone(), courier.clone());
+        let go_on = move |vetted: Result<Parcel, Notice>| match vetted {
+            Ok(parcel) if gateway.has_place(&onward, holder) => gateway.forward(&onward, parcel, None, then),
+            other => then(Err(gateway.turn_away(other.err().unwrap_or(Notice::Busy)))),
         };
-        allowed.then_some(courier).ok_or(Notice::Busy)
+        self.vetting.submit(&courier, parcel, Box::new(go_on)).inspect(|()| self.metrics.note(Event::Vetted))
+    }
+
+    /// A parcel for which there is no room costs its meter no pass.
+    fn has_place(&self, courier: &Courier, holder: Holder) -> bool {
+        courier.make_room().is_ok() && self.rations.lock().take_pass(holder)
+    }
+
+    fn forward(
+        self: &Arc<Self>,
+        courier: &Courier,
+        parcel: Parcel,
+        trusted: Option<Holder>,
+        then: impl Then,
+    ) {
+        let (gateway, threshold) = (self.clone(), courier.committee().threshold());
+        self.metrics.note(Event::Relayed);
+        courier.relay(parcel, move |delivery| {
+            if let Some(holder) = trusted.filter(|_| delivery.outcome == Some(Verdict::Saved)) {
+                gateway.rations.lock().repay_trust(holder);
+            }
+            let (event, result) = match (delivery.receipt(), delivery.notices.certain_refusal(threshold)) {
+                (Some(receipt), _) => (Event::Receipt, Ok(receipt)),
+                (None, Some(refusal)) => (Event::Refused, Err(refusal)),
+                (None, None) => (Event::GivenUp, Err(Notice::Missing)),
+            };
+            gateway.metrics.note(event);
+            then(result);
+        });
+    }
+
+    fn turn_away(&self, notice: Notice) -> Notice {
+        self.metrics.note(if notice == Notice::Busy { Event::Busy } else { Event::Screened });
+        notice
     }
 }

@@ -1,7 +1,6 @@
 //! HTTP: the way in where UDP is blocked, and the place to ask for handovers and for the gateway's status.
 
 use crate::gateway::Gateway;
-use crate::rations::Origin;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header};
@@ -39,9 +38,7 @@ async fn relay(
         .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
 
     let (reply, result) = oneshot::channel();
-    gateway
-        .relay(parcel, Origin::Caller(caller.party()), move |result| drop(reply.send(result)))
-        .map_err(problem)?;
+    gateway.relay(parcel, move |result| drop(reply.send(result))).map_err(problem)?;
     let result = timeout(gateway.limits.patience, result).await.ok().and_then(Result::ok);
     let receipt = result.unwrap_or(Err(Notice::Pending)).map_err(problem)?;
     let accept = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());

@@ -14,6 +14,7 @@ mod listeners;
 mod metrics;
 mod rations;
 mod serve;
+mod vetting;
 
 pub use couriers::{Couriers, MakeCourier};
 pub use listeners::Listeners;

@@ -10,7 +10,9 @@ pub(crate) enum Event {
     Receipt,
     Refused,
     GivenUp,
-    /// A parcel was for the future, or for another epoch.
+    /// A parcel was held back, and the operators were asked about its tickets.
+    Vetted,
+    /// A parcel was for the future, or for another epoch, or failed its vetting.
     Screened,
     /// There was no room for a parcel, or it was over its ration.
     Busy,
@@ -22,8 +24,18 @@ pub(crate) enum Event {
     Shed,
 }
 
-const LABELS: [&str; 9] =
-    ["relayed", "receipt", "refused", "given_up", "screened", "busy", "polled", "malformed", "shed"];
+const LABELS: [&str; 10] = [
+    "relayed",
+    "receipt",
+    "refused",
+    "given_up",
+    "vetted",
+    "screened",
+    "busy",
+    "polled",
+    "malformed",
+    "shed",
+];
 
 #[derive(Default)]
 pub(crate) struct Metrics([AtomicU64; LABELS.len()]);

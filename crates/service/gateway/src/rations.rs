@@ -1,63 +1,81 @@
-//! Two kinds of parcel that could be used to starve the rest, and how many of each pass in a second.
+//! How much may go out to the operators, whoever sends it and from whatever address.
+//!
+//! A parcel leaves once for each operator, so junk would fill the way out long before the way in. Only a few thousand
+//! parcels may therefore be out *on trust*, and each that turns out to be a reading makes room for another. The rest
+//! are vetted first. Either way a meter gets a few passes an interval, so its parcels cannot be replayed without end.
 
+use gridsum_protocol::{Interval, MeterId};
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
 use std::time::{Duration, Instant};
 
 /// Parcels share an upload only with others of their interval. So one for an old interval may cost seven requests,
 /// and it can bring nothing but a receipt.
-const OLD_PARCELS: u32 = 1000;
-/// A parcel goes out seven times, so a flood fills the way to the operators long before the way in. While that is
-/// full, addresses share it equally. A meter needs one.
-const PARCELS_PER_ADDRESS: u32 = 4;
+const OLD_PARCELS_PER_S: u32 = 1000;
+/// 20 MB on the way out.
+const TRUST_MAX: u32 = 4096;
+/// Some honest parcels are never saved. This is also all that a lasting flood gets through: 4 Mbit/s.
+const TRUST_REGAINED_PER_S: u32 = 100;
+/// A meter needs one, and another if the gateway gives up on the first.
+const PASSES_MAX: u8 = 3;
 
-/// Whose share a parcel comes out of.
+/// Whose pass a parcel uses.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Origin {
-    /// A datagram's IPv4 address, or its IPv6 /64.
-    Address(IpAddr),
-    /// The party behind an HTTP request. A datagram with a forged address cannot use up its share.
-    Caller(u64),
+pub(crate) struct Holder {
+    pub meter: MeterId,
+    /// Replays of a meter's earlier parcels must not use up the passes for its new one.
+    pub is_newest: bool,
 }
 
-impl From<IpAddr> for Origin {
-    fn from(address: IpAddr) -> Self {
-        Self::Address(match address.to_canonical() {
-            IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() & u128::MAX << 64).into(),
-            v4 => v4,
-        })
-    }
-}
-
-#[derive(Default)]
 pub(crate) struct Rations {
-    since: Option<Instant>,
+    since: Instant,
     old: u32,
-    /// It has no more entries than parcels can be read in a second.
-    by_origin: HashMap<Origin, u32>,
+    trust: u32,
+    /// The newest interval that has opened.
+    interval: Interval,
+    /// Only meters that an honest operator knows get in, so the roster bounds it.
+    passes: HashMap<Holder, u8>,
 }
 
 impl Rations {
-    pub fn allow_old(&mut self, now: Instant) -> bool {
-        self.renew(now);
-        take(&mut self.old, OLD_PARCELS)
+    pub fn new(now: Instant) -> Self {
+        Self { since: now, old: OLD_PARCELS_PER_S, trust: TRUST_MAX, interval: 0, passes: HashMap::new() }
     }
 
-    pub fn allow_from(&mut self, now: Instant, origin: Origin) -> bool {
-        self.renew(now);
-        take(self.by_origin.entry(origin).or_default(), PARCELS_PER_ADDRESS)
-    }
-
-    fn renew(&mut self, now: Instant) {
-        if self.since.is_none_or(|since| now - since >= Duration::from_secs(1)) {
-            *self = Self { since: Some(now), ..Self::default() };
+    pub fn renew(&mut self, now: Instant, interval: Interval) {
+        if now - self.since >= Duration::from_secs(1) {
+            (self.since, self.old) = (now, OLD_PARCELS_PER_S);
+            self.trust = TRUST_MAX.min(self.trust + TRUST_REGAINED_PER_S);
         }
+        if interval > self.interval {
+            (self.interval, self.trust) = (interval, TRUST_MAX);
+            self.passes.clear();
+        }
+    }
+
+    pub fn take_old(&mut self) -> bool {
+        take(&mut self.old)
+    }
+
+    pub fn take_trust(&mut self) -> bool {
+        take(&mut self.trust)
+    }
+
+    /// A parcel that went out on trust has been saved.
+    pub fn repay_trust(&mut self, holder: Holder) {
+        if self.take_pass(holder) {
+            self.trust = TRUST_MAX.min(self.trust + 1);
+        }
+    }
+
+    pub fn take_pass(&mut self, holder: Holder) -> bool {
+        let used = self.passes.entry(holder).or_default();
+        *used = used.saturating_add(1);
+        *used <= PASSES_MAX
     }
 }
 
-fn take(used: &mut u32, most: u32) -> bool {
-    *used = used.saturating_add(1);
-    *used <= most
+fn take(left: &mut u32) -> bool {
+    std::mem::replace(left, left.saturating_sub(1)) > 0
 }
 
 #[cfg(test)]
@@ -65,11 +83,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_address_uses_only_its_own_share_and_gets_a_new_one_each_second() {
-        let (mut rations, now) = (Rations::default(), Instant::now());
-        let network = |host| IpAddr::from([0x2001, 0xdb8, 0, 0, 0, 0, 0, host]);
-        assert_eq!((0..100).filter(|&host| rations.allow_from(now, network(host).into())).count(), 4);
-        assert!(rations.allow_from(now, IpAddr::from([10, 0, 0, 1]).into()));
-        assert!(rations.allow_from(now + Duration::from_secs(1), network(0).into()));
+    fn readings_keep_trust_up_and_replays_of_one_do_not() {
+        let mut rations = Rations::new(Instant::now());
+        let mut save = |meter| {
+            let is_trusted = rations.take_trust();
+            rations.repay_trust(Holder { meter, is_newest: true });
+            is_trusted
+        };
+        assert!((1..10_000).all(&mut save));
+        assert_eq!((0..10_000).filter(|_| save(0)).count() as u32, TRUST_MAX + u32::from(PASSES_MAX));
+    }
+
+    #[test]
+    fn a_meter_has_passes_for_each_new_interval_whatever_is_replayed() {
+        let (mut rations, holder) = (Rations::new(Instant::now()), Holder { meter: 1, is_newest: true });
+        for interval in [1, 2] {
+            rations.renew(Instant::now(), interval);
+            (0..1000).for_each(|_| _ = rations.take_pass(Holder { is_newest: false, ..holder }));
+            assert_eq!((0..1000).filter(|_| rations.take_pass(holder)).count(), usize::from(PASSES_MAX));
+        }
     }
 }

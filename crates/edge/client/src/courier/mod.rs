@@ -7,6 +7,7 @@ mod batch;
 mod config;
 mod room;
 mod shipment;
+mod vetting;
 
 pub use config::{Batching, CourierConfig, SendOptions};
 pub use gridsum_meter::{Delivery, Notices};
@@ -48,12 +49,14 @@ impl Courier {
         for member in &committee.terms().members {
             let mut access = config.access.clone();
             access.token = config.tokens.get(&member.key).cloned().or(access.token);
-            let link = |url: &str| {
-                let url = format!("{}/v1/reports", url.trim_end_matches('/'));
-                Link::new(&url, &access, config.connections, counter.clone())
+            let links = |path, connections| {
+                let urls = member.workers.iter().map(|it| format!("{}{path}", it.url.trim_end_matches('/')));
+                urls.map(|url| Link::new(&url, &access, connections, counter.clone()))
+                    .collect::<Result<_, _>>()
             };
             routes.push(Route {
-                workers: member.workers.iter().map(|worker| link(&worker.url)).collect::<Result<_, _>>()?,
+                workers: links("/v1/reports", config.connections)?,
+                manifests: links("/v1/manifests", 1)?,
                 straggler_bytes: Semaphore::new(config.straggler_bytes_max),
                 trouble: Mutex::default(),
             });
@@ -84,13 +87,16 @@ impl Courier {
         PendingDelivery(pending)
     }
 
-    /// Starts to deliver a stranger's report at once, within the bounds in [`CourierConfig`].
+    /// Makes room for one more call of [`Self::relay`], within the bounds in [`CourierConfig`].
+    pub fn make_room(&self) -> Result<(), Full> {
+        self.0.room.make(self.0.config.relayed_reports_max)
+    }
+
+    /// Starts to deliver a stranger's report at once.
     ///
     /// `then` is called once, on any thread, and must not block. It gets no outcome if the report was given up on.
-    pub fn relay(&self, parcel: Parcel, then: impl FnOnce(Delivery) + Send + 'static) -> Result<(), Full> {
-        self.0.room.make(self.0.config.relayed_reports_max)?;
+    pub fn relay(&self, parcel: Parcel, then: impl FnOnce(Delivery) + Send + 'static) {
         self.0.gather(parcel, &SendOptions::default(), Reply::Called(Box::new(then)));
-        Ok(())
     }
 
     /// Whether reports are queueing on the way out. A few slow or dead operators do not make it so.
@@ -191,6 +197,8 @@ impl Depot {
 /// The way to one operator.
 struct Route {
     workers: Vec<Link>,
+    /// On connections of their own, so that they do not queue behind uploads.
+    manifests: Vec<Link>,
     /// Room for uploads that have their final answers but have not reached this operator yet.
     straggler_bytes: Semaphore,
     trouble: Mutex<Option<LinkError>>,

@@ -7,6 +7,7 @@ use gridsum_crypto::Point;
 use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{Signature, SigningKey};
+use gridsum_protocol::manifest::{Item, Manifest};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::{Header, Report};
@@ -149,7 +150,7 @@ impl Actor {
         let mut connection = server.handshake(socket).await?;
         while let Some(Ok((request, respond))) = connection.accept().await {
             *self.token.lock() = request.headers().get(http::header::AUTHORIZATION).cloned();
-            tokio::spawn(self.clone().answer(request.into_body(), respond, slice));
+            tokio::spawn(self.clone().answer(request, respond, slice));
         }
         self.hang_ups.fetch_add(1, Relaxed);
         Ok(())
@@ -157,14 +158,18 @@ impl Actor {
 
     async fn answer(
         self: Arc<Self>,
-        mut body: h2::RecvStream,
+        request: http::Request<h2::RecvStream>,
         mut respond: h2::server::SendResponse<Bytes>,
         slice: Slice,
     ) -> Result<(), h2::Error> {
-        let mut bytes = Vec::new();
+        let ((head, mut body), mut bytes) = (request.into_parts(), Vec::new());
         while let Some(chunk) = body.data().await.transpose()? {
             body.flow_control().release_capacity(chunk.len())?;
             bytes.extend_from_slice(&chunk);
+        }
+        if head.uri.path() == "/v1/manifests" {
+            let objections = self.objections(wire::decode_versioned(&bytes).unwrap());
+            return respond.send_response(http::Response::new(()), false)?.send_data(objections, true);
         }
         let mut frames = self.frames(Upload::decode(&bytes.into()).unwrap(), slice);
         let mut response = respond.send_response(http::Response::new(()), false)?;
@@ -182,6 +187,16 @@ impl Actor {
         // In two pieces, so that a frame is cut.
         response.send_data(frames.split_to(3), false)?;
         response.send_data(frames, true)
+    }
+
+    fn objections(&self, manifest: Manifest) -> Bytes {
+        let me = self.committee.operator_of(&self.key.public()).unwrap();
+        let objection = |item: &Item| match self.role {
+            Role::Forges => None,
+            Role::Notes(notice) => Some(notice),
+            _ => (item.ticket != ticket(item.meter, me)).then_some(Notice::BadTicket),
+        };
+        wire::encode_versioned(&Vec::from_iter(manifest.items.iter().map(objection))).into()
     }
 
     fn frames(&self, upload: Upload, slice: Slice) -> Bytes {

@@ -130,7 +130,7 @@ impl Desk {
         }
         let results = self.results.0.clone();
         let then = move |result| drop(results.send((digest, result)));
-        match self.gateway.relay(parcel, asker.peer.remote.ip().into(), then) {
+        match self.gateway.relay(parcel, then) {
             Ok(()) => table.handle_parcel(at, asker, digest),
             Err(notice) => self.defer(at, Deferred::Hint(asker, notice)),
         }

@@ -15,7 +15,7 @@ use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::status::GatewayStatus;
 use site::{Site, Wire, get, until};
 use stage::{ACKS, Role, report, spoiled};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const SAVED: Option<Verdict> = Some(Verdict::Saved);
 const EVERYONE: &[u8] = &[1, 2, 3, 4, 5, 6, 7];
@@ -99,16 +99,43 @@ fn junk_that_never_gets_a_final_answer_gives_way_to_readings() {
     assert_eq!(site.events("refused"), 0);
 }
 
+/// Every parcel has an address of its own, and is a forgery, or a copy of one reading with two tickets spoiled.
 #[test]
-fn a_gateway_that_gets_nothing_through_shares_what_room_it_has_and_then_says_so() {
+fn a_flood_from_forged_addresses_does_not_reach_the_link_to_the_operators() {
+    let stubborn = Role::Notes(Notice::BadTicket);
+    for liar in [Role::Forges, stubborn, Role::Paused] {
+        let (site, began) = (Site::new([liar, liar, ACKS, ACKS, ACKS, ACKS, ACKS]), Instant::now());
+        let mut variants = 0..;
+        let mut flood = |count| {
+            for variant in variants.by_ref().take(count) {
+                let (parcel, [_, b, c, d]) = match variant % 2 {
+                    0 => (spoiled(variant.into(), EVERYONE, 0), u32::to_be_bytes(variant + 2)),
+                    _ => (spoiled(0, &[1, 2], variant), u32::to_be_bytes(variant + 2)),
+                };
+                Wire::from([127, b + 1, c, d], site.address).request(Request::relay(&parcel));
+            }
+        };
+        until(|| {
+            flood(200);
+            site.events("vetted") > 5000
+        });
+        assert_eq!(site.deliver((1..=300).map(report).collect(), |_| flood(20)), [SAVED; 300]);
+        let trusted = 4096 + 100 * (began.elapsed().as_secs() + 1);
+        assert!(site.events("relayed") <= trusted + 3 * 301, "{}", site.events("relayed"));
+    }
+}
+
+#[test]
+fn a_gateway_that_gets_nothing_through_takes_what_it_has_room_for_and_then_says_so() {
     let site = Site::with([Role::Stonewalls; 7], 1000, |_| {});
     let (mut crowd, mut meters) = (Wire::to(site.address), 0..);
     let mut next = || Request::relay(&report(meters.next().unwrap()));
     crowd.request(next());
     until(|| serde_json::from_str::<GatewayStatus>(&get(site.address, "/v1/status")).unwrap().congested);
+    // Meters behind one NAT, or a forger of their address, use up nothing of each other's.
     (0..100).for_each(|_| crowd.request(next()));
-    until(|| site.events("busy") > 0);
-    assert_eq!(notice(Wire::from([127, 0, 0, 2], site.address).ask(next())), Some(Notice::Pending));
+    until(|| site.events("relayed") == 101);
+    assert_eq!(notice(Wire::to(site.address).ask(next())), Some(Notice::Pending));
 
     let mut addresses = (0..=u16::MAX).map(u16::to_be_bytes).map(|[high, low]| [127, 1, high, low]);
     until(|| {

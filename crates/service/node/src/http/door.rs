@@ -1,4 +1,4 @@
-//! `POST /v1/reports`.
+//! `POST /v1/reports` and `POST /v1/manifests`.
 
 use super::{Node, Problem};
 use axum::Extension;
@@ -7,7 +7,9 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use gridsum_http::Caller;
+use gridsum_protocol::manifest::MANIFEST_BYTES_MAX;
 use gridsum_protocol::upload::{UPLOAD_BYTES_MAX, Upload};
+use gridsum_protocol::wire;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -37,4 +39,22 @@ pub(super) async fn upload(
         Some((Ok::<_, Infallible>(bytes), reply))
     });
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(frames)))
+}
+
+/// Ask which reports have good tickets
+///
+/// A gateway does so to keep junk off its link. Nothing is delivered or remembered.
+#[utoipa::path(
+    post, path = "/v1/manifests", tag = "meters",
+    request_body(description = "A manifest.", content_type = "application/octet-stream"),
+    responses((status = OK, description = "The objections.", content_type = "application/octet-stream")),
+)]
+pub(super) async fn vet(
+    State(node): State<Arc<Node>>,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    let manifest = wire::decode_versioned(&caller.receive(body, MANIFEST_BYTES_MAX).await?.bytes);
+    let manifest = manifest.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
+    Ok(wire::encode_versioned(&node.worker.vet(&manifest)))
 }

@@ -77,6 +77,7 @@ fn router(node: Arc<Node>) -> std::io::Result<Router> {
     let own = probes()
         .layer(gridsum_api::any_origin())
         .routes(routes!(door::upload))
+        .routes(routes!(door::vet))
         .routes(routes!(amendments::submit));
     let page = gridsum_page::router(&gridsum_page::Config::default());
     gridsum_api::router(node.clone(), own.with_state(node).merge(page.into()))

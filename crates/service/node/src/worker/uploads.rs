@@ -10,6 +10,7 @@ use gridsum_protocol::Interval;
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::datagram::{Credential, Subject};
 use gridsum_protocol::lane::Entry;
+use gridsum_protocol::manifest::{Item, Manifest, Objections};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::upload::Upload;
 use std::sync::Arc;
@@ -38,6 +39,16 @@ impl<E: Runtime> Worker<E> {
             }
         }
         reply
+    }
+
+    /// Checks tickets, and changes nothing.
+    pub fn vet(&self, manifest: &Manifest) -> Objections {
+        let seat = self.seat(manifest.interval);
+        let check = |&Item { meter, id, ticket }| {
+            let seat = seat.as_deref().ok_or(Notice::Busy)?;
+            check_ticket(seat, &Entry { slot: seat.find(meter)?, id }, Credential { counter: 0, ticket })
+        };
+        manifest.items.iter().map(|item| check(item).err()).collect()
     }
 
     /// Returns how many reports were their meters' first on time.

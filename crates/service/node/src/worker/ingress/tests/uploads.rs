@@ -1,6 +1,7 @@
 use super::super::admission::REPEATS_QUEUED_MAX;
 use super::{OPEN, Rig, play};
 use gridsum_protocol::answer::{FrameBody, Notice};
+use gridsum_protocol::manifest::{Item, Manifest};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::{UPLOAD_REPORTS_MAX, Upload};
@@ -47,6 +48,18 @@ fn only_a_meters_first_report_earns_its_bearer_credit() {
         assert_eq!(firsts(Upload { late: true, ..rig.upload(&readings) }).await, 0);
         assert_eq!(firsts(rig.upload(&readings[..3])).await, 3);
         assert_eq!(firsts(rig.upload(&readings)).await, 1);
+    });
+}
+
+#[test]
+fn a_manifest_has_its_tickets_checked_and_takes_no_place() {
+    play(async |rig| {
+        let report = rig.report(0, OPEN);
+        let good = Item { meter: 0, id: report.id(), ticket: rig.credential(&report, 0).ticket };
+        let items = vec![good, Item { meter: 1, ..good }, Item { meter: 99, ..good }];
+        let objections = rig.worker.vet(&Manifest { interval: OPEN, items });
+        assert_eq!(objections, [None, Some(Notice::BadTicket), Some(Notice::UnknownMeter)]);
+        assert_eq!(rig.worker.upload(0, rig.worker.stamp(), rig.upload(&[report])).await.firsts, 1);
     });
 }
 

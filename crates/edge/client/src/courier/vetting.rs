@@ -1,0 +1,47 @@
+//! Asking the operators which parcels are junk, without sending the parcels.
+
+use super::Courier;
+use futures::stream::{FuturesUnordered, StreamExt};
+use gridsum_protocol::answer::Notice;
+use gridsum_protocol::manifest::{MANIFEST_BYTES_MAX, Manifest, Objections};
+use gridsum_protocol::parcel::Parcel;
+use gridsum_protocol::{Interval, Slice, Threshold, wire};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// It runs out only if more than `f` operators hang.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+impl Courier {
+    /// Says of each parcel whether `f + 1` operators know its ticket, and so at least one honest one, or else why not.
+    ///
+    /// The parcels must be of this interval and slice, and no more than fit an upload. A quorum's answers are enough,
+    /// since `f + 1` of them are honest. So liars can pass no junk, stop no reading, and delay neither.
+    pub async fn vet(&self, interval: Interval, slice: Slice, parcels: &[Parcel]) -> Vec<Result<(), Notice>> {
+        let threshold = self.committee().threshold();
+        let ask = |operator| {
+            let (depot, manifest) = (self.0.clone(), Manifest::new(interval, parcels, operator));
+            // It goes on when its answer is no longer needed, since servers take cancelled requests for an attack.
+            self.0.runtime.spawn(async move {
+                let link = depot.routes[operator.index()].manifests.get(usize::from(slice))?;
+                let answer = link.fetch(wire::encode_versioned(&manifest).into(), MANIFEST_BYTES_MAX);
+                wire::decode_versioned::<Objections>(&timeout(PATIENCE, answer).await.ok()?.ok()?).ok()
+            })
+        };
+        let (mut asked, mut answers) =
+            (FuturesUnordered::from_iter(threshold.operators().map(ask)), Vec::new());
+        while answers.len() < threshold.quorum()
+            && let Some(answer) = asked.next().await
+        {
+            answers.extend(answer.ok().flatten().filter(|objections| objections.len() == parcels.len()));
+        }
+        (0..parcels.len()).map(|at| conclude(threshold, answers.iter().map(move |all| all[at]))).collect()
+    }
+}
+
+/// What `f + 1` operators agree on. Without that, the sender should try again.
+fn conclude(threshold: Threshold, said: impl Iterator<Item = Option<Notice>> + Clone) -> Result<(), Notice> {
+    let is_agreed =
+        |word: &Option<Notice>| said.clone().filter(|other| other == word).count() >= threshold.witnesses();
+    said.clone().find(is_agreed).unwrap_or(Some(Notice::Busy)).map_or(Ok(()), Err)
+}

@@ -1,0 +1,71 @@
+//! Parcels that wait while the operators are asked about their tickets.
+
+use gridsum_client::Courier;
+use gridsum_protocol::answer::Notice;
+use gridsum_protocol::parcel::Parcel;
+use gridsum_protocol::upload::UPLOAD_REPORTS_MAX;
+use gridsum_protocol::{Interval, Slice};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// At a kilobyte each. With answers in 100 ms, that is more than a gateway can read.
+const PARCELS_MAX: usize = 100_000;
+/// How long a parcel waits for others to share its manifest.
+const LINGER: Duration = Duration::from_millis(10);
+
+/// Gets a parcel back that is worth sending, or why it is not.
+type Then = Box<dyn FnOnce(Result<Parcel, Notice>) + Send>;
+
+#[derive(Clone)]
+pub(crate) struct Vetting {
+    batches: Arc<Mutex<HashMap<(Interval, Slice), Batch>>>,
+    room: Arc<Semaphore>,
+}
+
+#[derive(Default)]
+struct Batch {
+    parcels: Vec<Parcel>,
+    waiters: Vec<(Then, OwnedSemaphorePermit)>,
+}
+
+impl Vetting {
+    pub fn new() -> Self {
+        Self { batches: Arc::default(), room: Arc::new(Semaphore::new(PARCELS_MAX)) }
+    }
+
+    /// Call it inside the runtime. `then` is called later, unless there is no room.
+    pub fn submit(&self, courier: &Courier, parcel: Parcel, then: Then) -> Result<(), Notice> {
+        let place = self.room.clone().try_acquire_owned().or(Err(Notice::Busy))?;
+        let key = (parcel.interval(), courier.committee().slice_of(parcel.meter()));
+        let mut batches = self.batches.lock();
+        let batch = batches.entry(key).or_default();
+        if batch.parcels.is_empty() {
+            let (vetting, courier) = (self.clone(), courier.clone());
+            tokio::spawn(async move {
+                tokio::time::sleep(LINGER).await;
+                let batch = vetting.batches.lock().remove(&key);
+                if let Some(batch) = batch {
+                    batch.vet(courier, key).await;
+                }
+            });
+        }
+        batch.parcels.push(parcel);
+        batch.waiters.push((then, place));
+        if batch.parcels.len() == UPLOAD_REPORTS_MAX {
+            batches.remove(&key).map(|batch| tokio::spawn(batch.vet(courier.clone(), key)));
+        }
+        Ok(())
+    }
+}
+
+impl Batch {
+    async fn vet(self, courier: Courier, (interval, slice): (Interval, Slice)) {
+        let results = courier.vet(interval, slice, &self.parcels).await;
+        for ((parcel, (then, _place)), result) in self.parcels.into_iter().zip(self.waiters).zip(results) {
+            then(result.map(|()| parcel));
+        }
+    }
+}
