@@ -7,7 +7,7 @@ from gridsum import Client, Invalid, Stale, Unavailable, group
 from gridsum.amendments import Adoption
 from gridsum.history import History
 from gridsum.registry import derive
-from gridsum.roster import Enrolment, MeterClass, Roster
+from gridsum.roster import DISTRICTS_MAX, Enrolment, MeterClass, Roster
 from support import Cabal, Network, history, serving, vector
 
 FIRST = Roster.decode(bytes.fromhex(vector("roster")["bytes"]))
@@ -140,3 +140,9 @@ def test_the_history_ends_only_where_a_quorum_says_so():
     assert audit(5).passed
     with pytest.raises(Stale, match="4 operators said that it ends here"):
         audit(4)
+
+
+def test_invented_districts_do_not_crowd_out_real_ones():
+    junk = [(str(number), ROWS[1]._replace(meter=1000 + number)) for number in range(DISTRICTS_MAX)]
+    districts = districts_of(Amendments(CABAL).change(enrol=junk))
+    assert (len(districts), districts["Harbour"]) == (DISTRICTS_MAX, FIRST.districts[0])

@@ -81,4 +81,5 @@ class _Registry:
             unvouched = frozenset(number for number in meters if not self._meters[number].vouched)
             if meters or sizes[name]:
                 districts.append(District(name, meters, sizes[name], unvouched))
-        return Roster(tuple(districts[:DISTRICTS_MAX]))
+        kept = sorted(districts, key=lambda district: district.size == 0)[:DISTRICTS_MAX]
+        return Roster(tuple(sorted(kept, key=lambda district: district.name.encode())))

@@ -1,10 +1,10 @@
 //! What the commands that amend have in common: signing changes, handing them in, and seeing them adopted.
 
 use crate::remote::Connection;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use gridsum_ceremony::files;
 use gridsum_client::reader::{Failure, Reader, Unanswered};
-use gridsum_protocol::amendment::{Amendment, Change, RUN_AMENDMENTS_MAX};
+use gridsum_protocol::amendment::{Amendment, Change};
 use gridsum_protocol::history::History;
 use gridsum_protocol::row::utc;
 use serde_json::json;
@@ -45,7 +45,6 @@ impl Amending {
         history: History,
         changes: Vec<Change>,
     ) -> anyhow::Result<ExitCode> {
-        ensure!(changes.len() <= RUN_AMENDMENTS_MAX, "that is too much at once; split it at 2 million rows");
         let (key, mut place) = (files::read_secrets(&self.utility_key)?.signing, history.next_place());
         let mut run = Vec::new();
         for change in changes {
@@ -55,6 +54,9 @@ impl Amending {
             }
             place = amendment.next_place();
             run.push(amendment);
+        }
+        if let Err(refusal) = history.check_volume(run.iter()) {
+            return refused(&refusal);
         }
         self.adoption.pursue(reader, history, &run).await
     }

@@ -13,8 +13,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// No amendment's encoding is longer, so that each fits in one message between workers.
 pub const AMENDMENT_BYTES_MAX: usize = 3 << 19;
-/// The most amendments that may wait to be adopted, and so that one decision can adopt: 2.5 million rows.
+/// The most amendments that may wait to be adopted, and so that one decision can adopt.
 pub const RUN_AMENDMENTS_MAX: usize = 128;
+/// How many rows the utility may write before the operators next sign something. Every node keeps every row for good,
+/// and gives each meter a place, so without a limit one key could take all their memory.
+pub const UNREVIEWED_ROWS_MAX: usize = 500_000;
+/// As how many rows an amendment counts beside its own, so that empty ones are limited too.
+const AMENDMENT_ROWS: usize = 20;
 /// What the rows of one amendment may take.
 const ROWS_BYTES_MAX: usize = AMENDMENT_BYTES_MAX - 1024;
 
@@ -194,6 +199,13 @@ impl RosterChange {
         self.enrol.iter().flat_map(|rows| rows.meters.iter().map(|row| (rows.name.as_str(), row)))
     }
 
+    /// What it takes of [`UNREVIEWED_ROWS_MAX`].
+    pub(crate) fn rows(&self) -> usize {
+        AMENDMENT_ROWS
+            + self.remove.len()
+            + self.enrol.iter().map(|rows| 1 + rows.meters.len()).sum::<usize>()
+    }
+
     fn check(&self) -> Result<(), AmendmentError> {
         check_names(self.enrol.iter().map(|rows| &rows.name))?;
         match self.enrolments().find(|(_, e)| !e.signing_key.is_usable() || !e.exchange_key.is_usable()) {
@@ -228,6 +240,11 @@ pub enum AmendmentError {
     /// Over [`AMENDMENT_BYTES_MAX`].
     #[error("an amendment is under {AMENDMENT_BYTES_MAX} bytes; split it")]
     TooLong,
+    /// Over [`UNREVIEWED_ROWS_MAX`].
+    #[error(
+        "the utility may change at most {UNREVIEWED_ROWS_MAX} rows between two consents or handovers; change fewer, or have the operators consent to what waits"
+    )]
+    Unreviewed,
     /// Empty or overlong.
     #[error("a district's name must be 1 to {DISTRICT_NAME_MAX} bytes long")]
     DistrictName,

@@ -5,7 +5,7 @@
 //! and a quorum's signatures on one summary prove an adoption with no need to see any other interval.
 
 use crate::Interval;
-use crate::amendment::{Amendment, AmendmentError, Change, Place, Warrant};
+use crate::amendment::{Amendment, AmendmentError, Change, Place, UNREVIEWED_ROWS_MAX, Warrant};
 use crate::charter::{Charter, Handover};
 use crate::committee::Committee;
 use crate::consent::Consent;
@@ -64,6 +64,19 @@ impl History {
         let since = self.amendments().rev().take_while(|a| matches!(a.change(), Change::Roster(_)));
         let mut places = [self.next_place()].into_iter().chain(since.map(|amendment| amendment.place()));
         if places.any(|place| place == consent.seen) { Ok(()) } else { Err(AmendmentError::Superseded) }
+    }
+
+    /// Checks that the utility stays within [`UNREVIEWED_ROWS_MAX`], if this run comes next. Operators take no other.
+    pub fn check_volume<'a>(
+        &'a self,
+        run: impl DoubleEndedIterator<Item = &'a Amendment>,
+    ) -> Result<(), AmendmentError> {
+        let rows = |amendment: &Amendment| match amendment.change() {
+            Change::Roster(change) => Some(change.rows()),
+            Change::Committee(_) | Change::Consent(_) => None,
+        };
+        let unreviewed: usize = self.amendments().map(Arc::as_ref).chain(run).rev().map_while(rows).sum();
+        if unreviewed <= UNREVIEWED_ROWS_MAX { Ok(()) } else { Err(AmendmentError::Unreviewed) }
     }
 
     /// The committees.

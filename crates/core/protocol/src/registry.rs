@@ -88,7 +88,12 @@ impl<'a> Registry<'a> {
             district.unvouched.retain(|meter| Some(*meter) <= last);
             (district.size > 0 || !district.meters.is_empty()).then_some(district)
         };
-        Roster::named(by_name.into_values().filter_map(finish).take(DISTRICTS_MAX).collect())
+        let mut districts: Vec<_> = by_name.into_values().filter_map(finish).collect();
+        // Those that the utility alone has made go first, or it could crowd out all the real ones.
+        districts.sort_by_key(|district| district.size == 0);
+        districts.truncate(DISTRICTS_MAX);
+        districts.sort_by(|a, b| a.name.cmp(&b.name));
+        Roster::named(districts)
     }
 
     /// Finds a number that was ever enrolled.

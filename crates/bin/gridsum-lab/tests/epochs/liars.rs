@@ -3,7 +3,9 @@
 use crate::deployment::{Deployment, METERS, eventually, row, secret};
 use crate::town::Town;
 use gridsum_ceremony::files::read_secrets;
-use gridsum_protocol::amendment::{Amendment, Change, Place, RUN_AMENDMENTS_MAX, RosterChange};
+use gridsum_protocol::amendment::{
+    Amendment, Change, Place, RUN_AMENDMENTS_MAX, RosterChange, UNREVIEWED_ROWS_MAX,
+};
 use gridsum_protocol::roster::{Class, Enrolment};
 use gridsum_protocol::{Interval, MeterId, UnixMs, wire};
 use std::sync::atomic::Ordering::Relaxed;
@@ -148,6 +150,30 @@ fn a_thief_with_the_utility_key_cannot_leave_a_handover_no_room() {
     (0..RUN_AMENDMENTS_MAX as u64).for_each(|meter| assert_eq!(hand_in(rival(meter)), 202));
     assert_eq!(hand_in(rival(1000)), 503);
     eventually("room for the handover", || hand_in(Change::Committee(Box::new(next.file().clone()))) == 202);
+}
+
+/// Every node keeps every row for good, even one that changes nothing.
+#[test]
+fn the_utility_alone_cannot_grow_the_history_without_end() {
+    let it = Deployment::start();
+    let utility = read_secrets(&it.path("utility.key")).unwrap().signing;
+    let piece =
+        Change::Roster(RosterChange { remove: vec![1000; UNREVIEWED_ROWS_MAX / 3 - 100], enrol: Vec::new() });
+    let mut place = Place { sequence: 0, previous: it.committee("epoch0").fingerprint() };
+    let mut hand_in = || {
+        let amendment = Amendment::sign(place, piece.clone(), &utility);
+        place = amendment.next_place();
+        it.ask((1, 0), "/v1/amendments", Some(wire::encode_versioned(&amendment))).unwrap().0
+    };
+    assert_eq!([(); 4].map(|()| hand_in()), [202, 202, 202, 422]);
+    eventually("the adoptions", || it.run(0, "history --json").matches("\"digest\"").count() == 3);
+
+    it.write("one.csv", row(100, "Harbour", 100));
+    it.write("many.csv", (200..600).map(|meter| row(meter, "Harbour", meter)).collect());
+    it.amend("roster change --enrol one.csv");
+    it.run(1, "roster change --enrol many.csv --utility-key utility.key");
+    it.consent("consent", &[1, 2, 3]);
+    it.amend("roster change --enrol many.csv");
 }
 
 fn filibustered(schedule: &str) -> Deployment {

@@ -36,7 +36,7 @@ fn any_change_to_a_row_ends_its_vouching_and_undoing_it_restores_nothing() {
 }
 
 #[test]
-fn a_district_keeps_its_size_and_its_numbers_when_it_is_emptied_renamed_or_crowded_out() {
+fn a_district_keeps_its_size_and_its_numbers_when_it_is_emptied_renamed_or_crowded() {
     let (world, all) = (World::new(4), Vec::from_iter(1..=52));
     let to = |name| change(&[], &Vec::from_iter(all.iter().map(|meter| (name, enrolment(*meter)))));
     assert_eq!(harbour(&world, &[to("Harbour ")]).as_ref(), world.roster.districts().first());
@@ -46,7 +46,8 @@ fn a_district_keeps_its_size_and_its_numbers_when_it_is_emptied_renamed_or_crowd
     let one = enrolment(1);
     let rows = names.iter().zip(&junk).map(|(name, &meter)| (name.as_str(), Enrolment { meter, ..one }));
     let mut changes = vec![change(&all, &[]), change(&[], &Vec::from_iter(rows))];
-    assert_eq!(harbour(&world, &changes), None);
+    assert_eq!(harbour(&world, &changes[1..]).as_ref(), world.roster.districts().first());
+    assert_eq!(harbour(&world, &changes).map(|emptied| emptied.size), Some(52));
     changes.extend([to("0"), change(&junk, &[("Harbour", one)])]);
     let after = harbour(&world, &changes).unwrap();
     assert_eq!((after.size, after.meters, after.unvouched), (52, vec![one], vec![1]));

@@ -172,6 +172,8 @@ impl<E: Runtime> Registrar<E> {
         if self.docket.get(&digest).is_some() {
             return Ok(());
         }
+        let before = self.docket.run(next, amendment.place().previous).unwrap_or_default();
+        standing.history.check_volume(before.iter().chain([&amendment]).map(Arc::as_ref))?;
         if let Some(consent) = amendment.consent() {
             standing.history.check_consent(consent)?;
             if self.docket.consents() >= CONSENTS_MAX {
