@@ -8,6 +8,8 @@ mod submit;
 
 use gridsum_cli::Sending;
 use gridsum_client::uplink::{Route, Transport, Uplink};
+use gridsum_meter::Config;
+use gridsum_meter::home::Home;
 use gridsum_meter_daemon::{Outcome, Station};
 use gridsum_protocol::answer::Verdict;
 use std::path::PathBuf;
@@ -71,13 +73,17 @@ struct Reporting {
     /// How long to wait for a final answer. A reading that gets none stays in the outbox
     #[arg(long, value_name = "SECONDS", default_value_t = 180, value_parser = clap::value_parser!(u32).range(1..))]
     timeout: u32,
+    /// How long readings and receipts stay in the folder. Whoever gets the folder can read them
+    #[arg(long, value_name = "DAYS", env = "GRIDSUM_KEEP_DAYS", default_value_t = 7)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=366))]
+    keep_days: u16,
     /// Print each outcome as a line of JSON
     #[arg(long)]
     json: bool,
 }
 
 impl Reporting {
-    fn station(&self) -> anyhow::Result<Station> {
+    fn station(&self, adjust: impl FnOnce(&mut Config)) -> anyhow::Result<Station> {
         let (committee, config) = self.sending.load()?;
         let routes = self
             .gateway
@@ -91,7 +97,11 @@ impl Reporting {
             _ => Transport::Auto,
         };
         let uplink = Uplink::new(committee.clone(), routes.collect(), transport, config)?;
-        Ok(Station::open(&self.folder.dir, committee, uplink, Duration::from_secs(self.timeout.into()))?)
+        let home = Home::open(&self.folder.dir, committee, |config| {
+            config.keep_ms = u64::from(self.keep_days) * 24 * 3_600_000;
+            adjust(config);
+        })?;
+        Ok(Station::new(home, uplink, Duration::from_secs(self.timeout.into()))?)
     }
 
     /// Prints an outcome, and returns the exit code for it. The reading itself is never printed.

@@ -5,7 +5,7 @@ use gridsum_cli::Trust;
 use gridsum_client::now_ms;
 use gridsum_client::uplink::coap_url;
 use gridsum_meter::exchange::counter_at;
-use gridsum_meter::{Identity, Outbox};
+use gridsum_meter::home::Home;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{Credential, Request, Response, Subject};
@@ -13,6 +13,7 @@ use gridsum_protocol::receipt::{Placement, Receipt};
 use gridsum_protocol::{Interval, Operator, wire};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 
 #[derive(clap::Args)]
 struct Reading {
@@ -26,10 +27,10 @@ struct Reading {
 }
 
 impl Reading {
-    fn open(&self) -> anyhow::Result<(Committee, Outbox)> {
+    fn open(&self) -> anyhow::Result<(Arc<Committee>, Home)> {
         let committee = self.trust.committee()?;
-        let outbox = Outbox::open(&self.folder.dir, &Identity::load(&self.folder.dir)?, &committee)?;
-        Ok((committee, outbox))
+        let home = Home::open(&self.folder.dir, committee.into(), |_| {})?;
+        Ok((home.peek(|meter| meter.committee_at(self.interval).clone()), home))
     }
 }
 
@@ -49,13 +50,11 @@ pub struct RequestArgs {
 }
 
 pub fn request(RequestArgs { reading, wh, operator, out }: RequestArgs) -> anyhow::Result<ExitCode> {
-    let ((committee, outbox), interval, now) = (reading.open()?, reading.interval, now_ms());
-    // A mistyped interval must not be signed: the real reading would be refused when its time came.
-    ensure!(
-        committee.schedule().opening(interval) <= now,
-        "interval {interval} has not closed yet; check the number and the clock"
-    );
-    let posted = wh.map_or_else(|| outbox.posted(interval), |wh| outbox.post(interval, wh, now))?;
+    let ((committee, home), interval, now) = (reading.open()?, reading.interval, now_ms());
+    let posted = home.with(|meter| {
+        wh.map_or(Ok(()), |wh| meter.post(now, interval, wh))?;
+        meter.report(interval)
+    })?;
     let (parcel, is_poll) = (posted.parcel(), wh.is_none());
     let payload = match operator.map(Operator) {
         None if is_poll => Request::relay_poll(&parcel.digest(), committee.threshold()),
@@ -86,9 +85,9 @@ pub struct ResponseArgs {
 }
 
 pub fn response(ResponseArgs { reading, files }: ResponseArgs) -> anyhow::Result<ExitCode> {
-    let (committee, outbox) = reading.open()?;
+    let (committee, home) = reading.open()?;
     let subject @ Subject { interval, meter, id: report } =
-        Subject::from(&outbox.posted(reading.interval)?.report);
+        Subject::from(&home.with(|meter| meter.report(reading.interval))?.report);
     let mut placements = Vec::new();
     for file in &files {
         match verify(file, &committee, subject) {
@@ -103,8 +102,8 @@ pub fn response(ResponseArgs { reading, files }: ResponseArgs) -> anyhow::Result
         );
         return Ok(3.into());
     };
-    outbox.keep(&receipt)?;
-    let path = outbox.receipt_path(interval);
+    home.keep(now_ms(), &receipt)?;
+    let path = home.receipt_path(interval);
     println!("meter {meter}, interval {interval}: {}. Receipt: {}", name(verdict), path.display());
     Ok(u8::from(verdict != Verdict::Saved).into())
 }
@@ -119,6 +118,7 @@ fn verify(file: &Path, committee: &Committee, subject: Subject) -> anyhow::Resul
         Response::Notice { notice, wait_ms, .. } | Response::Hint { notice, wait_ms } => {
             anyhow::bail!("no verdict: {notice} (wait {wait_ms} ms)")
         }
+        Response::Piece { .. } => anyhow::bail!("no verdict: it is a piece of a handover"),
     };
     placements.retain(|placement| placement.verify(committee, subject).is_ok());
     ensure!(!placements.is_empty(), "no operator of this committee signed it for this report");

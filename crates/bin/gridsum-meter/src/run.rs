@@ -65,7 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         winter_offset_hours: args.utc_offset,
         tolerance_ms: u64::from(args.tolerance) * 1000,
     };
-    let station = Arc::new(args.reporting.station()?);
+    let station = Arc::new(args.reporting.station(|config| config.tolerance_ms = timing.tolerance_ms)?);
     let mut worst = 0;
     crate::runtime()?.block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

@@ -1,7 +1,8 @@
 //! `gridsum-meter submit`.
 
 use anyhow::Context;
-use gridsum_meter::OutboxError;
+use gridsum_meter::Error::{Forgotten, OutOfRange, SecondReading};
+use gridsum_meter::home::HomeError;
 use gridsum_meter_daemon::StationError;
 use gridsum_protocol::Interval;
 use std::process::ExitCode;
@@ -19,11 +20,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let station = args.reporting.station()?;
+    let station = args.reporting.station(|_| {})?;
     let interval =
         args.interval.or(station.last_closed()).context("no interval has closed yet; --interval 0 waits")?;
     match crate::runtime()?.block_on(station.submit(interval, args.wh)) {
-        Err(StationError::Outbox(refusal @ (OutboxError::SecondReading(_) | OutboxError::OutOfRange(_)))) => {
+        Err(StationError::Home(HomeError::Meter(refusal @ (SecondReading | Forgotten | OutOfRange)))) => {
             eprintln!("refused: {refusal}");
             Ok(ExitCode::FAILURE)
         }

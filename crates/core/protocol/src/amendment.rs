@@ -9,6 +9,11 @@ use crate::keys::{Endorsement, Signature, SigningKey};
 use crate::roster::{DISTRICT_NAME_MAX, Enrolment};
 use crate::totals::TotalsError;
 use crate::{Hash, MeterId, wire};
+use alloc::borrow::ToOwned;
+use alloc::boxed::Box;
+use alloc::string::String;
+use alloc::vec;
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// No amendment's encoding is longer, so that each fits in one message between workers.
@@ -112,6 +117,11 @@ impl Amendment {
         wire::digest("gridsum/1 amendment", &(place, change))
     }
 
+    /// The same for a [`Change::Committee`], without a copy of the file.
+    pub(crate) fn digest_of_handover(place: &Place, file: &CommitteeFile) -> Hash {
+        wire::digest("gridsum/1 amendment", &(place, 1u8, file))
+    }
+
     fn name(&mut self) {
         self.digest = Self::digest_of(&self.place, &self.change);
     }
@@ -178,7 +188,7 @@ impl RosterChange {
         for (name, enrolment) in enrol {
             let district_bytes = 8 + name.len();
             if room < district_bytes + Enrolment::BYTES {
-                pieces.push(std::mem::take(&mut piece));
+                pieces.push(core::mem::take(&mut piece));
                 room = ROWS_BYTES_MAX;
             }
             room -= Enrolment::BYTES;

@@ -7,6 +7,7 @@
 use crate::keys::Signature;
 use crate::wire::{self, DecodeError};
 use crate::{Hash, Interval, MeterId, Slice};
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::{hash, merkle};
 use serde::{Deserialize, Serialize};

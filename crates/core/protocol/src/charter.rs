@@ -1,14 +1,15 @@
 //! The charter: which committee is in charge of which interval, as anyone can verify from one committee file.
 
-use crate::amendment::{Amendment, AmendmentError, Change, Place, Warrant};
+use crate::amendment::{Amendment, AmendmentError, Place};
 use crate::committee::{Committee, CommitteeFile};
+use crate::datagram::{Response, Wanted};
 use crate::keys::Signature;
 use crate::totals::SignedSummary;
-use crate::{Interval, UnixMs};
+use crate::{Bytes, Interval, Shared, UnixMs, wire};
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
+use core::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
-use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 /// Totals are promised within this long of the cutoff.
 const PUBLISHING_MS: u64 = 60_000;
@@ -18,41 +19,36 @@ const READER_SLOW_MS: u64 = 60_000;
 /// A trusted committee, and each that has been proved to come after it. There may be later ones still.
 #[derive(Clone, Debug)]
 pub struct Charter {
-    trusted: Arc<Committee>,
+    trusted: Shared<Committee>,
     later: Vec<Epoch>,
 }
 
 #[derive(Clone, Debug)]
 struct Epoch {
     from: Interval,
-    committee: Arc<Committee>,
-    handover: Arc<Handover>,
+    committee: Shared<Committee>,
+    handover: Shared<Handover>,
+    /// Strangers ask for pieces of it, which must cost no more than a copy.
+    encoded: Bytes,
 }
 
 impl Charter {
     /// Starts from a committee of any epoch. Nothing from before that epoch will verify.
-    pub fn new(trusted: Arc<Committee>) -> Self {
+    pub fn new(trusted: Shared<Committee>) -> Self {
         Self { trusted, later: Vec::new() }
     }
 
     /// Adds the next epoch.
     pub fn extend(&mut self, handover: Handover) -> Result<(), AmendmentError> {
-        let (newest, summary) = (self.newest(), &handover.adoption.summary);
-        let change = Change::Committee(Box::new(handover.committee.clone()));
-        let amendment = Amendment::new(handover.place, change, Warrant::Utility(handover.signature));
-        handover.adoption.verify(newest)?;
-        if summary.amendment != Some(amendment.digest()) || !self.is_newest_in_charge(summary.interval) {
-            return Err(AmendmentError::NotAdopted);
-        }
-        amendment.check_warrant(newest)?;
-        let committee = Arc::new(newest.succeeded_by(&handover.committee)?);
-        let from = summary.interval.saturating_add(newest.terms().notice_intervals);
-        self.later.push(Epoch { from, committee, handover: Arc::new(handover) });
+        let from = handover.verify(self.newest(), self.later.last().map_or(0, |epoch| epoch.from))?;
+        let committee = Shared::new(Committee::new(handover.committee.clone())?);
+        let encoded = wire::encode(&handover).into();
+        self.later.push(Epoch { from, committee, handover: Shared::new(handover), encoded });
         Ok(())
     }
 
     /// The committee in charge of an interval.
-    pub fn committee_at(&self, interval: Interval) -> &Arc<Committee> {
+    pub fn committee_at(&self, interval: Interval) -> &Shared<Committee> {
         let epoch = self.later.iter().rev().find(|epoch| epoch.from <= interval);
         epoch.map_or(&self.trusted, |epoch| &epoch.committee)
     }
@@ -71,12 +67,12 @@ impl Charter {
     }
 
     /// The committee that this charter starts from.
-    pub fn trusted(&self) -> &Arc<Committee> {
+    pub fn trusted(&self) -> &Shared<Committee> {
         &self.trusted
     }
 
     /// The last committee that was adopted. Its time may not have come yet.
-    pub fn newest(&self) -> &Arc<Committee> {
+    pub fn newest(&self) -> &Shared<Committee> {
         self.committee_at(Interval::MAX)
     }
 
@@ -92,7 +88,7 @@ impl Charter {
     }
 
     /// Each committee, oldest first, with its first interval. The trusted one's is given as 0.
-    pub fn epochs(&self) -> impl DoubleEndedIterator<Item = (Interval, &Arc<Committee>)> {
+    pub fn epochs(&self) -> impl DoubleEndedIterator<Item = (Interval, &Shared<Committee>)> {
         [(0, &self.trusted)].into_iter().chain(self.later.iter().map(|epoch| (epoch.from, &epoch.committee)))
     }
 
@@ -104,6 +100,14 @@ impl Charter {
     /// The proof of one epoch.
     pub fn handover(&self, epoch: u32) -> Option<&Handover> {
         self.handovers().find(|handover| handover.committee.terms.epoch == epoch)
+    }
+
+    /// The answer to a meter that fetches a handover in datagrams.
+    pub fn piece(&self, Wanted { epoch, offset, bytes }: Wanted) -> Response {
+        let known = self.later.iter().find(|known| known.committee.terms().epoch == epoch);
+        let whole = known.map_or(&[][..], |known| &known.encoded);
+        let rest = whole.get(offset as usize..).unwrap_or_default();
+        Response::Piece { total: whole.len() as u32, bytes: rest[..bytes.min(rest.len())].into() }
     }
 }
 
@@ -119,4 +123,22 @@ pub struct Handover {
     pub signature: Signature,
     /// The old committee's summary that names the amendment.
     pub adoption: SignedSummary,
+}
+
+impl Handover {
+    /// Checks that `newest`, in charge since that interval, has handed over. Returns the next committee's first
+    /// interval. That committee's own signatures are left to [`Committee::new`].
+    pub fn verify(&self, newest: &Committee, since: Interval) -> Result<Interval, AmendmentError> {
+        let summary = &self.adoption.summary;
+        let digest = Amendment::digest_of_handover(&self.place, &self.committee);
+        self.adoption.verify(newest)?;
+        if summary.amendment != Some(digest) || summary.interval < since {
+            return Err(AmendmentError::NotAdopted);
+        }
+        if !newest.terms().utility.verify(&digest, &self.signature) {
+            return Err(AmendmentError::Unsigned);
+        }
+        self.committee.terms.may_follow(newest)?;
+        Ok(summary.interval.saturating_add(newest.terms().notice_intervals))
+    }
 }

@@ -1,9 +1,12 @@
 //! CoAP (RFC 7252) around [`crate::datagram`]: a request is a `POST` to `/r`, and its response is piggybacked.
 //!
 //! Every request is idempotent, so a server remembers no message ids (section 4.5).
+//!
+//! A meter's half is spelt out here. The library allocates for each option, so one datagram could fill a small heap.
 
 use crate::datagram::{Request, Response};
 use crate::wire;
+use alloc::vec::Vec;
 use coap_lite::{CoapOption, MessageClass, MessageType, Packet, RequestType, ResponseType};
 
 /// The one resource. Its name is short because fourteen million datagrams carry it.
@@ -11,21 +14,45 @@ pub const PATH: &str = "r";
 /// Uri-Host, Uri-Port, Uri-Path and Accept. Any other odd option must be understood, and is not (section 5.4.1).
 const KNOWN_CRITICAL_OPTIONS: [u16; 4] = [3, 7, 11, 17];
 
+/// Version 1, confirmable.
+const CONFIRMABLE: u8 = 0x40;
+const POST: u8 = 0x02;
+const CHANGED: u8 = 0x44;
+/// Option 11, with a value of one byte.
+const URI_PATH: u8 = 0xb1;
+const PAYLOAD_MARKER: u8 = 0xff;
+
 /// Writes a confirmable request. The token has at most 8 bytes.
 pub fn request(message_id: u16, token: &[u8], payload: Vec<u8>) -> Vec<u8> {
-    let mut packet = packet(MessageType::Confirmable, MessageClass::Request(RequestType::Post), message_id);
-    packet.set_token(token.into());
-    packet.add_option(CoapOption::UriPath, PATH.into());
-    packet.payload = payload;
-    encode(&packet)
+    let head = [CONFIRMABLE | token.len() as u8, POST];
+    let marker: &[u8] = if payload.is_empty() { &[] } else { &[PAYLOAD_MARKER] };
+    [&head[..], &message_id.to_be_bytes(), token, &[URI_PATH], PATH.as_bytes(), marker, &payload].concat()
 }
 
 /// Reads a successful response, with its token.
 pub fn read_response(datagram: &[u8]) -> Option<(Vec<u8>, Response)> {
-    let packet = Packet::from_bytes(datagram).ok()?;
-    let is_success = packet.header.code == MessageClass::Response(ResponseType::Changed);
-    let response = wire::decode_versioned(&packet.payload).ok().filter(|_| is_success)?;
-    Some((packet.get_token().into(), response))
+    let token = token(datagram).filter(|token| token.len() <= 8 && datagram[1] == CHANGED)?;
+    let payload = after_options(&datagram[4 + token.len()..])?;
+    Some((token.into(), wire::decode_versioned(payload).ok()?))
+}
+
+/// Section 3.1: each option is a delta and a length in four bits each, their extensions, and its value.
+fn after_options(mut rest: &[u8]) -> Option<&[u8]> {
+    let extend = |rest: &mut &[u8], nibble: u8| match nibble {
+        13 => Some(13 + usize::from(*rest.split_off_first()?)),
+        14 => Some(269 + usize::from(u16::from_be_bytes(rest.split_off(..2)?.try_into().ok()?))),
+        15 => None,
+        _ => Some(nibble.into()),
+    };
+    loop {
+        let head = *rest.split_off_first()?;
+        if head == PAYLOAD_MARKER {
+            return Some(rest);
+        }
+        extend(&mut rest, head >> 4)?;
+        let length = extend(&mut rest, head & 0xf)?;
+        rest = rest.get(length..)?;
+    }
 }
 
 /// The token of a message, by which a socket that serves many meters finds the one that it is for.
@@ -116,4 +143,23 @@ fn packet(kind: MessageType, code: MessageClass, message_id: u16) -> Packet {
 
 fn encode(packet: &Packet) -> Vec<u8> {
     packet.to_bytes_unlimited().expect("only the length of a message can make it fail")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_response_is_read_whatever_options_a_proxy_has_added() {
+        let response = Response::Piece { total: 0, bytes: Vec::new() };
+        let mut it = packet(MessageType::Acknowledgement, MessageClass::Response(ResponseType::Changed), 1);
+        it.set_token(b"abcd".into());
+        it.payload = wire::encode_versioned(&response);
+        for (number, length) in [(4, 0), (12, 12), (60, 13), (2048, 300)] {
+            it.add_option(CoapOption::from(number), vec![PAYLOAD_MARKER; length]);
+            let bytes = encode(&it);
+            assert_eq!(read_response(&bytes), Some((b"abcd".into(), response.clone())));
+            assert!((0..bytes.len()).all(|cut| read_response(&bytes[..cut]).is_none()));
+        }
+    }
 }

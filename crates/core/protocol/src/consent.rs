@@ -6,6 +6,8 @@
 use crate::amendment::Place;
 use crate::keys::{Endorsement, SigningKey};
 use crate::{Hash, MeterId, Operator, wire};
+use alloc::string::String;
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The most rows in one consent. With a name for each of 8,192 districts, it still fits in one amendment.

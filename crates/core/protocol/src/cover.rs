@@ -5,8 +5,9 @@
 //! operators have [vouched for](crate::registry), against the size that they last approved.
 
 use crate::totals::Refusal;
-use std::iter::Sum;
-use std::ops::Add;
+use alloc::vec::Vec;
+use core::iter::Sum;
+use core::ops::Add;
 
 /// No total ever covers fewer vouched meters than this. A committee may ask for more.
 pub const METERS_MIN: u32 = 50;

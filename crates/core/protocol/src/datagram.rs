@@ -8,17 +8,22 @@ use crate::keys::Signature;
 use crate::parcel::Parcel;
 use crate::receipt::{Placement, Receipt, SignedVerdict};
 use crate::report::Report;
+use crate::shared::{Bytes, part_of};
 use crate::ticket::Ticket;
 use crate::wire::{self, DecodeError};
 use crate::{Hash, Interval, MeterId, Operator, Threshold};
+use alloc::vec;
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use gridsum_crypto::merkle;
 
 /// No request or response is longer, CoAP's header included. It fits the smallest packet that IPv6 must carry.
 pub const DATAGRAM_BYTES_MAX: usize = 1152;
 /// The longest that a request is held in the hope of a verdict. CoAP clients send again after 2 s.
 pub const HOLD_MS: u64 = 900;
+
+/// A handover travels in pieces of this size.
+pub const PIECE_BYTES_MAX: usize = 1024;
 
 const PATH_BYTES_MAX: usize = GROUP_REPORTS.ilog2() as usize * size_of::<Hash>();
 /// The longest [`Response::Verdict`].
@@ -35,6 +40,8 @@ pub enum Request {
     Relay(Parcel),
     /// To a gateway: `digest of the parcel || padding`.
     RelayPoll(Hash),
+    /// To either: `epoch || offset || padding`.
+    Handover(Wanted),
 }
 
 impl Request {
@@ -59,17 +66,39 @@ impl Request {
         padded(wire::encode_versioned(&(3u8, parcel)), receipt_bytes)
     }
 
+    /// Writes a [`Self::Handover`], padded to the size of its answer.
+    pub fn handover(Wanted { epoch, offset, bytes }: Wanted) -> Vec<u8> {
+        let request = wire::encode_versioned(&(4u8, epoch, offset));
+        let length = request.len() + bytes;
+        padded(request, length)
+    }
+
     /// Reads any of them.
     pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
         let rest = &mut wire::after_version(bytes)?;
         match wire::take::<u8>(rest)? {
-            0 => Ok(Self::Report(wire::take(rest)?, Report::decode(bytes.slice_ref(rest))?)),
+            0 => Ok(Self::Report(wire::take(rest)?, Report::decode(part_of(bytes, rest))?)),
             1 => Ok(Self::Poll(wire::take(rest)?, wire::take(rest)?)),
-            2 => Ok(Self::Relay(Parcel::decode(&bytes.slice_ref(rest))?)),
+            2 => Ok(Self::Relay(Parcel::decode(&part_of(bytes, rest))?)),
             3 => Ok(Self::RelayPoll(wire::take(rest)?)),
-            kind => Err(DecodeError::Malformed(format!("no request is of kind {kind}"))),
+            4 => {
+                let (epoch, offset) = wire::take(rest)?;
+                Ok(Self::Handover(Wanted { epoch, offset, bytes: rest.len().min(PIECE_BYTES_MAX) }))
+            }
+            _ => Err(DecodeError::Malformed("no request is of this kind".into())),
         }
     }
+}
+
+/// A piece of the [`crate::charter::Handover`] to an epoch. Asking for no bytes tells whether there is one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    /// The epoch.
+    pub epoch: u32,
+    /// Where the piece starts in the handover's encoding.
+    pub offset: u32,
+    /// Its length at most: that of the padding.
+    pub bytes: usize,
 }
 
 /// Shows an operator that a request is from the meter, and whether it has been seen before.
@@ -127,6 +156,14 @@ pub enum Response {
     },
     /// From a gateway: final, if it verifies.
     Receipt(Receipt),
+    /// From either: a piece of a handover. Only the whole can be verified, and each server may have other signatures in it.
+    Piece {
+        /// The length of the whole, or 0 if the server knows of no such epoch.
+        total: u32,
+        /// The piece.
+        #[borsh(deserialize_with = "wire::read_list")]
+        bytes: Vec<u8>,
+    },
 }
 
 /// One operator's verdict on all of a group of unrelated reports, which share its signature, as one of them sees it.
@@ -139,6 +176,7 @@ pub struct GroupVerdict {
     /// The size of the group.
     pub count: u8,
     /// From the report's leaf to the group's root.
+    #[borsh(deserialize_with = "crate::wire::read_list")]
     pub path: Vec<Hash>,
     /// On [`Group::digest`], with every member named.
     pub signature: Signature,

@@ -2,13 +2,15 @@
 //!
 //! These signatures are only ever checked one at a time and by the strict rules, so all verifiers agree.
 
+#[cfg(feature = "std")]
 use crate::wire::{self, DecodeError};
 use crate::{Hash, Operator, OperatorSet, Slice};
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
+use core::fmt;
 use ed25519_dalek::Signer;
 use gridsum_crypto::pad::ExchangeSecret;
 use serde::{Deserialize, Serialize};
-use std::fmt;
 use zeroize::Zeroizing;
 
 /// An Ed25519 public key.
@@ -114,6 +116,7 @@ pub struct OperatorSecrets {
     pub coalitions: Vec<(OperatorSet, ExchangeSecret)>,
 }
 
+#[cfg(feature = "std")]
 impl OperatorSecrets {
     /// Reads the text of a key file. Errors never quote it.
     pub fn from_toml(text: &str) -> Result<Self, DecodeError> {
@@ -138,6 +141,7 @@ impl OperatorSecrets {
 }
 
 /// How [`OperatorSecrets`] are written in a key file. Its buffers are wiped on drop.
+#[cfg(feature = "std")]
 #[derive(Serialize, Deserialize, zeroize::ZeroizeOnDrop)]
 #[serde(deny_unknown_fields)]
 struct KeyFile {
@@ -147,6 +151,7 @@ struct KeyFile {
     coalitions: Vec<CoalitionSecret>,
 }
 
+#[cfg(feature = "std")]
 #[derive(Serialize, Deserialize, zeroize::Zeroize)]
 struct CoalitionSecret {
     #[zeroize(skip)]

@@ -9,7 +9,11 @@
 //! The terms change by [`amendment`]. Anyone can verify their [`history`], or only the [`charter`] of committees.
 //! The [`registry`] says what they make of the roster, and which rows wait for the operators' [`consent`].
 //!
-//! Messages are encoded with Borsh (see [`wire`]). Nothing here does I/O.
+//! Messages are encoded with Borsh (see [`wire`]). Nothing here does I/O, and what a meter needs does without `std`.
+
+#![cfg_attr(not(feature = "std"), no_std)]
+
+extern crate alloc;
 
 pub mod amendment;
 pub mod answer;
@@ -19,28 +23,39 @@ pub mod committee;
 pub mod consent;
 pub mod cover;
 pub mod datagram;
+#[cfg(feature = "std")]
 pub mod evidence;
+#[cfg(feature = "std")]
 pub mod history;
 pub mod keys;
+#[cfg(feature = "std")]
 pub mod lane;
 pub mod list;
 pub mod manifest;
 pub mod parcel;
 pub mod receipt;
+#[cfg(feature = "std")]
 pub mod registry;
+#[cfg(feature = "std")]
 pub mod rehearsal;
 pub mod report;
 pub mod roster;
+#[cfg(feature = "std")]
 pub mod row;
 pub mod schedule;
+mod shared;
+#[cfg(feature = "std")]
 pub mod status;
+#[cfg(feature = "std")]
 pub mod sums;
 pub mod ticket;
 pub mod totals;
+#[cfg(feature = "std")]
 pub mod upload;
 pub mod wire;
 
 pub use gridsum_crypto::{Hash, Operator, OperatorSet, Threshold};
+pub use shared::{Bytes, Shared};
 
 /// A meter's number, chosen by the utility.
 pub type MeterId = u64;

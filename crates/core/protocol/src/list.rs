@@ -4,6 +4,7 @@
 //! Pages, not entries, are the Merkle leaves: hashing is ten times faster, and a page is what readers fetch.
 
 use crate::{Hash, MeterId, wire};
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::merkle;
 use serde::{Deserialize, Serialize};

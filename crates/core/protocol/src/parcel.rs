@@ -1,10 +1,12 @@
 //! A parcel: a report with its ticket for each operator. It is all that a gateway is given, and all that it needs.
 
 use crate::report::{REPORT_BYTES_MAX, Report};
+use crate::shared::{Bytes, part_of};
 use crate::ticket::{Ticket, TicketKey};
 use crate::wire::{self, DecodeError};
 use crate::{Hash, Interval, MeterId, Operator};
-use bytes::Bytes;
+use alloc::boxed::Box;
+use alloc::vec::Vec;
 
 /// No parcel's encoding is longer.
 pub const PARCEL_BYTES_MAX: usize = 2 + TICKETS_MAX * size_of::<Ticket>() + REPORT_BYTES_MAX;
@@ -40,10 +42,10 @@ impl Parcel {
         let mut rest = wire::after_version(bytes)?;
         let count = usize::from(wire::take::<u8>(&mut rest)?);
         if !(1..=TICKETS_MAX).contains(&count) {
-            return Err(DecodeError::Malformed(format!("{count} tickets, and not one for each operator")));
+            return Err(DecodeError::Malformed("there is not one ticket for each operator".into()));
         }
         let tickets = (0..count).map(|_| wire::take(&mut rest)).collect::<Result<_, _>>()?;
-        Ok(Self::with_tickets(&Report::decode(bytes.slice_ref(rest))?, tickets))
+        Ok(Self::with_tickets(&Report::decode(part_of(bytes, rest))?, tickets))
     }
 
     /// The parcel as it travels to a gateway.

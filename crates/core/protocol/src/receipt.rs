@@ -5,6 +5,7 @@ use crate::committee::Committee;
 use crate::datagram::Subject;
 use crate::keys::Signature;
 use crate::{Hash, Interval, MeterId, Operator, OperatorSet, Threshold};
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::merkle;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ pub struct Receipt {
     /// The report's id.
     pub report: Hash,
     /// One for each group that brought a verdict: each operator has its own for datagrams, and all share an upload's.
+    #[borsh(deserialize_with = "crate::wire::read_list")]
     pub placements: Vec<Placement>,
 }
 
@@ -48,8 +50,10 @@ pub struct Placement {
     /// The size of the group.
     pub count: u8,
     /// From its leaf to the group's root.
+    #[borsh(deserialize_with = "crate::wire::read_list")]
     pub path: Vec<Hash>,
     /// The operators' signatures.
+    #[borsh(deserialize_with = "crate::wire::read_list")]
     pub verdicts: Vec<SignedVerdict>,
 }
 

@@ -9,12 +9,14 @@
 //! of a good report: a damaged one is another report, which its meter never signed.
 
 use crate::roster::Class;
+use crate::shared::Bytes;
 use crate::wire::{self, DecodeError};
 use crate::{Hash, Interval, MeterId};
+use alloc::vec::Vec;
+use borsh::io;
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use core::fmt;
 use gridsum_crypto::{Nonce, Point, hash, range, schnorr};
-use std::{fmt, io};
 
 /// No well-formed report is longer: an industrial meter's, for a committee of ten.
 pub const REPORT_BYTES_MAX: usize = 776;
@@ -185,7 +187,7 @@ impl Header {
     /// The class fixes the proof's length and is signed too, so the parts can be split in only one way.
     fn hidden(&self, proof: &[u8]) -> Hash {
         let [_, c1, c2, c3]: [&[u8]; COMMITMENTS_MAX] =
-            std::array::from_fn(|k| self.commitments.get(k).map_or(&[][..], |point| &point.0));
+            core::array::from_fn(|k| self.commitments.get(k).map_or(&[][..], |point| &point.0));
         hash("gridsum/1 hidden part", &[&self.nonce, &self.offset, c1, c2, c3, proof])
     }
 
@@ -218,7 +220,7 @@ fn write_commitments(points: &[Point], writer: &mut impl io::Write) -> io::Resul
 fn read_commitments(reader: &mut impl io::Read) -> io::Result<Vec<Point>> {
     let count = usize::from(u8::deserialize_reader(reader)?);
     if !(1..=COMMITMENTS_MAX).contains(&count) {
-        return Err(io::Error::other("a report has 1 to 4 commitments"));
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "a report has 1 to 4 commitments"));
     }
     (0..count).map(|_| Point::deserialize_reader(reader)).collect()
 }

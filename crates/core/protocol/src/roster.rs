@@ -4,12 +4,15 @@ use crate::cover::Count;
 use crate::list::Listed;
 use crate::wire::{self, DecodeError};
 use crate::{Hash, MeterId};
+use alloc::collections::BTreeMap;
+use alloc::format;
+use alloc::string::String;
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
+use core::ops::RangeInclusive;
 use gridsum_crypto::Point;
 use gridsum_crypto::range::Width;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 /// The most districts in a roster. One message must hold a sum for each.
 pub const DISTRICTS_MAX: usize = 8192;
@@ -121,7 +124,7 @@ pub struct District {
 impl District {
     /// A district whose meters are all vouched.
     pub fn vouched(name: &str, meters: Vec<Enrolment>) -> Self {
-        Self { name: name.to_owned(), size: meters.len() as u64, meters, unvouched: Vec::new() }
+        Self { name: name.into(), size: meters.len() as u64, meters, unvouched: Vec::new() }
     }
 
     /// Its figures before any report is counted.

@@ -1,6 +1,7 @@
 //! When intervals close.
 
 use crate::{Interval, UnixMs};
+use alloc::string::String;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -78,8 +79,8 @@ pub enum Which {
     Interval(Interval),
 }
 
-impl std::fmt::Display for Which {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+impl core::fmt::Display for Which {
+    fn fmt(&self, f: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
         match self {
             Self::Latest => f.write_str("latest"),
             Self::Interval(interval) => interval.fmt(f),
@@ -87,7 +88,7 @@ impl std::fmt::Display for Which {
     }
 }
 
-impl std::str::FromStr for Which {
+impl core::str::FromStr for Which {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {

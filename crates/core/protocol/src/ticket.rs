@@ -5,10 +5,12 @@
 
 use crate::answer::Notice;
 use crate::{Hash, Threshold, wire};
+use alloc::boxed::Box;
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
+use core::fmt;
 use gridsum_crypto::pad::Pad;
 use gridsum_crypto::{hash, hash_secret};
-use std::fmt;
 
 /// Eight bytes of a keyed hash. Each guess at one costs a message to the operator, so that is plenty.
 #[derive(Clone, Copy, Debug, Default, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,5 +65,5 @@ impl fmt::Debug for TicketKey {
 }
 
 fn truncate<const N: usize>(hash: Hash) -> [u8; N] {
-    std::array::from_fn(|index| hash.0[index])
+    core::array::from_fn(|index| hash.0[index])
 }

@@ -5,6 +5,8 @@ use crate::cover::Count;
 use crate::keys::Endorsement;
 use crate::list::Part;
 use crate::{Hash, Interval, OperatorSet, wire};
+use alloc::string::String;
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::merkle;
 use serde::{Deserialize, Serialize};
@@ -89,6 +91,7 @@ pub struct SignedSummary {
     /// What was signed.
     pub summary: Summary,
     /// At least `2f + 1`. Different operators may serve different ones.
+    #[borsh(deserialize_with = "crate::wire::read_list")]
     pub signatures: Vec<Endorsement>,
 }
 

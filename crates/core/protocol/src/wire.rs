@@ -1,6 +1,8 @@
 //! The binary encoding: [Borsh](https://borsh.io), which has exactly one encoding for each value.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use alloc::string::String;
+use alloc::vec::Vec;
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use gridsum_crypto::{Hash, hash};
 
 /// The version of every format in this crate.
@@ -33,7 +35,7 @@ pub fn encode_each<'a, T: BorshSerialize + 'a>(values: impl IntoIterator<Item = 
 
 /// Decodes a value that fills `bytes` exactly. Memory use is in proportion to the input.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
-    borsh::from_slice(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))
+    borsh::from_slice(bytes).map_err(malformed)
 }
 
 /// Encodes a value behind the version byte, as everything that reaches a disk or a network is.
@@ -53,6 +55,7 @@ pub fn digest(tag: &str, value: &(impl BorshSerialize + ?Sized)) -> Hash {
 
 /// Writes a 64-bit number in JSON as a string of digits, because JavaScript rounds numbers above 2^53.
 pub mod decimal {
+    use alloc::string::String;
     use serde::{Deserialize, Deserializer, Serializer, de};
 
     /// For `#[serde(with)]`.
@@ -77,5 +80,29 @@ pub fn after_version(bytes: &[u8]) -> Result<&[u8], DecodeError> {
 
 /// Decodes a value from the front of `bytes`, and moves past it.
 pub fn take<T: BorshDeserialize>(bytes: &mut &[u8]) -> Result<T, DecodeError> {
-    T::deserialize(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))
+    T::deserialize(bytes).map_err(malformed)
+}
+
+/// Reads a list, and allocates only for items that have come. Borsh would go by the length that is claimed, which
+/// takes 4 KiB for each list and 1 MiB for a string: more than a meter has.
+pub fn read_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
+    let mut list = Vec::new();
+    for _ in 0..u32::deserialize_reader(reader)? {
+        list.push(T::deserialize_reader(reader)?);
+    }
+    list.shrink_to_fit();
+    Ok(list)
+}
+
+/// As [`read_list`], for a string.
+pub fn read_text(reader: &mut impl io::Read) -> io::Result<String> {
+    String::from_utf8(read_list(reader)?).map_err(|_| io::ErrorKind::InvalidData.into())
+}
+
+/// Nobody reads the reason on a microcontroller, and writing it out costs flash.
+fn malformed(_reason: io::Error) -> DecodeError {
+    DecodeError::Malformed(cfg_select! {
+        feature = "std" => _reason.to_string(),
+        _ => String::new(),
+    })
 }

@@ -1,20 +1,17 @@
 //! What can stop a meter.
 
 use gridsum_client::access::AccessError;
+use gridsum_meter::home::HomeError;
 use gridsum_meter::store::StoreError;
-use gridsum_meter::{IdentityError, OutboxError};
 use gridsum_protocol::Interval;
 use std::path::PathBuf;
 
 /// Why a meter cannot go on.
 #[derive(Debug, thiserror::Error)]
 pub enum StationError {
-    /// No usable key.
+    /// The meter refused, or its folder is unusable.
     #[error(transparent)]
-    Identity(#[from] IdentityError),
-    /// The outbox refused, or failed.
-    #[error(transparent)]
-    Outbox(#[from] OutboxError),
+    Home(#[from] HomeError),
     /// The certificates are unusable.
     #[error(transparent)]
     Access(#[from] AccessError),

@@ -1,13 +1,10 @@
 //! A real home's meter.
 //!
-//! A [`Source`] gives samples of the cumulative registers, most often as [`p1`] telegrams. The ledger turns them into
-//! each interval's net energy, or into nothing when it cannot be sure. A [`Station`] puts each reading in the
-//! outbox and sends it until there is a receipt.
+//! A [`Source`] gives samples of the cumulative registers, most often as [`p1`] telegrams. A [`Station`] hands them to the
+//! same core that a microcontroller runs, and sends each report that the core has due until there is a receipt.
 
 mod bookkeeper;
-mod desks;
 mod error;
-mod ledger;
 pub mod p1;
 mod sample;
 mod source;

@@ -1,32 +1,13 @@
 //! Samples of the registers, and how a telegram earns the right to be one.
 
 use crate::p1::{Telegram, Unusable};
+use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Instant;
 
 /// This machine's clock counts as stepped when it moves this much more, or less, than time did.
 const STEP_MS: u64 = 2000;
-
-/// The registers of one meter at one moment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Sample {
-    pub at_ms: UnixMs,
-    pub import_wh: u64,
-    pub export_wh: u64,
-    /// Whatever tells this meter from its replacement.
-    pub device: String,
-}
-
-impl Sample {
-    /// Whether the same meter could have given this sample after `earlier`.
-    pub fn follows(&self, earlier: &Self) -> bool {
-        self.device == earlier.device
-            && self.import_wh >= earlier.import_wh
-            && self.export_wh >= earlier.export_wh
-    }
-}
 
 /// What a source has to tell.
 #[derive(Debug, PartialEq, Eq)]
@@ -109,7 +90,8 @@ impl Sampler {
             }
         };
         let Telegram { model, serial, import_wh, export_wh, checked, .. } = telegram;
-        let sample = Sample { at_ms, import_wh, export_wh, device: serial.unwrap_or(model) };
+        let sample =
+            Sample { at_ms, import_wh, export_wh, device: Sample::device_of(&serial.unwrap_or(model)) };
         if checked { Some(Event::Sample(sample)) } else { self.confirm(sample) }
     }
 
@@ -125,7 +107,7 @@ impl Sampler {
         self.unconfirmed.push_back(sample);
         let [before, middle, after] = &*self.unconfirmed.make_contiguous() else { return None };
         let event = if middle.follows(before) && after.follows(middle) {
-            Event::Sample(middle.clone())
+            Event::Sample(*middle)
         } else {
             Event::Skipped("a telegram without a checksum does not fit its neighbours".into())
         };

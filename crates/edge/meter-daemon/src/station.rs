@@ -1,34 +1,34 @@
-//! One meter at work: its folder, its outbox and its ways to the committee.
+//! One meter at work: its folder, and its ways to the committee.
 
 use crate::bookkeeper::Bookkeeper;
-use crate::desks::{Desk, Desks};
 use crate::error::StationError;
 use crate::sample::Timing;
 use crate::source::Source;
 use futures::stream::{FuturesUnordered, StreamExt};
-use gridsum_client::now_ms;
 use gridsum_client::uplink::{Undelivered, Uplink};
+use gridsum_client::{Follower, now_ms};
+use gridsum_meter::home::Home;
 use gridsum_meter::store::StoreError;
 use gridsum_protocol::answer::Verdict;
-use gridsum_protocol::committee::Committee;
-use gridsum_protocol::{Hash, Interval, MeterId};
+use gridsum_protocol::charter::Charter;
+use gridsum_protocol::{Hash, Interval, MeterId, UnixMs};
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 
 /// How many old readings are on their way at once. A new one never waits for them.
 const BACKLOG_SENDS_MAX: usize = 8;
-/// How often readings that still have no receipt are sent again.
-const RESEND_INTERVAL: Duration = Duration::from_secs(300);
-/// Older readings stay in the outbox, but only `submit` sends them again: operators prune their lists.
-const RESEND_AGE_MAX_MS: u64 = 24 * 3_600_000;
+/// The agenda is read at least this often, since the clock may be set meanwhile.
+const SLEEP_MS_MAX: u64 = 5_000;
 
 /// One meter, ready to report.
 pub struct Station {
-    desks: Desks,
+    home: Home,
+    uplink: Uplink,
+    follower: Follower,
     patience: Duration,
 }
 
@@ -46,30 +46,26 @@ pub struct Outcome {
 }
 
 impl Station {
-    /// Opens a meter's folder. Each sending gives up after `patience`, and leaves its reading in the outbox.
-    pub fn open(
-        folder: &Path,
-        committee: Arc<Committee>,
-        uplink: Uplink,
-        patience: Duration,
-    ) -> Result<Self, StationError> {
-        Ok(Self { desks: Desks::open(folder, committee, uplink)?, patience })
+    /// Each sending gives up after `patience`, and leaves its reading in the outbox.
+    pub fn new(home: Home, uplink: Uplink, patience: Duration) -> Result<Self, StationError> {
+        home.prune(now_ms())?;
+        let follower = uplink.follower(Charter::new(home.peek(|meter| meter.newest().clone())))?;
+        Ok(Self { home, uplink, follower, patience })
     }
 
     /// The interval that closed last, if any has.
     pub fn last_closed(&self) -> Option<Interval> {
-        self.desks.schedule.last_closed(now_ms())
+        self.home.peek(|meter| meter.schedule().last_closed(now_ms()))
     }
 
     /// Signs one reading and sends it at once. The same reading may be submitted any number of times.
     pub async fn submit(&self, interval: Interval, wh: i64) -> Result<Outcome, StationError> {
-        // A mistyped interval must not be signed: the real reading would be refused when its time came.
-        let early = self.desks.time_to_opening(interval);
+        let early = until(self.home.peek(|meter| meter.schedule().opening(interval)));
         if early >= self.patience {
             return Err(StationError::Future { interval, seconds: early.as_secs() });
         }
         tokio::time::sleep(early).await;
-        self.desks.at(interval)?.outbox.post(interval, wh, now_ms())?;
+        self.home.with(|meter| meter.post(now_ms(), interval, wh))?;
         self.send(interval).await
     }
 
@@ -84,117 +80,130 @@ impl Station {
         mut tell: impl FnMut(Outcome),
     ) -> Result<(), StationError> {
         let _lock = self.lock()?;
-        let mut readings = self.clone().read(source, timing);
-        let (mut queued, mut on_the_way) = (self.backlog()?, BTreeSet::new());
-        let mut sends = FuturesUnordered::new();
-        let mut resend = tokio::time::interval(RESEND_INTERVAL);
-        resend.reset();
-        let mut watch = std::pin::pin!(self.desks.watch());
-        let mut reading = true;
-        while reading || !queued.is_empty() || !sends.is_empty() {
-            while let Some(&interval) = queued.last()
-                && (sends.len() < BACKLOG_SENDS_MAX || self.is_urgent(interval))
-            {
-                queued.remove(&interval);
-                if on_the_way.insert(interval) {
-                    let station = &self;
-                    sends.push(async move {
-                        tokio::time::sleep(station.desks.time_to_turn(interval)).await;
-                        (interval, station.send(interval).await)
-                    });
+        let (station, mut readings, mut is_reading) = (&*self, self.clone().read(source, timing), true);
+        let (mut sends, mut on_the_way, mut failed) =
+            (FuturesUnordered::new(), BTreeSet::new(), BTreeSet::new());
+        let mut watch = std::pin::pin!(self.watch());
+        loop {
+            let now = now_ms();
+            let mut agenda: Vec<_> = self.home.peek(|meter| meter.agenda(now).collect());
+            failed.retain(|interval| agenda.iter().any(|(other, _)| other == interval));
+            agenda.retain(|(it, _)| !on_the_way.contains(it) && (is_reading || !failed.contains(it)));
+            if !is_reading && agenda.is_empty() && sends.is_empty() {
+                return Ok(());
+            }
+            let mut wake = now + SLEEP_MS_MAX;
+            for (interval, due) in agenda {
+                if due > now {
+                    wake = wake.min(due);
+                } else if sends.len() < BACKLOG_SENDS_MAX || self.is_urgent(interval) {
+                    on_the_way.insert(interval);
+                    sends.push(async move { (interval, station.send(interval).await) });
                 }
             }
             tokio::select! {
-                next = readings.recv(), if reading => match next {
-                    Some(interval) => queued.extend([interval?]),
-                    None => reading = false,
-                },
+                next = readings.recv(), if is_reading => is_reading = next.transpose()?.is_some(),
                 Some((interval, outcome)) = sends.next() => {
                     on_the_way.remove(&interval);
+                    if !outcome.as_ref().is_ok_and(|outcome| outcome.answer.is_ok()) {
+                        failed.insert(interval);
+                        self.home.with(|meter| {
+                            meter.defer(now_ms(), interval);
+                            Ok(())
+                        })?;
+                    }
                     outcome.map_or_else(|error| tracing::error!(interval, "{error}"), &mut tell);
                 }
-                error = &mut watch => return Err(error.into()),
-                _ = resend.tick(), if reading => queued.extend(self.backlog()?),
+                ended = &mut watch => return ended,
+                () = tokio::time::sleep(until(wake)) => {}
             }
         }
-        Ok(())
     }
 
-    /// Starts the thread that reads the source, and returns the intervals that it puts in the outbox.
-    fn read(
-        self: Arc<Self>,
-        source: Source,
-        timing: Timing,
-    ) -> mpsc::Receiver<Result<Interval, StationError>> {
+    /// Starts the thread that reads the source. It tells when it has put a reading in the outbox.
+    fn read(self: Arc<Self>, source: Source, timing: Timing) -> mpsc::Receiver<Result<(), StationError>> {
         let (sender, receiver) = mpsc::channel(16);
         std::thread::spawn(move || {
-            let work = || {
-                let mut books = Bookkeeper::open(&self.desks, timing)?;
-                source.read(timing, |event| {
-                    let mut posted = books.handle(event)?.into_iter();
-                    posted
-                        .try_for_each(|interval| sender.blocking_send(Ok(interval)))
-                        .or(Err(StationError::Stopped))
-                })
-            };
-            if let Err(error) = work() {
-                let _ = sender.blocking_send(Err(error));
-            }
+            let mut books = Bookkeeper::new(&self.home);
+            let ended = source.read(timing, |event| match books.handle(event)? {
+                true => sender.blocking_send(Ok(())).or(Err(StationError::Stopped)),
+                false => Ok(()),
+            });
+            let _ = sender.blocking_send(ended);
         });
         receiver
     }
 
     /// A reading that fails may be for a committee that has handed over. It is then dealt again for the next.
     async fn send(&self, interval: Interval) -> Result<Outcome, StationError> {
+        let epoch = || self.home.peek(|meter| meter.committee_at(interval).terms().epoch);
         loop {
-            let desk = self.desks.at(interval)?;
-            let outcome = self.send_from(&desk, interval).await?;
-            if outcome.answer.is_err() {
-                self.desks.refresh().await?;
+            let (tried, outcome) = (epoch(), self.send_once(interval).await?);
+            if outcome.answer.is_err() && self.follower.refresh().await {
+                self.adopt()?;
             }
-            if outcome.answer.is_ok()
-                || self.desks.at(interval)?.committee.fingerprint() == desk.committee.fingerprint()
-            {
+            if outcome.answer.is_ok() || epoch() == tried {
                 return Ok(outcome);
             }
         }
     }
 
-    async fn send_from(&self, desk: &Desk, interval: Interval) -> Result<Outcome, StationError> {
-        let posted = desk.outbox.posted(interval)?;
+    async fn send_once(&self, interval: Interval) -> Result<Outcome, StationError> {
+        let (posted, committee) =
+            self.home.with(|meter| Ok((meter.report(interval)?, meter.committee_at(interval).clone())))?;
         let (meter, report) = (posted.report.header().meter, posted.report.id());
         // A kept receipt that is damaged, or for another report, is simply earned again.
-        let kept = desk.outbox.receipt(interval).ok().flatten().filter(|receipt| receipt.report == report);
-        let verdict = match kept.and_then(|receipt| receipt.verify(&desk.committee).ok()) {
-            Some(verdict) => Ok(verdict),
-            None => match desk.uplink.send(&posted, self.patience).await {
-                Ok((verdict, receipt)) => desk.outbox.keep(&receipt).map(|()| Ok(verdict))?,
-                Err(undelivered) => Err(undelivered),
-            },
+        let kept = self.home.receipt(interval).ok().flatten().filter(|receipt| receipt.report == report);
+        let answer = match kept.and_then(|receipt| receipt.verify(&committee).ok().zip(Some(receipt))) {
+            Some(answer) => Ok(answer),
+            None => self.uplink.to(committee).send(&posted, self.patience).await,
         };
-        let answer = verdict.map(|verdict| (verdict, desk.outbox.receipt_path(interval)));
+        if let Ok((_, receipt)) = &answer {
+            self.home.keep(now_ms(), receipt)?;
+        }
+        let answer = answer.map(|(verdict, _)| (verdict, self.home.receipt_path(interval)));
         Ok(Outcome { meter, interval, report, answer })
     }
 
-    fn backlog(&self) -> Result<BTreeSet<Interval>, StationError> {
-        let oldest = self.desks.schedule.last_closed(now_ms().saturating_sub(RESEND_AGE_MAX_MS));
-        let desk = self.desks.at(self.last_closed().unwrap_or(0))?;
-        Ok(desk.outbox.waiting(oldest.unwrap_or(0)..)?.into_iter().collect())
+    /// Asks one source at a time for handovers, and prunes the folder as often. It ends only if the disk fails.
+    async fn watch(&self) -> Result<(), StationError> {
+        loop {
+            tokio::time::sleep(until(self.home.peek(|meter| meter.next_inquiry(now_ms(), 0)))).await;
+            if self.follower.poll().await {
+                self.adopt()?;
+            }
+            self.home.prune(now_ms())?;
+        }
+    }
+
+    /// Hands the meter each handover that the follower has found.
+    fn adopt(&self) -> Result<(), StationError> {
+        let charter = self.follower.charter();
+        tracing::info!(epoch = charter.newest().terms().epoch, "learned of a new committee");
+        Ok(self.home.with(|meter| {
+            let known = meter.epoch();
+            let mut new = charter.handovers().filter(|handover| handover.committee.terms.epoch > known);
+            new.try_for_each(|handover| meter.adopt(handover.clone()))
+        })?)
     }
 
     fn is_urgent(&self, interval: Interval) -> bool {
-        now_ms() <= self.desks.cutoff(interval)
+        now_ms() <= self.home.peek(|meter| meter.committee_at(interval).schedule().cutoff(interval))
     }
 
     /// Two runs on one folder would each move the other's place in the ledger.
     fn lock(&self) -> Result<File, StationError> {
-        let path = &self.desks.folder;
-        let failed = |error| StoreError::Io(path.clone(), error);
+        let path = self.home.folder();
+        let failed = |error| StoreError::Io(path.into(), error);
         let folder = File::open(path).map_err(failed)?;
         match folder.try_lock() {
             Ok(()) => Ok(folder),
-            Err(TryLockError::WouldBlock) => Err(StationError::InUse(path.clone())),
+            Err(TryLockError::WouldBlock) => Err(StationError::InUse(path.into())),
             Err(TryLockError::Error(error)) => Err(failed(error).into()),
         }
     }
+}
+
+fn until(time: UnixMs) -> Duration {
+    Duration::from_millis(time.saturating_sub(now_ms()))
 }

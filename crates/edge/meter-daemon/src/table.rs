@@ -1,7 +1,8 @@
 //! Samples from CSV: `time,import_wh,export_wh`, and `serial` if meters may be swapped.
 
 use crate::error::StationError;
-use crate::sample::{Event, Sample};
+use crate::sample::Event;
+use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
 use std::io::Read;
 
@@ -29,7 +30,7 @@ pub(crate) fn read(
                     .ok_or("time must be like 2027-01-31T12:15:00Z, or Unix seconds")?,
                 import_wh: row[import].parse().map_err(|_| "import_wh must be a whole number, 0 or more")?,
                 export_wh: row[export].parse().map_err(|_| "export_wh must be a whole number, 0 or more")?,
-                device: serial.map(|column| row[column].to_owned()).unwrap_or_default(),
+                device: Sample::device_of(serial.map_or("", |column| &row[column])),
             })
         };
         let line = row.position().map_or(0, csv::Position::line);

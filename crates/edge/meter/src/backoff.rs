@@ -1,6 +1,6 @@
 //! How long to wait before asking an operator again.
 
-use std::time::Duration;
+use core::time::Duration;
 
 /// Waits that double up to a ceiling, each spread widely so that a fleet does not come back as one.
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,8 +1,10 @@
 //! Turning a reading into a report.
 
+use alloc::boxed::Box;
+use alloc::vec::Vec;
 use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, Pad};
 use gridsum_crypto::{Dealing, Nonce, deal, hash, scalar_from_i64, schnorr};
-use gridsum_protocol::committee::{CommitteeError, Terms};
+use gridsum_protocol::committee::{Committee, CommitteeError, Terms};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::{Class, Enrolment};
@@ -33,6 +35,24 @@ impl Dealer {
         let signing = schnorr::SigningKey::from_seed(&secret.0);
         let ticket_keys = TicketKey::for_each_operator(threshold, &pads);
         Self { meter, class, secret, signing, epoch, keyset, threshold, pads, ticket_keys }
+    }
+
+    /// The same for a meter that is alone on its machine.
+    pub fn alone(
+        meter: MeterId,
+        class: Class,
+        secret: MeterSecret,
+        committee: &Committee,
+    ) -> Result<Self, CommitteeError> {
+        let terms = committee.terms();
+        let (threshold, keys) = (committee.threshold(), terms.prepare_coalition_keys()?);
+        let recipient = Recipient { epoch: terms.epoch, keyset: committee.keyset(), threshold, keys };
+        Ok(Self::new(meter, class, secret, &recipient))
+    }
+
+    /// Names the keys that it deals to.
+    pub fn keyset(&self) -> Hash {
+        self.keyset
     }
 
     /// The key that it shares with each operator in turn.
@@ -66,7 +86,7 @@ impl Dealer {
     /// The first step of [`Self::report`], with no check on the range.
     pub fn deal(&self, interval: Interval, wh: i64) -> (Header, Dealing) {
         let seed = self.seed("gridsum/1 nonce", interval, wh);
-        let nonce: Nonce = std::array::from_fn(|i| seed[i]);
+        let nonce: Nonce = core::array::from_fn(|i| seed[i]);
         let value = scalar_from_i64(wh) + scalar_from_i64(self.class.shift());
         let dealing = deal(self.threshold, &self.pads, interval, &nonce, value);
         let header = Header {
@@ -141,7 +161,7 @@ impl MeterSecret {
     /// It comes from the secret, so it outlasts reboots and epochs, and has nothing to do with the neighbours'.
     pub fn phase(&self) -> u32 {
         let bytes = hash("gridsum/1 send phase", &[&self.0]).0;
-        u32::from_le_bytes(std::array::from_fn(|index| bytes[index]))
+        u32::from_le_bytes(core::array::from_fn(|index| bytes[index]))
     }
 
     /// What the utility puts in the roster.
@@ -151,8 +171,8 @@ impl MeterSecret {
     }
 }
 
-impl std::fmt::Debug for MeterSecret {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+impl core::fmt::Debug for MeterSecret {
+    fn fmt(&self, f: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
         f.write_str("MeterSecret(..)")
     }
 }

@@ -1,10 +1,11 @@
 //! What became of one report.
 
+use alloc::vec;
+use alloc::vec::Vec;
 use gridsum_crypto::merkle;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::receipt::{Placement, Receipt, SignedVerdict, Votes};
-use gridsum_protocol::{Hash, Interval, MeterId, Operator, OperatorSet, Threshold, UnixMs};
-use std::sync::Arc;
+use gridsum_protocol::{Hash, Interval, MeterId, Operator, OperatorSet, Shared, Threshold, UnixMs};
 
 /// What became of one report. Every vote in it has been verified.
 #[derive(Clone, Debug, Default)]
@@ -18,7 +19,7 @@ pub struct Delivery {
     /// When the final answer came, or the sender gave up.
     pub finished_ms: UnixMs,
     /// The group's evidence, and the report's position in the group.
-    pub(crate) proof: Option<(Arc<GroupProof>, u8)>,
+    pub(crate) proof: Option<(Shared<GroupProof>, u8)>,
 }
 
 impl Delivery {
@@ -88,7 +89,7 @@ impl Notices {
 pub(crate) struct GroupProof {
     pub epoch: u32,
     pub interval: Interval,
-    pub names: Arc<GroupNames>,
+    pub names: Shared<GroupNames>,
     /// Each verdict, with the members for which it counts.
     pub verdicts: Vec<(SignedVerdict, u32)>,
 }

@@ -4,24 +4,25 @@
 //! verdicts from any number of attempts fit one Merkle path, and a receipt never grows.
 
 use crate::delivery::{Delivery, GroupNames, GroupProof, Notices};
+use alloc::vec;
+use alloc::vec::Vec;
 use gridsum_crypto::merkle;
 use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Group, Notice};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::receipt::{SignedVerdict, Votes};
 use gridsum_protocol::wire::DecodeError;
-use gridsum_protocol::{Hash, Interval, MeterId, Operator, OperatorSet, Slice, UnixMs};
-use std::sync::Arc;
+use gridsum_protocol::{Hash, Interval, MeterId, Operator, OperatorSet, Shared, Slice, UnixMs};
 
 /// The votes on the reports of one upload.
 pub struct Tracker {
-    committee: Arc<Committee>,
+    committee: Shared<Committee>,
     groups: Vec<GroupVotes>,
     finished: Vec<(usize, Delivery)>,
 }
 
 impl Tracker {
     /// Starts to follow these reports, given by meter and id in the upload's order.
-    pub fn new(committee: Arc<Committee>, interval: Interval, reports: &[(MeterId, Hash)]) -> Self {
+    pub fn new(committee: Shared<Committee>, interval: Interval, reports: &[(MeterId, Hash)]) -> Self {
         let groups = reports.chunks(GROUP_REPORTS).map(|reports| GroupVotes::new(interval, reports));
         Self { committee, groups: groups.collect(), finished: Vec::new() }
     }
@@ -40,7 +41,7 @@ impl Tracker {
         bytes: &[u8],
         now: UnixMs,
     ) -> Result<(), Misconduct> {
-        let mut buffer = std::mem::take(&mut attempt.partial);
+        let mut buffer = core::mem::take(&mut attempt.partial);
         buffer.extend_from_slice(bytes);
         let mut rest = &buffer[..];
         while let Some(frame) = Frame::read(&mut rest)? {
@@ -61,7 +62,7 @@ impl Tracker {
 
     /// Hands over the reports that have finished since the last call, each with its position in the upload.
     pub fn poll_finished(&mut self) -> Vec<(usize, Delivery)> {
-        std::mem::take(&mut self.finished)
+        core::mem::take(&mut self.finished)
     }
 
     /// Whether every report has finished.
@@ -111,7 +112,7 @@ impl Tracker {
         }
         let group = &mut self.groups[index];
         group.open &= !members;
-        let proof = Arc::new(GroupProof {
+        let proof = Shared::new(GroupProof {
             epoch: self.committee.terms().epoch,
             interval: group.group.interval,
             names: group.names.clone(),
@@ -175,7 +176,7 @@ pub enum Misconduct {
 
 struct GroupVotes {
     group: Group,
-    names: Arc<GroupNames>,
+    names: Shared<GroupNames>,
     members: Vec<Member>,
     /// The members that have not finished.
     open: u32,
@@ -189,7 +190,7 @@ impl GroupVotes {
         let tree = merkle::Tree::new(&leaves);
         Self {
             group: Group { interval, count: reports.len() as u8, root: tree.root() },
-            names: Arc::new(GroupNames { reports: reports.to_vec(), tree }),
+            names: Shared::new(GroupNames { reports: reports.to_vec(), tree }),
             members: vec![Member::default(); reports.len()],
             open: mask(0..reports.len()),
             verdicts: Vec::new(),

@@ -47,10 +47,12 @@ pub(crate) enum DatagramFate {
     /// Its ticket could not be checked: another interval, epoch or worker, an unknown meter, or no pads yet.
     Misplaced,
     Malformed,
+    /// A meter asks for a piece of a handover.
+    Handover,
 }
 
 /// In the order of [`DatagramFate`].
-const FATES: [&str; 10] = [
+const FATES: [&str; 11] = [
     "first",
     "poll",
     "replay",
@@ -61,6 +63,7 @@ const FATES: [&str; 10] = [
     "bad_ticket",
     "misplaced",
     "malformed",
+    "handover",
 ];
 
 /// One worker's counters. Labels are resolved at the start, so that counting is one atomic addition.

@@ -133,7 +133,7 @@ fn a_removed_operator_and_its_epochs_reports_are_refused() {
     for transport in ["auto", "udp", "http"] {
         let interval = it.next_interval();
         it.run(0, &format!("meter submit --dir home --wh 5 --interval {interval} --transport {transport}"));
-        std::fs::remove_file(it.path("home/epochs.json")).unwrap();
+        std::fs::remove_file(it.path("home/epochs")).unwrap();
     }
     let totals = it.publication(from);
     assert!(totals.verify(&new).is_ok() && totals.verify(&old).is_err());

@@ -61,9 +61,8 @@ fn an_old_meter_goes_by_the_hosts_clock() {
             sleep(Duration::from_millis(50));
         }
     });
-    let readings = fs::read_dir(home.folder.join("readings")).unwrap().map(|entry| entry.unwrap().path());
-    let first = readings.filter(|path| path.extension().is_some()).min().unwrap();
-    assert!(fs::read_to_string(first).unwrap().contains("\"wh\": 0,"));
+    let kept = gridsum_meter::home::Home::open(&home.folder, committee.into(), |_| {}).unwrap();
+    assert_eq!(kept.peek(|meter| meter.reading(meter.agenda(now_ms()).last()?.0)), Some(0));
 }
 
 /// A pseudo-terminal: the end that a meter writes to, and the name of the other.

@@ -41,7 +41,7 @@ fn a_submitted_reading_counts_once_and_every_refusal_says_why() {
     // With its outbox gone, the meter no longer knows better. The committee does.
     let receipt = running.folder.path().join("receipt.json");
     fs::rename(home.folder.join("receipts/0.json"), &receipt).unwrap();
-    fs::remove_dir_all(home.folder.join("readings")).unwrap();
+    ["book", "spent"].iter().for_each(|record| fs::remove_file(home.folder.join(record)).unwrap());
     assert!(submit(&home, 1, "--interval 0 --wh 5").contains("conflict"));
 
     assert_eq!(total(&running), (OTHERS_WH - 700, 51));

@@ -1,5 +1,6 @@
 //! The committee file: the one thing that a meter or an auditor has to trust.
 
+#[cfg(feature = "std")]
 mod prepared;
 mod terms;
 
@@ -9,11 +10,10 @@ use crate::keys::{Endorsement, OperatorSecrets, PublicKey, Signature};
 use crate::schedule::Schedule;
 use crate::wire;
 use crate::{Hash, MeterId, Operator, OperatorSet, Slice, Threshold};
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::{ThresholdError, hash};
-use prepared::PreparedKey;
 use serde::{Deserialize, Serialize};
-use std::sync::{Arc, OnceLock};
 
 /// A committee file whose every rule and signature has been checked.
 #[derive(Clone, Debug)]
@@ -22,7 +22,8 @@ pub struct Committee {
     threshold: Threshold,
     fingerprint: Hash,
     keyset: Hash,
-    prepared: OnceLock<Arc<[PreparedKey]>>,
+    #[cfg(feature = "std")]
+    prepared: std::sync::OnceLock<std::sync::Arc<[prepared::PreparedKey]>>,
 }
 
 impl Committee {
@@ -39,17 +40,36 @@ impl Committee {
         if file.signatures.len() > threshold.size() {
             return Err(CommitteeError::Rule("there are more signatures than members"));
         }
-        Ok(Self { keyset: file.terms.keyset(), file, threshold, fingerprint, prepared: OnceLock::new() })
+        Ok(Self {
+            keyset: file.terms.keyset(),
+            file,
+            threshold,
+            fingerprint,
+            #[cfg(feature = "std")]
+            prepared: Default::default(),
+        })
     }
 
     /// Reads and checks the text of a committee file.
+    #[cfg(feature = "std")]
     pub fn from_toml(text: &str) -> Result<Self, CommitteeError> {
         Self::new(toml::from_str(text).map_err(|error| wire::DecodeError::Malformed(error.to_string()))?)
     }
 
     /// Writes the text of a committee file.
+    #[cfg(feature = "std")]
     pub fn to_toml(&self) -> String {
         toml::to_string_pretty(&self.file).expect("the file holds only tables, strings and whole numbers")
+    }
+
+    /// Reads and checks what [`Self::encode`] wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self, CommitteeError> {
+        Self::new(wire::decode_versioned(bytes)?)
+    }
+
+    /// The file in binary, for a meter that reads no TOML.
+    pub fn encode(&self) -> Vec<u8> {
+        wire::encode_versioned(&self.file)
     }
 
     /// The file as it was signed.
@@ -85,6 +105,7 @@ impl Committee {
     /// Whether the lab made this committee. Then its secrets follow from a small number, and protect nothing.
     ///
     /// This guards against a mistake. Someone who means harm can make weak keys that nothing gives away.
+    #[cfg(feature = "std")]
     pub fn has_lab_keys(&self) -> bool {
         self.terms().utility == crate::rehearsal::lab_utility().public()
     }
@@ -115,16 +136,19 @@ impl Committee {
 
     /// Whether `operator` is a member and signed `digest`.
     pub fn signed_by(&self, operator: Operator, digest: &Hash, signature: &Signature) -> bool {
-        match self.prepared.get() {
-            Some(keys) => keys.get(operator.index()).is_some_and(|key| key.verify(digest, signature)),
-            None => self.member(operator).is_some_and(|member| member.key.verify(digest, signature)),
+        #[cfg(feature = "std")]
+        if let Some(keys) = self.prepared.get() {
+            return keys.get(operator.index()).is_some_and(|key| key.verify(digest, signature));
         }
+        self.member(operator).is_some_and(|member| member.key.verify(digest, signature))
     }
 
     /// Makes [`Self::signed_by`] faster from now on, for 640 KiB a member. It is for those who verify thousands.
+    #[cfg(feature = "std")]
     pub fn prepare_keys(&self) {
-        self.prepared
-            .get_or_init(|| self.terms().members.iter().map(|member| PreparedKey::new(member.key)).collect());
+        self.prepared.get_or_init(|| {
+            self.terms().members.iter().map(|member| prepared::PreparedKey::new(member.key)).collect()
+        });
     }
 
     /// The members whose endorsements of `digest` verify. A list longer than the committee is not read further.
@@ -159,6 +183,7 @@ impl Committee {
 #[serde(deny_unknown_fields)]
 pub struct CommitteeFile {
     /// One for each member, in order.
+    #[borsh(deserialize_with = "crate::wire::read_list")]
     pub signatures: Vec<Signature>,
     /// What they signed.
     pub terms: Terms,

@@ -6,11 +6,12 @@ use crate::keys::PublicKey;
 use crate::schedule::Schedule;
 use crate::wire::{self, VERSION};
 use crate::{Hash, Interval, OperatorSet, Threshold};
+use alloc::string::String;
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::Point;
 use gridsum_crypto::pad::CoalitionKeys;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 
 /// The most workers that one operator may run.
 pub const WORKERS_MAX: usize = 64;
@@ -39,10 +40,12 @@ pub struct Terms {
     /// The share of its size that a district must count in vouched meters, in percent. Usually 25.
     pub coverage_min_percent: u8,
     /// One for each of [`Threshold::coalitions`], in that order.
+    #[borsh(deserialize_with = "crate::wire::read_list")]
     pub coalition_keys: Vec<Point>,
     /// The timetable.
     pub schedule: Schedule,
     /// Operator 1 first.
+    #[borsh(deserialize_with = "crate::wire::read_list")]
     pub members: Vec<Member>,
 }
 
@@ -81,9 +84,8 @@ impl Terms {
         require(self.schedule.cutoff_ms > 0, "schedule.cutoff_ms must be above 0")?;
         require(self.schedule.window_ms < self.schedule.cutoff_ms, "the window must end before the cutoff")?;
 
-        let distinct = self.coalition_keys.iter().map(|key| key.0).collect::<BTreeSet<_>>().len();
         require(self.coalition_keys.len() == threshold.coalitions().count(), "each coalition needs one key")?;
-        require(distinct == self.coalition_keys.len(), "two coalitions have the same key")?;
+        require(are_distinct(&self.coalition_keys), "two coalitions have the same key")?;
         require(
             self.coalition_keys.iter().all(Point::is_usable),
             "a coalition key is not a usable group element",
@@ -96,9 +98,9 @@ impl Terms {
             "all operators must run equally many workers",
         )?;
         let keys = self.members.iter().flat_map(|m| m.workers.iter().map(|w| w.link_key).chain([m.key]));
-        let keys: BTreeSet<_> = keys.filter(PublicKey::is_usable).collect();
+        let keys: Vec<_> = keys.collect();
         require(
-            keys.len() == threshold.size() * (slices + 1),
+            keys.iter().all(PublicKey::is_usable) && are_distinct(&keys),
             "a member's key is unusable, or is used twice",
         )?;
         Ok(threshold)
@@ -132,6 +134,11 @@ impl Terms {
     }
 }
 
+/// There are 650 keys at most, and a set would cost a meter kilobytes of flash.
+fn are_distinct<T: PartialEq>(keys: &[T]) -> bool {
+    keys.iter().enumerate().all(|(index, key)| !keys[..index].contains(key))
+}
+
 fn require(holds: bool, rule: &'static str) -> Result<(), CommitteeError> {
     if holds { Ok(()) } else { Err(CommitteeError::Rule(rule)) }
 }
@@ -142,10 +149,12 @@ fn require(holds: bool, rule: &'static str) -> Result<(), CommitteeError> {
 #[serde(deny_unknown_fields)]
 pub struct Member {
     /// For people to read.
+    #[borsh(deserialize_with = "crate::wire::read_text")]
     pub name: String,
     /// Signs batches, answers and totals.
     pub key: PublicKey,
     /// One for each slice of the meters. The first leads: it opens the sums and signs the totals.
+    #[borsh(deserialize_with = "crate::wire::read_list")]
     pub workers: Vec<Worker>,
 }
 
@@ -157,7 +166,9 @@ pub struct Worker {
     /// Authenticates its links and signs its votes.
     pub link_key: PublicKey,
     /// Where other workers reach it, as `host:port`.
+    #[borsh(deserialize_with = "crate::wire::read_text")]
     pub peer_address: String,
     /// Where meters and readers reach it, as `https://host:port`.
+    #[borsh(deserialize_with = "crate::wire::read_text")]
     pub url: String,
 }

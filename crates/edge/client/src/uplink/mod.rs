@@ -65,7 +65,7 @@ impl Uplink {
         Self { committee, ..self.clone() }
     }
 
-    /// Learns of new epochs from the same servers. A handover is too long for a datagram, so that takes HTTP.
+    /// Learns of new epochs from the same servers, over HTTP.
     pub fn follower(&self, charter: Charter) -> Result<Follower, AccessError> {
         let gateways = self.routes.iter().filter_map(Route::gateway).filter_map(route::web_url).collect();
         Follower::new(charter, &self.access, gateways, self.routes.contains(&Route::Direct))

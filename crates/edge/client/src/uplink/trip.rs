@@ -7,13 +7,12 @@ use super::Uplink;
 use super::trouble::Trouble;
 use crate::now_ms;
 use gridsum_meter::Posted;
+use gridsum_meter::exchange::head_start_ms;
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::datagram::HOLD_MS;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// How long a route has to itself once the cutoff has passed, and nothing is left to hurry for.
-const HEAD_START_LATE_MS: u64 = 5_000;
 /// A server may hold its answer for nearly this long, so a shorter silence means nothing.
 const SILENCE_MS_MIN: u64 = HOLD_MS + 300;
 /// Three or four datagrams have gone unanswered by then.
@@ -36,9 +35,11 @@ impl<'a> Trip<'a> {
         patience: Duration,
     ) -> Self {
         let (began, cutoff) = (now_ms(), uplink.committee.schedule().cutoff(posted.report.header().interval));
+        let share_ms = head_start_ms(cutoff, began, routes_left);
         let timing = Timing {
             began,
-            deadline: cutoff.checked_sub(began).map(|left| began + left / routes_left as u64),
+            share_ms,
+            deadline: (began <= cutoff).then_some(began + share_ms),
             patience_ms: patience.as_millis() as u64 / uplink.routes.len() as u64,
             spread_ms: rand::random_range(0..SILENCE_MS_MAX),
         };
@@ -63,6 +64,8 @@ impl<'a> Trip<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct Timing {
     began: UnixMs,
+    /// How long this route has to itself.
+    share_ms: u64,
     /// The end of this route's even share of the time to the cutoff, if there was any left.
     deadline: Option<UnixMs>,
     /// Its share of the meter's patience.
@@ -74,8 +77,7 @@ pub(super) struct Timing {
 impl Timing {
     /// How long it is until the next route starts.
     pub fn head_start(&self) -> Duration {
-        let share_ms = self.deadline.map_or(HEAD_START_LATE_MS, |deadline| deadline - self.began);
-        Duration::from_millis(share_ms.min(self.patience_ms))
+        Duration::from_millis(self.share_ms.min(self.patience_ms))
     }
 
     /// When to turn to HTTP with a server that has been silent since this time. A report that is safe lacks only its
@@ -96,7 +98,13 @@ mod tests {
 
     #[test]
     fn http_gets_half_of_the_time_that_is_left_or_more_and_never_competes_with_a_held_answer() {
-        let timing = Timing { began: 0, deadline: Some(60_000), patience_ms: 180_000, spread_ms: 4_000 };
+        let timing = Timing {
+            began: 0,
+            share_ms: 60_000,
+            deadline: Some(60_000),
+            patience_ms: 180_000,
+            spread_ms: 4_000,
+        };
         let fallbacks =
             [0, 30_000, 50_000, 57_000, 59_900, 70_000].map(|since| timing.fallback(since, false));
         assert_eq!(fallbacks, [15_000, 45_000, 55_000, 58_500, 61_100, 85_000]);

@@ -3,20 +3,19 @@
 use super::Token;
 use super::timer::{Timer, Times, dice};
 use crate::{Misconduct, Notices};
-use bytes::Bytes;
+use alloc::boxed::Box;
+use alloc::vec::Vec;
 use gridsum_protocol::answer::{Frame, FrameBody, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{Credential, GroupVerdict, Request, Response, Subject};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::{Placement, Receipt, Votes};
 use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::upload::Upload;
-use gridsum_protocol::{Operator, OperatorSet, UnixMs, coap};
-use std::sync::Arc;
+use gridsum_protocol::{Bytes, Operator, OperatorSet, Shared, UnixMs, coap};
 
 /// One report on its way to all operators.
 pub struct Direct {
-    committee: Arc<Committee>,
+    committee: Shared<Committee>,
     subject: Subject,
     report: Bytes,
     /// Whether the meter believes that it missed the cutoff. It then only asks for the verdict.
@@ -41,7 +40,7 @@ pub struct Direct {
 impl Direct {
     /// Starts at `now`. `keys` has one for each operator, and `first_sent_ms` is earlier only after a reboot.
     pub fn new(
-        committee: Arc<Committee>,
+        committee: Shared<Committee>,
         parcel: &Parcel,
         keys: &[TicketKey],
         token: Token,
@@ -107,7 +106,7 @@ impl Direct {
                 }
             }
             Response::Hint { notice, .. } => self.notices.set(operator, Some(notice)),
-            Response::Receipt(_) => {}
+            Response::Receipt(_) | Response::Piece { .. } => {}
         }
     }
 
@@ -118,10 +117,11 @@ impl Direct {
     }
 
     /// The same report as an upload, for an operator that datagrams do not reach.
+    #[cfg(feature = "std")]
     pub fn upload(&self, operator: Operator) -> Bytes {
         let ticket = self.servers.get(operator.index()).map(|(key, _)| key.ticket(&self.subject.id, 0));
         let reports = [(&self.report[..], ticket.unwrap_or_default())];
-        Upload::encode(self.subject.interval, self.is_late, reports.into_iter())
+        gridsum_protocol::upload::Upload::encode(self.subject.interval, self.is_late, reports.into_iter())
     }
 
     /// Takes an operator's whole response to [`Self::upload`]. The connection vouches for a notice in it.

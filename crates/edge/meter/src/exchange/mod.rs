@@ -11,7 +11,7 @@ mod timer;
 
 pub use direct::Direct;
 pub use relayed::Relayed;
-pub use timer::counter_at;
+pub use timer::{counter_at, head_start_ms};
 
 /// Starts the CoAP token of each request. A meter draws it at random, so that strangers cannot guess it.
 pub type Token = [u8; 4];

@@ -2,17 +2,17 @@
 
 use super::Token;
 use super::timer::{Timer, Times, dice};
+use alloc::vec::Vec;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{Request, Response, Subject};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
-use gridsum_protocol::{UnixMs, coap};
-use std::sync::Arc;
+use gridsum_protocol::{Shared, UnixMs, coap};
 
 /// One report on its way through a gateway.
 pub struct Relayed {
-    committee: Arc<Committee>,
+    committee: Shared<Committee>,
     parcel: Parcel,
     token: Token,
     times: Times,
@@ -23,7 +23,7 @@ pub struct Relayed {
 
 impl Relayed {
     /// Starts at `now`.
-    pub fn new(committee: Arc<Committee>, parcel: Parcel, token: Token, now: UnixMs) -> Self {
+    pub fn new(committee: Shared<Committee>, parcel: Parcel, token: Token, now: UnixMs) -> Self {
         let times = Times::new(committee.schedule(), parcel.interval(), now);
         Self { committee, parcel, token, times, timer: Timer::new(now), notice: None, outcome: None }
     }

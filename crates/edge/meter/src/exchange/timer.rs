@@ -21,10 +21,17 @@ const WAIT_MS_MAX: u64 = 30_000;
 const HURRIES_MAX: u8 = 2;
 /// The counter follows the clock in steps this long, so that it goes on rising after a reboot.
 const COUNTER_MS: u64 = 10;
+/// How long a route has to itself once the cutoff has passed, and nothing is left to hurry for.
+const HEAD_START_LATE_MS: u64 = 5_000;
 
 /// The lowest counter that a request about `interval` should carry at `now`.
 pub fn counter_at(schedule: &Schedule, interval: Interval, now: UnixMs) -> u32 {
     Times::new(schedule, interval, now).counter(now)
+}
+
+/// How long a route has to itself before the next one starts: an even share of the time that is left to the cutoff.
+pub fn head_start_ms(cutoff: UnixMs, now: UnixMs, routes_left: usize) -> u64 {
+    cutoff.checked_sub(now).map_or(HEAD_START_LATE_MS, |left| left / routes_left.max(1) as u64)
 }
 
 /// The times of one exchange.
@@ -109,5 +116,5 @@ impl Timer {
 
 /// Bits of a report's id, which is as good as random.
 pub(super) fn dice(id: &Hash, server: usize) -> u32 {
-    u32::from_le_bytes(std::array::from_fn(|index| id.0[(3 * server + index) % id.0.len()]))
+    u32::from_le_bytes(core::array::from_fn(|index| id.0[(3 * server + index) % id.0.len()]))
 }

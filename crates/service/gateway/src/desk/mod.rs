@@ -13,7 +13,7 @@ use crate::gateway::Gateway;
 use crate::metrics::Event;
 use gridsum_client::now_ms;
 use gridsum_protocol::answer::Notice;
-use gridsum_protocol::datagram::{HOLD_MS, Request, Response};
+use gridsum_protocol::datagram::{HOLD_MS, Request, Response, Wanted};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Hash, coap};
@@ -60,6 +60,7 @@ struct Arrival {
 enum Deferred {
     Poll(Asker, Hash),
     Hint(Asker, Notice),
+    Piece(Asker, Wanted),
     /// CoAP's own response to something that is no request of ours.
     Error(Peer, Vec<u8>),
 }
@@ -109,7 +110,7 @@ impl Desk {
     /// Returns a parcel, and defers anything else.
     fn sort(&mut self, Datagram { from: peer, bytes, .. }: Datagram, at: Instant) -> Option<Arrival> {
         let request = coap::read_request(bytes).map(|(caller, request)| (Asker { peer, caller }, request));
-        if !matches!(request, Ok((_, Request::Relay(_) | Request::RelayPoll(_)))) {
+        if !matches!(request, Ok((_, Request::Relay(_) | Request::RelayPoll(_) | Request::Handover(_)))) {
             self.gateway.metrics.note(Event::Malformed);
         }
         let deferred = match request {
@@ -117,6 +118,7 @@ impl Desk {
                 return Some(Arrival { at, asker, digest: parcel.digest(), parcel });
             }
             Ok((asker, Request::RelayPoll(digest))) => Deferred::Poll(asker, digest),
+            Ok((asker, Request::Handover(wanted))) => Deferred::Piece(asker, wanted),
             Ok((asker, Request::Report(..) | Request::Poll(..))) => Deferred::Hint(asker, Notice::Malformed),
             Err(response) => Deferred::Error(peer, response?),
         };
@@ -182,6 +184,10 @@ impl Desk {
                 }
                 Deferred::Hint(Asker { peer, caller }, notice) => {
                     caller.respond(&hint(notice)).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
+                }
+                Deferred::Piece(Asker { peer, caller }, wanted) => {
+                    let piece = self.gateway.couriers.follower.charter().piece(wanted);
+                    caller.respond(&piece).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
                 }
                 Deferred::Error(peer, bytes) => self.sender.push(peer, bytes),
             }

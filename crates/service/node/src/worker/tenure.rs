@@ -4,6 +4,7 @@ use super::Worker;
 use crate::Runtime;
 use gridsum_aggregator::{Peer, Seat};
 use gridsum_protocol::committee::{self, Committee};
+use gridsum_protocol::datagram::{Response, Wanted};
 use gridsum_protocol::history::History;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::schedule::Schedule;
@@ -103,6 +104,11 @@ impl<E: Runtime> Worker<E> {
     /// The committee in charge of an interval, as far as this worker knows.
     pub fn committee_at(&self, interval: Interval) -> Arc<Committee> {
         self.tenure.standing.read().history.charter().committee_at(interval).clone()
+    }
+
+    /// A piece of a handover, for a meter that has only datagrams.
+    pub(crate) fn piece(&self, wanted: Wanted) -> Response {
+        self.tenure.standing.read().history.charter().piece(wanted)
     }
 
     /// An interval's cutoff, which its own committee sets.

@@ -2,7 +2,7 @@
 
 use super::Town;
 use anyhow::Result;
-use gridsum_meter::Outbox;
+use gridsum_meter::home::Home;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Hash, Interval};
 use std::fs::{self, Permissions};
@@ -13,14 +13,14 @@ use std::path::{Path, PathBuf};
 pub(super) struct Visitor {
     /// A file for `source`, after which `gridsum` and `gridsum-meter` are on the path and need no `--committee` or `--dir`.
     pub settings: PathBuf,
-    outbox: Outbox,
+    home: Home,
 }
 
 impl Visitor {
     /// Writes both into the demo's `folder`, beside the committee file.
     pub fn welcome(folder: &Path, program: &Path, town: &Town, committee: &Committee) -> Result<Self> {
         let (home, settings) = (folder.join("meter"), folder.join("env"));
-        let outbox = Outbox::open(&home, &town.visitor()?.establish(&home)?, committee)?;
+        town.visitor()?.establish(&home)?;
         let exports = format!(
             "export PATH={}:\"$PATH\" GRIDSUM_COMMITTEE={} GRIDSUM_METER_DIR={} GRIDSUM_ALLOW_LAB_KEYS=1\n",
             quoted(&stand_ins(folder, program)?),
@@ -28,12 +28,14 @@ impl Visitor {
             quoted(&home),
         );
         fs::write(&settings, exports)?;
-        Ok(Self { settings, outbox })
+        Ok(Self { settings, home: Home::open(&home, committee.clone().into(), |_| {})? })
     }
 
     /// The report that the visitor has signed for an interval, if any, and its reading.
     pub fn sent(&self, interval: Interval) -> Option<(Hash, i64)> {
-        Some((self.outbox.posted(interval).ok()?.report.id(), self.outbox.reading(interval).ok()?))
+        self.home
+            .with(|meter| Ok(Some(meter.report(interval)?.report.id()).zip(meter.reading(interval))))
+            .ok()?
     }
 }
 

@@ -1,7 +1,7 @@
 //! Sorting the datagrams of one socket. This never waits, and spends no more than a few hashes on any of them.
 //!
-//! New reports are always admitted. Fresh polls are while there is room. Replays, questions about past intervals
-//! and junk each have an allowance, beyond which they get no answer.
+//! New reports are always admitted. Fresh polls are while there is room. Replays, questions about past intervals,
+//! handovers and junk each have an allowance, beyond which they get no answer.
 
 use super::admission::Novelty;
 use super::allowance::{Allowance, Ration};
@@ -30,6 +30,8 @@ pub(super) const REPLAYS_PER_S: u32 = 5_000;
 const LOOKUPS_PER_S: u32 = 10_000;
 /// Answers to datagrams that nothing vouches for, and to questions about past intervals beyond their ration.
 pub(super) const HINTS_PER_S: u32 = 1_000;
+/// Two million meters ask a committee for 3,000 a second while they learn of a handover.
+const PIECES_PER_S: u32 = 5_000;
 
 /// Takes the datagrams of one socket. `A` is an address.
 pub struct Intake<E: Runtime, A> {
@@ -41,6 +43,7 @@ pub struct Intake<E: Runtime, A> {
     replays: Allowance,
     lookups: Ration,
     strangers: Allowance,
+    pieces: Allowance,
 }
 
 /// Requests about one interval.
@@ -80,6 +83,7 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
             replays: Allowance::new(REPLAYS_PER_S),
             lookups: Ration::new(LOOKUPS_PER_S),
             strangers: Allowance::new(HINTS_PER_S),
+            pieces: Allowance::new(PIECES_PER_S),
         };
         (intake, responder)
     }
@@ -121,6 +125,12 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
             Request::Report(credential, report) => (credential, Subject::from(&report), Some(report)),
             Request::Poll(credential, subject) => (credential, subject, None),
             Request::Relay(_) | Request::RelayPoll(_) => return Err(Notice::Malformed),
+            Request::Handover(wanted) => {
+                if self.pieces.take(now) {
+                    self.hints.extend(caller.respond(&self.worker.piece(wanted)).map(|piece| (from, piece)));
+                }
+                return Ok(DatagramFate::Handover);
+            }
         };
         let incoming = Incoming { credential, subject, report };
         let Batch { target, questions } = match self.batches.entry(subject.interval) {

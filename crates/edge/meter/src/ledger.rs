@@ -4,11 +4,13 @@
 //! interpolated or spread over a gap. The sample that ends one interval starts the next, so no Wh is lost or
 //! counted twice, wherever near the boundary it was taken.
 
-use crate::sample::Sample;
+use crate::Error;
+use alloc::vec::Vec;
+use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
-use serde::{Deserialize, Serialize};
 
+#[derive(Clone)]
 pub(crate) struct Ledger {
     schedule: Schedule,
     tolerance_ms: u64,
@@ -17,30 +19,67 @@ pub(crate) struct Ledger {
     last: Option<Sample>,
 }
 
+/// The registers of one meter at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sample {
+    /// When they were read.
+    pub at_ms: UnixMs,
+    /// All the energy that has been taken from the grid.
+    pub import_wh: u64,
+    /// All that has been given to it.
+    pub export_wh: u64,
+    /// Whatever tells this meter from its replacement.
+    pub device: u64,
+}
+
+impl Sample {
+    /// What stands for a serial number in [`Self::device`].
+    pub fn device_of(serial: &str) -> u64 {
+        let hash = gridsum_crypto::hash("gridsum/1 device", &[serial.as_bytes()]).0;
+        u64::from_le_bytes(core::array::from_fn(|index| hash[index]))
+    }
+
+    /// Whether the same meter could have given this sample after `earlier`.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.device == earlier.device
+            && self.import_wh >= earlier.import_wh
+            && self.export_wh >= earlier.export_wh
+    }
+}
+
 /// The sample that stands for a boundary. It is all that has to outlast a restart.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Mark {
     boundary_ms: UnixMs,
     sample: Sample,
 }
 
 /// What a sample led to.
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Entry {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// An interval has its reading.
     Reading {
+        /// The interval.
         interval: Interval,
+        /// Its net energy.
         wh: i64,
     },
     /// An interval gets no reading.
     Lost(Loss),
+    /// An interval has a reading that the meter will not sign.
+    Refused(Interval, Error),
 }
 
+/// Why an interval's net energy is not known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum Loss {
+pub enum Loss {
+    /// Samples are missing.
     #[error("no sample came near its boundary")]
     Gap,
+    /// Times cannot be compared.
     #[error("the clock was changed")]
     Clock,
+    /// Registers cannot be compared.
     #[error("the meter was replaced, or its registers went backwards")]
     Swap,
 }
@@ -52,8 +91,8 @@ impl Ledger {
         Self { schedule, tolerance_ms, last: None, mark }
     }
 
-    pub fn mark(&self) -> Option<&Mark> {
-        self.mark.as_ref()
+    pub fn mark(&self) -> Option<Mark> {
+        self.mark
     }
 
     /// Forgets everything, since nothing to come can be compared with it.
@@ -65,7 +104,7 @@ impl Ledger {
     pub fn handle(&mut self, sample: Sample) -> Vec<Entry> {
         let mut entries = Vec::new();
         if let Some(earlier) = self.last.as_ref().or(self.mark.as_ref().map(|mark| &mark.sample)) {
-            if sample.at_ms + self.tolerance_ms < earlier.at_ms {
+            if sample.at_ms.saturating_add(self.tolerance_ms) < earlier.at_ms {
                 entries.extend(self.reset(Loss::Clock));
             } else if !sample.follows(earlier) {
                 entries.extend(self.reset(Loss::Swap));
@@ -81,7 +120,9 @@ impl Ledger {
         let is_near = sample.at_ms - boundary_ms <= self.tolerance_ms;
         // The first sample after a boundary stands for it. If that is too late, the last one before it may.
         if let Some(last) = self.last.take() {
-            let passed_ms = self.boundary_before(last.at_ms + self.tolerance_ms).filter(|&b| b > last.at_ms);
+            let passed_ms = self
+                .boundary_before(last.at_ms.saturating_add(self.tolerance_ms))
+                .filter(|&b| b > last.at_ms);
             if let Some(passed_ms) = passed_ms.filter(|&b| b < boundary_ms || (b == boundary_ms && !is_near))
             {
                 entries.extend(self.advance(Mark { boundary_ms: passed_ms, sample: last }));
@@ -89,7 +130,7 @@ impl Ledger {
         }
         if self.mark.as_ref().is_none_or(|mark| mark.boundary_ms < boundary_ms) {
             if is_near {
-                entries.extend(self.advance(Mark { boundary_ms, sample: sample.clone() }));
+                entries.extend(self.advance(Mark { boundary_ms, sample }));
             } else {
                 entries.extend(self.reset(Loss::Gap));
             }
@@ -99,8 +140,8 @@ impl Ledger {
     }
 
     fn advance(&mut self, end: Mark) -> Option<Entry> {
-        let start = self.mark.replace(end.clone())?;
-        if start.boundary_ms + self.schedule.interval_ms != end.boundary_ms {
+        let start = self.mark.replace(end)?;
+        if start.boundary_ms.saturating_add(self.schedule.interval_ms) != end.boundary_ms {
             return Some(Entry::Lost(Loss::Gap));
         }
         let net = |mark: &Mark| i128::from(mark.sample.import_wh) - i128::from(mark.sample.export_wh);
@@ -125,7 +166,7 @@ mod tests {
     }
 
     fn sample(at_s: u64, import_wh: u64, export_wh: u64) -> Sample {
-        Sample { at_ms: at_s * 1000, import_wh, export_wh, device: "A".into() }
+        Sample { at_ms: at_s * 1000, import_wh, export_wh, device: 1 }
     }
 
     fn play(samples: &[(u64, u64)]) -> Vec<Entry> {
@@ -167,7 +208,7 @@ mod tests {
     fn a_restart_inside_an_interval_loses_nothing() {
         let mut before = ledger(None);
         before.handle(sample(901, 100, 0));
-        let mut after = ledger(before.mark().cloned());
+        let mut after = ledger(before.mark());
         assert_eq!(after.handle(sample(910, 101, 0)), []);
         assert_eq!(after.handle(sample(1801, 130, 0)), [reading(0, 30)]);
     }
@@ -180,8 +221,8 @@ mod tests {
         );
         let mut before = ledger(None);
         before.handle(sample(900, 100, 0));
-        let replacement = Sample { device: "B".into(), ..sample(1800, 150, 0) };
-        assert_eq!(ledger(before.mark().cloned()).handle(replacement), [Entry::Lost(Loss::Swap)]);
+        let replacement = Sample { device: 2, ..sample(1800, 150, 0) };
+        assert_eq!(ledger(before.mark()).handle(replacement), [Entry::Lost(Loss::Swap)]);
     }
 
     #[test]

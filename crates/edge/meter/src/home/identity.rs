@@ -1,6 +1,6 @@
 //! Who a meter is: its key file.
 
-use crate::store::{self, StoreError};
+use super::store::{self, StoreError};
 use crate::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::roster::{Class, Enrolment};

@@ -1,0 +1,130 @@
+//! One report on its way. The next route starts when one refuses or has used its share of the time. Earlier ones go on.
+
+use super::network::{Address, Network, Tokens, Transmit};
+use crate::Posted;
+use crate::exchange::{Direct, Relayed, Token, head_start_ms};
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::parcel::Parcel;
+use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::ticket::TicketKey;
+use gridsum_protocol::{Interval, Shared, UnixMs, coap};
+
+pub(super) struct Flight {
+    committee: Shared<Committee>,
+    parcel: Parcel,
+    ticket_keys: Box<[TicketKey]>,
+    first_sent_ms: UnixMs,
+    began: UnixMs,
+    /// One for each gateway that has had its turn.
+    relayed: Vec<(Token, Relayed)>,
+    direct: Option<(Token, Direct)>,
+    next_route: UnixMs,
+    has_doubted: bool,
+}
+
+impl Flight {
+    pub fn new(committee: Shared<Committee>, posted: Posted, now: UnixMs) -> Self {
+        Self {
+            committee,
+            parcel: posted.parcel(),
+            ticket_keys: posted.ticket_keys,
+            first_sent_ms: posted.first_sent_ms,
+            began: now,
+            relayed: Vec::new(),
+            direct: None,
+            next_route: now,
+            has_doubted: false,
+        }
+    }
+
+    pub fn interval(&self) -> Interval {
+        self.parcel.interval()
+    }
+
+    pub fn is_for(&self, committee: &Committee) -> bool {
+        self.committee.fingerprint() == committee.fingerprint()
+    }
+
+    pub fn poll_transmit(&mut self, now: UnixMs, network: &Network, tokens: &mut Tokens) -> Option<Transmit> {
+        if self.next_route(network).is_some_and(|due| due <= now) {
+            self.start_route(now, network, tokens.draw());
+        }
+        for ((_, exchange), gateway) in self.relayed.iter_mut().zip(&network.gateways) {
+            if let Some(datagram) = exchange.poll_transmit(now) {
+                return Some(Transmit { to: gateway.clone(), datagram });
+            }
+        }
+        let (_, exchange) = self.direct.as_mut()?;
+        let slice = self.committee.slice_of(self.parcel.meter());
+        core::iter::from_fn(|| exchange.poll_transmit(now)).find_map(|(operator, datagram)| {
+            Some(Transmit { to: Address::of(&self.committee, operator, slice)?, datagram })
+        })
+    }
+
+    /// Returns whether the datagram had one of its tokens.
+    pub fn handle(&mut self, now: UnixMs, datagram: &[u8]) -> bool {
+        let has = |token: &Token| coap::token(datagram).is_some_and(|it| it.starts_with(token));
+        if let Some((_, exchange)) = self.relayed.iter_mut().find(|(token, _)| has(token)) {
+            exchange.handle(now, datagram);
+        } else if let Some((_, exchange)) = self.direct.as_mut().filter(|(token, _)| has(token)) {
+            exchange.handle(now, datagram);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// True once: when someone first hints at a refusal, as all do after a handover that the meter has missed.
+    ///
+    /// That ends nothing. One operator could give hints in the others' names.
+    pub fn take_doubt(&mut self) -> bool {
+        let is_refused = self.relayed.iter().any(|(_, it)| it.notice().is_some_and(|it| !it.is_passing()))
+            || self.direct.as_ref().is_some_and(|(_, it)| it.notices().refusals().next().is_some());
+        is_refused && !core::mem::replace(&mut self.has_doubted, true)
+    }
+
+    pub fn answer(&self) -> Option<(Verdict, Receipt)> {
+        self.relayed.iter().find_map(|(_, exchange)| exchange.outcome().cloned()).or_else(|| {
+            let (_, exchange) = self.direct.as_ref().filter(|(_, it)| it.poll_timeout().is_none())?;
+            exchange.outcome().zip(exchange.receipt())
+        })
+    }
+
+    pub fn has_failed(&self, now: UnixMs, network: &Network) -> bool {
+        self.next_step(network).is_none() || now >= self.began.saturating_add(network.patience_ms)
+    }
+
+    pub fn poll_timeout(&self, network: &Network) -> UnixMs {
+        self.next_step(network).unwrap_or(self.began).min(self.began.saturating_add(network.patience_ms))
+    }
+
+    fn next_step(&self, network: &Network) -> Option<UnixMs> {
+        let relayed = self.relayed.iter().filter_map(|(_, exchange)| exchange.poll_timeout());
+        let direct = self.direct.as_ref().and_then(|(_, exchange)| exchange.poll_timeout());
+        relayed.chain(direct).chain(self.next_route(network)).min()
+    }
+
+    fn next_route(&self, network: &Network) -> Option<UnixMs> {
+        let has_refused = self.relayed.last().is_some_and(|(_, exchange)| exchange.poll_timeout().is_none());
+        let has_more = self.direct.is_none() && self.relayed.len() < network.routes();
+        has_more.then_some(if has_refused { self.began } else { self.next_route })
+    }
+
+    fn start_route(&mut self, now: UnixMs, network: &Network, token: Token) {
+        let (committee, routes) = (self.committee.clone(), network.routes());
+        let cutoff = committee.schedule().cutoff(self.interval());
+        let share_ms = head_start_ms(cutoff, now, routes - self.relayed.len());
+        self.next_route = now.saturating_add(share_ms.min(network.patience_ms / routes as u64));
+        if self.relayed.len() < network.gateways.len() {
+            self.relayed.reserve_exact(1);
+            self.relayed.push((token, Relayed::new(committee, self.parcel.clone(), token, now)));
+        } else {
+            let exchange =
+                Direct::new(committee, &self.parcel, &self.ticket_keys, token, self.first_sent_ms, now);
+            self.direct = Some((token, exchange));
+        }
+    }
+}

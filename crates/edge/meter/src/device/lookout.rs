@@ -1,0 +1,142 @@
+//! Learning of handovers in datagrams.
+//!
+//! Gateways and operators are asked in turn whether there is a next epoch: one now and then, and all of them after a
+//! boot or a refusal. One that says yes is asked for the pieces. A liar can only waste its own turn.
+
+use super::network::{Address, Network, Tokens, Transmit};
+use crate::exchange::Token;
+use crate::{Meter, Storage};
+use alloc::vec::Vec;
+use gridsum_protocol::charter::Handover;
+use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Request, Response, Wanted};
+use gridsum_protocol::{Operator, UnixMs, coap, wire};
+
+/// CoAP's `ACK_TIMEOUT`.
+const TIMEOUT_MS: u64 = 2_000;
+/// A source's turn ends when this many of its requests have had no answer.
+const SILENCES_MAX: u8 = 3;
+
+pub(super) struct Lookout {
+    /// Counts the turns that have begun.
+    turn: usize,
+    /// The sources are asked one after another until this many have had their turn. `None` stands for all of them.
+    turns_left: Option<usize>,
+    next_routine: UnixMs,
+    inquiry: Option<Inquiry>,
+}
+
+/// One source's turn.
+struct Inquiry {
+    source: Address,
+    due: UnixMs,
+    /// That of the piece that is awaited, once it has been asked for.
+    token: Option<Token>,
+    silences: u8,
+    /// 0 until the source has said that there is a handover.
+    total: usize,
+    bytes: Vec<u8>,
+}
+
+impl Lookout {
+    pub fn new(turn: usize) -> Self {
+        Self { turn, turns_left: None, next_routine: 0, inquiry: None }
+    }
+
+    pub fn restart(&mut self) {
+        *self = Self::new(self.turn);
+    }
+
+    pub fn ask_everyone(&mut self) {
+        self.turns_left = None;
+    }
+
+    pub fn poll_timeout(&self) -> UnixMs {
+        let idle = if self.turns_left == Some(0) { self.next_routine } else { 0 };
+        self.inquiry.as_ref().map_or(idle, |inquiry| inquiry.due)
+    }
+
+    pub fn poll_transmit(
+        &mut self,
+        now: UnixMs,
+        meter: &Meter<impl Storage>,
+        network: &Network,
+        tokens: &mut Tokens,
+    ) -> Option<Transmit> {
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.due <= now && it.token.is_some()) {
+            inquiry.silences += 1;
+        }
+        self.inquiry.take_if(|inquiry| inquiry.silences == SILENCES_MAX);
+        if self.inquiry.is_none() {
+            let source = self.next_source(now, meter, network)?;
+            self.inquiry =
+                Some(Inquiry { source, due: now, token: None, silences: 0, total: 0, bytes: Vec::new() });
+        }
+        let inquiry = self.inquiry.as_mut().filter(|inquiry| inquiry.due <= now)?;
+        inquiry.due = now + TIMEOUT_MS;
+        let (epoch, offset) = (meter.epoch().wrapping_add(1), inquiry.bytes.len() as u32);
+        let payload = Request::handover(Wanted { epoch, offset, bytes: inquiry.next_piece_bytes() });
+        // A late answer to an earlier try is as good, so the token stays.
+        let token = inquiry.token.get_or_insert_with(|| tokens.draw());
+        let message_id = u32::from_le_bytes(tokens.draw()) as u16;
+        Some(Transmit { to: inquiry.source.clone(), datagram: coap::request(message_id, token, payload) })
+    }
+
+    pub fn awaits(&self, datagram: &[u8]) -> bool {
+        let token = self.inquiry.as_ref().and_then(|inquiry| inquiry.token);
+        token.is_some_and(|token| coap::token(datagram) == Some(&token))
+    }
+
+    /// Takes a datagram that it [`Self::awaits`]. Returns a handover once it is whole, still to be verified.
+    pub fn handle(&mut self, now: UnixMs, datagram: &[u8], network: &Network) -> Option<Handover> {
+        let mut inquiry = self.inquiry.take()?;
+        let (_, Response::Piece { total, bytes }) = coap::read_response(datagram)? else { return None };
+        // Short pieces would let a liar make its turn last.
+        if bytes.len() != inquiry.next_piece_bytes() {
+            return None;
+        }
+        if inquiry.total == 0 {
+            inquiry.total =
+                Some(total as usize).filter(|it| (1..=network.handover_bytes_max).contains(it))?;
+            inquiry.bytes.try_reserve_exact(inquiry.total).ok()?;
+        }
+        inquiry.bytes.extend_from_slice(&bytes);
+        if inquiry.bytes.len() == inquiry.total {
+            return wire::decode(&inquiry.bytes).ok();
+        }
+        self.inquiry = Some(Inquiry { due: now, token: None, ..inquiry });
+        None
+    }
+
+    fn next_source(
+        &mut self,
+        now: UnixMs,
+        meter: &Meter<impl Storage>,
+        network: &Network,
+    ) -> Option<Address> {
+        let (committee, gateways) = (meter.newest(), network.gateways.len());
+        let sources = gateways + if network.direct { committee.threshold().size() } else { 0 };
+        let turns_left = self.turns_left.get_or_insert(sources);
+        if self.next_routine <= now {
+            self.next_routine = meter.next_inquiry(now, gateways);
+            *turns_left = (*turns_left).max(1).min(sources);
+        }
+        while *turns_left > 0 {
+            (*turns_left, self.turn) = (*turns_left - 1, self.turn.wrapping_add(1));
+            let index = self.turn % sources;
+            let source = match index.checked_sub(gateways) {
+                None => Some(network.gateways[index].clone()),
+                Some(index) => Address::of(committee, Operator(index as u8 + 1), 0),
+            };
+            if source.is_some() {
+                return source;
+            }
+        }
+        None
+    }
+}
+
+impl Inquiry {
+    fn next_piece_bytes(&self) -> usize {
+        (self.total - self.bytes.len()).min(PIECE_BYTES_MAX)
+    }
+}

@@ -1,0 +1,178 @@
+//! A meter that has one UDP socket and nothing else.
+//!
+//! It sends one report at a time, and a newer one takes the place of an older. Beside that it asks for handovers.
+//! It is not told where a datagram came from: it goes by tokens, tags and signatures.
+
+mod flight;
+mod lookout;
+mod network;
+
+pub use network::{Address, Network, Transmit};
+
+use crate::{Error, Meter, Storage};
+use alloc::collections::VecDeque;
+use flight::Flight;
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::datagram::DATAGRAM_BYTES_MAX;
+use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::{Interval, UnixMs};
+use lookout::Lookout;
+use network::Tokens;
+
+const EVENTS_MAX: usize = 4;
+/// A clock that goes back by more than this has been set, and timers that were taken from it start again.
+const STEP_MS: u64 = 1_000;
+/// The year 10000. No timer could be set from a time near the end of the numbers.
+const NOW_MAX: UnixMs = 253_402_300_800_000;
+
+/// A [`Meter`] with its sending.
+///
+/// Send what [`Self::poll_transmit`] gives until that is `None`, hand each datagram that comes to
+/// [`Self::handle_datagram`], and come back after that, after any call to the meter, and at [`Self::poll_timeout`].
+pub struct Device<S> {
+    meter: Meter<S>,
+    network: Network,
+    tokens: Tokens,
+    flight: Option<Flight>,
+    lookout: Lookout,
+    events: VecDeque<Event>,
+    receipt: Option<Receipt>,
+    now: UnixMs,
+}
+
+/// What a device has to tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A reading has its final answer, and [`Device::receipt`] the proof.
+    Settled {
+        /// Its interval.
+        interval: Interval,
+        /// The answer.
+        verdict: Verdict,
+    },
+    /// No route brought a final answer. The reading may count all the same, and will be sent again.
+    Undelivered {
+        /// Its interval.
+        interval: Interval,
+    },
+    /// The meter has verified a handover.
+    Handover {
+        /// The new epoch.
+        epoch: u32,
+    },
+}
+
+impl<S: Storage> Device<S> {
+    /// `entropy` is drawn anew at each boot. It makes the tokens that keep strangers from answering; no key rests on it.
+    pub fn new(meter: Meter<S>, network: Network, entropy: [u8; 32]) -> Self {
+        let mut tokens = Tokens::new(entropy);
+        let lookout = Lookout::new(tokens.draw()[0].into());
+        Self { meter, network, tokens, flight: None, lookout, events: VecDeque::new(), receipt: None, now: 0 }
+    }
+
+    /// The meter, which takes the samples.
+    pub fn meter(&mut self) -> &mut Meter<S> {
+        &mut self.meter
+    }
+
+    /// The next datagram that is due.
+    ///
+    /// Making a report takes a microcontroller seconds, which would run out its first timers. So the call that makes one
+    /// returns `None`, and [`Self::poll_timeout`] asks for another at once, with a fresh time.
+    pub fn poll_transmit(&mut self, now: UnixMs) -> Result<Option<Transmit>, Error> {
+        self.set_time(now)?;
+        if let Some(flight) = self.flight.take_if(|flight| flight.has_failed(now, &self.network)) {
+            self.meter.defer(now, flight.interval());
+            self.lookout.ask_everyone();
+            self.tell(Event::Undelivered { interval: flight.interval() });
+        }
+        if let Some(inquiry) = self.lookout.poll_transmit(now, &self.meter, &self.network, &mut self.tokens) {
+            return Ok(Some(inquiry));
+        }
+        let due = self.candidates().find(|&(_, due)| due <= now);
+        if let Some((interval, _)) = due {
+            self.flight = None;
+            let posted = self.meter.report(interval).inspect_err(|_| self.meter.defer(now, interval))?;
+            self.flight = Some(Flight::new(self.meter.committee_at(interval).clone(), posted, now));
+            return Ok(None);
+        }
+        Ok(self.flight.as_mut().and_then(|flight| flight.poll_transmit(now, &self.network, &mut self.tokens)))
+    }
+
+    /// Takes a datagram from anywhere. Returns whether it had the token of a request that is open.
+    pub fn handle_datagram(&mut self, now: UnixMs, datagram: &[u8]) -> Result<bool, Error> {
+        self.set_time(now)?;
+        if datagram.len() > DATAGRAM_BYTES_MAX {
+            return Ok(false);
+        }
+        if self.lookout.awaits(datagram) {
+            return self.handle_piece(now, datagram).map(|()| true);
+        }
+        let Some(flight) = &mut self.flight else { return Ok(false) };
+        let is_awaited = flight.handle(now, datagram);
+        if flight.take_doubt() {
+            self.lookout.ask_everyone();
+        }
+        if let Some((verdict, receipt)) = flight.answer() {
+            let interval = receipt.interval;
+            (self.flight, self.receipt) = (None, Some(receipt));
+            self.tell(Event::Settled { interval, verdict });
+            self.meter.settle(now, interval)?;
+        }
+        Ok(is_awaited)
+    }
+
+    /// When to call [`Self::poll_transmit`] next. It may be in the past.
+    pub fn poll_timeout(&self) -> UnixMs {
+        let flight = self.flight.as_ref().map(|flight| flight.poll_timeout(&self.network));
+        self.candidates().map(|(_, due)| due).chain(flight).fold(self.lookout.poll_timeout(), UnixMs::min)
+    }
+
+    /// The oldest event that has not been fetched. Only the last four are kept.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// The proof of the last [`Event::Settled`]. The meter does not store it.
+    pub fn receipt(&self) -> Option<&Receipt> {
+        self.receipt.as_ref()
+    }
+
+    fn handle_piece(&mut self, now: UnixMs, datagram: &[u8]) -> Result<(), Error> {
+        let Some(handover) = self.lookout.handle(now, datagram, &self.network) else { return Ok(()) };
+        let stored = match self.meter.adopt(handover) {
+            // A liar's. Others are asked in their turn.
+            Err(Error::Committee) => return Ok(()),
+            stored => stored,
+        };
+        self.flight.take_if(|flight| !flight.is_for(self.meter.committee_at(flight.interval())));
+        // A meter that was off may have missed several.
+        self.lookout.ask_everyone();
+        self.tell(Event::Handover { epoch: self.meter.epoch() });
+        stored
+    }
+
+    /// The readings that may take the place of the one in flight.
+    fn candidates(&self) -> impl Iterator<Item = (Interval, UnixMs)> {
+        let flying = self.flight.as_ref().map(Flight::interval);
+        self.meter.agenda(self.now).filter(move |&(interval, _)| Some(interval) > flying)
+    }
+
+    fn set_time(&mut self, now: UnixMs) -> Result<(), Error> {
+        if now > NOW_MAX {
+            return Err(Error::Future);
+        }
+        if now + STEP_MS < core::mem::replace(&mut self.now, now) {
+            self.flight = None;
+            self.lookout.restart();
+        }
+        Ok(())
+    }
+
+    fn tell(&mut self, event: Event) {
+        if self.events.len() == EVENTS_MAX {
+            self.events.pop_front();
+        }
+        self.events.push_back(event);
+    }
+}

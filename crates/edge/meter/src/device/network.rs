@@ -1,0 +1,107 @@
+//! Where a device's datagrams go.
+
+use crate::exchange::Token;
+use alloc::string::String;
+use alloc::vec::Vec;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::{Operator, Slice};
+
+/// A device's ways to the committee.
+#[derive(Clone, Debug)]
+pub struct Network {
+    /// These are tried in order.
+    pub gateways: Vec<Address>,
+    /// Whether the operators are tried after them. Whoever controls a meter's only route can keep it out of totals.
+    pub direct: bool,
+    /// How long one sending goes on.
+    pub patience_ms: u64,
+    /// The longest handover that is fetched, which bounds what a liar can make the device allocate: about four times this.
+    /// Seven operators' takes 2.6 kB with one worker each, and about 0.7 kB for each further one.
+    pub handover_bytes_max: usize,
+}
+
+impl Network {
+    pub(super) fn routes(&self) -> usize {
+        self.gateways.len() + usize::from(self.direct)
+    }
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self { gateways: Vec::new(), direct: true, patience_ms: 180_000, handover_bytes_max: 8192 }
+    }
+}
+
+/// A datagram to send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    /// Whom it is for.
+    pub to: Address,
+    /// At most [`gridsum_protocol::datagram::DATAGRAM_BYTES_MAX`].
+    pub datagram: Vec<u8>,
+}
+
+/// A server's UDP port.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Address {
+    /// A name or an IP address, without brackets.
+    pub host: String,
+    /// The port's number.
+    pub port: u16,
+}
+
+impl Address {
+    /// A server takes datagrams at the host and port number of its URL.
+    pub fn from_url(url: &str) -> Option<Self> {
+        let mut schemes = [("https://", 443), ("http://", 80), ("coap://", 5683)].into_iter();
+        let (rest, usual_port) =
+            schemes.find_map(|(scheme, port)| Some((url.strip_prefix(scheme)?, port)))?;
+        let authority = rest.split('/').next()?;
+        let (host, port) = match authority.rsplit_once(':').filter(|_| !authority.ends_with(']')) {
+            Some((host, port)) => (host, port.parse().ok()?),
+            None => (authority, usual_port),
+        };
+        let host = host.strip_prefix('[').and_then(|host| host.strip_suffix(']')).unwrap_or(host);
+        (!host.is_empty()).then(|| Self { host: host.into(), port })
+    }
+
+    pub(super) fn of(committee: &Committee, operator: Operator, slice: Slice) -> Option<Self> {
+        Self::from_url(&committee.worker(operator, slice)?.url)
+    }
+}
+
+/// One token for each exchange, so that no server can guess another's.
+pub(super) struct Tokens {
+    entropy: [u8; 32],
+    drawn: u64,
+}
+
+impl Tokens {
+    pub fn new(entropy: [u8; 32]) -> Self {
+        Self { entropy, drawn: 0 }
+    }
+
+    pub fn draw(&mut self) -> Token {
+        self.drawn += 1;
+        let hash = gridsum_crypto::hash("gridsum/1 token", &[&self.entropy, &self.drawn.to_le_bytes()]);
+        core::array::from_fn(|index| hash.0[index])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn datagrams_go_to_the_host_and_port_of_the_url() {
+        for (url, host, port) in [
+            ("https://a.example/x:1", "a.example", 443),
+            ("http://[::1]:7300/", "::1", 7300),
+            ("http://[::1]", "::1", 80),
+            ("coap://10.0.0.1", "10.0.0.1", 5683),
+        ] {
+            assert_eq!(Address::from_url(url), Some(Address { host: host.into(), port }));
+        }
+        assert!(["gw:7300", "http://", "http://gw:x", ""].iter().all(|url| Address::from_url(url).is_none()));
+    }
+}

@@ -1,0 +1,43 @@
+//! The committees that a meter reports to. It keeps the last two and not the chain, which would outgrow its flash.
+
+use crate::storage::{Found, Shelf};
+use crate::{Error, Record, Storage};
+use gridsum_protocol::charter::Handover;
+use gridsum_protocol::committee::{Committee, CommitteeFile};
+use gridsum_protocol::{Hash, Interval, Shared};
+
+pub(crate) struct Epochs {
+    /// The fingerprint of the committee that the meter was told to trust.
+    root: Hash,
+    /// The newest committee's first interval. A handover is announced ahead of that.
+    from: Interval,
+    previous: Shared<Committee>,
+    pub newest: Shared<Committee>,
+}
+
+impl Epochs {
+    /// A record that is damaged, or does not descend from `trusted`, is passed over. Its handovers are learned again.
+    pub fn load(shelf: &mut Shelf<impl Storage>, trusted: Shared<Committee>) -> Result<Self, Error> {
+        let root = trusted.fingerprint();
+        if let Found::Intact((began, from, previous, newest)) =
+            shelf.read::<(Hash, Interval, CommitteeFile, CommitteeFile)>(Record::Epochs)?
+            && let (Ok(previous), Ok(newest)) = (Committee::new(previous), Committee::new(newest))
+            && [began, previous.fingerprint(), newest.fingerprint()].contains(&root)
+        {
+            return Ok(Self { root, from, previous: Shared::new(previous), newest: Shared::new(newest) });
+        }
+        Ok(Self { root, from: 0, previous: trusted.clone(), newest: trusted })
+    }
+
+    pub fn adopt(&mut self, shelf: &mut Shelf<impl Storage>, handover: Handover) -> Result<(), Error> {
+        let from = handover.verify(&self.newest, self.from).or(Err(Error::Committee))?;
+        let next = Committee::new(handover.committee).or(Err(Error::Committee))?;
+        // It holds from now on even if it cannot be written: readings must not go to the old keys.
+        (self.from, self.previous) = (from, core::mem::replace(&mut self.newest, Shared::new(next)));
+        Ok(shelf.write(Record::Epochs, &(self.root, from, self.previous.file(), self.newest.file()))?)
+    }
+
+    pub fn at(&self, interval: Interval) -> &Shared<Committee> {
+        if interval < self.from { &self.previous } else { &self.newest }
+    }
+}

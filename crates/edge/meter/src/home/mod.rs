@@ -1,0 +1,140 @@
+//! A meter that lives in a folder: its key, its records, and the receipts that it has earned.
+
+mod identity;
+mod records;
+pub mod store;
+
+pub use identity::{Identity, IdentityError};
+pub use records::Records;
+
+use crate::{Config, Error, Meter};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::{Interval, UnixMs};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+use store::StoreError;
+
+/// A year of quarter hours.
+const READINGS_MAX: usize = 366 * 96;
+
+/// A [`Meter`] in a folder, which any number of threads and processes may use.
+pub struct Home {
+    folder: PathBuf,
+    meter: Mutex<Meter<Records>>,
+}
+
+impl Home {
+    /// Opens a folder that has a key. Unless `adjust` says otherwise, the meter keeps its readings for a year.
+    pub fn open(
+        folder: &Path,
+        trusted: Arc<Committee>,
+        adjust: impl FnOnce(&mut Config),
+    ) -> Result<Self, HomeError> {
+        let Identity { meter, class, secret, .. } = Identity::load(folder)?;
+        let mut config = Config::new(meter, class, secret);
+        (config.keep_ms, config.readings_max) = (u64::MAX, READINGS_MAX);
+        adjust(&mut config);
+        store::create_folder(&folder.join("receipts"))?;
+        let (_turn, records) = (take_turn(folder)?, Records::new(folder));
+        let open = || Meter::open(records.clone(), config.clone(), trusted.clone());
+        let meter = match open() {
+            Err(Error::Blank) => {
+                let spent_through = numbered(&folder.join("readings")).map(|(interval, _)| interval).max();
+                Meter::format(&mut records.clone(), &config, spent_through).and_then(|()| open())
+            }
+            meter => meter,
+        };
+        let meter = Mutex::new(meter.map_err(|error| records.explain(error))?);
+        Ok(Self { folder: folder.into(), meter })
+    }
+
+    /// Does something with the meter, while nobody else can.
+    pub fn with<T>(&self, act: impl FnOnce(&mut Meter<Records>) -> Result<T, Error>) -> Result<T, HomeError> {
+        let mut meter = self.meter.lock().unwrap_or_else(PoisonError::into_inner);
+        let _turn = take_turn(&self.folder)?;
+        act(&mut meter).map_err(|error| meter.storage().explain(error))
+    }
+
+    /// Looks at what the meter has in memory.
+    pub fn peek<T>(&self, look: impl FnOnce(&Meter<Records>) -> T) -> T {
+        look(&self.meter.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Keeps a receipt, which the caller has verified. Its reading then no longer waits.
+    pub fn keep(&self, now: UnixMs, receipt: &Receipt) -> Result<(), HomeError> {
+        self.with(|meter| match store::replace(&self.receipt_path(receipt.interval), receipt) {
+            Ok(()) => meter.settle(now, receipt.interval).map(Ok),
+            Err(error) => Ok(Err(error.into())),
+        })?
+    }
+
+    /// The receipt for an interval, if there is one.
+    pub fn receipt(&self, interval: Interval) -> Result<Option<Receipt>, StoreError> {
+        store::read(&self.receipt_path(interval))
+    }
+
+    /// Where an interval's receipt is kept.
+    pub fn receipt_path(&self, interval: Interval) -> PathBuf {
+        self.folder.join(format!("receipts/{interval}.json"))
+    }
+
+    /// The folder.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// Forgets old readings, and removes their receipts: with the key, a report's id gives its reading away.
+    ///
+    /// So do the drafts that power cuts leave, and the files in which earlier versions kept each reading.
+    pub fn prune(&self, now: UnixMs) -> Result<(), HomeError> {
+        let doomed = |meter: &Meter<Records>| {
+            let (receipts, readings) = (self.folder.join("receipts"), self.folder.join("readings"));
+            let old = numbered(&receipts).filter(|&(interval, _)| meter.reading(interval).is_none());
+            let drafts = files(&self.folder).chain(files(&receipts));
+            let drafts = drafts.filter(|path| {
+                path.extension().is_some_and(|it| it == "draft") || path.ends_with("position.json")
+            });
+            old.map(|(_, path)| path).chain(drafts).chain(files(&readings)).collect::<Vec<_>>()
+        };
+        let remove = |path: &PathBuf| fs::remove_file(path).map_err(StoreError::at(path));
+        Ok(self.with(|meter| meter.prune(now).map(|()| doomed(meter).iter().try_for_each(remove)))??)
+    }
+}
+
+/// Waits until no other process is using the records.
+fn take_turn(folder: &Path) -> Result<File, StoreError> {
+    let path = folder.join("receipts");
+    File::open(&path).and_then(|file| file.lock().map(|()| file)).map_err(StoreError::at(&path))
+}
+
+fn files(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// Each `K.json`, with its `K`.
+fn numbered(folder: &Path) -> impl Iterator<Item = (Interval, PathBuf)> + use<> {
+    files(folder)
+        .filter_map(|path| Some((path.file_name()?.to_str()?.strip_suffix(".json")?.parse().ok()?, path)))
+}
+
+/// Why a meter in a folder refuses, or fails.
+#[derive(Debug, thiserror::Error)]
+pub enum HomeError {
+    /// No usable key.
+    #[error(transparent)]
+    Identity(#[from] IdentityError),
+    /// The disk failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// See [`Error::Damaged`].
+    #[error(
+        "`book` and `spent` in {0} are both damaged, or are another key's; wait for the next cutoff, so that no \
+         reading can be signed twice, and then remove them"
+    )]
+    Damaged(PathBuf),
+    /// The meter refused.
+    #[error(transparent)]
+    Meter(Error),
+}

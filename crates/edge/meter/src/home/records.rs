@@ -1,0 +1,54 @@
+//! A meter's records as files.
+
+use super::HomeError;
+use super::store::StoreError;
+use crate::{Error, Record, Storage, StorageError};
+use gridsum_files::Draft;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+/// A file for each record, which only its owner can read.
+#[derive(Clone)]
+pub struct Records {
+    folder: PathBuf,
+    /// The last one, which [`StorageError`] has no room for.
+    failure: Arc<Mutex<Option<StoreError>>>,
+}
+
+impl Records {
+    pub(super) fn new(folder: &Path) -> Self {
+        Self { folder: folder.into(), failure: Arc::default() }
+    }
+
+    /// Adds the file and the system's reason, where the meter cannot know them.
+    pub(super) fn explain(&self, error: Error) -> HomeError {
+        match (error, self.failure.lock().ok().and_then(|mut failure| failure.take())) {
+            (Error::Storage, Some(failure)) => failure.into(),
+            (Error::Damaged, _) => HomeError::Damaged(self.folder.clone()),
+            _ => HomeError::Meter(error),
+        }
+    }
+
+    fn fail(&self, path: PathBuf, error: io::Error) -> StorageError {
+        if let Ok(mut failure) = self.failure.lock() {
+            *failure = Some(StoreError::Io(path, error));
+        }
+        StorageError
+    }
+}
+
+impl Storage for Records {
+    fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError> {
+        let path = self.folder.join(record.name());
+        match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            bytes => bytes.map(Some).map_err(|error| self.fail(path, error)),
+        }
+    }
+
+    fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError> {
+        let path = self.folder.join(record.name());
+        Draft::with(&path, 0o600, bytes).and_then(Draft::replace).map_err(|error| self.fail(path, error))
+    }
+}

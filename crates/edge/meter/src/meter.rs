@@ -1,0 +1,280 @@
+//! One meter: all that it decides, apart from how its bytes travel.
+
+use crate::book::{Book, WAIT_MS_MAX};
+use crate::epochs::Epochs;
+use crate::ledger::Ledger;
+use crate::storage::Shelf;
+use crate::{Dealer, Entry, Error, Loss, MeterSecret, Sample, Storage};
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use gridsum_protocol::charter::Handover;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::parcel::Parcel;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::ticket::TicketKey;
+use gridsum_protocol::{Interval, MeterId, Shared, UnixMs};
+
+/// How long a reading rests after a sending that brought no receipt.
+const RESEND_MS: u64 = 300_000;
+
+/// Takes samples or readings, and says which reports to send.
+///
+/// Its driver sends the [`Self::report`] of whatever the [`Self::agenda`] has due, and then calls [`Self::settle`] or
+/// [`Self::defer`]. Every change starts from what is in storage, so processes can share one meter if they take turns.
+pub struct Meter<S> {
+    config: Config,
+    shelf: Shelf<S>,
+    book: Book,
+    ledger: Ledger,
+    epochs: Epochs,
+    /// That of the last report. Its pads take as long to derive as a report does to make.
+    dealer: Option<Dealer>,
+    /// Readings that rest, and since when.
+    deferred: Vec<(Interval, UnixMs)>,
+}
+
+impl<S: Storage> Meter<S> {
+    /// Prepares a new meter's storage, or recovers from [`Error::Damaged`]. It keeps whatever is still readable.
+    ///
+    /// The meter will sign for no interval up to `spent_through`. After damage, that must be the last one that has
+    /// opened, by a clock that can be trusted.
+    pub fn format(storage: &mut S, config: &Config, spent_through: Option<Interval>) -> Result<(), Error> {
+        let shelf = &mut Shelf { storage, secret: config.secret.clone() };
+        let mut book = match Book::load(shelf, None) {
+            Err(Error::Blank | Error::Damaged) => Book::default(),
+            book => book?,
+        };
+        spent_through.into_iter().for_each(|last| book.spent.insert(0, last));
+        book.store(shelf, None, None)
+    }
+
+    /// Starts from formatted storage, and a committee of any epoch that the meter's owner trusts.
+    pub fn open(storage: S, config: Config, trusted: Shared<Committee>) -> Result<Self, Error> {
+        let mut shelf = Shelf { storage, secret: config.secret.clone() };
+        let book = Book::load(&mut shelf, None)?;
+        let ledger = Ledger::new(*trusted.schedule(), config.tolerance_ms, book.mark);
+        let epochs = Epochs::load(&mut shelf, trusted)?;
+        Ok(Self { config, shelf, book, ledger, epochs, dealer: None, deferred: Vec::new() })
+    }
+
+    /// Takes the cumulative registers, as often as they are read. It writes only at a boundary.
+    ///
+    /// Each [`Entry::Reading`] that it returns is in the outbox.
+    pub fn sample(&mut self, now: UnixMs, sample: Sample) -> Result<Vec<Entry>, Error> {
+        let mut ledger = self.ledger.clone();
+        let entries = ledger.handle(sample);
+        self.enter(now, ledger, entries)
+    }
+
+    /// Notes that the samples' clock was set, so that the interval under way cannot be measured.
+    pub fn clock_stepped(&mut self, now: UnixMs) -> Result<Vec<Entry>, Error> {
+        let mut ledger = self.ledger.clone();
+        let entries = ledger.reset(Loss::Clock).into_iter().collect();
+        self.enter(now, ledger, entries)
+    }
+
+    /// Puts an interval's net energy in the outbox. The same reading may be posted again for as long as it is kept.
+    pub fn post(&mut self, now: UnixMs, interval: Interval, wh: i64) -> Result<(), Error> {
+        self.check(now, interval, wh)?;
+        self.change(now, |_, book| book.post(now, interval, wh))
+    }
+
+    /// When each reading that lacks a receipt is to be sent, the newest first. For a new one, that is at this meter's
+    /// own moment in the committee's window.
+    pub fn agenda(&self, now: UnixMs) -> impl Iterator<Item = (Interval, UnixMs)> {
+        let waiting = self.book.outbox.iter().rev().filter(|reading| reading.waits);
+        waiting.filter(move |reading| now.saturating_sub(reading.posted_ms) < WAIT_MS_MAX).map(
+            move |reading| {
+                let interval = reading.interval;
+                let turn = self.committee_at(interval).schedule().send_time(interval, self.phase());
+                // A rest that began in the future is from before the clock was set back.
+                let rest = self.deferred.iter().find(|&&(other, since)| other == interval && since <= now);
+                (interval, rest.map_or(turn, |(_, since)| since.saturating_add(RESEND_MS)))
+            },
+        )
+    }
+
+    /// Signs a reading that is in the outbox, for the committee in charge of its interval.
+    ///
+    /// After a handover that may be a second report. Only one committee counts it, and both hold the same reading.
+    pub fn report(&mut self, interval: Interval) -> Result<Posted, Error> {
+        self.reload()?;
+        let reading = self.book.reading(interval).ok_or(Error::NoReading)?;
+        let (Config { meter, class, secret, .. }, committee) = (&self.config, self.epochs.at(interval));
+        let dealer = match self.dealer.take().filter(|dealer| dealer.keyset() == committee.keyset()) {
+            Some(dealer) => dealer,
+            None => Dealer::alone(*meter, *class, secret.clone(), committee).or(Err(Error::Committee))?,
+        };
+        let dealer = self.dealer.insert(dealer);
+        let report = dealer.report(interval, reading.wh).or(Err(Error::OutOfRange))?;
+        Ok(Posted { report, ticket_keys: dealer.ticket_keys().into(), first_sent_ms: reading.posted_ms })
+    }
+
+    /// Ends a reading's wait. The caller has verified its receipt.
+    pub fn settle(&mut self, now: UnixMs, interval: Interval) -> Result<(), Error> {
+        // If the write fails, the reading is not to be sent again at once.
+        self.defer(now, interval);
+        self.change(now, |_, book| {
+            book.settle(interval);
+            Ok(())
+        })?;
+        self.deferred.retain(|&(other, _)| other != interval);
+        Ok(())
+    }
+
+    /// Lets a reading rest, after a sending that brought no receipt.
+    pub fn defer(&mut self, now: UnixMs, interval: Interval) {
+        self.deferred.retain(|&(other, _)| other != interval && self.book.reading(other).is_some());
+        self.deferred.push((interval, now));
+    }
+
+    /// Forgets the readings that are due to be forgotten. Every change does that too.
+    pub fn prune(&mut self, now: UnixMs) -> Result<(), Error> {
+        self.change(now, |_, _| Ok(()))
+    }
+
+    /// Verifies the handover to the next epoch, and follows it. Readings that the old committee refused are due again.
+    pub fn adopt(&mut self, handover: Handover) -> Result<(), Error> {
+        self.epochs.adopt(&mut self.shelf, handover)?;
+        self.deferred.clear();
+        Ok(())
+    }
+
+    /// When to ask the next source for a handover. Asked in turn, `gateways` and `f + 1` operators all get the question
+    /// between any handover's adoption and its effect. Each meter has its own moment, or they would all ask at once.
+    pub fn next_inquiry(&self, now: UnixMs, gateways: usize) -> UnixMs {
+        let committee = self.newest();
+        let notice_ms = committee.schedule().interval_ms.saturating_mul(committee.terms().notice_intervals);
+        let period_ms = (notice_ms / (gateways + committee.threshold().witnesses() + 1) as u64).max(1000);
+        now.saturating_add(period_ms - now.wrapping_add(self.phase().into()) % period_ms)
+    }
+
+    /// The reading that is kept for an interval, in Wh.
+    pub fn reading(&self, interval: Interval) -> Option<i64> {
+        self.book.reading(interval).map(|reading| reading.wh)
+    }
+
+    /// The committee in charge of an interval, as far as the meter knows.
+    pub fn committee_at(&self, interval: Interval) -> &Shared<Committee> {
+        self.epochs.at(interval)
+    }
+
+    /// The last committee that it has learned of. Its time may not have come yet.
+    pub fn newest(&self) -> &Shared<Committee> {
+        &self.epochs.newest
+    }
+
+    /// The newest committee's epoch.
+    pub fn epoch(&self) -> u32 {
+        self.newest().terms().epoch
+    }
+
+    /// The timetable. Intervals close at the same times in every epoch.
+    pub fn schedule(&self) -> &Schedule {
+        self.newest().schedule()
+    }
+
+    /// Its storage.
+    pub fn storage(&mut self) -> &mut S {
+        &mut self.shelf.storage
+    }
+
+    /// The ledger moves on only once its readings are safe, so that after a failure the next sample gives them again.
+    fn enter(&mut self, now: UnixMs, ledger: Ledger, mut entries: Vec<Entry>) -> Result<Vec<Entry>, Error> {
+        if ledger.mark() != self.ledger.mark() {
+            self.change(now, |meter, book| {
+                for entry in &mut entries {
+                    if let Entry::Reading { interval, wh } = *entry
+                        && let Err(refusal) =
+                            meter.check(now, interval, wh).and_then(|()| book.post(now, interval, wh))
+                    {
+                        *entry = Entry::Refused(interval, refusal);
+                    }
+                }
+                book.mark = ledger.mark();
+                Ok(())
+            })?;
+        }
+        self.ledger = ledger;
+        Ok(entries)
+    }
+
+    fn check(&self, now: UnixMs, interval: Interval, wh: i64) -> Result<(), Error> {
+        if !self.config.class.range().contains(&wh) {
+            return Err(Error::OutOfRange);
+        }
+        if self.schedule().last_opened(now).is_none_or(|last| last < interval) {
+            return Err(Error::Future);
+        }
+        Ok(())
+    }
+
+    fn change(
+        &mut self,
+        now: UnixMs,
+        edit: impl FnOnce(&Self, &mut Book) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.reload()?;
+        let mut book = self.book.clone();
+        edit(self, &mut book)?;
+        book.prune(now, self.config.keep_ms, self.config.readings_max);
+        book.store(&mut self.shelf, Some(&self.book), Some(&self.book.spent))?;
+        self.book = book;
+        Ok(())
+    }
+
+    fn reload(&mut self) -> Result<(), Error> {
+        self.book = Book::load(&mut self.shelf, Some(&self.book))?;
+        Ok(())
+    }
+
+    fn phase(&self) -> u32 {
+        self.config.secret.phase()
+    }
+}
+
+/// Who a meter is, and how much it remembers.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its number.
+    pub meter: MeterId,
+    /// What it may report.
+    pub class: Class,
+    /// The seed of its keys.
+    pub secret: MeterSecret,
+    /// How far from a boundary a sample may be and still stand for it.
+    pub tolerance_ms: u64,
+    /// How long a reading is kept. One without a receipt is kept for a day at least, and the last one always.
+    pub keep_ms: u64,
+    /// The most readings that are kept, at 25 bytes each in storage and some 130 in memory. The oldest give way.
+    pub readings_max: usize,
+}
+
+impl Config {
+    /// Suits a microcontroller: it keeps only what still waits, through an outage of eight hours.
+    ///
+    /// A reading that waits longer than a minute is late, so keeping more would only bring more rejections.
+    pub fn new(meter: MeterId, class: Class, secret: MeterSecret) -> Self {
+        Self { meter, class, secret, tolerance_ms: 30_000, keep_ms: 0, readings_max: 32 }
+    }
+}
+
+/// A report whose reading is safely in storage, so that it may be sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Posted {
+    /// The report.
+    pub report: Report,
+    /// What its tickets are made with, for each operator in turn.
+    pub ticket_keys: Box<[TicketKey]>,
+    /// When it was posted.
+    pub first_sent_ms: UnixMs,
+}
+
+impl Posted {
+    /// The report with its tickets.
+    pub fn parcel(&self) -> Parcel {
+        Parcel::new(&self.report, &self.ticket_keys)
+    }
+}

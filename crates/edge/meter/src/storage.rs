@@ -1,0 +1,107 @@
+//! What a meter asks of its flash, or its disk: a few small records, each replaced as a whole.
+
+use crate::MeterSecret;
+use alloc::vec::Vec;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_crypto::hash_secret;
+use gridsum_protocol::wire::{self, VERSION};
+use zeroize::Zeroizing;
+
+const CHECKSUM_BYTES: usize = 16;
+
+/// Where a meter keeps what must outlast a power cut.
+///
+/// The meter survives the loss, damage or rollback of any one record. It cannot notice if [`Record::Book`] and
+/// [`Record::Spent`] go back to older contents together, so keep them in different erase blocks, and restore no backup.
+pub trait Storage {
+    /// The record as it was last written, if it ever was. One that cannot be read back may be given as empty.
+    fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError>;
+
+    /// Replaces the record, durably. A power cut should leave the old bytes or the new.
+    fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError>;
+}
+
+/// The storage failed. A write may have happened all the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StorageError;
+
+/// The name of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(u8)]
+pub enum Record {
+    /// The registers at the last boundary, the outbox, and the intervals that have been signed for.
+    Book = 0,
+    /// A second copy of those intervals.
+    Spent = 1,
+    /// The two newest committees, once there has been a handover.
+    Epochs = 2,
+}
+
+impl Record {
+    /// Every record.
+    pub const ALL: [Self; 3] = [Self::Book, Self::Spent, Self::Epochs];
+
+    /// A name for its file.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Book => "book",
+            Self::Spent => "spent",
+            Self::Epochs => "epochs",
+        }
+    }
+}
+
+/// Values in storage, each as `version || value || checksum`. The checksum is keyed, so another meter's fails too.
+pub(crate) struct Shelf<S> {
+    pub storage: S,
+    pub secret: MeterSecret,
+}
+
+/// What reading a record gave.
+#[derive(PartialEq)]
+pub(crate) enum Found<T> {
+    Intact(T),
+    Damaged,
+    Nothing,
+}
+
+impl<S: Storage> Shelf<S> {
+    pub fn read<T: BorshDeserialize>(&mut self, record: Record) -> Result<Found<T>, StorageError> {
+        let Some(bytes) = self.storage.read(record)?.map(Zeroizing::new) else { return Ok(Found::Nothing) };
+        let content =
+            bytes.split_last_chunk().filter(|(content, sum)| **sum == self.checksum(record, content));
+        let value = content.and_then(|(content, _)| wire::decode_versioned(content).ok());
+        Ok(value.map_or(Found::Damaged, Found::Intact))
+    }
+
+    pub fn write(&mut self, record: Record, value: &impl BorshSerialize) -> Result<(), StorageError> {
+        // A vector that grew would need twice the room, and leave readings behind in the heap.
+        let length = borsh::object_length(&(VERSION, value)).or(Err(StorageError))?;
+        let mut bytes = Zeroizing::new(Vec::with_capacity(length + CHECKSUM_BYTES));
+        (VERSION, value).serialize(&mut *bytes).or(Err(StorageError))?;
+        let checksum = self.checksum(record, &bytes);
+        bytes.extend_from_slice(&checksum);
+        self.storage.write(record, &bytes)
+    }
+
+    fn checksum(&self, record: Record, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        let hash = hash_secret("gridsum/1 record", &[self.secret.as_bytes(), &[record as u8], content]);
+        core::array::from_fn(|index| hash.0[index])
+    }
+}
+
+impl<T> Found<T> {
+    pub fn intact(&self) -> Option<&T> {
+        if let Self::Intact(value) = self { Some(value) } else { None }
+    }
+}
+
+impl<S: Storage> Storage for &mut S {
+    fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError> {
+        (**self).read(record)
+    }
+
+    fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError> {
+        (**self).write(record, bytes)
+    }
+}

@@ -1,0 +1,206 @@
+//! A meter that has only datagrams. Time jumps to each timeout.
+
+use crate::flash::Flash;
+use crate::world::{World, close};
+use gridsum_meter::{Address, Device, Error, Event, Network};
+use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::datagram::{Request, Response};
+use gridsum_protocol::{Interval, UnixMs, coap};
+use rand::{RngExt, SeedableRng};
+
+struct Rig {
+    world: World,
+    device: Device<Flash>,
+    now: UnixMs,
+    /// Each request's port, and whether it had a report in it.
+    sent: Vec<(u16, bool)>,
+}
+
+impl Rig {
+    fn new(gateways: &[u16], direct: bool) -> Self {
+        let gateways =
+            gateways.iter().map(|&port| Address { host: "gateway.example".into(), port }).collect();
+        let (world, network) = (World::new(), Network { gateways, direct, ..Network::default() });
+        Self { device: Device::new(world.factory().1, network, [1; 32]), world, now: 0, sent: Vec::new() }
+    }
+
+    fn post(&mut self, interval: Interval) {
+        self.now = self.now.max(close(interval));
+        self.device.meter().post(self.now, interval, 420).unwrap();
+    }
+
+    /// `twist` gets each server's honest response, and returns what the meter hears.
+    fn run(&mut self, until: UnixMs, mut twist: impl FnMut(u16, Response) -> Option<Response>) -> Vec<Event> {
+        let mut events = Vec::new();
+        for _ in 0..10_000 {
+            while let Some(transmit) = self.device.poll_transmit(self.now).unwrap() {
+                let ((caller, request), port) =
+                    (coap::read_request(&transmit.datagram).unwrap(), transmit.to.port);
+                self.sent.push((port, matches!(request, Request::Report(..) | Request::Relay(_))));
+                if let Some(response) = twist(port, self.world.answer(port, &request)) {
+                    let datagram = caller.respond(&response).expect("no response is longer than its request");
+                    assert!(self.device.handle_datagram(self.now, &datagram).unwrap());
+                }
+                events.extend(std::iter::from_fn(|| self.device.poll_event()));
+            }
+            events.extend(std::iter::from_fn(|| self.device.poll_event()));
+            if self.device.poll_timeout() > until {
+                return events;
+            }
+            self.now = self.now.max(self.device.poll_timeout());
+        }
+        panic!("it never rests")
+    }
+
+    fn reports_to(&self, port: u16) -> usize {
+        self.sent.iter().filter(|&&sent| sent == (port, true)).count()
+    }
+}
+
+fn honest(_: u16, response: Response) -> Option<Response> {
+    Some(response)
+}
+
+fn saved(interval: Interval) -> Event {
+    Event::Settled { interval, verdict: Verdict::Saved }
+}
+
+fn cutoff(interval: Interval) -> UnixMs {
+    close(interval) + 60_000
+}
+
+#[test]
+fn a_reading_is_saved_with_two_operators_down() {
+    let mut rig = Rig::new(&[], true);
+    rig.post(1);
+    assert_eq!(rig.run(cutoff(1), |port, response| (port > 2).then_some(response)), [saved(1)]);
+    assert_eq!(rig.device.receipt().unwrap().verify(&rig.world.trusted()), Ok(Verdict::Saved));
+    assert_eq!((rig.run(close(9), honest), rig.reports_to(3)), (vec![], 1));
+}
+
+#[test]
+fn gateways_that_refuse_lie_or_are_silent_leave_time_for_the_operators() {
+    let mut rig = Rig::new(&[11, 12, 13], true);
+    rig.post(1);
+    let events = rig.run(cutoff(1), |port, response| match (port, response) {
+        (11, Response::Receipt(_)) => Some(Response::Hint { notice: Notice::UnknownMeter, wait_ms: 0 }),
+        (12, Response::Receipt(mut receipt)) => {
+            receipt.placements[4] = receipt.placements[0].clone();
+            Some(Response::Receipt(receipt))
+        }
+        (port, response) => (port != 13).then_some(response),
+    });
+    assert_eq!((events, rig.reports_to(11)), (vec![saved(1)], 1));
+    assert!(rig.reports_to(12) > 0 && rig.reports_to(13) > 0);
+    rig.post(2);
+    assert_eq!((rig.run(cutoff(2), honest), rig.reports_to(1)), (vec![saved(2)], 1));
+}
+
+#[test]
+fn hints_in_every_operators_name_do_not_stop_it() {
+    let (mut rig, mut hints) = (Rig::new(&[], true), 0..7);
+    rig.post(1);
+    let events = rig.run(cutoff(1), |_, response| match response {
+        Response::Verdict(_) if hints.next().is_some() => {
+            Some(Response::Hint { notice: Notice::BadTicket, wait_ms: 0 })
+        }
+        response => Some(response),
+    });
+    assert_eq!(events, [saved(1)]);
+}
+
+#[test]
+fn after_an_outage_the_newest_reading_goes_first_and_the_rest_follow() {
+    let mut rig = Rig::new(&[], true);
+    for interval in 1..=3 {
+        rig.post(interval);
+        assert!(rig.run(close(interval + 1) - 1, |_, _| None).contains(&Event::Undelivered { interval }));
+    }
+    rig.post(4);
+    assert_eq!(
+        rig.run(cutoff(4), |_, response| matches!(response, Response::Piece { .. }).then_some(response)),
+        []
+    );
+    let mut events = rig.run(close(5), honest);
+    assert_eq!(events.remove(0), saved(4));
+    assert!(events.len() == 3 && (1..=3).all(|interval| events.contains(&saved(interval))), "{events:?}");
+}
+
+#[test]
+fn it_hears_of_a_handover_in_time_though_a_gateway_and_two_operators_deny_it() {
+    for adopted in 1..=8 {
+        let mut rig = Rig::new(&[11], true);
+        rig.run(close(adopted), honest);
+        rig.world.hand_over(adopted);
+        let denial = || Response::Piece { total: 0, bytes: Vec::new() };
+        let events = rig
+            .run(close(adopted + 12), |port, it| Some(if (3..=7).contains(&port) { it } else { denial() }));
+        assert_eq!(events, [Event::Handover { epoch: 1 }]);
+    }
+}
+
+#[test]
+fn a_meter_that_has_missed_two_handovers_still_reports_on_time() {
+    for (gateways, direct) in [(&[][..], true), (&[11], false)] {
+        let mut rig = Rig::new(gateways, direct);
+        rig.run(close(30), honest);
+        rig.world.hand_over(1);
+        rig.world.hand_over(15);
+        rig.post(30);
+        let handover = |epoch| Event::Handover { epoch };
+        assert!(rig.run(cutoff(30), honest).ends_with(&[handover(1), handover(2), saved(30)]));
+    }
+}
+
+#[test]
+fn a_liars_handover_costs_only_its_turn() {
+    let lies: [fn(&mut u32, &mut Vec<u8>); 5] = [
+        |total, _| *total = u32::MAX,
+        |total, _| *total -= 1,
+        |_, bytes| bytes.truncate(1),
+        |_, bytes| bytes.fill(0xff),
+        |_, bytes| bytes.iter_mut().skip(200).take(1).for_each(|byte| *byte ^= 1),
+    ];
+    for (lie, truthful) in lies.into_iter().flat_map(|lie| [(lie, 0), (lie, 1)]) {
+        let mut rig = Rig::new(&[], true);
+        rig.world.hand_over(1);
+        let events = rig.run(1_000, |port, mut response| {
+            if let Response::Piece { total: total @ 1.., bytes } = &mut response
+                && port != truthful
+            {
+                lie(total, bytes);
+            }
+            Some(response)
+        });
+        assert_eq!(events, vec![Event::Handover { epoch: 1 }; truthful.into()]);
+    }
+}
+
+#[test]
+fn junk_with_the_right_tokens_changes_nothing() {
+    let (mut rig, mut rng) = (Rig::new(&[], true), rand::rngs::StdRng::seed_from_u64(0));
+    rig.post(1);
+    rig.now += 30_000;
+    let requests: Vec<_> = (0..10).filter_map(|_| rig.device.poll_transmit(rig.now).unwrap()).collect();
+    for transmit in requests.iter().cycle().take(4_000) {
+        let (caller, request) = coap::read_request(&transmit.datagram).unwrap();
+        let mut junk = caller.respond(&rig.world.answer(transmit.to.port, &request)).unwrap();
+        let at = rng.random_range(9..junk.len());
+        junk[at] ^= rng.random_range(1..=255);
+        junk.resize_with(rng.random_range(at + 1..1300), || rng.random());
+        rig.device.handle_datagram(rig.now, &junk).unwrap();
+    }
+    assert_eq!(rig.device.poll_event(), None);
+    assert_eq!(rig.run(cutoff(1), honest), [saved(1)]);
+}
+
+#[test]
+fn a_clock_that_is_set_stalls_no_timer() {
+    let mut rig = Rig::new(&[], true);
+    rig.post(1);
+    rig.now = close(50);
+    assert_eq!(rig.run(close(50) + 5_000, |_, _| None), []);
+    assert_eq!(rig.device.poll_transmit(UnixMs::MAX), Err(Error::Future));
+    rig.now = close(1);
+    assert_eq!(rig.run(cutoff(1), honest), [saved(1)]);
+}

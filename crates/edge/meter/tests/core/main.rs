@@ -1,0 +1,9 @@
+//! The meter's core, on flash that fails and a network that lies.
+
+#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
+
+mod device;
+mod flash;
+mod home;
+mod outbox;
+mod world;

@@ -1,0 +1,113 @@
+//! A committee through its epochs, and what its honest servers answer.
+
+use crate::flash::Flash;
+use gridsum_meter::{Config, Meter, MeterSecret};
+use gridsum_protocol::amendment::{Amendment, Change, Place, Warrant};
+use gridsum_protocol::answer::{Group, Notice, Verdict};
+use gridsum_protocol::charter::{Charter, Handover};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::datagram::{GroupVerdict, Request, Response, Subject};
+use gridsum_protocol::keys::Endorsement;
+use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::totals::{SignedSummary, Summary};
+use gridsum_protocol::{Hash, Interval, Operator, Threshold, UnixMs};
+use rand::SeedableRng;
+use std::sync::Arc;
+
+pub const INTERVAL_MS: u64 = 900_000;
+
+pub fn close(interval: Interval) -> UnixMs {
+    interval * INTERVAL_MS
+}
+
+pub fn config() -> Config {
+    Config::new(7, Class::Household, MeterSecret::from_bytes([7; 32]))
+}
+
+/// Operator `i` is at port `i`.
+pub struct World {
+    epochs: Vec<Rehearsal>,
+    pub charter: Charter,
+}
+
+impl World {
+    pub fn new() -> Self {
+        let first = rehearsal(0);
+        Self { charter: Charter::new(Arc::new(first.sign().unwrap())), epochs: vec![first] }
+    }
+
+    pub fn trusted(&self) -> Arc<Committee> {
+        self.charter.trusted().clone()
+    }
+
+    pub fn factory(&self) -> (Flash, Meter<Flash>) {
+        let mut flash = Flash::default();
+        Meter::format(&mut flash, &config(), None).unwrap();
+        (flash.clone(), self.boot(&flash))
+    }
+
+    pub fn boot(&self, flash: &Flash) -> Meter<Flash> {
+        Meter::open(flash.clone(), config(), self.trusted()).unwrap()
+    }
+
+    /// Adopts a new committee in this interval. It takes over twelve later.
+    pub fn hand_over(&mut self, interval: Interval) -> Handover {
+        let (old, mut next) = (self.epochs.last().unwrap(), rehearsal(self.epochs.len() as u64));
+        let (epoch, committee) = (old.terms.epoch, old.terms.fingerprint());
+        (next.terms.epoch, next.terms.previous) = (epoch + 1, committee);
+        (next.terms.utility, next.utility) = (old.terms.utility, old.utility.clone());
+        let (place, file) = (Place { sequence: 0, previous: committee }, next.sign().unwrap().file().clone());
+        let amendment = Amendment::sign(place, Change::Committee(file.clone().into()), &old.utility);
+        let &Warrant::Utility(signature) = amendment.warrant() else { unreachable!() };
+        let (amendment, (roster, root)) = (Some(amendment.digest()), Default::default());
+        let summary = Summary { committee, epoch, interval, roster, amendment, statements: 0, root };
+        let endorse = |operator: Operator| Endorsement {
+            operator,
+            signature: old.operators[operator.index()].signing.sign(&summary.digest()),
+        };
+        let adoption = SignedSummary { summary, signatures: (1..=5).map(Operator).map(endorse).collect() };
+        let handover = Handover { place, committee: file, signature, adoption };
+        self.charter.extend(handover.clone()).unwrap();
+        self.epochs.push(next);
+        handover
+    }
+
+    /// Every report is saved at once.
+    pub fn answer(&self, server: u16, request: &Request) -> Response {
+        let (epoch, subject) = match request {
+            Request::Report(_, report) => (report.header().epoch, Subject::from(report)),
+            Request::Poll(_, subject) => {
+                (self.charter.committee_at(subject.interval).terms().epoch, *subject)
+            }
+            Request::Relay(parcel) => (parcel.epoch(), Subject::from(parcel)),
+            Request::Handover(wanted) => return self.charter.piece(*wanted),
+            _ => return Response::Hint { notice: Notice::Missing, wait_ms: 0 },
+        };
+        let (Subject { interval, meter, id }, committee) =
+            (subject, self.charter.committee_at(subject.interval));
+        if epoch != committee.terms().epoch {
+            return Response::Hint { notice: Notice::WrongEpoch, wait_ms: 0 };
+        }
+        let ack = |operator: Operator| {
+            let sign =
+                |digest: &Hash| self.epochs[epoch as usize].operators[operator.index()].signing.sign(digest);
+            let leaves = [Group::leaf(meter, &id)];
+            GroupVerdict::sign(&committee.fingerprint(), interval, Verdict::Saved, &leaves, sign)
+                .next()
+                .unwrap()
+        };
+        if matches!(request, Request::Report(..) | Request::Poll(..)) {
+            return Response::Verdict(ack(Operator(server as u8)));
+        }
+        let placements = (1..=5).map(Operator).map(|it| ack(it).into_placement(it)).collect();
+        Response::Receipt(Receipt { epoch, meter, interval, report: id, placements })
+    }
+}
+
+fn rehearsal(seed: u64) -> Rehearsal {
+    let addresses = |operator: Operator, _| (String::new(), format!("https://operators.example:{operator}"));
+    let rng = &mut rand::rngs::StdRng::seed_from_u64(seed);
+    Rehearsal::new(Threshold::new(7).unwrap(), 1, Hash::default(), addresses, rng)
+}
