@@ -115,6 +115,7 @@ fn verify(file: &Path, committee: &Committee, subject: Subject) -> anyhow::Resul
             committee.threshold().operators().map(|by| it.clone().into_placement(by)).collect()
         }
         Response::Receipt(receipt) => receipt.placements,
+        Response::Billing(_) => anyhow::bail!("it is about billing, and not about a report"),
         Response::Notice { notice, wait_ms, .. } | Response::Hint { notice, wait_ms } => {
             anyhow::bail!("no verdict: {notice} (wait {wait_ms} ms)")
         }

@@ -21,6 +21,7 @@ pub mod merkle;
 pub mod pad;
 pub mod range;
 pub mod schnorr;
+pub mod seal;
 mod share;
 mod threshold;
 

@@ -17,7 +17,7 @@ use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 /// One side's Diffie-Hellman secret: a meter's, or a coalition's.
 #[derive(Clone, Zeroize, ZeroizeOnDrop)]
-pub struct ExchangeSecret(Scalar);
+pub struct ExchangeSecret(pub(crate) Scalar);
 
 impl ExchangeSecret {
     /// Makes a new secret.

@@ -11,7 +11,7 @@ use crate::report::Report;
 use crate::shared::{Bytes, part_of};
 use crate::ticket::Ticket;
 use crate::wire::{self, DecodeError};
-use crate::{Hash, Interval, MeterId, Operator, Threshold};
+use crate::{Hash, Interval, MeterId, Operator, Threshold, billing};
 use alloc::vec;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -42,6 +42,8 @@ pub enum Request {
     RelayPoll(Hash),
     /// To either: `epoch || offset || padding`.
     Handover(Wanted),
+    /// To the utility's office, or to a gateway for it: `request || padding`.
+    Billing(billing::Request),
 }
 
 impl Request {
@@ -73,6 +75,13 @@ impl Request {
         padded(request, length)
     }
 
+    /// Writes a [`Self::Billing`], padded to the size of its longest response.
+    pub fn billing(request: &billing::Request) -> Vec<u8> {
+        let bytes = wire::encode_versioned(&(5u8, request));
+        let length = bytes.len().max(2 + request.response_bytes_max());
+        padded(bytes, length)
+    }
+
     /// Reads any of them.
     pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
         let rest = &mut wire::after_version(bytes)?;
@@ -85,6 +94,7 @@ impl Request {
                 let (epoch, offset) = wire::take(rest)?;
                 Ok(Self::Handover(Wanted { epoch, offset, bytes: rest.len().min(PIECE_BYTES_MAX) }))
             }
+            5 => Ok(Self::Billing(wire::take(rest)?)),
             _ => Err(DecodeError::Malformed("no request is of this kind".into())),
         }
     }
@@ -164,6 +174,8 @@ pub enum Response {
         #[borsh(deserialize_with = "wire::read_list")]
         bytes: Vec<u8>,
     },
+    /// From the utility's office, or from a gateway for it.
+    Billing(billing::Response),
 }
 
 /// One operator's verdict on all of a group of unrelated reports, which share its signature, as one of them sees it.

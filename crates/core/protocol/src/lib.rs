@@ -9,6 +9,8 @@
 //! The terms change by [`amendment`]. Anyone can verify their [`history`], or only the [`charter`] of committees.
 //! The [`registry`] says what they make of the roster, and which rows wait for the operators' [`consent`].
 //!
+//! Apart from all that, a meter tells the utility's office what it needs for [`billing`].
+//!
 //! Messages are encoded with Borsh (see [`wire`]). Nothing here does I/O, and what a meter needs does without `std`.
 
 #![cfg_attr(not(feature = "std"), no_std)]
@@ -17,6 +19,7 @@ extern crate alloc;
 
 pub mod amendment;
 pub mod answer;
+pub mod billing;
 pub mod charter;
 pub mod coap;
 pub mod committee;

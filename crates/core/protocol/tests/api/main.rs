@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod billing;
 mod committee;
 mod consent;
 mod datagrams;

@@ -106,7 +106,7 @@ impl Direct {
                 }
             }
             Response::Hint { notice, .. } => self.notices.set(operator, Some(notice)),
-            Response::Receipt(_) | Response::Piece { .. } => {}
+            Response::Receipt(_) | Response::Piece { .. } | Response::Billing(_) => {}
         }
     }
 

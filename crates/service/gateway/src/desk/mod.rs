@@ -119,7 +119,9 @@ impl Desk {
             }
             Ok((asker, Request::RelayPoll(digest))) => Deferred::Poll(asker, digest),
             Ok((asker, Request::Handover(wanted))) => Deferred::Piece(asker, wanted),
-            Ok((asker, Request::Report(..) | Request::Poll(..))) => Deferred::Hint(asker, Notice::Malformed),
+            Ok((asker, Request::Report(..) | Request::Poll(..) | Request::Billing(_))) => {
+                Deferred::Hint(asker, Notice::Malformed)
+            }
             Err(response) => Deferred::Error(peer, response?),
         };
         self.defer(at, deferred);

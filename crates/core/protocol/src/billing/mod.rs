@@ -1,0 +1,37 @@
+//! Bills without readings: what a meter and the utility's office say to each other. `docs/billing.md` has the reasons.
+//!
+//! A [`Calendar`] puts each interval of a period in a band. The utility and a quorum of operators sign it.
+//! Once the period is over, a meter has three things to ask, each a [`Request`] that fits one datagram:
+//!
+//! 1. It makes an [`Enquiry`]. The office answers with a [`Call`], which names the calendar and the home's moves.
+//! 2. It fetches that calendar in pieces, and verifies it and the call.
+//! 3. It sends a [`Statement`] for each [`Stay`], signed and [`Sealed`], until it has the office's [`Receipt`].
+//!
+//! A gateway relays these in [`batch`]es, and can read none of the figures or moves.
+
+mod calendar;
+mod call;
+mod message;
+mod office;
+mod statement;
+
+pub use calendar::{Approval, Bands, Calendar, CalendarError, SignedCalendar, Stay};
+pub use call::{Call, Enquiry, SealedCall, SignedCall};
+pub use message::{PIECE_BYTES, Refusal, Request, Response, batch};
+pub use office::{OfficeKeys, OfficeSecret};
+pub use statement::{Figure, Receipt, Sealed, SignedStatement, Statement};
+
+use core::ops::RangeInclusive;
+
+/// The most bands in a calendar.
+pub const BANDS_MAX: usize = 16;
+/// The fewest intervals in a band, and the fewest in which a register must move for a figure of its own.
+pub const BAND_INTERVALS_MIN: usize = 50;
+/// The fewest days in a stay.
+pub const STAY_DAYS_MIN: u8 = 7;
+/// The days in a period. The shortest is one stay, and the longest is what a meter can be expected to remember.
+pub const PERIOD_DAYS: RangeInclusive<usize> = STAY_DAYS_MIN as usize..=35;
+/// No signed calendar's encoding is longer: 35 days of five-minute intervals would take 5,040 bytes for the bands.
+pub const CALENDAR_BYTES_MAX: usize = 7 * PIECE_BYTES;
+/// The longest name of a band, in bytes.
+pub const BAND_NAME_MAX: usize = 24;

@@ -1,0 +1,79 @@
+//! The keys of the utility's office. They are in use all the time, so they are not the key that amends the roster.
+
+use super::{
+    Call, Enquiry, Receipt, Refusal, Sealed, SealedCall, SignedCall, SignedStatement, call, statement,
+};
+use crate::keys::{PublicKey, SigningKey};
+use crate::wire;
+use alloc::string::String;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_crypto::pad::ExchangeSecret;
+use gridsum_crypto::{Point, hash_secret, seal};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+/// An office's public keys, as a calendar names them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct OfficeKeys {
+    /// Statements are sealed to this.
+    pub sealing: Point,
+    /// Verifies calls and receipts.
+    pub signing: PublicKey,
+}
+
+/// An office's secret. It opens every statement, and no reading.
+#[derive(Clone, Debug)]
+pub struct OfficeSecret {
+    signing: SigningKey,
+    sealing: ExchangeSecret,
+    public: OfficeKeys,
+}
+
+impl OfficeSecret {
+    /// Makes a new one.
+    pub fn random(rng: &mut impl rand_core::CryptoRng) -> Self {
+        Self::from_seed(&SigningKey::random(rng).seed())
+    }
+
+    /// Derives both keys from one seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let signing = SigningKey::from_seed(seed);
+        let sealing = ExchangeSecret::from_seed(&hash_secret("gridsum/1 office sealing key", &[seed]).0);
+        Self { public: OfficeKeys { sealing: sealing.public(), signing: signing.public() }, signing, sealing }
+    }
+
+    /// Reads a key file, which holds the seed as 64 hex digits.
+    pub fn from_text(text: &str) -> Option<Self> {
+        let mut seed = Zeroizing::new([0; 32]);
+        hex::decode_to_slice(text.trim(), &mut *seed).ok().map(|()| Self::from_seed(&seed))
+    }
+
+    /// Writes a key file.
+    pub fn to_text(&self) -> Zeroizing<String> {
+        Zeroizing::new(hex::encode(self.signing.seed().as_slice()))
+    }
+
+    /// The matching public keys.
+    pub fn public(&self) -> OfficeKeys {
+        self.public
+    }
+
+    /// Answers an enquiry, given the meter's exchange key. `None` if that is unusable, or there are over four moves.
+    pub fn call(&self, enquiry: &Enquiry, call: Call, meter_key: &Point) -> Option<SealedCall> {
+        let mut message =
+            wire::encode(&SignedCall { signature: self.signing.sign(&call.digest(enquiry)), call });
+        message.resize(message.len().max(call::CALL_BYTES), 0);
+        seal::seal(call::SEAL_TAG, &self.sealing, meter_key, &message)?.try_into().ok().map(SealedCall)
+    }
+
+    /// Opens a statement. Anyone can seal one: its signature and its shape are still to be checked.
+    pub fn open(&self, sealed: &Sealed) -> Result<SignedStatement, Refusal> {
+        let message = seal::open(statement::SEAL_TAG, &self.sealing, &self.public.sealing, &*sealed.0);
+        wire::take(&mut &message.ok_or(Refusal::Unreadable)?[..]).or(Err(Refusal::Unreadable))
+    }
+
+    /// Signs for a statement. The meter then stops sending it, so it must be durably stored first.
+    pub fn receipt(&self, sealed: &Sealed) -> Receipt {
+        Receipt(self.signing.sign(&sealed.digest()))
+    }
+}

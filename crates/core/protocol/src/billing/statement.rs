@@ -1,0 +1,146 @@
+//! A statement: all that the utility learns of one household's energy in one period.
+
+use super::{BANDS_MAX, Calendar, OfficeKeys, Stay};
+use crate::keys::Signature;
+use crate::{Hash, MeterId, wire};
+use alloc::{boxed::Box, vec::Vec};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_crypto::pad::ExchangeSecret;
+use gridsum_crypto::{Point, schnorr, seal};
+use serde::{Deserialize, Serialize};
+
+pub(super) const SEAL_TAG: &str = "gridsum/1 sealed statement";
+/// A signed statement in which every band has figures of its own.
+const SIGNED_BYTES: usize = 8 + 32 + 2 + 2 * (4 + BANDS_MAX * 10) + (4 + BANDS_MAX * 2) + 2 + 64;
+
+/// What a meter's registers moved during one stay.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Statement {
+    /// Whose it is.
+    #[serde(with = "wire::decimal")]
+    pub meter: MeterId,
+    /// The digest of the calendar.
+    pub calendar: Hash,
+    /// The days that it covers.
+    pub stay: Stay,
+    /// What the home took. Each band is in exactly one figure, unless there are none: see [`Self::is_blank`].
+    #[borsh(deserialize_with = "crate::wire::read_list")]
+    pub import: Vec<Figure>,
+    /// What the home fed in, likewise. Its bands may be merged differently.
+    #[borsh(deserialize_with = "crate::wire::read_list")]
+    pub export: Vec<Figure>,
+    /// For each band, how many of its intervals lay in a gap between samples, whose energy was spread evenly.
+    #[borsh(deserialize_with = "crate::wire::read_list")]
+    pub spread: Vec<u16>,
+    /// How many intervals the meter knows nothing of, as before it was fitted. Their energy is in no figure.
+    pub unmetered: u16,
+}
+
+impl Statement {
+    /// Whether the meter knew so little of the stay that any figure would be close to a reading.
+    pub fn is_blank(&self) -> bool {
+        self.import.is_empty()
+    }
+
+    /// Whether it has the shape that a meter gives a statement under this calendar, which must be the one it names.
+    pub fn fits(&self, calendar: &Calendar) -> bool {
+        let all = (1u32 << calendar.names.len().min(BANDS_MAX)) - 1;
+        let covers = |figures: &[Figure]| {
+            let add = |seen: u32, figure: &Figure| {
+                let bands = u32::from(figure.bands);
+                (bands != 0 && seen & bands == 0 && figure.kwh <= Figure::KWH_MAX).then_some(seen | bands)
+            };
+            figures.iter().try_fold(0, add) == Some(if self.is_blank() { 0 } else { all })
+        };
+        let intervals = calendar.intervals(self.stay);
+        let unsampled: u64 = self.spread.iter().chain([&self.unmetered]).map(|&count| u64::from(count)).sum();
+        calendar.allows(self.stay)
+            && covers(&self.import)
+            && covers(&self.export)
+            && self.spread.len() == calendar.names.len()
+            && unsampled <= intervals.end - intervals.start
+    }
+
+    /// Signs it with the key that signs the meter's reports. The same statement gives the same bytes.
+    pub fn sign(self, key: &schnorr::SigningKey) -> SignedStatement {
+        SignedStatement { signature: Signature(key.sign(&self.calendar, &self.digest())), statement: self }
+    }
+
+    fn digest(&self) -> Hash {
+        wire::digest("gridsum/1 meter statement", self)
+    }
+}
+
+/// The energy through one register in one band, or in several that were merged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Figure {
+    /// Bit `b` is set if it includes band `b`.
+    pub bands: u16,
+    /// Rounded to the nearest, and halves up.
+    pub kwh: u64,
+}
+
+impl Figure {
+    /// Far more than any class of meter can move in a period. In Wh, it fits a signed 64-bit number 90,000 times.
+    pub const KWH_MAX: u64 = 100_000_000_000;
+
+    /// The bands that it includes, in rising order.
+    pub fn bands(self) -> impl Iterator<Item = usize> + Clone {
+        (0..BANDS_MAX).filter(move |band| self.bands >> band & 1 == 1)
+    }
+}
+
+/// A statement with its meter's signature, which is still to be checked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SignedStatement {
+    /// What was signed.
+    pub statement: Statement,
+    /// A [`schnorr`] signature, with the calendar's digest in the place of a keyset.
+    pub signature: Signature,
+}
+
+impl SignedStatement {
+    /// Whether the meter with this signing key signed it.
+    pub fn verify(&self, key: Point) -> bool {
+        self.claim(key).verify(&self.statement.calendar)
+    }
+
+    /// For [`schnorr::verify_all`], which checks many statements under one calendar at once.
+    pub fn claim(&self, key: Point) -> schnorr::Claim {
+        schnorr::Claim { key, digest: self.statement.digest(), signature: self.signature.0 }
+    }
+
+    /// Seals it, given the meter's exchange key. The same statement gives the same bytes.
+    ///
+    /// Returns `None` if the office's key is unusable, or the statement has too many figures.
+    pub fn seal(&self, sender: &ExchangeSecret, office: &OfficeKeys) -> Option<Sealed> {
+        let mut message = wire::encode(self);
+        message.resize(message.len().max(SIGNED_BYTES), 0);
+        seal::seal(SEAL_TAG, sender, &office.sealing, &message)?.try_into().ok().map(Sealed)
+    }
+}
+
+/// A statement that only the office can read. All are equally long, so none shows which bands were merged.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sealed(pub Box<[u8; Self::BYTES]>);
+
+impl Sealed {
+    /// The length of each.
+    pub const BYTES: usize = SIGNED_BYTES + seal::OVERHEAD_BYTES;
+
+    /// What a receipt signs. A signature on the figures themselves would let a gateway test guesses at them.
+    pub fn digest(&self) -> Hash {
+        wire::digest("gridsum/1 statement receipt", self)
+    }
+}
+
+/// The office's word that a statement is on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Receipt(pub Signature);
+
+impl Receipt {
+    /// Whether this office gave it for this statement.
+    pub fn verify(&self, sealed: &Sealed, office: &OfficeKeys) -> bool {
+        office.signing.verify(&sealed.digest(), &self.0)
+    }
+}

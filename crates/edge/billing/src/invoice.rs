@@ -1,0 +1,158 @@
+//! An invoice, in a form that a home can check against its meter's own statement.
+
+use gridsum_protocol::billing::{Calendar, Figure, Statement, Stay};
+use gridsum_protocol::{Hash, MeterId, wire};
+use jiff::civil::Date;
+use rust_decimal::{Decimal, RoundingStrategy};
+use serde::{Deserialize, Serialize};
+
+/// The bill for one stay. In JSON, money is a string of decimal digits. Fields that are not listed here are ignored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invoice {
+    /// Whose it is.
+    #[serde(with = "wire::decimal")]
+    pub meter: MeterId,
+    /// The digest of the calendar.
+    pub calendar: Hash,
+    /// The days that it covers, as the statement gives them.
+    pub stay: Stay,
+    /// The first of them.
+    pub first_day: Date,
+    /// The last of them.
+    pub last_day: Date,
+    /// Its energy is the utility's estimate, and not what the meter stated.
+    pub estimated: bool,
+    /// As in ISO 4217.
+    pub currency: String,
+    /// One for each of the statement's figures.
+    pub lines: Vec<Line>,
+    /// What does not depend on energy, such as a standing charge.
+    #[serde(default)]
+    pub charges: Vec<Charge>,
+    /// What the home owes: see [`Self::sum`]. It is negative if the home is owed.
+    pub total: Decimal,
+}
+
+impl Invoice {
+    /// Adds up exact amounts, and rounds once: to so many decimal places, with halves away from zero.
+    pub fn sum(lines: &[Line], charges: &[Charge], places: u32) -> Option<Decimal> {
+        let mut amounts =
+            lines.iter().map(|line| line.amount).chain(charges.iter().map(|charge| charge.amount));
+        let exact = amounts.try_fold(Decimal::ZERO, Decimal::checked_add)?;
+        let mut total = exact.round_dp_with_strategy(places, RoundingStrategy::MidpointAwayFromZero);
+        total.rescale(places);
+        Some(total)
+    }
+
+    /// Everything in which this differs from the statement, or from its own arithmetic.
+    ///
+    /// Whether the prices and charges are those of the contract is for the home to judge.
+    pub fn check(&self, statement: &Statement, calendar: &Calendar) -> Vec<Discrepancy> {
+        let dates = crate::civil::dates(calendar, statement.stay).ok();
+        if (self.meter, self.calendar, self.stay) != (statement.meter, statement.calendar, statement.stay)
+            || dates != Some(self.first_day..=self.last_day)
+        {
+            return vec![Discrepancy::OtherStay];
+        }
+        let mut found = Vec::from_iter(self.estimated.then_some(Discrepancy::Estimated));
+        let mut unbilled = Vec::new();
+        for (flow, figures) in [(Flow::Import, &statement.import), (Flow::Export, &statement.export)] {
+            unbilled.extend(figures.iter().map(|figure| (flow, band_names(*figure, calendar), figure.kwh)));
+        }
+        for (line, number) in self.lines.iter().zip(1..) {
+            let figure =
+                unbilled.iter().position(|(flow, bands, _)| (*flow, bands) == (line.flow, &line.bands));
+            match figure.map(|position| unbilled.remove(position)) {
+                Some((.., kwh)) if kwh == line.kwh => {}
+                Some((.., stated)) => found.push(Discrepancy::Energy { number, billed: line.kwh, stated }),
+                None => found.push(Discrepancy::NoFigure(number)),
+            }
+            if line.flow.amount(line.kwh, line.price) != Some(line.amount) {
+                found.push(Discrepancy::Amount(number));
+            }
+        }
+        let missing = unbilled.into_iter().filter(|(.., kwh)| *kwh > 0);
+        found.extend(missing.map(|(flow, bands, kwh)| Discrepancy::NoLine {
+            flow,
+            bands: bands.join("+"),
+            kwh,
+        }));
+        if Self::sum(&self.lines, &self.charges, self.total.scale()) != Some(self.total) {
+            found.push(Discrepancy::Total);
+        }
+        found
+    }
+}
+
+/// The names of a figure's bands, in the calendar's order.
+pub fn band_names(figure: Figure, calendar: &Calendar) -> Vec<String> {
+    figure.bands().filter_map(|band| calendar.names.get(band).cloned()).collect()
+}
+
+/// One figure of a statement, priced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    /// Which register.
+    pub flow: Flow,
+    /// See [`band_names`]. There are several if the meter merged them.
+    pub bands: Vec<String>,
+    /// The figure.
+    pub kwh: u64,
+    /// For each kWh.
+    pub price: Decimal,
+    /// See [`Flow::amount`].
+    pub amount: Decimal,
+}
+
+/// Which way energy went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Flow {
+    /// To the home.
+    Import,
+    /// From the home.
+    Export,
+}
+
+impl Flow {
+    /// What the home owes for this energy, unrounded. Export is a credit.
+    pub fn amount(self, kwh: u64, price: Decimal) -> Option<Decimal> {
+        let amount = Decimal::from(kwh).checked_mul(price)?;
+        Some(if self == Self::Export && !amount.is_zero() { -amount } else { amount })
+    }
+}
+
+impl std::fmt::Display for Flow {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(if *self == Self::Import { "import" } else { "export" })
+    }
+}
+
+/// A line that does not depend on energy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charge {
+    /// What it is for.
+    pub name: String,
+    /// What the home owes for it.
+    pub amount: Decimal,
+}
+
+/// One thing that is wrong with an invoice. Lines count from 1.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Discrepancy {
+    #[error("it is for another meter, or other days, than the statement")]
+    OtherStay,
+    #[error("it is an estimate, though the meter has made a statement")]
+    Estimated,
+    #[error("line {number} bills {billed} kWh, and the meter stated {stated}")]
+    Energy { number: usize, billed: u64, stated: u64 },
+    #[error("line {0} is for bands that the statement has no figure for, or bills them twice")]
+    NoFigure(usize),
+    #[error("no line is for the {kwh} kWh of {flow} in {bands}")]
+    NoLine { flow: Flow, bands: String, kwh: u64 },
+    #[error("line {0}'s amount is not its energy times its price")]
+    Amount(usize),
+    #[error("the total is not the sum of the amounts")]
+    Total,
+}

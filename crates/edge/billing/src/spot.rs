@@ -1,0 +1,87 @@
+//! Bands of similar price, from a CSV of spot prices.
+
+use crate::file::FileError;
+use jiff::{SignedDuration, Timestamp, ZonedDateTime};
+use rust_decimal::Decimal;
+use std::path::{Path, PathBuf};
+
+/// Markets quote by the hour at the coarsest. A price is never stretched further, to hide a missing row.
+const PRICE_LASTS_MAX: SignedDuration = SignedDuration::from_hours(1);
+/// Keeps sums of prices far from overflow.
+const PRICE_MAX: i64 = 1_000_000_000;
+
+/// Rows of `start,price` in order of time, after a header. Each price holds until the next row.
+pub(crate) struct Prices {
+    path: PathBuf,
+    rows: Vec<Row>,
+}
+
+struct Row {
+    line: Option<u64>,
+    start: Timestamp,
+    price: Decimal,
+}
+
+impl Prices {
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        let broken =
+            |error: csv::Error| FileError::new(path, error.position().map(csv::Position::line), error);
+        let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path).map_err(broken)?;
+        let header = reader.headers().map_err(broken)?;
+        let column = |name| header.iter().position(|column| column == name);
+        let (Some(start), Some(price)) = (column("start"), column("price")) else {
+            return Err(FileError::new(
+                path,
+                Some(1),
+                "the header must name the columns `start` and `price`",
+            ));
+        };
+        let mut rows = Vec::<Row>::new();
+        for record in reader.records() {
+            let record = record.map_err(broken)?;
+            let (start, price, line) =
+                (&record[start], &record[price], record.position().map(csv::Position::line));
+            let wrong = |what| FileError::new(path, line, what);
+            let start = start.parse().map_err(|_| {
+                wrong(format!("{start:?} is not a time with an offset, like 2027-03-01T00:00+01:00"))
+            })?;
+            let price = (price.parse().ok().filter(|price: &Decimal| price.abs() <= PRICE_MAX.into()))
+                .ok_or_else(|| wrong(format!("{price:?} is not a price, like -12.5")))?;
+            if rows.last().is_some_and(|before| before.start >= start) {
+                return Err(wrong("the row does not start after the one before it".into()));
+            }
+            rows.push(Row { line, start, price });
+        }
+        Ok(Self { path: path.into(), rows })
+    }
+
+    /// Sorts intervals by price into equally large bands, cheapest first. Returns each one's band, and each band's mean.
+    pub fn bands(
+        &self,
+        starts: &[ZonedDateTime],
+        count: usize,
+    ) -> Result<(Vec<usize>, Vec<Decimal>), FileError> {
+        let prices = starts.iter().map(|start| self.at(start)).collect::<Result<Vec<_>, _>>()?;
+        let mut by_price: Vec<_> = (0..prices.len()).collect();
+        by_price.sort_by_key(|&position| prices[position]);
+        let mut bands = vec![0; prices.len()];
+        let fill = |band| {
+            let members = &by_price[band * prices.len() / count..(band + 1) * prices.len() / count];
+            members.iter().for_each(|&position| bands[position] = band);
+            let sum: Decimal = members.iter().map(|&position| prices[position]).sum();
+            (sum / Decimal::from(members.len())).round_dp(6).normalize()
+        };
+        let means = (0..count).map(fill).collect();
+        Ok((bands, means))
+    }
+
+    fn at(&self, start: &ZonedDateTime) -> Result<Decimal, FileError> {
+        let moment = start.timestamp();
+        let before = self.rows[..self.rows.partition_point(|row| row.start <= moment)].last();
+        let current = before.filter(|row| row.start.duration_until(moment) < PRICE_LASTS_MAX);
+        current.map(|row| row.price).ok_or_else(|| {
+            let what = format!("no price follows for {}", start.strftime("%FT%R%:z"));
+            FileError::new(&self.path, before.map_or(Some(1), |row| row.line), what)
+        })
+    }
+}

@@ -1,0 +1,176 @@
+//! Calendar files, spot prices and invoices, as a person would write them and get them wrong.
+
+#![allow(clippy::unwrap_used)]
+
+use gridsum_billing::file::{Compiled, compile};
+use gridsum_billing::invoice::{Discrepancy, Flow, Invoice};
+use gridsum_billing::{Decimal, civil};
+use gridsum_protocol::billing::{Calendar, Figure, OfficeSecret, Statement};
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Hash, Threshold};
+use jiff::{SignedDuration, Timestamp};
+use rand_core::SeedableRng;
+use serde_json::json;
+
+/// Monday to Sunday, on which the clocks go forward.
+const WEEK: &str = "time_zone = 'Europe/Brussels'\nfirst_day = 2027-03-22\nlast_day = 2027-03-28\n";
+const FLAT: &str = "[[band]]\nname = 'flat'\n";
+const DAY_AND_NIGHT: &str = "[[band]]\nname = 'night'\nhours = '22:00-07:00'\n[[band]]\nname = 'day'\n";
+const SPOT: &str = "[spot]\nprices = 'prices.csv'\nbands = 4\n";
+
+fn compiled(interval_ms: u64, text: &str, prices: &str) -> Result<Compiled, String> {
+    let addresses = |i, _| (format!("o{i}.example:7001"), format!("https://o{i}.example"));
+    let rng = &mut rand_chacha::ChaCha20Rng::seed_from_u64(1);
+    let mut rehearsal = Rehearsal::new(Threshold::new(4).unwrap(), 1, Hash::default(), addresses, rng);
+    rehearsal.terms.schedule = Schedule::new(1_800_000_000_000, interval_ms, 500);
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("calendar.toml"), text).unwrap();
+    std::fs::write(folder.path().join("prices.csv"), prices).unwrap();
+    compile(
+        &folder.path().join("calendar.toml"),
+        &rehearsal.sign().unwrap(),
+        OfficeSecret::random(rng).public(),
+    )
+    .map_err(|error| error.to_string().replace(&format!("{}/", folder.path().display()), ""))
+}
+
+fn week(bands: &str) -> Calendar {
+    compiled(900_000, &format!("{WEEK}{bands}"), "").unwrap().calendar
+}
+
+fn sizes(calendar: &Calendar) -> Vec<usize> {
+    (0..calendar.names.len()).map(|band| calendar.bands.iter().filter(|it| *it == band).count()).collect()
+}
+
+/// Hourly, and rising through each day of UTC.
+fn prices() -> Vec<String> {
+    let first: Timestamp = "2027-03-21T23:00Z".parse().unwrap();
+    let row = |hour| format!("{},{}.5", first + SignedDuration::from_hours(hour), hour % 24 - 3);
+    ["start,price".into()].into_iter().chain((0..167).map(row)).collect()
+}
+
+#[test]
+fn days_follow_the_time_zone_through_both_changes_of_the_clocks() {
+    let spring = week(DAY_AND_NIGHT);
+    assert_eq!(spring.days, [96, 96, 96, 96, 96, 96, 92]);
+    assert_eq!(sizes(&spring), [7 * 36 - 4, 7 * 60]);
+    let first_of_day = (spring.midnight(6)..).find(|interval| spring.band(*interval) == Some(1)).unwrap();
+    assert_eq!(
+        civil::start(&spring, first_of_day).unwrap().strftime("%F %R").to_string(),
+        "2027-03-28 07:00"
+    );
+    assert!(civil::has_true_midnights(&spring));
+    assert!(!civil::has_true_midnights(&Calendar { days: vec![96; 7], ..spring }));
+
+    let october = WEEK.replace("03-22", "10-01").replace("03-28", "10-31") + FLAT;
+    let autumn = compiled(900_000, &october, "").unwrap().calendar;
+    assert_eq!((autumn.days[30], sizes(&autumn)), (100, vec![31 * 96 + 4]));
+}
+
+#[test]
+fn the_first_rule_that_fits_decides_and_rules_may_share_a_band() {
+    let rules = "[[band]]\nname = 'off'\ndates = [2027-03-24]\n\
+                 [[band]]\nname = 'peak'\ndays = 'mon-fri'\nhours = '07:00-09:00, 17:00-21:00'\n\
+                 [[band]]\nname = 'weekend'\ndays = 'sat-mon'\n[[band]]\nname = 'off'\n";
+    let calendar = week(rules);
+    assert_eq!(calendar.names, ["off", "peak", "weekend"]);
+    assert_eq!(sizes(&calendar), [96 + 3 * 72, 4 * 24, 72 + 96 + 92]);
+}
+
+#[test]
+fn spot_prices_make_equal_bands_from_cheap_to_dear() {
+    let Compiled { calendar, mean_prices } =
+        compiled(900_000, &format!("{WEEK}{SPOT}"), &prices().join("\n")).unwrap();
+    assert_eq!(sizes(&calendar), [167; 4]);
+    assert_eq!((calendar.bands.get(0), calendar.bands.get(95)), (Some(0), Some(3)));
+    assert!(mean_prices.unwrap().is_sorted());
+}
+
+#[test]
+fn a_rehearsal_plays_quarter_hours_from_an_interval_of_its_choosing() {
+    let text = format!("first_interval = 3\n{WEEK}{FLAT}");
+    assert_eq!(compiled(1000, &text, "").unwrap().calendar.period(), 3..671);
+    assert!(compiled(900_000, &text, "").unwrap_err().starts_with("calendar.toml, line 1: this is only for"));
+    assert!(compiled(1000, &format!("{WEEK}{FLAT}"), "").unwrap_err().contains("first_interval"));
+}
+
+#[test]
+fn each_mistake_in_a_calendar_names_its_line() {
+    let good = format!("{WEEK}{DAY_AND_NIGHT}");
+    for (right, wrong, expected) in [
+        ("Brussels", "Brusels", "line 1: no such time zone"),
+        ("2027-03-22", "2027-02-30", "line 2: "),
+        ("2027-03-28", "2027-03-27", "line 3: a period has 7 to 35 days, and this has 6"),
+        ("2027-03-28", "2026-03-28", "line 3: a period has 7 to 35 days"),
+        ("2027", "2026", "line 2: the day starts before the committee's first interval"),
+        ("'night'", "'ni ght'", "line 5: a name has"),
+        ("22:00-07:00", "22:00-23:00", "line 5: the band has 28 intervals"),
+        ("22:00-07:00", "22:00-25:00", "line 6: hours are written like"),
+        ("hours", "hour", "line 6: unknown field `hour`"),
+        ("hours = '22:00-07:00'", "days = 'monday'", "line 6: days are written like"),
+        ("'day'", "'day'\ndays = 'mon-sat'", "line 8: Sun 2027-03-28 at 07:00 is in no band"),
+        ("'day'\n", "'day'\n[spot]\nprices = 'p'\nbands = 2", "line 5: a calendar has [[band]] or [spot]"),
+    ] {
+        let error = compiled(900_000, &good.replace(right, wrong), "").unwrap_err();
+        assert!(error.starts_with(&format!("calendar.toml, {expected}")), "{wrong}: {error}");
+    }
+}
+
+#[test]
+fn each_mistake_in_the_prices_names_its_line() {
+    for (row, expected) in [
+        ("2027-03-22T03:00Z,cheap", "line 6: \"cheap\" is not a price"),
+        ("2027-03-22T03:00,1", "line 6: \"2027-03-22T03:00\" is not a time with an offset"),
+        ("2027-03-22T02:00Z,1", "line 6: the row does not start after"),
+        ("2027-03-22T03:00Z,1,5", "line 6: "),
+        ("2027-03-22T03:30Z,1", "line 5: no price follows for 2027-03-22T04:00+01:00"),
+    ] {
+        let mut rows = prices();
+        rows[5] = row.into();
+        let error = compiled(900_000, &format!("{WEEK}{SPOT}"), &rows.join("\n")).unwrap_err();
+        assert!(error.starts_with(&format!("prices.csv, {expected}")), "{row}: {error}");
+    }
+}
+
+#[test]
+fn a_home_finds_whatever_is_wrong_with_an_invoice() {
+    let calendar = week(DAY_AND_NIGHT);
+    let (figure, stay) = (|bands, kwh| Figure { bands, kwh }, civil::whole(&calendar));
+    let (import, export) = (vec![figure(1, 21), figure(2, 40)], vec![figure(3, 9)]);
+    let statement = Statement {
+        meter: 7,
+        calendar: calendar.digest(),
+        stay,
+        import,
+        export,
+        spread: vec![0; 2],
+        unmetered: 0,
+    };
+    let invoice: Invoice = serde_json::from_value(json!({
+        "meter": "7", "calendar": statement.calendar, "stay": stay, "estimated": false, "currency": "EUR",
+        "first_day": "2027-03-22", "last_day": "2027-03-28", "total": "17.01", "anything": "else",
+        "charges": [{ "name": "standing charge", "amount": "1.40" }],
+        "lines": [
+            { "flow": "import", "bands": ["night"], "kwh": 21, "price": "0.185", "amount": "3.885" },
+            { "flow": "import", "bands": ["day"], "kwh": 40, "price": "0.302", "amount": "12.08" },
+            { "flow": "export", "bands": ["night", "day"], "kwh": 9, "price": "0.04", "amount": "-0.36" },
+        ],
+    }))
+    .unwrap();
+    let check = |change: fn(&mut Invoice)| {
+        let mut invoice = invoice.clone();
+        change(&mut invoice);
+        invoice.check(&statement, &calendar)
+    };
+    use Discrepancy::*;
+    assert_eq!(check(|_| ()), []);
+    assert_eq!(check(|it| it.meter = 8), [OtherStay]);
+    assert_eq!(check(|it| it.estimated = true), [Estimated]);
+    assert_eq!(check(|it| it.total += Decimal::new(1, 2)), [Total]);
+    assert_eq!(check(|it| it.lines[1].kwh = 41), [Energy { number: 2, billed: 41, stated: 40 }, Amount(2)]);
+    assert_eq!(check(|it| it.lines[0].price = Decimal::MAX), [Amount(1)]);
+    assert_eq!(check(|it| it.lines.push(it.lines[0].clone())), [NoFigure(4), Total]);
+    let no_credit = NoLine { flow: Flow::Export, bands: "night+day".into(), kwh: 9 };
+    assert_eq!(check(|it| it.lines.truncate(2)), [no_credit, Total]);
+}
