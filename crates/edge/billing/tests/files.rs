@@ -30,7 +30,7 @@ fn compiled(interval_ms: u64, text: &str, prices: &str) -> Result<Compiled, Stri
     compile(
         &folder.path().join("calendar.toml"),
         &rehearsal.sign().unwrap(),
-        OfficeSecret::random(rng).public(),
+        OfficeSecret::from_seed(&[1; 32]).public(),
     )
     .map_err(|error| error.to_string().replace(&format!("{}/", folder.path().display()), ""))
 }

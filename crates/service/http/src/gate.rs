@@ -50,7 +50,8 @@ impl Gate {
 
 /// Whether an open interval may be waiting for this request.
 pub(crate) fn is_upload<B>(request: &Request<B>) -> bool {
-    request.method() == Method::POST && !request.uri().path().starts_with("/v1/amendments")
+    let can_wait = ["/v1/amendments", "/v1/calendars", "/v1/billing"];
+    request.method() == Method::POST && !can_wait.iter().any(|path| request.uri().path().starts_with(path))
 }
 
 /// Probes, pages and a browser's preflight hold no data, and every meter needs the committee files.

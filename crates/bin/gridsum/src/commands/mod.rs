@@ -1,6 +1,7 @@
 //! One file for each command.
 
 mod audit;
+mod calendar;
 mod ceremony;
 mod certificate;
 mod epoch;
@@ -48,6 +49,8 @@ pub enum Command {
     Roster(roster::Args),
     /// Hand over to the next committee: new keys, operators or workers.
     Epoch(epoch::Args),
+    /// Propose, review or consent to the bands in which a period is billed.
+    Calendar(calendar::Args),
 }
 
 impl Command {
@@ -67,6 +70,7 @@ impl Command {
             Self::Gateway(args) => gateway::run(args),
             Self::Roster(args) => roster::run(args),
             Self::Epoch(args) => epoch::run(args),
+            Self::Calendar(args) => calendar::run(args),
         }
     }
 }

@@ -56,6 +56,11 @@ impl Calendar {
         self.first..self.midnight(self.days.len())
     }
 
+    /// Whether this is another calendar for some of the same intervals.
+    pub fn rivals(&self, other: &Self) -> bool {
+        self != other && self.first < other.period().end && other.first < self.period().end
+    }
+
     /// The intervals of a stay.
     pub fn intervals(&self, stay: Stay) -> Range<Interval> {
         self.midnight(stay.from_day.into())..self.midnight(stay.until_day.into())

@@ -50,7 +50,7 @@ pub enum Response {
     },
     /// The statement is stored.
     Receipt(Receipt),
-    /// Nothing is due, or the office is busy or cannot be reached. The meter asks again at its own pace.
+    /// Nothing is due, or the office is busy. The meter asks again at its own pace.
     Wait,
     /// For the meter's log. It is unsigned, so the meter asks again all the same.
     Refused(Refusal),
@@ -84,8 +84,8 @@ pub enum Refusal {
     Shape,
     #[error("the office holds another statement of this meter for some of these days")]
     Conflict,
-    #[error("the gateway has been given no office to relay to")]
-    NoOffice,
+    #[error("the gateway has no office, cannot reach it, or is full")]
+    Unrelayed,
 }
 
 /// Over HTTP, a `POST` carries a list of requests, and is answered by their responses in the same order.

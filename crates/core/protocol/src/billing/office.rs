@@ -5,7 +5,6 @@ use super::{
 };
 use crate::keys::{PublicKey, SigningKey};
 use crate::wire;
-use alloc::string::String;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::pad::ExchangeSecret;
 use gridsum_crypto::{Point, hash_secret, seal};
@@ -30,27 +29,16 @@ pub struct OfficeSecret {
 }
 
 impl OfficeSecret {
-    /// Makes a new one.
-    pub fn random(rng: &mut impl rand_core::CryptoRng) -> Self {
-        Self::from_seed(&SigningKey::random(rng).seed())
-    }
-
-    /// Derives both keys from one seed.
-    pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let signing = SigningKey::from_seed(seed);
-        let sealing = ExchangeSecret::from_seed(&hash_secret("gridsum/1 office sealing key", &[seed]).0);
+    /// Derives the sealing key from the signing key, so that the office's key file is like the utility's.
+    pub fn new(signing: SigningKey) -> Self {
+        let seed = Zeroizing::new(hash_secret("gridsum/1 office sealing key", &[&*signing.seed()]).0);
+        let sealing = ExchangeSecret::from_seed(&seed);
         Self { public: OfficeKeys { sealing: sealing.public(), signing: signing.public() }, signing, sealing }
     }
 
-    /// Reads a key file, which holds the seed as 64 hex digits.
-    pub fn from_text(text: &str) -> Option<Self> {
-        let mut seed = Zeroizing::new([0; 32]);
-        hex::decode_to_slice(text.trim(), &mut *seed).ok().map(|()| Self::from_seed(&seed))
-    }
-
-    /// Writes a key file.
-    pub fn to_text(&self) -> Zeroizing<String> {
-        Zeroizing::new(hex::encode(self.signing.seed().as_slice()))
+    /// As [`Self::new`], from the signing key's seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self::new(SigningKey::from_seed(seed))
     }
 
     /// The matching public keys.

@@ -5,6 +5,7 @@
 //! interval is the latest, takes the word of more operators than can be lying, and is [`Stale`] without it.
 
 pub(crate) mod body;
+mod calendars;
 mod epochs;
 mod error;
 mod freshness;

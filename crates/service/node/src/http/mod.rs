@@ -3,6 +3,7 @@
 mod admin;
 mod amendments;
 mod archive;
+mod calendars;
 mod door;
 mod listeners;
 
@@ -33,6 +34,7 @@ const STATUS_AGE_MAX: Duration = Duration::from_millis(20);
 pub(crate) struct Node {
     worker: Arc<Worker<Context>>,
     rosters: Rosters,
+    calendars: calendars::Calendars,
     pads_ready: Arc<AtomicBool>,
     data_dir: PathBuf,
     callers: Arc<Counts>,
@@ -50,6 +52,7 @@ impl Node {
         Arc::new(Self {
             worker,
             rosters,
+            calendars: calendars::Calendars::open(data_dir.join("calendars")),
             pads_ready,
             data_dir,
             callers: listeners.callers(),
@@ -76,6 +79,7 @@ impl Node {
 fn router(node: Arc<Node>) -> std::io::Result<Router> {
     let own = probes()
         .layer(gridsum_api::any_origin())
+        .routes(routes!(calendars::next, calendars::submit))
         .routes(routes!(door::upload))
         .routes(routes!(door::vet))
         .routes(routes!(amendments::submit));

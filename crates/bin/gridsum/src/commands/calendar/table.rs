@@ -1,0 +1,65 @@
+//! A calendar as an operator reviews it.
+
+use anstream::println;
+use gridsum_billing::{Decimal, civil};
+use gridsum_protocol::billing::Calendar;
+use serde_json::json;
+
+/// One character for each band.
+const MARKS: &[u8; 16] = b"0123456789abcdef";
+
+/// Each band's size, and a picture of the period in which an odd interval stands out.
+pub fn print(calendar: &Calendar, mean_prices: Option<&[Decimal]>, json: bool) -> anyhow::Result<()> {
+    let (dates, period) = (civil::dates(calendar, civil::whole(calendar))?, calendar.period());
+    let (fingerprint, office) = (calendar.digest(), hex::encode(calendar.office.signing.0));
+    let size = |band| calendar.bands.iter().filter(|other| *other == band).count();
+    let price = |band: usize| mean_prices.and_then(|prices| prices.get(band));
+    let bands = calendar.names.iter().enumerate();
+    if json {
+        let bands = bands
+            .map(|(band, name)| json!({ "name": name, "intervals": size(band), "mean_price": price(band) }));
+        let summary = json!({
+            "fingerprint": fingerprint, "office": office, "time_zone": calendar.time_zone,
+            "first_day": dates.start(), "last_day": dates.end(),
+            "first_interval": period.start, "last_interval": period.end - 1, "bands": Vec::from_iter(bands),
+        });
+        println!("{summary}");
+        return Ok(());
+    }
+
+    let (zone, last) = (&calendar.time_zone, period.end - 1);
+    println!("{} to {} in {zone}: intervals {} to {last}.\n", dates.start(), dates.end(), period.start);
+    let day = |number| calendar.midnight(number)..calendar.midnight(number + 1);
+    let marks = |number| day(number).filter_map(|interval| calendar.band(interval)).map(|band| MARKS[band]);
+    println!(
+        "   {:<24} {:>9} {:>7}{}",
+        "band",
+        "intervals",
+        "on days",
+        price(0).map_or("", |_| "  mean price")
+    );
+    for (band, name) in bands {
+        let days = (0..calendar.days.len()).filter(|&n| marks(n).any(|it| it == MARKS[band])).count();
+        let price = price(band).map(|price| format!("  {price:>10}")).unwrap_or_default();
+        println!("{}  {name:<24} {:>9} {:>7}{price}", char::from(MARKS[band]), size(band), days);
+    }
+    println!();
+    for number in 0..calendar.days.len() {
+        let date = civil::start(calendar, calendar.midnight(number))?.strftime("%a %F").to_string();
+        println!("{date}  {}", marks(number).map(char::from).collect::<String>());
+    }
+    println!("\nStatements go to the office with key {office}.\nFingerprint: {fingerprint}");
+    Ok(())
+}
+
+pub fn print_intervals(calendar: &Calendar) -> anyhow::Result<()> {
+    println!("\ninterval,start,band");
+    for (interval, band) in calendar.period().zip(calendar.bands.iter()) {
+        println!(
+            "{interval},{},{}",
+            civil::start(calendar, interval)?.strftime("%FT%R%:z"),
+            calendar.names[band]
+        );
+    }
+    Ok(())
+}

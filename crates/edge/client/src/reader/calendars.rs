@@ -1,0 +1,88 @@
+//! Reading billing calendars, and handing them in.
+
+use super::body::Body;
+use super::{Failure, ReadError, Reader, Source, Unanswered};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use gridsum_protocol::billing::{CALENDAR_BYTES_MAX, SignedCalendar};
+use gridsum_protocol::{Interval, wire};
+use std::time::Duration;
+
+/// Calendars from before the trusted committee may not verify. So many are passed over: twenty years of weeks.
+const SKIPS_MAX: usize = 1040;
+
+impl Reader {
+    /// The calendars whose periods end after the start of `from`, in order. Each verifies under some epoch's committee.
+    ///
+    /// It takes a quorum's answers together, so it misses none that a quorum have been handed.
+    pub async fn calendars(&self, from: Interval) -> Result<Vec<SignedCalendar>, Unanswered> {
+        let mut running: FuturesUnordered<_> = self.sources(0).map(|source| source.calendars(from)).collect();
+        let (mut all, mut errors) = (Vec::new(), Vec::new());
+        let mut needed = self.committee.threshold().quorum().min(running.len());
+        while needed > 0 {
+            match running.next().await {
+                Some(Ok(calendars)) => {
+                    all.extend(calendars);
+                    needed -= 1;
+                }
+                Some(Err(error)) => errors.push(error),
+                None => return Err(Unanswered::sorted(errors)),
+            }
+        }
+        // Of copies with different signatures, meters need one that holds now.
+        let is_outdated = |signed: &SignedCalendar| signed.verify(self.charter.newest()).is_err();
+        all.sort_by_cached_key(|signed| {
+            (signed.calendar.first, signed.calendar.digest(), is_outdated(signed))
+        });
+        all.dedup_by(|later, earlier| later.calendar == earlier.calendar);
+        Ok(all)
+    }
+
+    /// Hands a calendar to every operator, and returns why any did not take it. It is an error unless a quorum did.
+    pub async fn publish_calendar(&self, signed: &SignedCalendar) -> Result<Unanswered, Unanswered> {
+        let post = |source: Source| async move {
+            let post = async {
+                let request = source.request(reqwest::Method::POST, "calendars")?;
+                Body::open(request.body(wire::encode_versioned(signed)), Duration::ZERO, 0).await
+            };
+            source.blame(post).await.err()
+        };
+        let errors = futures::future::join_all(self.sources(0).map(post)).await;
+        let errors = Unanswered::sorted(errors.into_iter().flatten().collect());
+        let needed = self.committee.threshold().quorum().min(self.operators.len());
+        if self.operators.len() - errors.0.len() >= needed { Ok(errors) } else { Err(errors) }
+    }
+}
+
+impl Source {
+    async fn calendars(self, mut from: Interval) -> Result<Vec<SignedCalendar>, ReadError> {
+        let read = async {
+            let (mut calendars, mut skips) = (Vec::new(), 0..SKIPS_MAX);
+            loop {
+                let request = self.get(&format!("calendars?from={from}"))?;
+                let body = match Body::open(request, Duration::ZERO, CALENDAR_BYTES_MAX).await {
+                    Err(Failure::Absent(_)) => return Ok(calendars),
+                    body => body?,
+                };
+                let signed: SignedCalendar =
+                    wire::decode_versioned(&body.all().await?).map_err(Failure::wrong)?;
+                if signed.calendar.period().end <= from {
+                    return Err(Failure::wrong("it is an earlier calendar"));
+                }
+                from = signed.calendar.period().end;
+                match self
+                    .reader
+                    .charter
+                    .epochs()
+                    .rev()
+                    .any(|(_, committee)| signed.verify(committee).is_ok())
+                {
+                    true => calendars.push(signed),
+                    false if self.reader.charter.trusted().terms().epoch > 0 && skips.next().is_some() => {}
+                    false => return Err(Failure::wrong("the calendar lacks its signatures")),
+                }
+            }
+        };
+        self.blame(read).await
+    }
+}
