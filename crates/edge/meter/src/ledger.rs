@@ -5,6 +5,7 @@
 //! counted twice, wherever near the boundary it was taken.
 
 use crate::Error;
+use crate::billing::Point;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::schedule::Schedule;
@@ -17,6 +18,8 @@ pub(crate) struct Ledger {
     /// Where the current interval started, if that is known.
     mark: Option<Mark>,
     last: Option<Sample>,
+    /// The marks since [`Self::take_points`]. One sample can set two.
+    points: Vec<Point>,
 }
 
 /// The registers of one meter at one moment.
@@ -88,11 +91,15 @@ impl Ledger {
     pub fn new(schedule: Schedule, tolerance_ms: u64, mark: Option<Mark>) -> Self {
         // One sample must never stand for two boundaries.
         let tolerance_ms = tolerance_ms.min(schedule.interval_ms.saturating_sub(1) / 2);
-        Self { schedule, tolerance_ms, last: None, mark }
+        Self { schedule, tolerance_ms, last: None, mark, points: Vec::new() }
     }
 
     pub fn mark(&self) -> Option<Mark> {
         self.mark
+    }
+
+    pub fn take_points(&mut self) -> Vec<Point> {
+        core::mem::take(&mut self.points)
     }
 
     /// Forgets everything, since nothing to come can be compared with it.
@@ -140,6 +147,10 @@ impl Ledger {
     }
 
     fn advance(&mut self, end: Mark) -> Option<Entry> {
+        let Sample { import_wh, export_wh, device, .. } = end.sample;
+        let interval =
+            self.schedule.last_closed(end.boundary_ms).map_or(0, |closed| closed.saturating_add(1));
+        self.points.push(Point { interval, import_wh, export_wh, device });
         let start = self.mark.replace(end)?;
         if start.boundary_ms.saturating_add(self.schedule.interval_ms) != end.boundary_ms {
             return Some(Entry::Lost(Loss::Gap));

@@ -3,7 +3,7 @@
 //! A [`Meter`] turns samples of the registers into readings, keeps them in its outbox on a [`Storage`], follows the
 //! committee's handovers, and says which report is due. It never signs two readings for one interval. A [`Device`]
 //! adds the sending, for firmware that has only datagrams. On Linux the same meter lives in a folder, and its sender
-//! can fall back on HTTP.
+//! can fall back on HTTP. Either way it can also make the statements for [`billing`].
 //!
 //! Beneath both, and all that a simulated fleet needs: a [`Dealer`] turns a reading into a report, an [`exchange`]
 //! delivers one report in datagrams, and a [`Tracker`] follows an upload of many.
@@ -13,6 +13,7 @@
 extern crate alloc;
 
 mod backoff;
+pub mod billing;
 mod book;
 mod dealer;
 mod delivery;

@@ -1,5 +1,6 @@
 //! One meter: all that it decides, apart from how its bytes travel.
 
+use crate::billing::Profile;
 use crate::book::{Book, WAIT_MS_MAX};
 use crate::epochs::Epochs;
 use crate::ledger::Ledger;
@@ -24,11 +25,12 @@ const RESEND_MS: u64 = 300_000;
 /// Its driver sends the [`Self::report`] of whatever the [`Self::agenda`] has due, and then calls [`Self::settle`] or
 /// [`Self::defer`]. Every change starts from what is in storage, so processes can share one meter if they take turns.
 pub struct Meter<S> {
-    config: Config,
-    shelf: Shelf<S>,
+    pub(crate) config: Config,
+    pub(crate) shelf: Shelf<S>,
     book: Book,
     ledger: Ledger,
     epochs: Epochs,
+    profile: Profile,
     /// That of the last report. Its pads take as long to derive as a report does to make.
     dealer: Option<Dealer>,
     /// Readings that rest, and since when.
@@ -56,7 +58,16 @@ impl<S: Storage> Meter<S> {
         let book = Book::load(&mut shelf, None)?;
         let ledger = Ledger::new(*trusted.schedule(), config.tolerance_ms, book.mark);
         let epochs = Epochs::load(&mut shelf, trusted)?;
-        Ok(Self { config, shelf, book, ledger, epochs, dealer: None, deferred: Vec::new() })
+        Ok(Self {
+            config,
+            shelf,
+            book,
+            ledger,
+            epochs,
+            profile: Profile::default(),
+            dealer: None,
+            deferred: Vec::new(),
+        })
     }
 
     /// Takes the cumulative registers, as often as they are read. It writes only at a boundary.
@@ -182,7 +193,12 @@ impl<S: Storage> Meter<S> {
     }
 
     /// The ledger moves on only once its readings are safe, so that after a failure the next sample gives them again.
-    fn enter(&mut self, now: UnixMs, ledger: Ledger, mut entries: Vec<Entry>) -> Result<Vec<Entry>, Error> {
+    fn enter(
+        &mut self,
+        now: UnixMs,
+        mut ledger: Ledger,
+        mut entries: Vec<Entry>,
+    ) -> Result<Vec<Entry>, Error> {
         if ledger.mark() != self.ledger.mark() {
             self.change(now, |meter, book| {
                 for entry in &mut entries {
@@ -196,6 +212,10 @@ impl<S: Storage> Meter<S> {
                 book.mark = ledger.mark();
                 Ok(())
             })?;
+        }
+        for point in ledger.take_points().into_iter().filter(|_| self.config.bills) {
+            // It must not hold up the reading. A point that is not kept is a gap, whose energy is billed all the same.
+            let _ = self.profile.push(&mut self.shelf, point);
         }
         self.ledger = ledger;
         Ok(entries)
@@ -250,6 +270,9 @@ pub struct Config {
     pub keep_ms: u64,
     /// The most readings that are kept, at 25 bytes each in storage and some 130 in memory. The oldest give way.
     pub readings_max: usize,
+    /// Whether it keeps each boundary's registers until it has made a statement of them. That takes up to 36 KB of
+    /// storage, and one more write in each interval. Only samples are billed, and not readings that are posted.
+    pub bills: bool,
 }
 
 impl Config {
@@ -257,7 +280,7 @@ impl Config {
     ///
     /// A reading that waits longer than a minute is late, so keeping more would only bring more rejections.
     pub fn new(meter: MeterId, class: Class, secret: MeterSecret) -> Self {
-        Self { meter, class, secret, tolerance_ms: 30_000, keep_ms: 0, readings_max: 32 }
+        Self { meter, class, secret, tolerance_ms: 30_000, keep_ms: 0, readings_max: 32, bills: false }
     }
 }
 

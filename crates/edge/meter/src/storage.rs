@@ -27,26 +27,39 @@ pub struct StorageError;
 
 /// The name of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[repr(u8)]
 pub enum Record {
     /// The registers at the last boundary, the outbox, and the intervals that have been signed for.
-    Book = 0,
+    Book,
     /// A second copy of those intervals.
-    Spent = 1,
+    Spent,
     /// The two newest committees, once there has been a handover.
-    Epochs = 2,
+    Epochs,
+    /// The last few statements, if the meter bills.
+    Statements,
+    /// One of [`Self::PAGES`] pages of the registers at each boundary, if the meter bills. The newest also has a second
+    /// copy of how far it has answered.
+    Page(u8),
 }
 
 impl Record {
-    /// Every record.
-    pub const ALL: [Self; 3] = [Self::Book, Self::Spent, Self::Epochs];
+    /// How many pages there are.
+    pub const PAGES: u8 = 64;
 
-    /// A name for its file.
-    pub fn name(self) -> &'static str {
+    /// Every record.
+    pub fn all() -> impl Iterator<Item = Self> {
+        [Self::Book, Self::Spent, Self::Epochs, Self::Statements]
+            .into_iter()
+            .chain((0..Self::PAGES).map(Self::Page))
+    }
+
+    /// Its position among [`Self::all`].
+    pub fn number(self) -> u8 {
         match self {
-            Self::Book => "book",
-            Self::Spent => "spent",
-            Self::Epochs => "epochs",
+            Self::Book => 0,
+            Self::Spent => 1,
+            Self::Epochs => 2,
+            Self::Statements => 3,
+            Self::Page(page) => page.saturating_add(4),
         }
     }
 }
@@ -85,7 +98,7 @@ impl<S: Storage> Shelf<S> {
     }
 
     fn checksum(&self, record: Record, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
-        let hash = hash_secret("gridsum/1 record", &[self.secret.as_bytes(), &[record as u8], content]);
+        let hash = hash_secret("gridsum/1 record", &[self.secret.as_bytes(), &[record.number()], content]);
         core::array::from_fn(|index| hash.0[index])
     }
 }

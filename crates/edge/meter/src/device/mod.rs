@@ -1,8 +1,10 @@
 //! A meter that has one UDP socket and nothing else.
 //!
-//! It sends one report at a time, and a newer one takes the place of an older. Beside that it asks for handovers.
+//! It sends one report at a time, and a newer one takes the place of an older. Beside that it asks for handovers,
+//! and goes on errands to the utility's office.
 //! It is not told where a datagram came from: it goes by tokens, tags and signatures.
 
+mod errands;
 mod flight;
 mod lookout;
 mod network;
@@ -11,6 +13,7 @@ pub use network::{Address, Network, Transmit};
 
 use crate::{Error, Meter, Storage};
 use alloc::collections::VecDeque;
+use errands::Errands;
 use flight::Flight;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::datagram::DATAGRAM_BYTES_MAX;
@@ -35,6 +38,7 @@ pub struct Device<S> {
     tokens: Tokens,
     flight: Option<Flight>,
     lookout: Lookout,
+    errands: Errands,
     events: VecDeque<Event>,
     receipt: Option<Receipt>,
     now: UnixMs,
@@ -67,7 +71,17 @@ impl<S: Storage> Device<S> {
     pub fn new(meter: Meter<S>, network: Network, entropy: [u8; 32]) -> Self {
         let mut tokens = Tokens::new(entropy);
         let lookout = Lookout::new(tokens.draw()[0].into());
-        Self { meter, network, tokens, flight: None, lookout, events: VecDeque::new(), receipt: None, now: 0 }
+        Self {
+            meter,
+            network,
+            tokens,
+            flight: None,
+            lookout,
+            errands: Errands::default(),
+            events: VecDeque::new(),
+            receipt: None,
+            now: 0,
+        }
     }
 
     /// The meter, which takes the samples.
@@ -96,7 +110,14 @@ impl<S: Storage> Device<S> {
             self.flight = Some(Flight::new(self.meter.committee_at(interval).clone(), posted, now));
             return Ok(None);
         }
-        Ok(self.flight.as_mut().and_then(|flight| flight.poll_transmit(now, &self.network, &mut self.tokens)))
+        match self
+            .flight
+            .as_mut()
+            .and_then(|flight| flight.poll_transmit(now, &self.network, &mut self.tokens))
+        {
+            None => self.errands.poll_transmit(now, &mut self.meter, &self.network, &mut self.tokens),
+            report => Ok(report),
+        }
     }
 
     /// Takes a datagram from anywhere. Returns whether it had the token of a request that is open.
@@ -107,6 +128,9 @@ impl<S: Storage> Device<S> {
         }
         if self.lookout.awaits(datagram) {
             return self.handle_piece(now, datagram).map(|()| true);
+        }
+        if self.errands.awaits(datagram) {
+            return self.errands.handle(now, datagram, &mut self.meter, &mut self.tokens).map(|()| true);
         }
         let Some(flight) = &mut self.flight else { return Ok(false) };
         let is_awaited = flight.handle(now, datagram);
@@ -125,7 +149,11 @@ impl<S: Storage> Device<S> {
     /// When to call [`Self::poll_transmit`] next. It may be in the past.
     pub fn poll_timeout(&self) -> UnixMs {
         let flight = self.flight.as_ref().map(|flight| flight.poll_timeout(&self.network));
-        self.candidates().map(|(_, due)| due).chain(flight).fold(self.lookout.poll_timeout(), UnixMs::min)
+        self.candidates()
+            .map(|(_, due)| due)
+            .chain(flight)
+            .chain(self.errands.poll_timeout())
+            .fold(self.lookout.poll_timeout(), UnixMs::min)
     }
 
     /// The oldest event that has not been fetched. Only the last four are kept.
@@ -165,6 +193,7 @@ impl<S: Storage> Device<S> {
         if now + STEP_MS < core::mem::replace(&mut self.now, now) {
             self.flight = None;
             self.lookout.restart();
+            self.errands = Errands::default();
         }
         Ok(())
     }

@@ -13,6 +13,8 @@ pub struct Network {
     pub gateways: Vec<Address>,
     /// Whether the operators are tried after them. Whoever controls a meter's only route can keep it out of totals.
     pub direct: bool,
+    /// The utility's office, if statements may go straight to it as well as through the gateways.
+    pub office: Option<Address>,
     /// How long one sending goes on.
     pub patience_ms: u64,
     /// The longest handover that is fetched, which bounds what a liar can make the device allocate: about four times this.
@@ -28,7 +30,13 @@ impl Network {
 
 impl Default for Network {
     fn default() -> Self {
-        Self { gateways: Vec::new(), direct: true, patience_ms: 180_000, handover_bytes_max: 8192 }
+        Self {
+            gateways: Vec::new(),
+            direct: true,
+            office: None,
+            patience_ms: 180_000,
+            handover_bytes_max: 8192,
+        }
     }
 }
 

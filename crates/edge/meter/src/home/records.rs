@@ -30,6 +30,16 @@ impl Records {
         }
     }
 
+    fn path(&self, record: Record) -> PathBuf {
+        self.folder.join(match record {
+            Record::Book => "book".into(),
+            Record::Spent => "spent".into(),
+            Record::Epochs => "epochs".into(),
+            Record::Statements => "answers".into(),
+            Record::Page(page) => format!("profile-{page:02}"),
+        })
+    }
+
     fn fail(&self, path: PathBuf, error: io::Error) -> StorageError {
         if let Ok(mut failure) = self.failure.lock() {
             *failure = Some(StoreError::Io(path, error));
@@ -40,7 +50,7 @@ impl Records {
 
 impl Storage for Records {
     fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError> {
-        let path = self.folder.join(record.name());
+        let path = self.path(record);
         match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             bytes => bytes.map(Some).map_err(|error| self.fail(path, error)),
@@ -48,7 +58,7 @@ impl Storage for Records {
     }
 
     fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError> {
-        let path = self.folder.join(record.name());
+        let path = self.path(record);
         Draft::with(&path, 0o600, bytes).and_then(Draft::replace).map_err(|error| self.fail(path, error))
     }
 }

@@ -6,4 +6,7 @@ mod device;
 mod flash;
 mod home;
 mod outbox;
+mod statements;
+mod town;
+mod traps;
 mod world;

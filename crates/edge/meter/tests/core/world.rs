@@ -4,6 +4,7 @@ use crate::flash::Flash;
 use gridsum_meter::{Config, Meter, MeterSecret};
 use gridsum_protocol::amendment::{Amendment, Change, Place, Warrant};
 use gridsum_protocol::answer::{Group, Notice, Verdict};
+use gridsum_protocol::billing::{Approval, Calendar, SignedCalendar};
 use gridsum_protocol::charter::{Charter, Handover};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{GroupVerdict, Request, Response, Subject};
@@ -72,6 +73,13 @@ impl World {
         self.charter.extend(handover.clone()).unwrap();
         self.epochs.push(next);
         handover
+    }
+
+    /// Has the utility and so many of the newest committee sign.
+    pub fn sign(&self, calendar: &Calendar, signers: usize) -> SignedCalendar {
+        let Rehearsal { operators, utility, .. } = self.epochs.last().unwrap();
+        let approvals = operators[..signers].iter().map(|it| Approval::sign(calendar, &it.signing)).collect();
+        SignedCalendar { approvals, ..SignedCalendar::propose(calendar.clone(), utility) }
     }
 
     /// Every report is saved at once.

@@ -1,0 +1,165 @@
+//! One conversation with the utility's office, by whatever carries it.
+
+use super::{Declined, Profile};
+use crate::{Error, Meter, Storage};
+use alloc::vec::Vec;
+use gridsum_crypto::hash_secret;
+use gridsum_protocol::billing::{CALENDAR_BYTES_MAX, Enquiry, PIECE_BYTES, Refusal, Request, Response};
+use gridsum_protocol::billing::{SignedCalendar, SignedCall};
+use gridsum_protocol::{Interval, UnixMs, wire};
+
+/// Sends the statements that lack a receipt, asks whether another is due, and if so makes and sends that too.
+///
+/// Send [`Self::request`] until it is answered, give the answer to [`Self::handle`], and go on until there is no
+/// request left. It may be dropped at any moment. No answer can make it last more than some twenty requests.
+pub struct Errand {
+    request: Option<Request>,
+    /// Until it has been sent.
+    enquiry: Option<Enquiry>,
+    download: Option<Download>,
+    /// Statements that end here or before have had their turn.
+    tried_until: Interval,
+    setback: Option<Setback>,
+}
+
+/// A call, and its calendar so far.
+struct Download {
+    enquiry: Enquiry,
+    call: SignedCall,
+    bytes: Vec<u8>,
+}
+
+impl Errand {
+    /// `salt` differs from one errand to the next, even if the clock does not. It need not be secret.
+    pub fn new(meter: &mut Meter<impl Storage>, salt: &[u8]) -> Result<Self, Error> {
+        // This also brings the profile up to date with the statements.
+        meter.answers()?;
+        let survey = Profile::survey(&mut meter.shelf)?;
+        let hash = hash_secret("gridsum/1 enquiry nonce", &[meter.config.secret.as_bytes(), salt]);
+        let enquiry = survey.earliest.map(|earliest| Enquiry {
+            meter: meter.config.meter,
+            from: earliest.max(survey.answered),
+            nonce: core::array::from_fn(|index| hash.0[index]),
+        });
+        let mut errand = Self { request: None, enquiry, download: None, tried_until: 0, setback: None };
+        errand.request = errand.next_request(meter)?;
+        Ok(errand)
+    }
+
+    /// What to send, unless the errand is over.
+    pub fn request(&self) -> Option<&Request> {
+        self.request.as_ref()
+    }
+
+    /// The last thing that went wrong. Another way to the office may do better.
+    pub fn setback(&self) -> Option<Setback> {
+        self.setback
+    }
+
+    /// Takes the answer to the request. Returns the calendar, if this has just made its statements.
+    pub fn handle(
+        &mut self,
+        meter: &mut Meter<impl Storage>,
+        now: UnixMs,
+        response: Response,
+    ) -> Result<Option<SignedCalendar>, Error> {
+        let Some(request) = self.request.take() else { return Ok(None) };
+        let answered = self.take(meter, now, request, response).unwrap_or_else(|setback| {
+            (self.setback, self.download) = (Some(setback), None);
+            None
+        });
+        self.request = self.next_request(meter)?;
+        Ok(answered)
+    }
+
+    fn take(
+        &mut self,
+        meter: &mut Meter<impl Storage>,
+        now: UnixMs,
+        request: Request,
+        response: Response,
+    ) -> Result<Option<SignedCalendar>, Setback> {
+        match (request, response) {
+            (Request::Enquiry(_), Response::Wait) => {}
+            (Request::Enquiry(enquiry), Response::Call(sealed)) => {
+                let call = sealed.open(&meter.exchange_secret()).ok_or(Setback::Forged)?;
+                self.download = Some(Download { enquiry, call, bytes: Vec::new() });
+            }
+            (Request::Piece { index, .. }, Response::Piece { count, bytes }) => {
+                let mut download = self.download.take().ok_or(Setback::Forged)?;
+                let (is_last, bytes_max) = (index + 1 == count, usize::from(count) * PIECE_BYTES);
+                let fits = bytes.len() == PIECE_BYTES || (is_last && bytes.len() < PIECE_BYTES);
+                if !fits || index >= count || bytes_max > CALENDAR_BYTES_MAX {
+                    return Err(Setback::Forged);
+                }
+                download
+                    .bytes
+                    .try_reserve_exact(bytes_max - download.bytes.len())
+                    .or(Err(Setback::Forged))?;
+                download.bytes.extend_from_slice(&bytes);
+                if is_last {
+                    self.tried_until = 0;
+                    return download.finish(meter, now).map(Some);
+                }
+                self.download = Some(download);
+            }
+            (Request::Statement(sealed), Response::Receipt(receipt)) => {
+                let mut answers = meter.answers().map_err(Declined::from)?;
+                let answer = answers.iter_mut().find(|answer| answer.until == self.tried_until);
+                answer.filter(|it| receipt.verify(&sealed, &it.office)).ok_or(Setback::Forged)?.receipt =
+                    Some(receipt);
+                meter.keep_answers(&answers).map_err(Declined::from)?;
+            }
+            (_, Response::Wait) => return Err(Setback::Busy),
+            (_, Response::Refused(refusal)) => return Err(Setback::Refused(refusal)),
+            _ => return Err(Setback::Forged),
+        }
+        Ok(None)
+    }
+
+    fn next_request(&mut self, meter: &mut Meter<impl Storage>) -> Result<Option<Request>, Error> {
+        if let Some(Download { call, bytes, .. }) = &self.download {
+            return Ok(Some(Request::Piece {
+                calendar: call.call.calendar,
+                index: (bytes.len() / PIECE_BYTES) as u8,
+            }));
+        }
+        let answers = meter.answers()?;
+        let Some(answer) = answers.iter().find(|it| it.receipt.is_none() && it.until > self.tried_until)
+        else {
+            return Ok(self.enquiry.take().map(Request::Enquiry));
+        };
+        self.tried_until = answer.until;
+        Ok(meter.seal(answer).map(Request::Statement))
+    }
+}
+
+impl Download {
+    fn finish(self, meter: &mut Meter<impl Storage>, now: UnixMs) -> Result<SignedCalendar, Setback> {
+        let Self { enquiry, call, bytes } = self;
+        let signed: SignedCalendar = wire::decode_versioned(&bytes).or(Err(Setback::Forged))?;
+        drop(bytes);
+        if signed.calendar.digest() != call.call.calendar || !call.verify(&enquiry, &signed.calendar.office) {
+            return Err(Setback::Forged);
+        }
+        meter.answer(now, &signed, &call.call.moves)?;
+        Ok(signed)
+    }
+}
+
+/// Why part of an errand came to nothing. The next errand tries it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Setback {
+    /// A gateway may say so falsely.
+    #[error("the office is busy")]
+    Busy,
+    /// Likewise.
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    /// It is damaged, or somebody on the way made it up.
+    #[error("an answer is not the office's")]
+    Forged,
+    /// The office asked for something that the meter will not give, or not yet.
+    #[error("no statement is made: {0}")]
+    Declined(#[from] Declined),
+}

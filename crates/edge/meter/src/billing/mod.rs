@@ -1,0 +1,146 @@
+//! Statements: what the utility learns for a bill. The meter is the guard, whoever has signed what it is shown.
+//!
+//! It keeps the registers of each boundary in its `profile`. Once a period is over, an [`Errand`] brings the calendar,
+//! and [`Meter::answer`] makes a `tally` for each stay. It answers for each interval once, and then forgets it.
+
+mod errand;
+mod profile;
+mod tally;
+
+pub use errand::{Errand, Setback};
+pub(crate) use profile::{Point, Profile};
+
+use crate::storage::Found;
+use crate::{Error, Meter, Record, Storage};
+use alloc::vec::Vec;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_crypto::pad::ExchangeSecret;
+use gridsum_crypto::schnorr::SigningKey;
+use gridsum_protocol::billing::{CalendarError, OfficeKeys, Receipt, Sealed, SignedCalendar, Statement};
+use gridsum_protocol::{Interval, UnixMs};
+use tally::Tally;
+
+/// Room for the five stays that one period can have, and one from before.
+const ANSWERS_MAX: usize = 6;
+/// A meter goes on an errand once in so many intervals. That spreads a period's statements over an hour.
+const ERRAND_INTERVALS: u64 = 4;
+
+/// A statement that the meter has made, and may send.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answer {
+    /// What it says.
+    pub statement: Statement,
+    /// The interval after its last.
+    pub until: Interval,
+    /// Whom it is for.
+    pub office: OfficeKeys,
+    /// Until there is one, the statement is sent again.
+    pub receipt: Option<Receipt>,
+}
+
+impl<S: Storage> Meter<S> {
+    /// Makes the statements for a period, cut into stays at the start of these days. They are stored on return.
+    ///
+    /// Asked again about the same calendar, it sends what it made the first time, whatever the moves are now.
+    pub fn answer(&mut self, now: UnixMs, signed: &SignedCalendar, moves: &[u8]) -> Result<(), Declined> {
+        // A committee that has handed over has no say in what follows.
+        let in_charge = self.committee_at(self.schedule().last_closed(now).unwrap_or(0));
+        signed.verify(self.newest()).or_else(|_| signed.verify(in_charge))?;
+        let (calendar, digest) = (&signed.calendar, signed.calendar.digest());
+
+        let mut answers = self.answers()?;
+        if answers.iter().any(|answer| answer.statement.calendar == digest) {
+            let again = answers.iter_mut().filter(|answer| answer.statement.calendar == digest);
+            again.for_each(|answer| answer.receipt = None);
+            return Ok(self.keep_answers(&answers)?);
+        }
+        let survey = Profile::survey(&mut self.shelf)?;
+        if calendar.first < survey.answered {
+            return Err(Declined::Overlap);
+        }
+        let latest = self.schedule().last_opened(now).map_or(0, |interval| interval.saturating_add(1));
+        for stay in calendar.stays(moves).ok_or(Declined::ShortStay)? {
+            let mut tally = Tally::new(calendar, stay);
+            if !survey
+                .walk(&mut self.shelf, calendar.intervals(stay), latest, |from, to| tally.add(from, to))?
+            {
+                return Err(Declined::NotOver);
+            }
+            if answers.len() >= ANSWERS_MAX {
+                let earlier = answers.iter().take_while(|answer| answer.statement.calendar != digest);
+                answers.remove({ earlier }.position(|answer| answer.receipt.is_some()).unwrap_or(0));
+            }
+            let (statement, until) =
+                (tally.into_statement(self.config.meter, digest), calendar.intervals(stay).end);
+            answers.push(Answer { statement, until, office: calendar.office, receipt: None });
+        }
+        Ok(self.keep_answers(&answers)?)
+    }
+
+    /// Its last few statements, oldest first.
+    ///
+    /// None is given out before a second record says that its intervals are spent, so that losing one loses no guard.
+    pub fn answers(&mut self) -> Result<Vec<Answer>, Error> {
+        let Found::Intact(answers) = self.shelf.read::<Vec<Answer>>(Record::Statements)? else {
+            return Ok(Vec::new());
+        };
+        Profile::spend(&mut self.shelf, answers.last().map_or(0, |answer| answer.until))?;
+        Ok(answers)
+    }
+
+    /// One of [`Self::answers`] as it travels. It is the same bytes each time.
+    pub fn seal(&self, answer: &Answer) -> Option<Sealed> {
+        let seed = self.config.secret.as_bytes();
+        answer
+            .statement
+            .clone()
+            .sign(&SigningKey::from_seed(seed))
+            .seal(&self.exchange_secret(), &answer.office)
+    }
+
+    /// When to go on the next [`Errand`]. Each meter has its own moment.
+    pub fn next_errand(&self, now: UnixMs) -> UnixMs {
+        let period_ms = self.schedule().interval_ms.saturating_mul(ERRAND_INTERVALS).max(1000);
+        now.saturating_add(period_ms - now.wrapping_add(self.config.secret.phase().into()) % period_ms)
+    }
+
+    /// Whether it keeps what statements are made from: see [`crate::Config::bills`].
+    pub fn bills(&self) -> bool {
+        self.config.bills
+    }
+
+    fn keep_answers(&mut self, answers: &[Answer]) -> Result<(), Error> {
+        self.shelf.write(Record::Statements, &answers)?;
+        Ok(Profile::spend(&mut self.shelf, answers.last().map_or(0, |answer| answer.until))?)
+    }
+
+    fn exchange_secret(&self) -> ExchangeSecret {
+        ExchangeSecret::from_seed(self.config.secret.as_bytes())
+    }
+}
+
+/// Why a meter makes no statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Declined {
+    /// It breaks a rule, or lacks a signature.
+    #[error(transparent)]
+    Calendar(#[from] CalendarError),
+    /// Two answers that share intervals could be subtracted.
+    #[error("the period starts before the end of one that this meter has answered for")]
+    Overlap,
+    /// A short stay would be close to a reading.
+    #[error("a move leaves a stay of under seven days")]
+    ShortStay,
+    /// Energy that moved in the period might be left out.
+    #[error("the meter has no sample yet from the end of the period, or after it")]
+    NotOver,
+    /// It may be tried again.
+    #[error(transparent)]
+    Meter(#[from] Error),
+}
+
+impl From<crate::StorageError> for Declined {
+    fn from(error: crate::StorageError) -> Self {
+        Self::Meter(error.into())
+    }
+}

@@ -1,0 +1,84 @@
+//! From one stay's registers to its statement: sums by band, merged where they would be too telling, and rounded.
+
+use super::Point;
+use alloc::vec::Vec;
+use gridsum_protocol::billing::{BAND_INTERVALS_MIN, BANDS_MAX, Calendar, Figure, Statement, Stay};
+use gridsum_protocol::{Hash, MeterId};
+
+pub(super) struct Tally<'a> {
+    calendar: &'a Calendar,
+    stay: Stay,
+    import: Register,
+    export: Register,
+    spread: [u16; BANDS_MAX],
+    metered: u16,
+}
+
+impl<'a> Tally<'a> {
+    pub fn new(calendar: &'a Calendar, stay: Stay) -> Self {
+        let (import, export, spread, metered) = Default::default();
+        Self { calendar, stay, import, export, spread, metered }
+    }
+
+    /// Adds what the registers moved between two points, as far as that lies in the stay.
+    pub fn add(&mut self, from: Point, to: Point) {
+        let moved = to.import_wh.checked_sub(from.import_wh).zip(to.export_wh.checked_sub(from.export_wh));
+        let Some((import_wh, export_wh)) = moved.filter(|_| from.device == to.device) else { return };
+        let (stay, length) = (self.calendar.intervals(self.stay), to.interval - from.interval);
+        for interval in from.interval.max(stay.start)..to.interval.min(stay.end) {
+            let Some(band) = self.calendar.band(interval) else { continue };
+            for (register, wh) in [(&mut self.import, import_wh), (&mut self.export, export_wh)] {
+                // The parts add up to the whole, also where a gap spans two stays.
+                let part = wh / length + u64::from(interval - from.interval < wh % length);
+                register.wh[band] = register.wh[band].saturating_add(part);
+                // All of a gap's energy may have moved in one interval, so a gap gives no cover.
+                register.moved[band] += u16::from(length == 1 && wh > 0);
+            }
+            self.spread[band] += u16::from(length > 1);
+            self.metered += 1;
+        }
+    }
+
+    pub fn into_statement(self, meter: MeterId, calendar: Hash) -> Statement {
+        let (bands, intervals) = (self.calendar.names.len(), self.calendar.intervals(self.stay));
+        // A meter that was fitted just before the period's end would otherwise state one reading.
+        let is_blank = usize::from(self.metered) < BAND_INTERVALS_MIN;
+        let figures = |register: &Register| if is_blank { Vec::new() } else { register.figures(bands) };
+        let (import, export, spread) =
+            (figures(&self.import), figures(&self.export), self.spread[..bands].into());
+        let unmetered = (intervals.end - intervals.start) as u16 - self.metered;
+        Statement { meter, calendar, stay: self.stay, import, export, spread, unmetered }
+    }
+}
+
+#[derive(Default)]
+struct Register {
+    wh: [u64; BANDS_MAX],
+    /// In how many of each band's intervals it was seen to move.
+    moved: [u16; BANDS_MAX],
+}
+
+impl Register {
+    /// Thin bands share one figure. If that is still thin it takes in a neighbour, which is chosen by its number and
+    /// not by its energy, so that the choice tells nothing more.
+    fn figures(&self, count: usize) -> Vec<Figure> {
+        let members = |bands| Figure { bands, kwh: 0 }.bands();
+        let is_thin = |bands| {
+            members(bands).map(|band| usize::from(self.moved[band])).sum::<usize>() < BAND_INTERVALS_MIN
+        };
+        let singles = (0..count).map(|band| 1u16 << band);
+        let mut merged = singles.clone().filter(|&band| is_thin(band)).fold(0, |all, band| all | band);
+        if is_thin(merged) {
+            let neighbours = (merged << 1 | merged >> 1) & !merged;
+            merged |= singles.clone().find(|band| band & neighbours != 0).unwrap_or(0);
+        }
+        let figure = |bands| {
+            let wh = members(bands).fold(500u64, |sum, band| sum.saturating_add(self.wh[band]));
+            Figure { bands, kwh: wh / 1000 }
+        };
+        let is_first_merged = |band: u16| merged & (band - 1) == 0;
+        let group =
+            |band| if band & merged == 0 { Some(band) } else { is_first_merged(band).then_some(merged) };
+        singles.filter_map(group).map(figure).collect()
+    }
+}

@@ -1,0 +1,258 @@
+//! Statements are right, and get through, whatever happens to the meter and on the way.
+
+use crate::flash::Leaves;
+use crate::town::*;
+use crate::world::{World, close};
+use gridsum_meter::billing::{Declined, Errand, Setback};
+use gridsum_meter::{Address, Device, Meter, Network, Record};
+use gridsum_protocol::billing::{CalendarError, OfficeSecret, Refusal, Request, Response, Stay};
+use gridsum_protocol::{coap, datagram};
+
+#[test]
+fn each_figure_is_the_plain_sum_of_its_stay_and_band() {
+    let (world, month) = (World::new(), 35 * 96);
+    let load = |interval| (noise(1, interval), noise(2, interval));
+    let mut home = Home::after(&world, month, load);
+    let calendar = calendar(FIRST, &[96; 35], |position| (position % 8) as usize);
+    let statements = home.ask(&world, &calendar, &[7, 14, 21, 28]).unwrap();
+    assert_eq!(statements.len(), 5);
+    for (statement, week) in statements.iter().zip(0..) {
+        let start = FIRST + week * WEEK;
+        let sums = |seed| {
+            (0..8).map(move |band| {
+                (1 << band, kwh((start + band..start + WEEK).step_by(8).map(|k| noise(seed, k))))
+            })
+        };
+        assert_eq!(figures(&statement.import), Vec::from_iter(sums(1)));
+        assert_eq!(figures(&statement.export), Vec::from_iter(sums(2)));
+        assert_eq!((&statement.spread[..], statement.unmetered), (&[0; 8][..], 0));
+    }
+}
+
+#[test]
+fn energy_in_a_gap_is_spread_and_billed_once_even_across_two_periods() {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    let mut home = Home::after(&world, WEEK - 10, load);
+    assert_eq!(home.ask(&world, &day_and_night(FIRST, 7), &[]), Err(Declined::NotOver));
+    home.live_unseen(FIRST + WEEK - 10..FIRST + WEEK + 30, |_| (2000, 0));
+    home.reboot(&world);
+    home.live(FIRST + WEEK + 30..FIRST + 2 * WEEK, load);
+    let [first, second] =
+        [FIRST, FIRST + WEEK].map(|at| home.ask(&world, &day_and_night(at, 7), &[]).unwrap().remove(0));
+    assert_eq!((figures(&first.import), first.spread), (vec![(1, 252 + 8), (2, 420 + 2)], vec![8, 2]));
+    assert_eq!((figures(&second.import), second.spread), (vec![(1, 252 + 28), (2, 420 + 2)], vec![28, 2]));
+}
+
+#[test]
+fn a_clock_that_is_far_off_for_a_while_costs_no_energy() {
+    for wrong in [5, FIRST + 100, FIRST + 400, 1_000_000] {
+        let world = World::new();
+        let mut home = Home::after(&world, 300, |_| (1000, 0));
+        home.live(wrong..wrong + 4, |_| (1000, 0));
+        home.live(FIRST + 304..FIRST + WEEK, |_| (1000, 0));
+        let statement = home.ask(&world, &calendar(FIRST, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+        assert_eq!((figures(&statement.import), statement.unmetered), (vec![(1, WEEK)], 0), "{wrong}");
+    }
+}
+
+#[test]
+fn nothing_is_made_up_for_the_time_before_a_meter_or_between_two() {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    let mut home = Home::new(&world, 7);
+    home.live(FIRST + 100..FIRST + 300, load);
+    (home.registers.device, home.registers.import_wh) = (2, 99_000_000);
+    home.live(FIRST + 310..FIRST + WEEK, load);
+    let statement = home.ask(&world, &calendar(FIRST, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+    assert_eq!((figures(&statement.import), statement.unmetered), (vec![(1, WEEK - 110)], 110));
+}
+
+#[test]
+fn a_lost_page_is_only_a_gap() {
+    let world = World::new();
+    let mut home = Home::after(&world, WEEK, plain);
+    home.flash.set(Record::Page(2), Some(vec![0xff; 100]));
+    let statement = home.ask(&world, &calendar(FIRST, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+    assert_eq!(figures(&statement.import), [(1, kwh((FIRST..FIRST + WEEK).map(|k| plain(k).0)))]);
+    assert!(statement.spread[0] > 100);
+}
+
+#[test]
+fn the_profile_holds_seventy_days_in_32_kib_and_is_emptied_once_answered_for() {
+    let world = World::new();
+    let mut home = Home::after(&world, 100 * 96, plain);
+    let pages = |home: &Home| {
+        Vec::from_iter((0..Record::PAGES).map(|page| home.flash.get(Record::Page(page)).unwrap().len()))
+    };
+    assert!(pages(&home).iter().all(|&bytes| bytes <= 512));
+    for first in [FIRST + 30 * 96, FIRST + 65 * 96] {
+        let statement = home.ask(&world, &day_and_night(first, 35), &[]).unwrap().remove(0);
+        assert_eq!((statement.spread, statement.unmetered), (vec![0, 0], 0));
+    }
+    assert_eq!(pages(&home).iter().filter(|&&bytes| bytes > 33).count(), 1);
+}
+
+#[test]
+fn a_calendar_needs_five_members_of_a_committee_that_is_not_past() {
+    let (mut world, calendar) = (World::new(), day_and_night(FIRST, 7));
+    let mut home = Home::after(&world, WEEK, plain);
+    let (now, refused) = (home.now(), Err(Declined::Calendar(CalendarError::NoQuorum)));
+    assert_eq!(home.meter.answer(now, &world.sign(&calendar, 4), &[]), refused);
+    let old = world.sign(&calendar, 5);
+    home.meter.adopt(world.hand_over(FIRST + WEEK - 2)).unwrap();
+    assert_eq!(home.meter.answer(now + 20 * 900_000, &old, &[]), refused);
+    assert_eq!(home.meter.answer(now, &old, &[]), Ok(()));
+    assert_eq!(home.meter.answer(now + 20 * 900_000, &world.sign(&calendar, 5), &[]), Ok(()));
+}
+
+#[test]
+fn a_statement_is_sent_again_as_the_same_bytes_until_the_office_itself_has_signed_for_it() {
+    let world = World::new();
+    let mut home = Home::after(&world, 4 * WEEK, plain);
+    let mut office = Office::new(world.sign(&day_and_night(FIRST, 28), 5), &[10]);
+    let (stranger, mut sent) = (OfficeSecret::from_seed(&[1; 32]), Vec::new());
+    for (salt, expected) in
+        [Setback::Busy, Setback::Refused(Refusal::Conflict), Setback::Forged].into_iter().enumerate()
+    {
+        let setback = home.errand(salt as u8, |request| {
+            let Request::Statement(sealed) = request else { return office.answer(request) };
+            sent.push(sealed.clone());
+            [
+                Response::Wait,
+                Response::Refused(Refusal::Conflict),
+                Response::Receipt(stranger.receipt(sealed)),
+            ][salt]
+                .clone()
+        });
+        assert_eq!(setback, Some(expected));
+        home.reboot(&world);
+    }
+    assert!(sent.len() == 6 && sent.chunks(2).all(|pair| pair == &sent[..2]));
+    assert_eq!([4, 5].map(|salt| home.errand(salt, |request| office.answer(request))), [None; 2]);
+    let stays: Vec<_> = office.statements.iter().map(|statement| statement.stay).collect();
+    assert_eq!(stays, [Stay { from_day: 0, until_day: 10 }, Stay { from_day: 10, until_day: 28 }]);
+}
+
+#[test]
+fn a_gateway_can_neither_hide_a_move_nor_make_a_meter_skip_a_period() {
+    let world = World::new();
+    let mut home = Home::after(&world, 3 * WEEK, plain);
+    let mut office = Office::new(world.sign(&day_and_night(FIRST, 14), 5), &[]);
+    let stale = office.answer(Errand::new(&mut home.meter, &[0]).unwrap().request().unwrap());
+    office.moves = vec![7];
+    let replay = |request: &Request| {
+        if let Request::Enquiry(_) = request { stale.clone() } else { office.answer(request) }
+    };
+    assert_eq!(home.errand(1, replay), Some(Setback::Forged));
+
+    let mut later = Office::new(world.sign(&day_and_night(FIRST + 2 * WEEK, 7), 5), &[]);
+    let skip = |request: &Request| match *request {
+        Request::Enquiry(mut enquiry) => {
+            enquiry.from += 2 * WEEK;
+            later.answer(&Request::Enquiry(enquiry))
+        }
+        _ => later.answer(request),
+    };
+    assert_eq!(home.errand(2, skip), Some(Setback::Forged));
+    let swap = |request: &Request| {
+        if let Request::Enquiry(_) = request { office.answer(request) } else { later.answer(request) }
+    };
+    assert_eq!(home.errand(3, swap), Some(Setback::Forged));
+    for (count, length) in [(0, 0), (255, 1024), (7, 1), (7, 1024), (1, 1025)] {
+        let piece = || Response::Piece { count, bytes: vec![0xff; length] };
+        let junk = |request: &Request| {
+            if let Request::Enquiry(_) = request { office.answer(request) } else { piece() }
+        };
+        assert_eq!(home.errand(4, junk), Some(Setback::Forged));
+    }
+    assert_eq!((home.errand(5, |request| office.answer(request)), office.statements.len()), (None, 2));
+}
+
+/// After the cut the utility tries a rival calendar first, and then the one that it had asked about.
+#[test]
+fn after_a_power_cut_at_any_write_only_one_calendar_is_ever_answered() {
+    let world = World::new();
+    let (lived, honest) = (Home::after(&world, WEEK + 5, plain), day_and_night(FIRST, 7));
+    let (rival, records) = (day_and_night(FIRST + 1, 7), lived.flash.0.borrow().records.clone());
+    let mut cuts = 0;
+    for leaves in [Leaves::Old, Leaves::New, Leaves::Half, Leaves::Nothing] {
+        for write in 1.. {
+            let mut home = Home { registers: lived.registers, ..Home::new(&world, 7) };
+            home.flash.0.borrow_mut().records = records.clone();
+            home.reboot(&world);
+            let cut = home.flash.writes() + write;
+            home.flash.0.borrow_mut().cut = Some((cut, leaves));
+            let (mut office, now) = (Office::new(world.sign(&honest, 5), &[]), home.now());
+            let mut errand = Errand::new(&mut home.meter, &[]).unwrap();
+            while let Some(request) = errand.request().filter(|_| home.flash.writes() < cut) {
+                let response = office.answer(request);
+                let _ = errand.handle(&mut home.meter, now, response);
+            }
+            if home.flash.writes() < cut {
+                break;
+            }
+            cuts += 1;
+            home.flash.0.borrow_mut().cut = None;
+            home.reboot(&world);
+            home.live(FIRST + WEEK + 5..FIRST + WEEK + 6, plain);
+            let mut answered = office.statements;
+            answered.extend([&rival, &honest].into_iter().flat_map(|it| home.ask(&world, it, &[])).flatten());
+            answered.dedup();
+            assert_eq!(answered.len(), 1, "{leaves:?} at write {write}");
+        }
+    }
+    assert!(cuts > 20);
+}
+
+#[test]
+fn losing_or_rolling_back_any_one_record_does_not_open_a_period_again() {
+    let world = World::new();
+    let mut home = Home::after(&world, WEEK + 5, plain);
+    let before = home.flash.0.borrow().records.clone();
+    home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap();
+    let after = home.flash.0.borrow().records.clone();
+    for (&record, bytes) in
+        after.keys().flat_map(|record| [(record, None), (record, before.get(record).cloned())])
+    {
+        home.flash.0.borrow_mut().records = after.clone();
+        home.flash.set(record, bytes);
+        home.reboot(&world);
+        assert_eq!(home.ask(&world, &day_and_night(FIRST + 1, 7), &[]), Err(Declined::Overlap), "{record:?}");
+    }
+}
+
+#[test]
+fn a_device_gets_past_gateways_that_are_silent_or_deny_that_anything_is_due() {
+    let world = World::new();
+    let home = Home::after(&world, WEEK, plain);
+    let (mut now, mut office) = (home.now(), Office::new(world.sign(&day_and_night(FIRST, 7), 5), &[]));
+    let at = |port| Address { host: "example".into(), port };
+    let network = Network { gateways: vec![at(11), at(12)], office: Some(at(13)), ..Network::default() };
+    let (mut device, mut enquiries) = (Device::new(home.meter, network, [1; 32]), 0);
+    while now < close(FIRST + WEEK + 24) {
+        while let Some(transmit) = device.poll_transmit(now).unwrap() {
+            let (caller, request) = coap::read_request(&transmit.datagram).unwrap();
+            enquiries += usize::from(matches!(request, datagram::Request::Billing(Request::Enquiry(_))));
+            let response = match (transmit.to.port, request) {
+                (11, _) => continue,
+                (12, datagram::Request::Billing(_)) => datagram::Response::Billing(Response::Wait),
+                (_, datagram::Request::Billing(request)) => {
+                    datagram::Response::Billing(office.answer(&request))
+                }
+                (port, request) => world.answer(port, &request),
+            };
+            device.handle_datagram(now, &caller.respond(&response).unwrap()).unwrap();
+        }
+        now = now.max(device.poll_timeout());
+    }
+    assert!(office.statements.len() == 1 && device.meter().answers().unwrap()[0].receipt.is_some());
+    assert!(enquiries < 7 * 5, "{enquiries} enquiries in six hours");
+}
+
+#[test]
+fn a_meter_that_does_not_bill_keeps_no_profile() {
+    let world = World::new();
+    let mut home = Home::new(&world, 7);
+    home.meter = Meter::open(home.flash.clone(), crate::world::config(), world.trusted()).unwrap();
+    home.live(FIRST..FIRST + 3, plain);
+    assert_eq!(home.flash.get(Record::Page(0)), None);
+}
