@@ -34,6 +34,7 @@ pub mod keys;
 #[cfg(feature = "std")]
 pub mod lane;
 pub mod list;
+#[cfg(feature = "std")]
 pub mod manifest;
 pub mod parcel;
 pub mod receipt;
