@@ -10,15 +10,22 @@ use gridsum_files::Draft;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::roster::Enrolment;
 use gridsum_protocol::{Hash, Operator, Slice, wire};
+use parking_lot::Mutex;
 use rayon::ThreadPool;
 use rayon::prelude::*;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Weak;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use zeroize::Zeroizing;
 
 const BLOCK_METERS: usize = 4096;
+/// More would only wait for the file.
+const LOADERS_MAX: usize = 8;
+
+/// A checksum, and the encoded pads of up to [`BLOCK_METERS`] meters.
+type Block = (Hash, Zeroizing<Vec<u8>>);
 
 /// Names one worker's cache.
 #[derive(Clone, Copy, Debug, borsh::BorshSerialize)]
@@ -75,17 +82,32 @@ impl Cache {
     }
 
     /// Fills a seat's keyring from the cache, as far as it is sound. Returns whether that was all of it.
+    ///
+    /// A restart waits for this, so several threads take turns at the file, and each checks the blocks that it read.
     pub fn load(&self, data_dir: &Path, seat: &Seat) -> bool {
         let Ok(mut file) = File::open(self.path(data_dir)).map(BufReader::new) else { return false };
-        let mut slots = 0..seat.roll.meters().len() as Slot;
-        for index in 0.. {
-            let Some(block) = self.read_block(&mut file, index) else { break };
-            block
-                .into_iter()
-                .zip(&mut slots)
-                .for_each(|(pads, slot)| seat.keyring.restore(slot, pads.into()));
-        }
-        slots.is_empty()
+        let meters = seat.roll.meters().len();
+        let blocks = meters.div_ceil(BLOCK_METERS);
+        let unread = (0..blocks as u32).map_while(|index| Some((index, read_block(&mut file)?)));
+        let (unread, restored) = (Mutex::new(unread.fuse()), AtomicUsize::new(0));
+        let next = || unread.lock().next();
+        let restore = || {
+            while let Some((index, block)) = next() {
+                let block = self.open_block(index, block).unwrap_or_default();
+                restored.fetch_add(block.len(), Ordering::Relaxed);
+                let slots = index * BLOCK_METERS as Slot..;
+                slots.zip(block).for_each(|(slot, pads)| seat.keyring.restore(slot, pads.into()));
+            }
+        };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        std::thread::scope(|scope| {
+            // A thread that cannot be started leaves its part to the others.
+            for _ in 1..cores.min(blocks).min(LOADERS_MAX) {
+                let _ = std::thread::Builder::new().name("pads".into()).spawn_scoped(scope, restore);
+            }
+            restore();
+        });
+        restored.into_inner() == meters
     }
 
     /// Derives every pad that the seat lacks, and writes the cache. Gives up, and returns `false`, if the seat
@@ -102,13 +124,8 @@ impl Cache {
         pool.install(|| self.write(data_dir, pads)).map(|()| true)
     }
 
-    fn read_block(&self, file: &mut impl io::Read, index: u32) -> Option<Vec<Vec<Pad>>> {
-        let (checksum, bytes): (Hash, Vec<u8>) = borsh::BorshDeserialize::deserialize_reader(file).ok()?;
-        let bytes = Zeroizing::new(bytes);
-        if checksum != self.checksum(index, &bytes) {
-            return None;
-        }
-        wire::decode_versioned(&bytes).ok()
+    fn open_block(&self, index: u32, (checksum, bytes): Block) -> Option<Vec<Vec<Pad>>> {
+        (checksum == self.checksum(index, &bytes)).then(|| wire::decode_versioned(&bytes).ok())?
     }
 
     fn checksum(&self, index: u32, block: &[u8]) -> Hash {
@@ -118,6 +135,11 @@ impl Cache {
     fn digest(&self) -> Hash {
         wire::digest("gridsum/1 pad cache", self)
     }
+}
+
+fn read_block(file: &mut impl io::Read) -> Option<Block> {
+    let (checksum, bytes) = borsh::BorshDeserialize::deserialize_reader(file).ok()?;
+    Some((checksum, Zeroizing::new(bytes)))
 }
 
 /// Copies the pads of the meters whose exchange keys two seats of one epoch have in common. Returns how many.
@@ -152,11 +174,11 @@ mod tests {
     use gridsum_protocol::roster::{Class, Roster};
     use std::os::unix::fs::PermissionsExt;
 
-    /// Makes the same seat each time, with one meter and no pads yet.
-    fn seats() -> impl Fn() -> Seat {
+    /// Makes the same seat each time, with no pads yet.
+    fn seats(meters: u64) -> impl Fn() -> Seat {
         let key = ExchangeSecret::from_seed(&[1; 32]).public();
-        let meter = Enrolment { meter: 1, class: Class::Household, signing_key: key, exchange_key: key };
-        let roster = Roster::new([("a", meter)]).unwrap();
+        let meter = |meter| Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
+        let roster = Roster::new((1..=meters).map(|number| ("a", meter(number)))).unwrap();
         let addresses = |operator, _| (format!("op{operator}:1"), format!("http://op{operator}"));
         let all = Rehearsal::new(Threshold::new(4).unwrap(), 1, roster.digest(), addresses, &mut rand::rng());
         move || Seat::new(all.sign().unwrap(), &roster, all.operators[0].clone(), 0).unwrap()
@@ -168,10 +190,27 @@ mod tests {
         Cache::of(seat).path(data_dir)
     }
 
+    #[test]
+    fn each_block_of_a_cache_goes_to_its_own_meters_and_a_damaged_one_spoils_no_other() {
+        let (meters, folder) = (3 * BLOCK_METERS as Slot + 1, tempfile::tempdir().unwrap());
+        let seats = seats(meters.into());
+        let pads = |slot: Slot| [Pad(u128::from(slot).to_le_bytes())];
+        let (cache, seat) = (Cache::of(&seats()), seats());
+        cache.write(folder.path(), (0..meters).map(pads)).unwrap();
+        let sound = |seat: &Seat| (0..meters).filter(|it| seat.keyring.get(*it) == Some(&pads(*it))).count();
+        assert!(cache.load(folder.path(), &seat) && sound(&seat) == meters as usize);
+
+        let (mut bytes, seat) = (fs::read(cache.path(folder.path())).unwrap(), seats());
+        bytes[100] ^= 1;
+        fs::write(cache.path(folder.path()), bytes).unwrap();
+        assert!(!cache.load(folder.path(), &seat) && seat.keyring.get(0).is_none());
+        assert_eq!(sound(&seat), meters as usize - BLOCK_METERS);
+    }
+
     /// Taking a share with the wrong number of pads would panic.
     #[test]
     fn a_damaged_cache_gives_no_pads() {
-        let (seats, folder) = (seats(), tempfile::tempdir().unwrap());
+        let (seats, folder) = (seats(1), tempfile::tempdir().unwrap());
         let (path, seat) = (write(&seats(), folder.path()), seats());
         let load = |bytes: &[u8]| {
             fs::write(&path, bytes).unwrap();
@@ -188,7 +227,7 @@ mod tests {
 
     #[test]
     fn a_new_cache_overwrites_the_old_one_and_its_draft_and_is_private_whatever_they_were() {
-        let (seat, folder) = (seats()(), tempfile::tempdir().unwrap());
+        let (seat, folder) = (seats(1)(), tempfile::tempdir().unwrap());
         let path = write(&seat, folder.path());
         let draft = path.with_extension("draft");
         fs::copy(&path, &draft).unwrap();

@@ -39,6 +39,8 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
         let parts = Parts { post, transport, cores, aside, tuning, retention: config.retention, tap };
         let (worker, tasks) = Worker::start(context.child("worker"), archive.child("archive"), parts).await?;
         let node = http::Node::new(worker.clone(), config, usher.pads_ready.clone(), &listeners);
+        // What reaches the sockets while the pads are read is on time, though its round may open before it is read.
+        let unread = worker.stamp();
         usher.start(&worker)?;
         let engine = gridsum_crypto::Engine::fastest().name();
         tracing::info!(worker = config.worker, listen = %config.listen, engine, "serving");
@@ -63,7 +65,7 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
         // Nothing that was promised is only in memory, so stopping owes callers no more than their last answers.
         tokio::select! {
             served = outer.handle.spawn(listeners.serve(node, stop)) => served?.context("the HTTP server failed"),
-            served = sockets.serve(context.child("udp"), &worker) => served.context("a UDP socket failed"),
+            served = sockets.serve(context.child("udp"), &worker, unread) => served.context("a UDP socket failed"),
             () = receive => bail!("the links to peers failed"),
             _ = tasks => bail!("a task of the worker failed"),
         }

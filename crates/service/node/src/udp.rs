@@ -1,6 +1,6 @@
 //! A node's UDP sockets. Each has a thread that only reads, and one that signs and sends the answers.
 
-use crate::worker::{Intake, Worker};
+use crate::worker::{Intake, Stamp, Worker};
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{Spawner, Supervisor};
 use gridsum_http::Server;
@@ -30,8 +30,13 @@ impl Sockets {
         server.bind_datagrams(cores.get().div_ceil(CORES_PER_SOCKET).min(SOCKETS_MAX)).map(Self)
     }
 
-    /// Serves until a socket fails.
-    pub async fn serve(&self, context: Context, worker: &Arc<Worker<Context>>) -> io::Result<()> {
+    /// Serves until a socket fails. `unread` stands for what already waits in them.
+    pub async fn serve(
+        &self,
+        context: Context,
+        worker: &Arc<Worker<Context>>,
+        unread: Stamp,
+    ) -> io::Result<()> {
         let (failed, mut failures) = tokio::sync::mpsc::channel(1);
         for socket in &self.0 {
             let (intake, responder) = Intake::new(worker.clone());
@@ -42,15 +47,16 @@ impl Sockets {
                     sender.flush();
                 })
             });
-            let (socket, worker, failed) = (socket.clone(), worker.clone(), failed.clone());
+            let (socket, worker, stamp, failed) =
+                (socket.clone(), worker.clone(), unread.clone(), failed.clone());
             std::thread::Builder::new().name("udp".into()).spawn(move || {
                 crate::cores::be_nice(READER_NICENESS);
-                if let Err(error) = read(&socket, &worker, intake, || failed.is_closed()) {
+                if let Err(error) = read(&socket, &worker, intake, stamp, || failed.is_closed()) {
                     let _ = failed.try_send(error);
                 }
             })?;
         }
-        drop(failed);
+        drop((failed, unread));
         Err(failures.recv().await.unwrap_or_else(|| io::Error::other("its threads have ended")))
     }
 }
@@ -60,9 +66,10 @@ fn read(
     socket: &Socket,
     worker: &Worker<Context>,
     mut intake: Intake<Context, Peer>,
+    mut stamp: Stamp,
     is_stopped: impl Fn() -> bool,
 ) -> io::Result<()> {
-    let (mut receiver, mut stamp) = (Receiver::new(socket), worker.stamp());
+    let mut receiver = Receiver::new(socket);
     let (mut read_until, mut flushed) = (stamp.time(), Instant::now());
     while !is_stopped() {
         let (now, offset_ms) = (worker.now(), worker.clock_offset_ms());

@@ -14,6 +14,7 @@ use gridsum_ceremony::KeyFolder;
 use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
+use gridsum_protocol::roster::Roster;
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -29,6 +30,8 @@ const KEYS_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) struct Usher {
     keys: KeyFolder,
     rosters: Rosters,
+    /// The first roster, from when it is checked until the first seat is made of it.
+    first_roster: Option<Roster>,
     data_dir: PathBuf,
     derivers: Arc<rayon::ThreadPool>,
     /// By term.
@@ -70,9 +73,11 @@ impl Usher {
         );
         let keys = KeyFolder::around(&config.key_file);
         let key = keys.check(&first, config.worker)?;
+        let rosters = Rosters::new(config, &first);
         let usher = Self {
             keys,
-            rosters: Rosters::new(config, &first),
+            first_roster: Some(rosters.first()?),
+            rosters,
             data_dir: config.data_dir.clone(),
             derivers: Arc::new(cores::pool("pads", threads, 19)?),
             seats: BTreeMap::new(),
@@ -84,13 +89,13 @@ impl Usher {
             leaving: Vec::new(),
             complaint: None,
         };
-        usher.rosters.first()?;
         Ok((usher, Post { first: Arc::new(first), key, slice: config.worker, seat: None }))
     }
 
     /// Seats the worker now, and then keeps it seated for as long as it lasts.
     pub fn start(mut self, worker: &Arc<Worker<Context>>) -> std::io::Result<()> {
         self.step(worker);
+        self.first_roster = None;
         let worker = Arc::downgrade(worker);
         let work = move || {
             while let Some(worker) = worker.upgrade() {
@@ -146,21 +151,24 @@ impl Usher {
         let committee = Committee::clone(history.charter().committee_at(term));
         let (epoch, began) = (committee.terms().epoch, Instant::now());
         let secrets = self.keys.secrets(&committee).with_context(|| format!("cannot serve epoch {epoch}"))?;
-        let roster = history.roster_at(self.rosters.first()?, term);
+        let first = self.first_roster.take().map_or_else(|| self.rosters.first(), Ok)?;
+        let roster = history.roster_at(first, term);
         let seat = Arc::new(Seat::new(committee, &roster, secrets, worker.slice())?);
         let (cache, meters) = (Cache::of(&seat), seat.roll.meters().len());
-        let deriving =
-            if cache.load(&self.data_dir, &seat) { None } else { Some(self.derive(cache, &seat)?) };
+        let carry_over = || self.seats.values().map(|old| pads::carry_over(&old.seat, &seat)).max();
+        let carried = if cache.path(&self.data_dir).exists() { 0 } else { carry_over().unwrap_or(0) };
+        // A round replays its log without pads, so after a restart the two are read side by side.
+        worker.take_seat(term, seat.clone());
+        let is_cached = cache.load(&self.data_dir, &seat);
+        let deriving = if is_cached { None } else { Some(self.derive(cache, &seat, carried)?) };
         let took_ms = began.elapsed().as_millis();
         tracing::info!(from = term, epoch, operator = %seat.me.operator, meters, took_ms, "seated");
-        worker.take_seat(term, seat.clone());
         self.seats.insert(term, Prepared { seat, deriving });
         self.rosters.keep(term, &roster)
     }
 
     /// Until that is done reports are judged all the same, only more slowly.
-    fn derive(&self, cache: Cache, seat: &Arc<Seat>) -> std::io::Result<JoinHandle<()>> {
-        let carried = self.seats.values().map(|old| pads::carry_over(&old.seat, seat)).max().unwrap_or(0);
+    fn derive(&self, cache: Cache, seat: &Arc<Seat>, carried: usize) -> std::io::Result<JoinHandle<()>> {
         tracing::info!(meters = seat.roll.meters().len(), carried, "deriving the meters' pads");
         let (seat, data_dir, pool) = (Arc::downgrade(seat), self.data_dir.clone(), self.derivers.clone());
         std::thread::Builder::new().spawn(move || match cache.rebuild(&data_dir, &seat, &pool) {

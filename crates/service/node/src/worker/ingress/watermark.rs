@@ -21,11 +21,7 @@ struct Stamps {
 impl Watermark {
     /// The clock is read under the lock, so that no stamp is earlier than a watermark that has been given out.
     pub fn stamp(&self, now: impl FnOnce() -> UnixMs) -> Stamp {
-        let mut stamps = self.0.lock();
-        stamps.issued += 1;
-        let key = (now(), stamps.issued);
-        stamps.live.insert(key);
-        Stamp { stamps: self.0.clone(), key }
+        Stamp::new(&self.0, now)
     }
 
     /// All that arrived before this time has been handed to its round.
@@ -42,6 +38,14 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    fn new(stamps: &Arc<Mutex<Stamps>>, time: impl FnOnce() -> UnixMs) -> Self {
+        let mut locked = stamps.lock();
+        locked.issued += 1;
+        let key = (time(), locked.issued);
+        locked.live.insert(key);
+        Self { stamps: stamps.clone(), key }
+    }
+
     /// That time, by the worker's clock.
     pub fn time(&self) -> UnixMs {
         self.key.0
@@ -53,6 +57,12 @@ impl Stamp {
         stamps.live.remove(&self.key);
         self.key.0 = time;
         stamps.live.insert(self.key);
+    }
+}
+
+impl Clone for Stamp {
+    fn clone(&self) -> Self {
+        Self::new(&self.stamps, || self.time())
     }
 }
 
@@ -69,7 +79,7 @@ mod tests {
     #[test]
     fn the_oldest_stamp_holds_the_watermark() {
         let watermark = Watermark::default();
-        let (mut socket, upload) = (watermark.stamp(|| 10), watermark.stamp(|| 10));
+        let (mut socket, upload) = (watermark.stamp(|| 10), watermark.stamp(|| 10).clone());
         socket.advance(30);
         assert_eq!(watermark.read(|| 50), 10);
         drop(upload);
