@@ -28,6 +28,8 @@ pub(crate) enum Task {
     Verify(Checks, Accumulator),
     /// Extract shares and commitments from reports that the sums should, or should not, have.
     Weigh(Vec<Located>),
+    /// Add reports that an earlier run has passed to the accumulator, unchecked.
+    Recount(Vec<Located>, Accumulator),
     /// Turn one meter's reports into evidence.
     Expose(Vec<Located>),
     /// Read reports for a peer.
@@ -47,6 +49,7 @@ pub(crate) enum Outcome {
     Received { from: Operator, request: u32, reports: Vec<(Slot, Report)>, signed: Vec<bool> },
     Verified { findings: Vec<(Key, Finding)>, accumulator: Accumulator },
     Weighed(Vec<(Key, Option<Sum>)>),
+    Recounted { summed: Vec<Key>, accumulator: Accumulator },
     Exposed(Option<Evidence>),
     Served { to: Operator, request: u32, reports: Vec<Bytes> },
 }
@@ -77,6 +80,14 @@ impl Job {
                 Outcome::Verified { findings, accumulator }
             }
             Task::Weigh(_) => Outcome::Weighed(weigh(&seat, &loaded)),
+            Task::Recount(_, mut accumulator) => {
+                let add = |((key, sum), (located, _)): ((Key, Option<Sum>), &Loaded)| {
+                    accumulator[seat.roll.district_of(located.entry.slot)] += &sum?;
+                    Some(key)
+                };
+                let summed = weigh(&seat, &loaded).into_iter().zip(&loaded).filter_map(add).collect();
+                Outcome::Recounted { summed, accumulator }
+            }
             Task::Expose(_) => {
                 let stubs = loaded.first_chunk().map(|pair| pair.each_ref().map(|(_, report)| report.stub()));
                 Outcome::Exposed(stubs.map(|stubs| Evidence::TwoReadings(Box::new(stubs))))
@@ -95,6 +106,7 @@ impl Task {
         match self {
             Self::Verify(Checks { reports, .. }, _)
             | Self::Weigh(reports)
+            | Self::Recount(reports, _)
             | Self::Expose(reports)
             | Self::Serve { reports, .. } => reports,
             Self::Receive { .. } => &[],

@@ -25,7 +25,7 @@
 //! | the corrected sums of all this operator's workers | send peers its shares of the totals that the privacy rule allows | `totals/opening/` |
 //! | three shares that fit their commitments | reconstruct the totals and sign them; with five signatures, publish | `totals/opening/` |
 //! | a peer's status | ask for what this operator lacks, and resend what the peer does | `sync/` |
-//! | a restart | replay the log, and sign nothing until four peers confirm that it is whole | `sync/` |
+//! | a restart | replay the log, sum again what the lane has passed, and sign nothing until four peers confirm that the log is whole | `totals/`, `sync/` |
 //!
 //! Links may lose any message. One that is of no use is dropped for a named [`Misbehaviour`].
 

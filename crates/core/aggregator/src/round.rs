@@ -99,6 +99,18 @@ impl Round {
         }
     }
 
+    /// Work for a free core while the log is being replayed. Hand the result to [`Self::replay_done`], or, once the
+    /// log has ended, back as an event.
+    pub fn replay_job(&mut self) -> Option<Job> {
+        let task = self.totals.next_recount(&self.table, &self.cx)?;
+        Some(self.job(task))
+    }
+
+    /// Takes the result of such a job. A report that it could not read is left until the decision needs it.
+    pub fn replay_done(&mut self, done: Done) {
+        self.finish(Done { unreadable: Vec::new(), ..done });
+    }
+
     /// Takes in an event. Afterwards, drain [`Self::poll_action`].
     pub fn handle(&mut self, now: UnixMs, event: Event) {
         self.cx.clock.set(now);
@@ -141,9 +153,9 @@ impl Round {
             .or_else(|| self.totals.next_task(&self.table))
             .or_else(|| if self.turn == 0 { self.sync.next_task() } else { None })
             .or_else(|| self.next_verification())
-            .or_else(|| self.sync.next_task())?;
-        let rng = ChaCha20Rng::from_rng(&mut self.rng);
-        Some(Job { seat: self.seat.clone(), interval: self.cx.scope.interval, task, rng })
+            .or_else(|| self.sync.next_task())
+            .or_else(|| self.totals.next_recount(&self.table, &self.cx))?;
+        Some(self.job(task))
     }
 
     /// Where the round stands, and whom it waits for.
@@ -251,6 +263,9 @@ impl Round {
             Outcome::Weighed(weights) => {
                 self.totals.correct(weights, &self.seat.roll, &mut self.table, &mut self.cx)
             }
+            Outcome::Recounted { summed, accumulator } => {
+                self.totals.take_recount(summed, accumulator, &mut self.table)
+            }
             Outcome::Exposed(Some(evidence)) => self.cx.act(Action::Accuse(evidence)),
             Outcome::Exposed(None) => {}
             Outcome::Served { to, request, reports } => {
@@ -260,11 +275,16 @@ impl Round {
         unreadable.iter().for_each(|located| self.lose(located));
     }
 
+    fn job(&mut self, task: Task) -> Job {
+        let rng = ChaCha20Rng::from_rng(&mut self.rng);
+        Job { seat: self.seat.clone(), interval: self.cx.scope.interval, task, rng }
+    }
+
     fn next_verification(&mut self) -> Option<Task> {
         if !self.stage.takes_part() {
             return None;
         }
-        let checks = self.verifier.next_checks(&mut self.table, &mut self.cx)?;
+        let checks = self.verifier.next_checks(self.admission.is_open(), &mut self.table, &mut self.cx)?;
         Some(Task::Verify(checks, self.totals.accumulators.lend()))
     }
 
@@ -335,6 +355,9 @@ impl Round {
                 News::Passed { author, key, passes } => {
                     self.verifier.note_pass(author, key, passes.into(), &mut self.table, &mut self.cx);
                     self.sync.want_from(author, key, &self.table, &self.cx);
+                    if author == self.cx.me && self.stage == Stage::Recovering {
+                        self.totals.note_old_pass(key, &self.table);
+                    }
                     if usize::from(passes) == self.cx.threshold.quorum() {
                         self.cx.counters.certified += 1;
                         self.totals.note_certificate(self.seat.roll.district_of(self.table[key].slot));

@@ -8,6 +8,7 @@ mod draft;
 mod list;
 mod opening;
 mod reconciliation;
+mod recount;
 
 pub(crate) use accumulator::{Accumulator, Sum};
 pub use list::List;
@@ -24,10 +25,12 @@ use gridsum_protocol::lane::Proposal;
 use gridsum_protocol::{Hash, OperatorSet};
 use rand_chacha::ChaCha20Rng;
 use reconciliation::Reconciliation;
+use recount::Recount;
 use std::sync::Arc;
 
 pub(crate) struct Totals {
     pub accumulators: Accumulators,
+    recount: Recount,
     draft: Draft,
     /// From the decision on.
     reconciliation: Option<Reconciliation>,
@@ -42,6 +45,7 @@ impl Totals {
     pub fn new(seat: &Arc<Seat>) -> Self {
         Self {
             accumulators: Accumulators::new(seat.roll.districts().len()),
+            recount: Recount::default(),
             draft: Draft::new(&seat.roll),
             reconciliation: None,
             amendment: None,
@@ -57,6 +61,25 @@ impl Totals {
     /// The opening, for a message that is only ever sent to a lead worker.
     pub fn lead(&mut self) -> Result<&mut Opening, Misbehaviour> {
         self.opening.as_mut().ok_or(Misbehaviour::Misdirected)
+    }
+
+    /// Hears of a pass in this operator's lane that an earlier run made.
+    pub fn note_old_pass(&mut self, key: Key, table: &Table) {
+        table[key].place.into_iter().for_each(|place| self.recount.push(key, place));
+    }
+
+    /// A job that puts such reports back into the running sums. Those left at the decision are reconciled instead.
+    pub fn next_recount(&mut self, table: &Table, cx: &Context) -> Option<Task> {
+        let keys = self.recount.take(!cx.clock.is_running())?;
+        Some(Task::Recount(table.locate(keys), self.accumulators.lend()))
+    }
+
+    /// Takes the result of such a job.
+    pub fn take_recount(&mut self, summed: Vec<Key>, accumulator: Accumulator, table: &mut Table) {
+        self.accumulators.take_back(accumulator);
+        for key in summed {
+            assert!(!std::mem::replace(&mut table.marks_mut(key).summed, true), "a report is summed once");
+        }
     }
 
     pub fn note_certificate(&mut self, district: usize) {
@@ -84,6 +107,7 @@ impl Totals {
     ) -> Option<Vec<(Key, OperatorSet)>> {
         assert!(self.reconciliation.is_none(), "an interval has one list");
         let sums = self.accumulators.gather()?;
+        self.recount = Recount::default();
         let passers = lanes.passers(decided.seals.iter().flat_map(sealed_heads).copied(), table);
         let certified = |key: Key| passers[key.0 as usize].len() >= cx.threshold.quorum();
         let (list, shifts) = self.draft.finish(roll, table, certified);

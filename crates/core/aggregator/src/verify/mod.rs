@@ -67,9 +67,9 @@ impl Verifier {
         self.backlog -= usize::from(std::mem::take(&mut table[key].due));
     }
 
-    /// The checks for one job, if any are due.
-    pub fn next_checks(&mut self, table: &mut Table, cx: &mut Context) -> Option<Checks> {
-        let (keys, proofs) = self.queue.take(cx.now(), table, &cx.tuning)?;
+    /// The checks for one job, if any are due. Unless it is `patient`, no proof waits for peers to check it.
+    pub fn next_checks(&mut self, patient: bool, table: &mut Table, cx: &mut Context) -> Option<Checks> {
+        let (keys, proofs) = self.queue.take(cx.now(), patient, table, &cx.tuning)?;
         let outlook = Outlook::after(self.proofs, self.bad);
         if proofs {
             self.proofs += keys.len() as u64;

@@ -4,6 +4,8 @@
 //! signature too. So for each meter the operators stand in a line. The first `f + 1` check the proof at once. The rest check only
 //! their share when those passes arrive; if they do not, each in turn loses patience and checks the proof.
 //! Without faults that is 3/7 of the proofs each, and no operator has to decide that another is faulty.
+//!
+//! Patience saves work, and after the cutoff the totals are waiting. From then on the line only orders the work.
 
 use crate::params::{JOB_REPORTS, SLACK_MS_MAX, SLACK_PARTS};
 use crate::{Key, Table, Tuning, Uptime, Verification};
@@ -49,7 +51,13 @@ impl VerificationQueue {
     }
 
     /// Picks the reports for one job, and says whether their proofs are to be checked.
-    pub fn take(&mut self, now: Uptime, table: &mut Table, tuning: &Tuning) -> Option<(Vec<Key>, bool)> {
+    pub fn take(
+        &mut self,
+        now: Uptime,
+        patient: bool,
+        table: &mut Table,
+        tuning: &Tuning,
+    ) -> Option<(Vec<Key>, bool)> {
         let witnesses = self.threshold.witnesses();
         let wanted = |table: &Table, key: Key, proofs: bool| {
             table.needs_verifying(key) && (table[key].passes.len() < witnesses) == proofs
@@ -64,8 +72,10 @@ impl VerificationQueue {
         let unvouched = self.by_turn.iter_mut().zip(0..).map(|(queue, turn)| (queue, true, turn));
         for (queue, proofs, turn) in vouched.chain(unvouched) {
             while queue.pop_front_if(|(key, _)| !wanted(table, *key, proofs)).is_some() {}
-            let is_due =
-                |since, extra_ms| self.pace.due(since, turn, tuning).is_some_and(|due| due + extra_ms <= now);
+            let waits_for = if patient { turn } else { 0 };
+            let is_due = |since, extra_ms| {
+                self.pace.due(since, waits_for, tuning).is_some_and(|due| due + extra_ms <= now)
+            };
             let has_waited =
                 |index, extra_ms| queue.get(index).is_some_and(|&(_, since)| is_due(since, extra_ms));
             if !has_waited(0, tuning.linger_ms) && !has_waited(JOB_REPORTS - 1, 0) {

@@ -33,7 +33,7 @@ impl Rig {
         let mut jobs = Vec::new();
         for now in (0..5_000).step_by(10) {
             self.cx.clock.set(now);
-            while let Some(checks) = self.verifier.next_checks(&mut self.table, &mut self.cx) {
+            while let Some(checks) = self.verifier.next_checks(true, &mut self.table, &mut self.cx) {
                 checks.reports.iter().for_each(|report| self.conclude(report.entry, Finding::Good));
                 jobs.push((now, checks.reports.iter().map(|it| it.entry.slot).collect(), checks.proofs));
             }

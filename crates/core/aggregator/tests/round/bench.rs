@@ -186,7 +186,10 @@ impl Bench {
         let seat = self.node(operator).seat.clone();
         let mut round = Round::new(seat, 0, true, Tuning::default(), &mut self.rng);
         let node = self.node(operator);
-        node.ledger.iter().cloned().for_each(|record| round.replay(record));
+        for record in node.ledger.iter().cloned() {
+            round.replay(record);
+            round.replay_job().into_iter().for_each(|job| round.replay_done(job.run(&node.spool)));
+        }
         node.round = Some(round);
     }
 

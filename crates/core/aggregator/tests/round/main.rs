@@ -150,6 +150,29 @@ fn all_seven_restart_on_their_disks_and_lose_nothing() {
     assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
 }
 
+/// One job's worth is summed during the replay, and the rest after it.
+#[test]
+fn after_a_restart_the_sums_are_rebuilt_before_the_decision_and_nothing_is_verified_twice() {
+    let mut bench = Bench::new(&[530]);
+    for meters in [0..520, 520..530] {
+        bench.send_own_numbers(meters);
+        bench.run_until(bench.now + 200);
+    }
+    ALL.iter().for_each(|&operator| bench.restart(operator));
+    assert_eq!(system(&bench.finish()), (Some((0..530).sum()), 530));
+    assert_eq!((bench.counters(1).corrections, bench.counters(1).proofs_checked), (0, 0));
+}
+
+#[test]
+fn after_the_cutoff_no_proof_waits_for_peers_that_never_had_it() {
+    let mut bench = Bench::new(&[50]);
+    bench.run_until(CUTOFF_MS - 20);
+    let reports: Vec<_> = (0..50).map(|meter| bench.report(meter, 1)).collect();
+    bench.send(&reports, &[1]);
+    bench.run_until(CUTOFF_MS + 60);
+    assert_eq!(bench.counters(1).proofs_checked, 50);
+}
+
 #[test]
 fn reports_that_the_disk_lost_are_fetched_again() {
     let mut bench = Bench::new(&[50]);

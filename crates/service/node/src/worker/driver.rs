@@ -2,6 +2,7 @@
 
 use super::Worker;
 use super::ingress::{Admission, Submission};
+use super::jobs::Jobs;
 use super::writer::{Step, Writer};
 use crate::Runtime;
 use crate::engine::{Command, Engine};
@@ -49,12 +50,22 @@ pub(super) fn spawn<E: Runtime>(
         if restarted {
             votes::check(context.child("votes"), interval).await?;
         }
+        let began_ms = worker.now();
         let spool = worker.archive.spool(interval).await?;
+        let mut jobs = Jobs::new(context.child("jobs"), worker.cores.clone(), spool.clone());
         let ledger = Ledger::open(context.child("ledger"), interval, |line| match line {
-            Line::Record(record) => round.replay(record),
+            // Replaying takes one thread, so meanwhile the others rebuild the sums.
+            Line::Record(record) => {
+                round.replay(record);
+                std::iter::from_fn(|| jobs.try_next()).for_each(|done| round.replay_done(done));
+                jobs.start(|| round.replay_job());
+            }
             Line::Chunk(chunk, extent) => spool.locate(chunk, extent),
         })
         .await?;
+        if restarted {
+            tracing::info!(interval, took_ms = worker.now().saturating_sub(began_ms), "replayed");
+        }
 
         let (turns, unwritten) = mpsc::channel(TURNS_UNWRITTEN_MAX);
         let writer = Writer::new(worker.clone(), seat.clone(), interval, spool.clone(), own.engine.clone());
@@ -71,7 +82,7 @@ pub(super) fn spawn<E: Runtime>(
             spool,
             handle: own,
             steps: Vec::new(),
-            jobs: 0,
+            jobs,
             stopwatch: Stopwatch::default(),
         };
         futures::try_join!(
@@ -93,8 +104,7 @@ struct Driver<E: Runtime> {
     handle: RoundHandle,
     /// What this turn has for the writer.
     steps: Vec<Step>,
-    /// How many jobs are out.
-    jobs: usize,
+    jobs: Jobs<E>,
     stopwatch: Stopwatch,
 }
 
@@ -110,8 +120,12 @@ impl<E: Runtime> Driver<E> {
             let ticked = tokio::select! {
                 biased;
                 () = &mut tick => true,
+                Some(done) = self.jobs.next() => { self.handle(Event::Done(done)); false }
                 Some(event) = events.recv() => { self.handle(event); false }
             };
+            while let Some(done) = self.jobs.try_next() {
+                self.handle(Event::Done(done));
+            }
             std::iter::from_fn(|| events.try_recv().ok())
                 .take(TURN_EVENTS)
                 .for_each(|event| self.handle(event));
@@ -121,7 +135,7 @@ impl<E: Runtime> Driver<E> {
                 self.handle(Event::Tick);
             }
             self.collect_actions();
-            self.start_jobs();
+            self.jobs.start(|| self.round.poll_job(self.worker.now()));
             self.report_progress();
             if !self.steps.is_empty() {
                 // If the writer has gone, its own error is the one to report.
@@ -131,7 +145,6 @@ impl<E: Runtime> Driver<E> {
     }
 
     fn handle(&mut self, event: Event) {
-        self.jobs -= usize::from(matches!(event, Event::Done(_)));
         self.round.handle(self.worker.now(), event);
     }
 
@@ -152,22 +165,6 @@ impl<E: Runtime> Driver<E> {
                 self.spool.stage(*id, chunk.clone());
             }
             self.steps.push(Step::Act(action));
-        }
-    }
-
-    /// Keeps a few more jobs out than there are cores, so that none idles while its next job is being read.
-    fn start_jobs(&mut self) {
-        while self.jobs < self.worker.cores.count() * 3 / 2 + 1
-            && let Some(job) = self.round.poll_job(self.worker.now())
-        {
-            self.jobs += 1;
-            let (worker, spool, events) =
-                (self.worker.clone(), self.spool.clone(), self.handle.events.clone());
-            self.context.child("job").spawn(async move |_| {
-                let chunks = spool.read(job.chunks()).await;
-                let done = worker.cores.run(move || job.run(&chunks)).await;
-                let _ = events.send(Event::Done(done)).await;
-            });
         }
     }
 

@@ -11,6 +11,7 @@ mod clerk;
 mod docket;
 mod driver;
 mod ingress;
+mod jobs;
 mod registrar;
 mod reply;
 mod requests;
@@ -74,7 +75,7 @@ pub struct Worker<E: Runtime> {
     context: Arc<E>,
     tenure: Tenure,
     outbox: Outbox,
-    cores: Cores,
+    cores: Arc<Cores>,
     aside: Aside,
     tuning: Tuning,
     retention: Retention,
@@ -123,7 +124,7 @@ impl<E: Runtime> Worker<E> {
             context: Arc::new(context.child("shared")),
             tenure: Tenure::new(post),
             outbox: Outbox { transport, tap, metrics: Arc::new(Metrics::new()) },
-            cores,
+            cores: Arc::new(cores),
             aside,
             tuning,
             retention,
