@@ -231,12 +231,16 @@ mod tests {
                 };
                 let answer = async {
                     let mut strangers = 0;
-                    while screen.accept().await.unwrap().0.ip() != address.ip() {
+                    loop {
+                        let connection = screen.accept().await.unwrap();
+                        if connection.0.ip() == address.ip() {
+                            // Dropping it resets it, which fails the dial if that has not yet seen its success.
+                            break (strangers, connection);
+                        }
                         strangers += 1;
                     }
-                    strangers
                 };
-                let (_, strangers) = tokio::join!(call, answer);
+                let (_, (strangers, _)) = tokio::join!(call, answer);
                 assert!((1..=UNFAMILIAR_PER_S * (began.elapsed().as_secs() as u32 + 2)).contains(&strangers));
             },
         );
