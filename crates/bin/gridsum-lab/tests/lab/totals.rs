@@ -1,7 +1,7 @@
 //! Totals are exact, whatever meters do and whatever the committee's shape.
 
 use crate::played::Played;
-use crate::support::{Running, expect, gridsum, shared_data, town};
+use crate::support::{Running, expect, gridsum, town};
 use std::fmt::Write;
 use std::fs;
 
@@ -62,9 +62,11 @@ fn plays_each_behaviour(path: &str) {
 }
 
 #[test]
+#[ignore = "needs ../shared/data"]
 fn real_homes_give_exact_totals() {
-    let Some(homes) = shared_data("households/swiss-15min-2018-w47.csv") else { return };
-    let table = fs::read_to_string(&homes).unwrap();
+    let homes =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../../shared/data/households/swiss-15min-2018-w47.csv");
+    let table = fs::read_to_string(homes).unwrap();
     let rows: Vec<Vec<i64>> = table
         .lines()
         .skip(1)

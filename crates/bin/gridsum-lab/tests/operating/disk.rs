@@ -70,21 +70,14 @@ fn a_limit_on_file_size_stops_acks_until_it_is_lifted() {
 }
 
 #[test]
+#[ignore = "needs user namespaces"]
 fn a_full_disk_stops_acks_until_it_has_room() {
     let mut site = Site::prepare("http");
     let data = site.nodes[0].folder.data();
     // The small disk exists only for the node, and goes when it does.
-    let on_small_disk = |program: &std::ffi::OsStr| {
-        let mut command = Command::new("unshare");
-        command.args(["-rm", "sh", "-c", r#"mount -t tmpfs -o size=8m small "$0" && exec "$@""#]);
-        command.arg(&data).arg(program);
-        command
-    };
-    if !on_small_disk("true".as_ref()).output().is_ok_and(|output| output.status.success()) {
-        return eprintln!("skipped: this user may not mount a tmpfs in a namespace of its own");
-    }
-    let plain = site.nodes[0].command();
-    let mut command = on_small_disk(plain.get_program());
+    let (plain, mut command) = (site.nodes[0].command(), Command::new("unshare"));
+    command.args(["-rm", "sh", "-c", r#"mount -t tmpfs -o size=8m small "$0" && exec "$@""#]);
+    command.arg(&data).arg(plain.get_program());
     command.args(plain.get_args()).envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
     site.nodes[0].start_as(command);
     site.start_all();

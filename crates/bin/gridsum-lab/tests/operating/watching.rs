@@ -99,21 +99,15 @@ fn a_node_with_another_committee_file_says_so_and_is_not_ready() {
 }
 
 #[test]
+#[ignore = "needs Prometheus"]
 fn promtool_accepts_the_alert_rules_and_their_tests() {
-    if has_prometheus() {
-        expect(
-            0,
-            Command::new("promtool").args(["check", "config"]).arg(deploy("prometheus/prometheus.yml")),
-        );
-        expect(0, Command::new("promtool").args(["test", "rules"]).arg(deploy("prometheus/alerts.test.yml")));
-    }
+    expect(0, Command::new("promtool").args(["check", "config"]).arg(deploy("prometheus/prometheus.yml")));
+    expect(0, Command::new("promtool").args(["test", "rules"]).arg(deploy("prometheus/alerts.test.yml")));
 }
 
 #[test]
+#[ignore = "needs Prometheus"]
 fn a_real_prometheus_scrapes_a_node_and_has_data_for_every_panel_and_alert() {
-    if !has_prometheus() {
-        return;
-    }
     let mut site = Site::running();
     let (folder, port) = (site.folder.path().to_owned(), Port::reserve().unwrap());
     let scrape =
@@ -163,15 +157,6 @@ fn a_real_prometheus_scrapes_a_node_and_has_data_for_every_panel_and_alert() {
             "no node has {name}"
         );
     }
-}
-
-fn has_prometheus() -> bool {
-    let has = |program| Command::new(program).arg("--version").output().is_ok();
-    let found = has("prometheus") && has("promtool");
-    if !found {
-        eprintln!("skipped: prometheus and promtool are not installed");
-    }
-    found
 }
 
 fn deploy(file: &str) -> PathBuf {

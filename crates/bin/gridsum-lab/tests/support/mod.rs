@@ -40,15 +40,6 @@ pub fn expect(code: i32, command: &mut Command) -> String {
     text
 }
 
-/// A file of the optional data folder beside the repository. If it is missing, the test should return.
-pub fn shared_data(name: &str) -> Option<PathBuf> {
-    let path = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../../../shared/data").join(name);
-    if !path.exists() {
-        eprintln!("skipped: there is no {}", path.display());
-    }
-    path.exists().then_some(path)
-}
-
 /// A process that is killed when this is dropped.
 pub struct Guarded(pub Child);
 

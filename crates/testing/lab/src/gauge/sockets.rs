@@ -115,10 +115,8 @@ mod tests {
         let (mut far, _) = listener.accept().unwrap();
         near.write_all(&[0; 12_345]).unwrap();
         far.read_exact(&mut [0; 12_345]).unwrap();
-        let sockets = Sockets::sample();
-        if dump(&mut Sockets::default()).is_err() {
-            return eprintln!("skipped: this kernel has no sock_diag");
-        }
+        let mut sockets = Sockets::default();
+        dump(&mut sockets).expect("the kernel has sock_diag");
         assert!(
             sockets
                 .of(std::process::id())

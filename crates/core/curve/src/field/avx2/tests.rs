@@ -34,8 +34,9 @@ fn the_bounds_hold_by_calculation() {
 }
 
 #[test]
+#[ignore = "needs AVX2"]
 fn short_limbs_at_their_bounds_give_right_answers() {
-    let Some(cpu) = FourLanes::detect() else { return };
+    let cpu = FourLanes::detect().expect("the processor has AVX2");
     let value = |choice: usize| {
         let limbs: [u64; 10] = core::array::from_fn(|i| largest(i) * (choice >> i & 1) as u64);
         let serial = Serial::carry(core::array::from_fn(|i| limbs[2 * i] + (limbs[2 * i + 1] << 26)));
