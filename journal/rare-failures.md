@@ -21,7 +21,12 @@ Repeating the tests found nothing. Starving them, and reading them, did.
   trial the port was then still taken 774 times in 200,000, for up to 11 ms. Binding without listening gave none.
 
 The tests themselves assumed that a node answers as soon as it is started, that intervals are published in order, and that
-the committee is never more than its notice behind.
+the committee is never more than its notice behind. Two more were found later:
+
+| test | cause | afterwards |
+|---|---|---|
+| the screen on the peers' port | It dropped the connection that it had accepted, and the reset could overtake the dial's success: 93 failures in 300 runs, 14 at once on 7 cores. | 0 in 300 |
+| the thief with all seven keys | It needed both of a meter's readings in the public record, which they are only if both beat a cutoff of 3 s. It now makes the evidence itself. | 0 in 24, six at once on 2 cores |
 
 ## What remains
 
