@@ -41,10 +41,8 @@ impl Agreement {
             && (amendment.is_none() || cx.scope.slice == 0)
             && seals.iter().all(|seal| lanes.is_well_formed(seal) && !sealed_heads(seal).is_empty());
         ensure(is_well_formed, Misbehaviour::MalformedProposal)?;
-        if !seals.iter().all(|seal| signed_by(seal.author, &seal.head(&cx.scope).digest, &seal.signature)) {
-            return Err(Misbehaviour::ForgedSeal);
-        }
-        Ok(())
+        let is_signed = |seal: &Batch| signed_by(seal.author, &seal.head(&cx.scope).digest, &seal.signature);
+        ensure(seals.iter().all(is_signed), Misbehaviour::ForgedSeal)
     }
 
     /// Whether the engine has been started.

@@ -85,7 +85,7 @@ impl Asker {
 pub enum Action {
     /// Store reports, for jobs to read back.
     Spool(ChunkId, Chunk),
-    /// Append to the ledger, which is replayed after a restart.
+    /// Append to the write-ahead log, which is replayed after a restart.
     Record(Record),
     /// Send a message, which may be lost.
     Send(Vec<Peer>, Message),
@@ -113,7 +113,7 @@ pub enum Action {
     Accuse(Evidence),
 }
 
-/// One entry of a round's ledger.
+/// One entry of a round's write-ahead log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
     /// What a chunk holds.
@@ -122,7 +122,7 @@ pub enum Record {
         chunk: ChunkId,
         /// Where its reports came from.
         origin: Origin,
-        /// Whether they came before admission ended, so that the lane must not end before they are judged.
+        /// Whether they came before admission ended, so that the lane must not end before they are verified.
         due: bool,
         /// Its reports, in order.
         reports: Vec<Entry>,

@@ -1,4 +1,5 @@
-//! The pads and ticket keys that a worker shares with its meters.
+//! The ticket keys and *pads* that a worker shares with its meters. A pad is a key for pseudorandom secret sharing
+//! (Cramer, Damgård and Ishai, TCC 2005).
 
 use crate::Seat;
 use gridsum_crypto::pad::{Pad, operator_pads};
@@ -6,7 +7,7 @@ use gridsum_protocol::lane::Slot;
 use gridsum_protocol::ticket::TicketKey;
 use std::sync::OnceLock;
 
-/// Each meter's pads, derived on first use. Deriving costs ten times as much as judging a report, so the
+/// Each meter's pads, derived on first use. Deriving costs ten times as much as verifying a report, so the
 /// node fills this ahead of time and keeps a copy on disk.
 pub struct Keyring(Vec<OnceLock<MeterKeys>>);
 
@@ -45,16 +46,9 @@ impl Keyring {
 
     pub(crate) fn pads(&self, seat: &Seat, slot: Slot) -> Option<&[Pad]> {
         let MeterKeys { pads, .. } = self.0.get(slot as usize)?.get_or_init(|| {
-            let meter = seat.roll.meter(slot);
-            operator_pads(
-                &seat.committee.keyset(),
-                meter.meter,
-                &meter.exchange_key,
-                &seat.secrets.coalitions,
-            )
-            .unwrap_or_default()
-            .into_boxed_slice()
-            .into()
+            let (meter, keyset) = (seat.roll.meter(slot), seat.committee.keyset());
+            let pads = operator_pads(&keyset, meter.meter, &meter.exchange_key, &seat.secrets.coalitions);
+            pads.unwrap_or_default().into_boxed_slice().into()
         });
         (!pads.is_empty()).then_some(pads)
     }

@@ -14,6 +14,7 @@ use crate::verify::Verifier;
 use crate::{Action, Arrival, Clock, Context, Done, Event, Handled, Job, Message, Misbehaviour, Origin};
 use crate::{Peer, Phase, Progress, Record, Seat, Stage, Tuning};
 use bytes::Bytes;
+use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::lane::{Body, Proposal};
 use gridsum_protocol::{Interval, OperatorSet, UnixMs};
 use rand_chacha::ChaCha20Rng;
@@ -192,7 +193,8 @@ impl Round {
 /// Events, on their way to the parts.
 impl Round {
     fn admit(&mut self, arrivals: &[Arrival], until: UnixMs) {
-        let admitted = self.admission.select(arrivals, self.stage, &mut self.table, &mut self.cx);
+        let admitted = self.admission.select(arrivals, self.stage, &mut self.table);
+        self.cx.counters.admitted += admitted.len() as u64;
         self.store(admitted, Origin::Meter);
         for arrival in arrivals {
             self.admission.answer_or_wait(arrival, self.stage, &mut self.table, &self.cx);
@@ -206,7 +208,7 @@ impl Round {
         self.lanes.settle(&self.table);
         self.with_sync(Synchronizer::tick);
         if self.verifier.backlog() == 0 && !self.agreement.has_started() {
-            self.totals.draft(&self.seat.roll, &mut self.table, &self.cx);
+            self.totals.extend_draft(&mut self.table, &self.cx);
         }
         self.admission.tick(self.stage, &mut self.table, &mut self.cx);
     }
@@ -224,7 +226,8 @@ impl Round {
             Message::Tally(_) => return Err(Misbehaviour::Misdirected),
             Message::Sums(sums) => self.totals.lead()?.receive_sums(from, sums)?,
             Message::Endorsed(summary, signature) => {
-                self.totals.lead()?.receive_endorsement(from, summary, signature, &mut self.cx)?
+                let by = Endorsement { operator: from, signature };
+                self.totals.lead()?.receive_endorsement(summary, by, &mut self.cx)?
             }
             Message::Certificate(certificate) => {
                 self.agreement.receive_certificate(certificate, &mut self.cx)?
@@ -260,12 +263,10 @@ impl Round {
                     }
                 }
             }
-            Outcome::Weighed(weights) => {
-                self.totals.correct(weights, &self.seat.roll, &mut self.table, &mut self.cx)
-            }
             Outcome::Recounted { summed, accumulator } => {
                 self.totals.take_recount(summed, accumulator, &mut self.table)
             }
+            Outcome::Weighed(weights) => self.totals.correct(weights, &mut self.table, &mut self.cx),
             Outcome::Exposed(Some(evidence)) => self.cx.act(Action::Accuse(evidence)),
             Outcome::Exposed(None) => {}
             Outcome::Served { to, request, reports } => {
@@ -353,14 +354,14 @@ impl Round {
         while let Some(news) = self.lanes.poll_news() {
             match news {
                 News::Passed { author, key, passes } => {
-                    self.verifier.note_pass(author, key, passes.into(), &mut self.table, &mut self.cx);
+                    self.verifier.note_pass(author, key, passes, &mut self.table, &mut self.cx);
                     self.sync.want_from(author, key, &self.table, &self.cx);
                     if author == self.cx.me && self.stage == Stage::Recovering {
                         self.totals.note_old_pass(key, &self.table);
                     }
                     if usize::from(passes) == self.cx.threshold.quorum() {
                         self.cx.counters.certified += 1;
-                        self.totals.note_certificate(self.seat.roll.district_of(self.table[key].slot));
+                        self.totals.draft.touch(self.table[key].slot);
                         self.review(key);
                     }
                 }
@@ -470,7 +471,7 @@ impl Round {
         if self.stage < Stage::Listed
             && let Some(proposal) = self.agreement.decided(&self.sync.backfill)
             && let Some(mismatched) =
-                self.totals.draw_up_list(proposal, &self.seat.roll, &self.lanes, &mut self.table, &self.cx)
+                self.totals.draw_up_list(proposal, &self.lanes, &mut self.table, &self.cx)
         {
             self.enter(Stage::Listed);
             for (key, passers) in mismatched {
@@ -478,6 +479,6 @@ impl Round {
             }
             self.with_sync(Synchronizer::request_reports);
         }
-        self.totals.advance(&self.seat.roll, &self.table, &self.log, &mut self.rng, &mut self.cx);
+        self.totals.advance(&self.table, &self.log, &mut self.rng, &mut self.cx);
     }
 }

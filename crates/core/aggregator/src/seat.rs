@@ -13,6 +13,7 @@ use gridsum_protocol::roster::{Enrolment, Roster};
 use gridsum_protocol::{Hash, Interval, MeterId, Slice, Threshold};
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// One worker's place under one committee and one roster. Rounds and their jobs share it.
 pub struct Seat {
@@ -23,7 +24,7 @@ pub struct Seat {
     /// Its operator's secrets.
     pub secrets: OperatorSecrets,
     /// The meters of its slice.
-    pub roll: Roll,
+    pub roll: Arc<Roll>,
     /// The pads that it shares with them.
     pub keyring: Keyring,
     share_key: ShareKey,
@@ -41,7 +42,7 @@ impl Seat {
         if slice >= committee.slices() {
             return Err(CommitteeError::Rule("the committee file lists no worker with this number"));
         }
-        let roll = Roll::new(roster, |meter| committee.slice_of(meter) == slice);
+        let roll = Arc::new(Roll::new(roster, |meter| committee.slice_of(meter) == slice));
         let keyring = Keyring::new(roll.len());
         let share_key = ShareKey::new(committee.threshold(), operator);
         Ok(Self { committee, me: Peer { operator, slice }, secrets, roll, keyring, share_key })
@@ -55,20 +56,14 @@ impl Seat {
     /// The same slice's workers at the other operators.
     pub fn counterparts(&self) -> impl Iterator<Item = Peer> + Clone + use<> {
         let me = self.me;
-        self.threshold()
-            .operators()
-            .map(move |operator| Peer { operator, ..me })
-            .filter(move |peer| *peer != me)
+        let others = self.threshold().operators().filter(move |&operator| operator != me.operator);
+        others.map(move |operator| Peer { operator, ..me })
     }
 
     /// Names this worker's lanes for an interval.
     pub fn scope(&self, interval: Interval) -> Scope {
-        Scope {
-            committee: self.committee.fingerprint(),
-            roster: self.roll.roster,
-            interval,
-            slice: self.me.slice,
-        }
+        let committee = self.committee.fingerprint();
+        Scope { committee, roster: self.roll.roster, interval, slice: self.me.slice }
     }
 
     /// Finds the meter of a report that belongs here, by the checks that need no cryptography.
@@ -129,20 +124,12 @@ impl Roll {
         for district in roster.districts() {
             let start = meters.len() as Slot;
             meters.extend(district.meters.iter().filter(|enrolment| serves(enrolment.meter)));
-            let (name, unvouched) = (district.name.clone(), district.unvouched.clone());
-            districts.push(RollDistrict {
-                name,
-                count: district.count(),
-                unvouched,
-                slots: start..meters.len() as Slot,
-            });
+            let (name, unvouched, count) =
+                (district.name.clone(), district.unvouched.clone(), district.count());
+            districts.push(RollDistrict { name, count, unvouched, slots: start..meters.len() as Slot });
         }
         meters.shrink_to_fit();
-        let slots = meters
-            .iter()
-            .zip(0..)
-            .map(|(enrolment, slot): (&Enrolment, _)| (enrolment.meter, slot))
-            .collect();
+        let slots = meters.iter().map(|it: &Enrolment| it.meter).zip(0..).collect();
         Self { roster: roster.digest(), meters, slots, districts }
     }
 

@@ -29,19 +29,12 @@ impl Admission {
     }
 
     /// The reports among these that are to be stored: at most one for each meter.
-    pub fn select(
-        &self,
-        arrivals: &[Arrival],
-        stage: Stage,
-        table: &mut Table,
-        cx: &mut Context,
-    ) -> Vec<(Key, Bytes)> {
+    pub fn select(&self, arrivals: &[Arrival], stage: Stage, table: &mut Table) -> Vec<(Key, Bytes)> {
         table.prefetch(arrivals.iter().map(|arrival| arrival.entry.slot));
         let wanted = arrivals.iter().filter(|it| stage < Stage::Listed && self.has_place_for(it, table));
         let mut wanted: Vec<_> = wanted.filter_map(|it| Some((it.entry, it.report.clone()?))).collect();
         wanted.sort_by_key(|(entry, _)| entry.slot);
         wanted.dedup_by_key(|(entry, _)| entry.slot);
-        cx.counters.admitted += wanted.len() as u64;
         wanted.into_iter().map(|(entry, report)| (table.intern(&entry), report)).collect()
     }
 
@@ -55,7 +48,7 @@ impl Admission {
 
     pub fn answer_or_wait(&mut self, arrival: &Arrival, stage: Stage, table: &mut Table, cx: &Context) {
         let Arrival { asker, entry, on_time, waits, .. } = *arrival;
-        let answer = match final_answer(&entry, stage, table, cx.threshold) {
+        let answer = match final_answer(&entry, stage, table, cx) {
             Some(answer) => answer,
             None if waits => return self.waiters.wait(asker, entry, table),
             None if self.is_open() && on_time && !table.stores_any(entry.slot) => {
@@ -81,7 +74,7 @@ impl Admission {
 
     /// Answers whoever waits on this meter, if they now can be.
     pub fn review(&mut self, slot: Slot, stage: Stage, table: &mut Table, cx: &Context) {
-        self.waiters.review(slot, table, |table, entry| final_answer(entry, stage, table, cx.threshold));
+        self.waiters.review(slot, table, stage, cx);
     }
 
     /// Has every waiter looked at again. That is left to the next tick, as the totals come first.

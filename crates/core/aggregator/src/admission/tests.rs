@@ -24,7 +24,7 @@ fn a_report_is_admitted_if_its_meters_place_is_free_and_it_is_on_time_or_mention
     table.intern(&entry(3, 1));
     let arrivals = [(0, 1, true), (0, 2, true), (1, 2, true), (2, 1, false), (3, 1, false)]
         .map(|(slot, version, on_time)| arrival(entry(slot, version), on_time, 0));
-    let admitted = Admission::default().select(&arrivals, Stage::Saving, &mut table, &mut context());
+    let admitted = Admission::default().select(&arrivals, Stage::Saving, &mut table);
     let admitted: Vec<_> = admitted.iter().map(|(key, _)| table[*key].entry()).collect();
     assert_eq!(admitted, [entry(0, 1), entry(3, 1)]);
 }
@@ -56,9 +56,8 @@ fn a_certificate_earns_an_ack_only_before_the_seal_and_lateness_is_told_only_fro
     let mut table = Table::new(METERS);
     let key = store(&mut table, entry(0, 1), Origin::Meter);
     table[key].passes = operators(5);
-    let verdicts = |stage| {
-        [entry(0, 1), entry(1, 1)].map(|entry| final_answer(&entry, stage, &table, context().threshold))
-    };
+    let verdicts =
+        |stage| [entry(0, 1), entry(1, 1)].map(|entry| final_answer(&entry, stage, &table, &context()));
     let [saved, late] = [Verdict::Saved, Verdict::Late].map(|verdict| Some(Answer::Verdict(verdict)));
     assert_eq!(verdicts(Stage::Saving), [saved, None]);
     assert_eq!([Stage::Recovering, Stage::Sealed, Stage::Decided].map(verdicts), [[None; 2]; 3]);

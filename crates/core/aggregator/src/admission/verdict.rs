@@ -1,27 +1,16 @@
 //! What an operator may tell a meter, and when.
 
-use crate::{Stage, Table, Verification};
-use gridsum_protocol::Threshold;
+use crate::{Context, Stage, Table, Verification};
 use gridsum_protocol::answer::{Answer, Notice, Verdict};
 use gridsum_protocol::lane::Entry;
 
-/// The final answer on a report, if one can be given yet.
-pub(super) fn final_answer(
-    entry: &Entry,
-    stage: Stage,
-    table: &Table,
-    threshold: Threshold,
-) -> Option<Answer> {
-    if table.find(entry).is_some_and(|key| table[key].verification == Verification::Forged) {
+/// The final answer on a report, if one can be given yet. A rejection is only for what can never count.
+pub(super) fn final_answer(entry: &Entry, stage: Stage, table: &Table, cx: &Context) -> Option<Answer> {
+    let (key, threshold) = (table.find(entry), cx.threshold);
+    let candidate = key.map(|key| &table[key]);
+    if candidate.is_some_and(|candidate| candidate.verification == Verification::Forged) {
         return Some(Answer::Notice(Notice::BadSignature));
     }
-    verdict(entry, stage, table, threshold).map(Answer::Verdict)
-}
-
-/// A rejection is only for what can never count.
-fn verdict(entry: &Entry, stage: Stage, table: &Table, threshold: Threshold) -> Option<Verdict> {
-    let key = table.find(entry);
-    let candidate = key.map(|key| &table[key]);
     let mut rivals = table.keys_of(entry.slot).filter(|rival| Some(*rival) != key);
     match (stage, candidate) {
         (Stage::Recovering, _) => None,
@@ -35,4 +24,5 @@ fn verdict(entry: &Entry, stage: Stage, table: &Table, threshold: Threshold) -> 
         (Stage::Listed, _) => Some(Verdict::Late),
         _ => rivals.any(|rival| table[rival].is_certified(threshold)).then_some(Verdict::Conflict),
     }
+    .map(Answer::Verdict)
 }

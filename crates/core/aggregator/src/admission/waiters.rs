@@ -1,7 +1,8 @@
 //! Askers waiting for a verdict, and answers waiting to go out.
 
+use super::final_answer;
 use crate::params::EXTRA_WAITERS_MAX;
-use crate::{Asker, RequestId, Table};
+use crate::{Asker, Context, RequestId, Stage, Table};
 use gridsum_protocol::Hash;
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::lane::{Entry, Slot};
@@ -33,16 +34,11 @@ impl Waiters {
     }
 
     /// Answers those of a meter's waiters for whom there now is a final answer.
-    pub fn review(
-        &mut self,
-        slot: Slot,
-        table: &mut Table,
-        final_answer: impl Fn(&Table, &Entry) -> Option<Answer>,
-    ) {
+    pub fn review(&mut self, slot: Slot, table: &mut Table, stage: Stage, cx: &Context) {
         let mut next = table.keys_of(slot).next();
         while let Some(key) = next {
             if let Some(asker) = table[key].waiter
-                && let Some(answer) = final_answer(table, &table[key].entry())
+                && let Some(answer) = final_answer(&table[key].entry(), stage, table, cx)
             {
                 table[key].waiter = None;
                 self.answer(asker, answer);
@@ -50,7 +46,7 @@ impl Waiters {
             next = table.after(key);
         }
         for (asker, id) in self.extras.remove(&slot).unwrap_or_default() {
-            match final_answer(table, &Entry { slot, id }) {
+            match final_answer(&Entry { slot, id }, stage, table, cx) {
                 Some(answer) => self.answer(asker, answer),
                 None => self.extras.entry(slot).or_default().push((asker, id)),
             }

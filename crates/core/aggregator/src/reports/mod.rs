@@ -35,9 +35,7 @@ impl ReportLog {
             cx.act(Action::Spool(chunk, Chunk::new(reports.iter().map(|(_, report)| &report[..]))));
             let entries = reports.iter().map(|(key, _)| table[*key].entry()).collect();
             cx.record(Record::Spooled { chunk, origin, due, reports: entries });
-            places.extend(
-                reports.iter().zip(0..).map(|((key, _), position)| (*key, Place::new(chunk, position))),
-            );
+            places.extend(reports.iter().zip(0..).map(|(report, at)| (report.0, Place::new(chunk, at))));
         }
         places
     }

@@ -167,9 +167,8 @@ impl Table {
     /// Brings these meters' first candidates into the cache. In a loop this tight the misses overlap, where
     /// the real work would take them one at a time.
     pub fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
-        std::hint::black_box(
-            slots.filter_map(|slot| self.firsts.get(slot as usize)).filter(|first| first.known).count(),
-        );
+        let firsts = slots.filter_map(|slot| self.firsts.get(slot as usize));
+        std::hint::black_box(firsts.filter(|first| first.known).count());
     }
 
     /// Every key, some of them of no candidate yet.

@@ -6,10 +6,13 @@
 
 use crate::params::DRAFT_STEP_METERS;
 use crate::{Key, List, Roll, Table};
+use gridsum_protocol::lane::Slot;
 use gridsum_protocol::list::{Listed, Part};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 pub(crate) struct Draft {
+    roll: Arc<Roll>,
     districts: Vec<District>,
     /// Districts that have had new certificates since they were drawn.
     stale: BTreeSet<usize>,
@@ -24,48 +27,39 @@ struct District {
 }
 
 impl Draft {
-    pub fn new(roll: &Roll) -> Self {
-        Self { districts: vec![District::default(); roll.districts().len()], stale: BTreeSet::new() }
+    pub fn new(roll: Arc<Roll>) -> Self {
+        Self { districts: vec![District::default(); roll.districts().len()], roll, stale: BTreeSet::new() }
     }
 
-    pub fn touch(&mut self, district: usize) {
-        self.stale.insert(district);
+    /// Hears that a meter's report has been certified.
+    pub fn touch(&mut self, slot: Slot) {
+        self.stale.insert(self.roll.district_of(slot));
     }
 
     /// Brings some of the draft up to date.
-    pub fn step(&mut self, roll: &Roll, table: &mut Table, certified: impl Fn(&Table, Key) -> bool) {
+    pub fn step(&mut self, table: &mut Table, certified: impl Fn(&Table, Key) -> bool) {
         let mut meters = 0;
         while meters < DRAFT_STEP_METERS
             && let Some(index) = self.stale.pop_last()
         {
-            self.draw(index, roll, table, &certified);
-            meters += roll.districts()[index].slots.len();
+            self.draw(index, table, &certified);
+            meters += self.roll.districts()[index].slots.len();
         }
     }
 
     /// The list of exactly the `certified` reports, and each district's sum of class shifts.
-    pub fn finish(
-        &mut self,
-        roll: &Roll,
-        table: &mut Table,
-        certified: impl Fn(Key) -> bool,
-    ) -> (List, Vec<i64>) {
+    pub fn finish(&mut self, table: &mut Table, certified: impl Fn(Key) -> bool) -> (List, Vec<i64>) {
         let wrong = table.keys().filter(|&key| table.marks(key).listed != certified(key));
-        for index in wrong.map(|key| roll.district_of(table[key].slot)).collect::<BTreeSet<_>>() {
-            self.draw(index, roll, table, |_, key| certified(key));
+        for index in wrong.map(|key| self.roll.district_of(table[key].slot)).collect::<BTreeSet<_>>() {
+            self.draw(index, table, |_, key| certified(key));
         }
         let (districts, shifts) = self.districts.drain(..).map(|d| ((d.part, d.entries), d.shift)).unzip();
         (List::from_districts(districts), shifts)
     }
 
-    fn draw(
-        &mut self,
-        index: usize,
-        roll: &Roll,
-        table: &mut Table,
-        certified: impl Fn(&Table, Key) -> bool,
-    ) {
-        let (slots, district) = (roll.districts()[index].slots.clone(), &mut self.districts[index]);
+    fn draw(&mut self, index: usize, table: &mut Table, certified: impl Fn(&Table, Key) -> bool) {
+        let (roll, district) = (&self.roll, &mut self.districts[index]);
+        let slots = roll.districts()[index].slots.clone();
         district.entries.clear();
         district.entries.reserve_exact(slots.len());
         district.shift = 0;

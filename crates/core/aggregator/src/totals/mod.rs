@@ -31,7 +31,8 @@ use std::sync::Arc;
 pub(crate) struct Totals {
     pub accumulators: Accumulators,
     recount: Recount,
-    draft: Draft,
+    roll: Arc<Roll>,
+    pub draft: Draft,
     /// From the decision on.
     reconciliation: Option<Reconciliation>,
     amendment: Option<Hash>,
@@ -46,7 +47,8 @@ impl Totals {
         Self {
             accumulators: Accumulators::new(seat.roll.districts().len()),
             recount: Recount::default(),
-            draft: Draft::new(&seat.roll),
+            roll: seat.roll.clone(),
+            draft: Draft::new(seat.roll.clone()),
             reconciliation: None,
             amendment: None,
             tally: None,
@@ -82,14 +84,10 @@ impl Totals {
         }
     }
 
-    pub fn note_certificate(&mut self, district: usize) {
-        self.draft.touch(district);
-    }
-
     /// Drafts a little more of the list, if it is time to.
-    pub fn draft(&mut self, roll: &Roll, table: &mut Table, cx: &Context) {
+    pub fn extend_draft(&mut self, table: &mut Table, cx: &Context) {
         if self.reconciliation.is_none() && cx.clock.is_near_cutoff(DRAFT_LEAD_MS) {
-            self.draft.step(roll, table, |table, key| table[key].is_certified(cx.threshold));
+            self.draft.step(table, |table, key| table[key].is_certified(cx.threshold));
         }
     }
 
@@ -100,7 +98,6 @@ impl Totals {
     pub fn draw_up_list(
         &mut self,
         decided: &Proposal,
-        roll: &Roll,
         lanes: &Lanes,
         table: &mut Table,
         cx: &Context,
@@ -110,7 +107,7 @@ impl Totals {
         self.recount = Recount::default();
         let passers = lanes.passers(decided.seals.iter().flat_map(sealed_heads).copied(), table);
         let certified = |key: Key| passers[key.0 as usize].len() >= cx.threshold.quorum();
-        let (list, shifts) = self.draft.finish(roll, table, certified);
+        let (list, shifts) = self.draft.finish(table, certified);
         let mismatched = table.mismatched().map(|key| (key, passers[key.0 as usize])).collect();
         self.reconciliation = Some(Reconciliation::new(list, shifts, sums, table));
         self.amendment = decided.amendment;
@@ -131,33 +128,20 @@ impl Totals {
     }
 
     /// Takes the result of such a task.
-    pub fn correct(
-        &mut self,
-        weights: Vec<(Key, Option<Sum>)>,
-        roll: &Roll,
-        table: &mut Table,
-        cx: &mut Context,
-    ) {
+    pub fn correct(&mut self, weights: Vec<(Key, Option<Sum>)>, table: &mut Table, cx: &mut Context) {
         if let Some(reconciliation) = &mut self.reconciliation {
-            cx.counters.corrections += reconciliation.correct(weights, roll, table);
+            cx.counters.corrections += reconciliation.correct(weights, &self.roll, table);
         }
     }
 
     /// Takes every step that has become possible.
-    pub fn advance(
-        &mut self,
-        roll: &Roll,
-        table: &Table,
-        log: &ReportLog,
-        rng: &mut ChaCha20Rng,
-        cx: &mut Context,
-    ) {
+    pub fn advance(&mut self, table: &Table, log: &ReportLog, rng: &mut ChaCha20Rng, cx: &mut Context) {
         if self.tally.is_none()
             && let Some(reconciled) = self.reconciliation.as_ref().filter(|it| it.is_complete())
         {
             // The list is filed first, so whoever sees the totals can at once fetch it from any honest signer.
             cx.act(Action::Counted(Counted { list: reconciled.list(), listed: log.listed(table) }));
-            let tally = reconciled.tally(roll, cx.threshold);
+            let tally = reconciled.tally(&self.roll, cx.threshold);
             self.opening.iter_mut().for_each(|opening| opening.add_own_tally(tally.clone(), self.amendment));
             self.tally = Some((tally, cx.now()));
         }

@@ -5,13 +5,13 @@ use gridsum_crypto::{Point, Scalar, Share};
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
 
 /// Meters 0 to 34 are in one district, and the rest in another.
-fn roll() -> Roll {
+fn roll() -> Arc<Roll> {
     let enrol = |meter| {
         let key = Point([meter as u8 + 1; 32]);
         let enrolment = Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
         (if meter < 35 { "east" } else { "west" }, enrolment)
     };
-    Roll::new(&Roster::new((0..METERS as u64).map(enrol)).unwrap(), |_| true)
+    Roll::new(&Roster::new((0..METERS as u64).map(enrol)).unwrap(), |_| true).into()
 }
 
 fn sum(value: u64) -> Sum {
@@ -25,7 +25,7 @@ fn reconciled_sum(lost: Option<Key>) -> [[u8; 32]; 2] {
         let key = store(&mut table, entry(slot, 1), Origin::Meter);
         table.marks_mut(key).summed = slot < 2;
     }
-    let (list, shifts) = Draft::new(&roll).finish(&roll, &mut table, |key| matches!(key.0, 1 | 2));
+    let (list, shifts) = Draft::new(roll.clone()).finish(&mut table, |key| matches!(key.0, 1 | 2));
     lost.into_iter().for_each(|key| table[key].place = None);
     let mut reconciliation = Reconciliation::new(list, shifts, vec![sum(11), sum(0)], &mut table);
     assert!(!reconciliation.is_complete());
@@ -52,10 +52,10 @@ fn the_list_is_the_decided_one_whatever_was_drafted() {
     let list = |drafted: fn(&Table, Key) -> bool| {
         let (roll, mut table) = (roll(), Table::new(METERS));
         (0..METERS as u32).for_each(|slot| _ = table.intern(&entry(slot, 1)));
-        let mut draft = Draft::new(&roll);
-        (0..2).for_each(|district| draft.touch(district));
-        draft.step(&roll, &mut table, drafted);
-        draft.finish(&roll, &mut table, |key| key.0 < 40)
+        let mut draft = Draft::new(roll);
+        [0, 35].into_iter().for_each(|slot| draft.touch(slot));
+        draft.step(&mut table, drafted);
+        draft.finish(&mut table, |key| key.0 < 40)
     };
     let undrafted = list(|_, _| false);
     assert_eq!(undrafted.0.districts().iter().map(|(part, _)| part.count).collect::<Vec<_>>(), [35, 5]);

@@ -108,21 +108,14 @@ impl Verifier {
     }
 
     /// Hears that a lane has passed a report, which brought it to this many `passes`.
-    pub fn note_pass(
-        &mut self,
-        author: Operator,
-        key: Key,
-        passes: usize,
-        table: &mut Table,
-        cx: &mut Context,
-    ) {
+    pub fn note_pass(&mut self, by: Operator, key: Key, passes: u8, table: &mut Table, cx: &mut Context) {
         // After a restart, its own lane is all that tells an operator what it chose.
-        if author == cx.me {
+        if by == cx.me {
             self.note_signed(key, table, cx);
             self.choose(key, table);
         }
         self.fail_if_passed(key, table, cx.me);
-        if passes == cx.threshold.witnesses() {
+        if usize::from(passes) == cx.threshold.witnesses() {
             self.note_signed(key, table, cx);
             self.enqueue(key, false, table, cx);
         }

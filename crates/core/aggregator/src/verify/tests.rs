@@ -25,7 +25,7 @@ impl Rig {
     fn hear_passes(&mut self, entry: Entry, count: u8) {
         let key = self.table.intern(&entry);
         self.table[key].passes = operators(count);
-        self.verifier.note_pass(Operator(7), key, count.into(), &mut self.table, &mut self.cx);
+        self.verifier.note_pass(Operator(7), key, count, &mut self.table, &mut self.cx);
     }
 
     /// Finds every report good. Returns when each job started, its meters, and whether it checked proofs.

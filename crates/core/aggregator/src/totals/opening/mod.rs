@@ -9,7 +9,7 @@ use crate::message::{Message, Tally};
 use crate::{Action, Context, Handled, Misbehaviour, Phase, Seat, ensure};
 use gridsum_crypto::{Share, check};
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::keys::{Endorsement, Signature};
+use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::sums::{Basis, PartialSums};
 use gridsum_protocol::totals::{Publication, SignedSummary, Statement, Summary};
 use gridsum_protocol::{Hash, Operator, OperatorSet, Slice};
@@ -28,7 +28,7 @@ pub(crate) struct Opening {
     heard: OperatorSet,
     shares: BTreeMap<Operator, Vec<Share>>,
     totals: Option<(Summary, Vec<Statement>)>,
-    endorsements: BTreeMap<Operator, (Summary, Signature)>,
+    endorsements: BTreeMap<Operator, (Summary, Endorsement)>,
     published: Option<SignedSummary>,
     accused: OperatorSet,
 }
@@ -69,46 +69,32 @@ impl Opening {
     pub fn receive_tally(&mut self, slice: Slice, tally: Tally) -> Handled {
         ensure((1..self.seat.committee.slices()).contains(&slice), Misbehaviour::Misdirected)?;
         ensure(tally.0.len() == self.seat.roll.districts().len(), Misbehaviour::MalformedTally)?;
-        self.tallies.entry(slice).or_insert(tally);
+        ensure(!self.tallies.contains_key(&slice), Misbehaviour::Unneeded)?;
+        self.tallies.insert(slice, tally);
         Ok(())
     }
 
     pub fn receive_sums(&mut self, from: Operator, sums: PartialSums) -> Handled {
         ensure(!self.heard.contains(from), Misbehaviour::Unneeded)?;
         // Wrong sums are kept as evidence, so longer ones than there can be sets would bloat it.
-        if sums.shares.len() > self.seat.roll.districts().len() + 1 {
-            return Err(Misbehaviour::MalformedSums);
-        }
-        if sums.operator != from || !self.seat.committee.signed_by(from, &sums.digest(), &sums.signature) {
-            return Err(Misbehaviour::ForgedSums);
-        }
+        ensure(sums.shares.len() <= self.seat.roll.districts().len() + 1, Misbehaviour::MalformedSums)?;
+        let is_signed = || self.seat.committee.signed_by(from, &sums.digest(), &sums.signature);
+        ensure(sums.operator == from && is_signed(), Misbehaviour::ForgedSums)?;
         self.heard.insert(from);
         self.unchecked.insert(from, sums);
         Ok(())
     }
 
-    pub fn receive_endorsement(
-        &mut self,
-        from: Operator,
-        summary: Summary,
-        signature: Signature,
-        cx: &mut Context,
-    ) -> Handled {
-        if summary.interval != cx.scope.interval || summary.committee != cx.scope.committee {
-            return Err(Misbehaviour::ForeignEndorsement);
-        }
-        ensure(
-            self.seat.committee.signed_by(from, &summary.digest(), &signature),
-            Misbehaviour::ForgedEndorsement,
-        )?;
-        let first = *self.endorsements.entry(from).or_insert((summary, signature));
+    pub fn receive_endorsement(&mut self, summary: Summary, by: Endorsement, cx: &mut Context) -> Handled {
+        let is_ours = summary.interval == cx.scope.interval && summary.committee == cx.scope.committee;
+        ensure(is_ours, Misbehaviour::ForeignEndorsement)?;
+        let is_signed = self.seat.committee.signed_by(by.operator, &summary.digest(), &by.signature);
+        ensure(is_signed, Misbehaviour::ForgedEndorsement)?;
+        let first = *self.endorsements.entry(by.operator).or_insert((summary, by));
         if first.0 != summary {
-            let roots = [first, (summary, signature)]
-                .map(|(summary, signature)| (summary, Endorsement { operator: from, signature }));
-            self.accuse(from, Evidence::TwoRoots(Box::new(roots)), cx);
-            return Err(Misbehaviour::SecondEndorsement);
+            self.accuse(by.operator, Evidence::TwoRoots(Box::new([first, (summary, by)])), cx);
         }
-        Ok(())
+        ensure(first.0 == summary, Misbehaviour::SecondEndorsement)
     }
 
     /// Takes every step that has become possible.
@@ -119,7 +105,7 @@ impl Opening {
         if self.sets.is_none() {
             return;
         }
-        let witnesses = self.seat.threshold().witnesses();
+        let witnesses = cx.threshold.witnesses();
         // Sums that are not needed are checked only for evidence, so they wait until the totals are out.
         while (self.shares.len() < witnesses || self.published.is_some())
             && let Some((_, sums)) = self.unchecked.pop_first()
@@ -138,8 +124,7 @@ impl Opening {
         let sums =
             self.sets.as_ref().filter(|_| !sums.contains(me)).map(|sets| Message::Sums(sets.mine.clone()));
         let endorsement = self.endorsements.get(&me).filter(|_| !endorsements.contains(me));
-        sums.into_iter()
-            .chain(endorsement.map(|(summary, signature)| Message::Endorsed(*summary, *signature)))
+        sums.into_iter().chain(endorsement.map(|(summary, mine)| Message::Endorsed(*summary, mine.signature)))
     }
 
     /// The operators whose sums, and whose endorsements, have come.
@@ -149,7 +134,7 @@ impl Opening {
 
     /// The step that it is on, and the operators that have done their part in it.
     pub fn phase(&self, cx: &Context) -> (Phase, OperatorSet) {
-        let everyone = self.seat.threshold().operators();
+        let everyone = cx.threshold.operators();
         match (&self.sets, &self.totals, &self.published) {
             (None, ..) => (Phase::Opening, cx.others().collect()),
             (_, None, _) => (Phase::Opening, self.shares.keys().copied().collect()),
@@ -162,14 +147,13 @@ impl Opening {
 
     fn begin(&mut self, cx: &mut Context) {
         let Some((statements, sets)) = self.group() else { return };
-        let (seat, witnesses) = (&self.seat, self.seat.threshold().witnesses());
+        let (seat, witnesses) = (&self.seat, cx.threshold.witnesses());
         let commitments = sets.iter().map(|set| set.sum.commitments.encode(witnesses)).collect();
-        let basis =
-            Basis { committee: seat.committee.fingerprint(), interval: cx.scope.interval, commitments };
+        let basis = Basis { committee: cx.scope.committee, interval: cx.scope.interval, commitments };
         let shares = sets.iter().map(|set| set.sum.share.to_bytes()).collect();
-        let mine = PartialSums::sign(seat.me.operator, basis.digest(), shares, &seat.secrets.signing);
+        let mine = PartialSums::sign(cx.me, basis.digest(), shares, &seat.secrets.signing);
         cx.broadcast(Message::Sums(mine.clone()));
-        self.shares.insert(seat.me.operator, sets.iter().map(|set| set.sum.share.clone()).collect());
+        self.shares.insert(cx.me, sets.iter().map(|set| set.sum.share.clone()).collect());
         self.sets = Some(Sets { statements, sets, basis, mine });
     }
 
@@ -182,10 +166,8 @@ impl Opening {
             let pairs = shares.iter().zip(sets.iter().map(|set| &set.sum.commitments));
             let items: Vec<_> =
                 pairs.map(|(share, commitments)| check::Item { share, commitments, proof: None }).collect();
-            shares.len() == sets.len()
-                && check::dealings(sums.operator, &items, check::Outlook::Clean, rng)
-                    .into_iter()
-                    .all(|good| good)
+            let mut verdicts = || check::dealings(sums.operator, &items, check::Outlook::Clean, rng);
+            shares.len() == sets.len() && !verdicts().contains(&false)
         };
         match sums.shares.iter().map(Share::from_bytes).collect::<Option<Vec<_>>>().filter(fit) {
             Some(shares) => drop(self.shares.insert(sums.operator, shares)),
@@ -200,7 +182,7 @@ impl Opening {
         let Some(statements) = self.statements() else { return };
         let seat = &self.seat;
         let summary = Summary {
-            committee: seat.committee.fingerprint(),
+            committee: cx.scope.committee,
             epoch: seat.committee.terms().epoch,
             interval: cx.scope.interval,
             roster: seat.roll.roster(),
@@ -209,7 +191,7 @@ impl Opening {
             root: Statement::root(&statements),
         };
         let signature = seat.secrets.signing.sign(&summary.digest());
-        self.endorsements.insert(seat.me.operator, (summary, signature));
+        self.endorsements.insert(cx.me, (summary, Endorsement { operator: cx.me, signature }));
         self.totals = Some((summary, statements));
         cx.broadcast(Message::Endorsed(summary, signature));
     }
@@ -217,25 +199,22 @@ impl Opening {
     fn publish(&mut self, cx: &mut Context) {
         let Some((summary, statements)) = &self.totals else { return };
         let signatures = self.endorsers(summary);
-        if self.published.is_none() && signatures.len() >= self.seat.threshold().quorum() {
+        if self.published.is_none() && signatures.len() >= cx.threshold.quorum() {
             let signed = SignedSummary { summary: *summary, signatures };
             cx.act(Action::Publish(Publication { signed: signed.clone(), statements: statements.clone() }));
             self.published = Some(signed);
         }
         let Some(published) = self.published.clone() else { return };
-        for (operator, (summary, signature)) in self.endorsements.clone() {
+        for (operator, (summary, endorsement)) in self.endorsements.clone() {
             if summary != published.summary {
-                let proof = (summary, Endorsement { operator, signature }, published.clone());
+                let proof = (summary, endorsement, published.clone());
                 self.accuse(operator, Evidence::FalseRoot(Box::new(proof)), cx);
             }
         }
     }
 
     fn endorsers(&self, summary: &Summary) -> Vec<Endorsement> {
-        let agreeing = self.endorsements.iter().filter(|(_, (theirs, _))| theirs == summary);
-        agreeing
-            .map(|(operator, (_, signature))| Endorsement { operator: *operator, signature: *signature })
-            .collect()
+        self.endorsements.values().filter(|(theirs, _)| theirs == summary).map(|(_, by)| *by).collect()
     }
 
     /// One proof against an operator is enough for an interval.

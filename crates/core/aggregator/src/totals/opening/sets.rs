@@ -34,12 +34,8 @@ impl Opening {
         let (mut statements, mut sets, mut pool) = (Vec::new(), Vec::new(), None::<Set>);
         for (index, (district, fate)) in districts.iter().zip(&ruling.fates).enumerate() {
             let list = slices(index).map(|slice| slice.part).collect();
-            statements.push(Statement::new(
-                Some(&district.name),
-                refused(fate.refusal()),
-                count(index),
-                list,
-            ));
+            let outcome = refused(fate.refusal());
+            statements.push(Statement::new(Some(&district.name), outcome, count(index), list));
             match fate {
                 Fate::Published => {
                     sets.push(Set { district: Some(index), ..Set::default() }.with(slices(index))?)
