@@ -4,6 +4,7 @@ mod init;
 mod inspect;
 mod payloads;
 mod run;
+mod statement;
 mod submit;
 
 use gridsum_cli::Sending;
@@ -25,6 +26,8 @@ pub enum Command {
     Submit(submit::Args),
     /// Read a real meter, and report each interval's net energy.
     Run(run::Args),
+    /// Print what the meter has told the utility for a bill, or check an invoice against it.
+    Statement(statement::Args),
     /// Print what a P1 telegram says, or why it is unusable.
     Inspect(inspect::Args),
     /// Write the payload of a CoAP request to a file, for another client to send.
@@ -40,6 +43,7 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Submit(args) => submit::run(args),
             Self::Run(args) => run::run(args),
+            Self::Statement(args) => statement::run(args),
             Self::Inspect(args) => inspect::run(args),
             Self::Request(args) => payloads::request(args),
             Self::Response(args) => payloads::response(args),

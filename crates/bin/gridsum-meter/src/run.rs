@@ -28,6 +28,12 @@ pub struct Args {
     /// How far from a boundary a sample may be and still stand for it; also how far the two clocks may differ
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     tolerance: u32,
+    /// Send the utility a statement after each period, through the gateways. The folder then holds every interval's registers until its statement is made
+    #[arg(long, env = "GRIDSUM_BILLING")]
+    billing: bool,
+    /// The utility's office (https://, http:// or coap://), to send statements straight to. It implies --billing
+    #[arg(long, value_name = "URL", env = "GRIDSUM_OFFICE")]
+    office: Option<String>,
     #[command(flatten)]
     reporting: crate::Reporting,
     #[command(flatten)]
@@ -65,7 +71,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         winter_offset_hours: args.utc_offset,
         tolerance_ms: u64::from(args.tolerance) * 1000,
     };
-    let station = Arc::new(args.reporting.station(|config| config.tolerance_ms = timing.tolerance_ms)?);
+    let bills = args.billing || args.office.is_some();
+    anyhow::ensure!(
+        !bills || args.office.is_some() || !args.reporting.gateway.is_empty(),
+        "--billing needs a way to the utility: give --gateway or --office"
+    );
+    let station = args
+        .reporting
+        .station(|config| (config.tolerance_ms, config.bills) = (timing.tolerance_ms, bills))?;
+    let station = Arc::new(if bills { station.billing(args.office.as_deref())? } else { station });
     let mut worst = 0;
     crate::runtime()?.block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

@@ -18,6 +18,9 @@ pub enum StationError {
     /// The disk failed.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// The office's URL is unusable.
+    #[error("cannot use --office: {0}")]
+    Office(String),
     /// Too early.
     #[error(
         "operators take no readings for interval {interval} for another {seconds} s; check the number and the clock"

@@ -4,6 +4,7 @@
 //! same core that a microcontroller runs, and sends each report that the core has due until there is a receipt.
 
 mod bookkeeper;
+mod errands;
 mod error;
 pub mod p1;
 mod sample;

@@ -1,11 +1,12 @@
 //! One meter at work: its folder, and its ways to the committee.
 
 use crate::bookkeeper::Bookkeeper;
+use crate::errands::Errands;
 use crate::error::StationError;
 use crate::sample::Timing;
 use crate::source::Source;
 use futures::stream::{FuturesUnordered, StreamExt};
-use gridsum_client::uplink::{Undelivered, Uplink};
+use gridsum_client::uplink::{OfficeLink, Undelivered, Uplink};
 use gridsum_client::{Follower, now_ms};
 use gridsum_meter::home::Home;
 use gridsum_meter::store::StoreError;
@@ -29,6 +30,7 @@ pub struct Station {
     home: Home,
     uplink: Uplink,
     follower: Follower,
+    offices: Vec<OfficeLink>,
     patience: Duration,
 }
 
@@ -50,7 +52,12 @@ impl Station {
     pub fn new(home: Home, uplink: Uplink, patience: Duration) -> Result<Self, StationError> {
         home.prune(now_ms())?;
         let follower = uplink.follower(Charter::new(home.peek(|meter| meter.newest().clone())))?;
-        Ok(Self { home, uplink, follower, patience })
+        Ok(Self { home, uplink, follower, offices: Vec::new(), patience })
+    }
+
+    /// Has [`Self::run`] send statements: through the gateways, and straight to the office if it is given its URL.
+    pub fn billing(self, office: Option<&str>) -> Result<Self, StationError> {
+        Ok(Self { offices: self.uplink.office_links(office).map_err(StationError::Office)?, ..self })
     }
 
     /// The interval that closed last, if any has.
@@ -77,9 +84,24 @@ impl Station {
         self: Arc<Self>,
         source: Source,
         timing: Timing,
+        tell: impl FnMut(Outcome),
+    ) -> Result<(), StationError> {
+        let (_lock, mut errands) = (self.lock()?, Errands::new(&self.home, self.offices.clone()));
+        tokio::select! {
+            ended = self.clone().report(source, timing, tell) => ended?,
+            () = errands.run() => {}
+        }
+        // A recording may have reached the end of a period.
+        errands.go().await;
+        Ok(())
+    }
+
+    async fn report(
+        self: Arc<Self>,
+        source: Source,
+        timing: Timing,
         mut tell: impl FnMut(Outcome),
     ) -> Result<(), StationError> {
-        let _lock = self.lock()?;
         let (station, mut readings, mut is_reading) = (&*self, self.clone().read(source, timing), true);
         let (mut sends, mut on_the_way, mut failed) =
             (FuturesUnordered::new(), BTreeSet::new(), BTreeSet::new());

@@ -1,5 +1,6 @@
 //! What is done with a parcel, whether it came in a datagram or over HTTP.
 
+use crate::billing::Billing;
 use crate::metrics::{Event, Metrics};
 use crate::rations::{Holder, Rations};
 use crate::vetting::Vetting;
@@ -17,6 +18,7 @@ use std::time::Instant;
 
 pub(crate) struct Gateway {
     pub couriers: Couriers,
+    pub billing: Billing,
     pub limits: Limits,
     pub callers: Arc<Counts>,
     pub metrics: Arc<Metrics>,
@@ -31,10 +33,10 @@ pub(crate) trait Then: FnOnce(Result<Receipt, Notice>) + Send + 'static {}
 impl<F: FnOnce(Result<Receipt, Notice>) + Send + 'static> Then for F {}
 
 impl Gateway {
-    pub fn new(couriers: Couriers, limits: Limits, callers: Arc<Counts>) -> Self {
+    pub fn new(couriers: Couriers, billing: Billing, limits: Limits, callers: Arc<Counts>) -> Self {
         let (metrics, stopping) = Default::default();
         let (rations, vetting) = (Mutex::new(Rations::new(Instant::now())), Vetting::new());
-        Self { couriers, limits, callers, metrics, stopping, rations, vetting }
+        Self { couriers, billing, limits, callers, metrics, stopping, rations, vetting }
     }
 
     /// Starts a parcel on its way, or says why not. It goes on even if its meter has gone to sleep.

@@ -1,5 +1,6 @@
 //! HTTP: the way in where UDP is blocked, and the place to ask for handovers and for the gateway's status.
 
+use crate::billing::UNRELAYED;
 use crate::gateway::Gateway;
 use axum::body::Body;
 use axum::extract::{Path, State};
@@ -11,6 +12,7 @@ use gridsum_client::uplink::RELAY_PATH;
 use gridsum_http::Caller;
 use gridsum_http::Problem;
 use gridsum_protocol::answer::Notice;
+use gridsum_protocol::billing::batch;
 use gridsum_protocol::parcel::{PARCEL_BYTES_MAX, Parcel};
 use gridsum_protocol::wire;
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use tokio::time::timeout;
 pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
     Router::new()
         .route(RELAY_PATH, post(relay))
+        .route(batch::PATH, post(billing))
         .route("/v1/epochs/{epoch}", get(handover))
         .route("/v1/status", get(async |State(gateway): State<Arc<Gateway>>| Json(gateway.status())))
         .route("/healthz", get(async || "ok\n"))
@@ -46,6 +49,26 @@ async fn relay(
         Some(accept) if accept.contains("application/json") => Json(receipt).into_response(),
         _ => wire::encode_versioned(&receipt).into_response(),
     })
+}
+
+/// Billing requests in, and the office's responses out.
+async fn billing(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    let requests = batch::decode_requests(&caller.receive(body, batch::REQUEST_BYTES_MAX).await?.bytes)
+        .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
+    let relay = |request| {
+        let (reply, response) = oneshot::channel();
+        gateway.billing.relay(request, move |response| drop(reply.send(response)));
+        response
+    };
+    let mut responses = Vec::new();
+    for response in Vec::from_iter(requests.into_iter().map(relay)) {
+        responses.push(response.await.unwrap_or(UNRELAYED));
+    }
+    Ok(batch::encode(&responses))
 }
 
 async fn handover(State(gateway): State<Arc<Gateway>>, Path(epoch): Path<u32>) -> Result<Response, Problem> {

@@ -4,8 +4,10 @@
 //! the receipt, so a gateway that crashes or lies can cost time and nothing else.
 //!
 //! Meters speak CoAP to a `desk`, or HTTP where UDP is blocked. Either way the parcel goes through `gateway` to a courier.
+//! What they have to say about `billing` goes to the utility's office.
 
 mod admin;
+mod billing;
 mod couriers;
 mod desk;
 mod gateway;

@@ -1,8 +1,10 @@
 //! Starting and stopping.
 
+use crate::billing::Billing;
 use crate::desk::{Desk, Table};
 use crate::gateway::Gateway;
 use crate::{Couriers, Limits, Listeners, admin, http};
+use gridsum_client::uplink::OfficeLink;
 use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
@@ -18,11 +20,12 @@ const DRAIN: Duration = Duration::from_secs(2);
 pub async fn serve(
     Listeners { public, datagrams, admin }: Listeners,
     couriers: Couriers,
+    office: Option<OfficeLink>,
     limits: Limits,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
     couriers.follower.refresh().await;
-    let gateway = Arc::new(Gateway::new(couriers, limits, public.counts()));
+    let gateway = Arc::new(Gateway::new(couriers, Billing::new(office), limits, public.counts()));
     let couriers = &gateway.couriers;
     let closing = Closing(&gateway);
     let table = Arc::new(Mutex::new(Table::new(limits.receipts_max)));
@@ -38,6 +41,7 @@ pub async fn serve(
         served = admin.serve(admin::router(gateway.clone()), std::future::pending()) => served?,
         () = watch_operators(couriers) => {}
         () = watch_epochs(couriers) => {}
+        () = gateway.billing.run(|| gateway.status().congested) => {}
     }
     for courier in couriers.all() {
         let _ = timeout(DRAIN, courier.idle()).await;

@@ -3,6 +3,7 @@
 use clap::value_parser;
 use gridsum_cli::{Log, Sending};
 use gridsum_client::courier::Batching;
+use gridsum_client::uplink::{OfficeLink, Transport};
 use gridsum_client::{Courier, CourierConfig, Follower};
 use gridsum_gateway::{Couriers, Limits, Listeners};
 use gridsum_http::Settings;
@@ -25,6 +26,9 @@ pub struct Args {
     /// Where /metrics is served, without TLS or tokens [default: 127.0.0.1:7490, or else a free port]
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ADMIN_LISTEN")]
     admin_listen: Option<SocketAddr>,
+    /// Relay meters' statements to the utility's office at this URL
+    #[arg(long, value_name = "URL", env = "GRIDSUM_OFFICE")]
+    office: Option<String>,
     /// The most reports that may wait for a final answer. Half as many receipts are kept
     #[arg(long, value_name = "N", env = "GRIDSUM_REPORTS_MAX", default_value_t = 500_000)]
     #[arg(value_parser = value_parser!(u32).range(1..=1 << 28))]
@@ -45,6 +49,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
     let (committee, config) = args.sending.load()?;
+    let office = args.office.as_ref().map(|url| OfficeLink::new(url, Transport::Http, &config.access));
+    let office = office.transpose().map_err(|error| anyhow::anyhow!("cannot use --office: {error}"))?;
     let batching = Batching { linger: Duration::from_millis(args.linger_ms.into()), ..Batching::default() };
     let (relayed_reports_max, relay_patience) =
         (args.reports_max as usize, Duration::from_secs(args.timeout.into()));
@@ -67,7 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let stop = gridsum_http::stop_signal()?;
             println!("listening on {}", listeners.url()?);
             tracing::info!(admin = listeners.admin_url()?, "serving metrics");
-            gridsum_gateway::serve(listeners, couriers, limits, stop).await?;
+            gridsum_gateway::serve(listeners, couriers, office, limits, stop).await?;
             Ok(ExitCode::SUCCESS)
         },
     )

@@ -6,12 +6,14 @@
 
 mod channel;
 mod direct;
+mod office;
 mod port;
 mod relay;
 mod route;
 mod trip;
 mod trouble;
 
+pub use office::OfficeLink;
 pub use route::{Route, Transport, coap_url};
 pub use trouble::Undelivered;
 

@@ -1,7 +1,7 @@
 //! One conversation with the utility's office, by whatever carries it.
 
 use super::{Declined, Profile};
-use crate::{Error, Meter, Storage};
+use crate::{Error, Meter, Storage, StorageError};
 use alloc::vec::Vec;
 use gridsum_crypto::hash_secret;
 use gridsum_protocol::billing::{CALENDAR_BYTES_MAX, Enquiry, PIECE_BYTES, Refusal, Request, Response};
@@ -56,20 +56,30 @@ impl Errand {
         self.setback
     }
 
-    /// Takes the answer to the request. Returns the calendar, if this has just made its statements.
+    /// Takes the answer to the request.
     pub fn handle(
         &mut self,
         meter: &mut Meter<impl Storage>,
         now: UnixMs,
         response: Response,
-    ) -> Result<Option<SignedCalendar>, Error> {
-        let Some(request) = self.request.take() else { return Ok(None) };
-        let answered = self.take(meter, now, request, response).unwrap_or_else(|setback| {
+    ) -> Result<(), Error> {
+        self.handle_keeping(meter, now, response, |_| Ok(()))
+    }
+
+    /// The same, for a caller with room for calendars. It is given each one, verified, before any statement is made.
+    pub fn handle_keeping(
+        &mut self,
+        meter: &mut Meter<impl Storage>,
+        now: UnixMs,
+        response: Response,
+        keep: impl FnOnce(&SignedCalendar) -> Result<(), StorageError>,
+    ) -> Result<(), Error> {
+        let Some(request) = self.request.take() else { return Ok(()) };
+        if let Err(setback) = self.take(meter, now, request, response, keep) {
             (self.setback, self.download) = (Some(setback), None);
-            None
-        });
+        }
         self.request = self.next_request(meter)?;
-        Ok(answered)
+        Ok(())
     }
 
     fn take(
@@ -78,7 +88,8 @@ impl Errand {
         now: UnixMs,
         request: Request,
         response: Response,
-    ) -> Result<Option<SignedCalendar>, Setback> {
+        keep: impl FnOnce(&SignedCalendar) -> Result<(), StorageError>,
+    ) -> Result<(), Setback> {
         match (request, response) {
             (Request::Enquiry(_), Response::Wait) => {}
             (Request::Enquiry(enquiry), Response::Call(sealed)) => {
@@ -99,7 +110,10 @@ impl Errand {
                 download.bytes.extend_from_slice(&bytes);
                 if is_last {
                     self.tried_until = 0;
-                    return download.finish(meter, now).map(Some);
+                    let (signed, moves) = download.finish()?;
+                    meter.verify_calendar(now, &signed).map_err(Declined::from)?;
+                    keep(&signed).map_err(Declined::from)?;
+                    return Ok(meter.answer_verified(now, &signed.calendar, &moves)?);
                 }
                 self.download = Some(download);
             }
@@ -114,7 +128,7 @@ impl Errand {
             (_, Response::Refused(refusal)) => return Err(Setback::Refused(refusal)),
             _ => return Err(Setback::Forged),
         }
-        Ok(None)
+        Ok(())
     }
 
     fn next_request(&mut self, meter: &mut Meter<impl Storage>) -> Result<Option<Request>, Error> {
@@ -135,15 +149,15 @@ impl Errand {
 }
 
 impl Download {
-    fn finish(self, meter: &mut Meter<impl Storage>, now: UnixMs) -> Result<SignedCalendar, Setback> {
+    /// The calendar, whose own signatures are still to be checked, and the moves that its office has signed.
+    fn finish(self) -> Result<(SignedCalendar, Vec<u8>), Setback> {
         let Self { enquiry, call, bytes } = self;
         let signed: SignedCalendar = wire::decode_versioned(&bytes).or(Err(Setback::Forged))?;
         drop(bytes);
         if signed.calendar.digest() != call.call.calendar || !call.verify(&enquiry, &signed.calendar.office) {
             return Err(Setback::Forged);
         }
-        meter.answer(now, &signed, &call.call.moves)?;
-        Ok(signed)
+        Ok((signed, call.call.moves))
     }
 }
 

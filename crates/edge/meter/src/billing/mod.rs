@@ -16,8 +16,11 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::pad::ExchangeSecret;
 use gridsum_crypto::schnorr::SigningKey;
-use gridsum_protocol::billing::{CalendarError, OfficeKeys, Receipt, Sealed, SignedCalendar, Statement};
+use gridsum_protocol::billing::{
+    Calendar, CalendarError, OfficeKeys, Receipt, Sealed, SignedCalendar, Statement,
+};
 use gridsum_protocol::{Interval, UnixMs};
+use serde::{Deserialize, Serialize};
 use tally::Tally;
 
 /// Room for the five stays that one period can have, and one from before.
@@ -26,7 +29,7 @@ const ANSWERS_MAX: usize = 6;
 const ERRAND_INTERVALS: u64 = 4;
 
 /// A statement that the meter has made, and may send.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Answer {
     /// What it says.
     pub statement: Statement,
@@ -43,38 +46,8 @@ impl<S: Storage> Meter<S> {
     ///
     /// Asked again about the same calendar, it sends what it made the first time, whatever the moves are now.
     pub fn answer(&mut self, now: UnixMs, signed: &SignedCalendar, moves: &[u8]) -> Result<(), Declined> {
-        // A committee that has handed over has no say in what follows.
-        let in_charge = self.committee_at(self.schedule().last_closed(now).unwrap_or(0));
-        signed.verify(self.newest()).or_else(|_| signed.verify(in_charge))?;
-        let (calendar, digest) = (&signed.calendar, signed.calendar.digest());
-
-        let mut answers = self.answers()?;
-        if answers.iter().any(|answer| answer.statement.calendar == digest) {
-            let again = answers.iter_mut().filter(|answer| answer.statement.calendar == digest);
-            again.for_each(|answer| answer.receipt = None);
-            return Ok(self.keep_answers(&answers)?);
-        }
-        let survey = Profile::survey(&mut self.shelf)?;
-        if calendar.first < survey.answered {
-            return Err(Declined::Overlap);
-        }
-        let latest = self.schedule().last_opened(now).map_or(0, |interval| interval.saturating_add(1));
-        for stay in calendar.stays(moves).ok_or(Declined::ShortStay)? {
-            let mut tally = Tally::new(calendar, stay);
-            if !survey
-                .walk(&mut self.shelf, calendar.intervals(stay), latest, |from, to| tally.add(from, to))?
-            {
-                return Err(Declined::NotOver);
-            }
-            if answers.len() >= ANSWERS_MAX {
-                let earlier = answers.iter().take_while(|answer| answer.statement.calendar != digest);
-                answers.remove({ earlier }.position(|answer| answer.receipt.is_some()).unwrap_or(0));
-            }
-            let (statement, until) =
-                (tally.into_statement(self.config.meter, digest), calendar.intervals(stay).end);
-            answers.push(Answer { statement, until, office: calendar.office, receipt: None });
-        }
-        Ok(self.keep_answers(&answers)?)
+        self.verify_calendar(now, signed)?;
+        self.answer_verified(now, &signed.calendar, moves)
     }
 
     /// Its last few statements, oldest first.
@@ -107,6 +80,42 @@ impl<S: Storage> Meter<S> {
     /// Whether it keeps what statements are made from: see [`crate::Config::bills`].
     pub fn bills(&self) -> bool {
         self.config.bills
+    }
+
+    fn verify_calendar(&self, now: UnixMs, signed: &SignedCalendar) -> Result<(), CalendarError> {
+        // A committee that has handed over has no say in what follows.
+        let in_charge = self.committee_at(self.schedule().last_closed(now).unwrap_or(0));
+        signed.verify(self.newest()).or_else(|_| signed.verify(in_charge))
+    }
+
+    fn answer_verified(&mut self, now: UnixMs, calendar: &Calendar, moves: &[u8]) -> Result<(), Declined> {
+        let (digest, mut answers) = (calendar.digest(), self.answers()?);
+        if answers.iter().any(|answer| answer.statement.calendar == digest) {
+            let again = answers.iter_mut().filter(|answer| answer.statement.calendar == digest);
+            again.for_each(|answer| answer.receipt = None);
+            return Ok(self.keep_answers(&answers)?);
+        }
+        let survey = Profile::survey(&mut self.shelf)?;
+        if calendar.first < survey.answered {
+            return Err(Declined::Overlap);
+        }
+        let latest = self.schedule().last_opened(now).map_or(0, |interval| interval.saturating_add(1));
+        for stay in calendar.stays(moves).ok_or(Declined::ShortStay)? {
+            let mut tally = Tally::new(calendar, stay);
+            if !survey
+                .walk(&mut self.shelf, calendar.intervals(stay), latest, |from, to| tally.add(from, to))?
+            {
+                return Err(Declined::NotOver);
+            }
+            if answers.len() >= ANSWERS_MAX {
+                let earlier = answers.iter().take_while(|answer| answer.statement.calendar != digest);
+                answers.remove({ earlier }.position(|answer| answer.receipt.is_some()).unwrap_or(0));
+            }
+            let (statement, until) =
+                (tally.into_statement(self.config.meter, digest), calendar.intervals(stay).end);
+            answers.push(Answer { statement, until, office: calendar.office, receipt: None });
+        }
+        Ok(self.keep_answers(&answers)?)
     }
 
     fn keep_answers(&mut self, answers: &[Answer]) -> Result<(), Error> {

@@ -2,10 +2,12 @@
 
 mod identity;
 mod records;
+mod statements;
 pub mod store;
 
 pub use identity::{Identity, IdentityError};
 pub use records::Records;
+pub use statements::statements;
 
 use crate::{Config, Error, Meter};
 use gridsum_protocol::committee::Committee;

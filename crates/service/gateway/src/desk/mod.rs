@@ -9,6 +9,7 @@ mod table;
 
 pub(crate) use table::Table;
 
+use crate::billing::UNRELAYED;
 use crate::gateway::Gateway;
 use crate::metrics::Event;
 use gridsum_client::now_ms;
@@ -16,7 +17,7 @@ use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{HOLD_MS, Request, Response, Wanted};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
-use gridsum_protocol::{Hash, coap};
+use gridsum_protocol::{Hash, billing, coap};
 use gridsum_udp::{BATCH_DATAGRAMS, Datagram, Peer, Receiver, Sender, Socket};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -61,7 +62,7 @@ enum Deferred {
     Poll(Asker, Hash),
     Hint(Asker, Notice),
     Piece(Asker, Wanted),
-    /// CoAP's own response to something that is no request of ours.
+    /// A refusal that is ready to send, such as CoAP's own to something that is no request of ours.
     Error(Peer, Vec<u8>),
 }
 
@@ -110,7 +111,7 @@ impl Desk {
     /// Returns a parcel, and defers anything else.
     fn sort(&mut self, Datagram { from: peer, bytes, .. }: Datagram, at: Instant) -> Option<Arrival> {
         let request = coap::read_request(bytes).map(|(caller, request)| (Asker { peer, caller }, request));
-        if !matches!(request, Ok((_, Request::Relay(_) | Request::RelayPoll(_) | Request::Handover(_)))) {
+        if matches!(request, Err(_) | Ok((_, Request::Report(..) | Request::Poll(..)))) {
             self.gateway.metrics.note(Event::Malformed);
         }
         let deferred = match request {
@@ -119,9 +120,8 @@ impl Desk {
             }
             Ok((asker, Request::RelayPoll(digest))) => Deferred::Poll(asker, digest),
             Ok((asker, Request::Handover(wanted))) => Deferred::Piece(asker, wanted),
-            Ok((asker, Request::Report(..) | Request::Poll(..) | Request::Billing(_))) => {
-                Deferred::Hint(asker, Notice::Malformed)
-            }
+            Ok((asker, Request::Billing(request))) => self.relay_billing(asker, request)?,
+            Ok((asker, Request::Report(..) | Request::Poll(..))) => Deferred::Hint(asker, Notice::Malformed),
             Err(response) => Deferred::Error(peer, response?),
         };
         self.defer(at, deferred);
@@ -138,6 +138,23 @@ impl Desk {
             Ok(()) => table.handle_parcel(at, asker, digest),
             Err(notice) => self.defer(at, Deferred::Hint(asker, notice)),
         }
+    }
+
+    /// Returns the refusal, if the request is not sent on.
+    fn relay_billing(&self, Asker { peer, caller }: Asker, request: billing::Request) -> Option<Deferred> {
+        let socket = self.socket.clone();
+        let reply = move |response| {
+            let mut sender = Sender::new(&socket);
+            caller
+                .respond(&Response::Billing(response))
+                .into_iter()
+                .for_each(|bytes| sender.push(peer, bytes));
+            sender.flush();
+        };
+        if self.gateway.billing.relay(request, reply) {
+            return None;
+        }
+        Some(Deferred::Error(peer, caller.respond(&Response::Billing(UNRELAYED))?))
     }
 
     fn defer(&mut self, since: Instant, request: Deferred) {

@@ -54,7 +54,7 @@ impl Site {
         let make = move |committee| Ok(Courier::new(committee, config.clone()).unwrap());
         let couriers = Couriers::new(follower.unwrap(), Box::new(make));
         let limits = Limits { receipts_max: reports_max, patience: PATIENCE };
-        runtime.spawn(gridsum_gateway::serve(listeners, couriers, limits, std::future::pending()));
+        runtime.spawn(gridsum_gateway::serve(listeners, couriers, None, limits, std::future::pending()));
         Self { stage, address, admin, runtime, _actors }
     }
 

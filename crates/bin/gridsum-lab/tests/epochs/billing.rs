@@ -1,0 +1,272 @@
+//! From a calendar file to a checked invoice, with the public commands and a stand-in for the office.
+
+use crate::deployment::{Deployment, METERS, eventually, own_keys, reports, row, secret};
+use crate::support::Guarded;
+use gridsum_ceremony::files::read_secrets;
+use gridsum_client::access::Access;
+use gridsum_client::now_ms;
+use gridsum_client::reader::{Reader, WAIT_MAX, Which};
+use gridsum_meter::home::Home;
+use gridsum_meter::{Identity, Sample};
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::billing::*;
+use gridsum_protocol::committee::{Committee, CommitteeFile};
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::{MeterId, Operator, coap, datagram, wire};
+use parking_lot::Mutex;
+use serde_json::json;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::sync::Arc;
+
+const SEVEN: [usize; 7] = [1, 2, 3, 4, 5, 6, 7];
+/// Monday to Sunday, on which the clocks go forward: 668 intervals.
+const CALENDAR: &str = "time_zone = 'Europe/Brussels'\nfirst_day = 2027-03-22\nlast_day = 2027-03-28\n\
+                        first_interval = 0\n[[band]]\nname = 'night'\nhours = '22:00-07:00'\n[[band]]\nname = 'day'\n";
+const PROPOSE: &str = "calendar propose --utility-key utility.key --office-key office.key";
+
+#[test]
+fn five_operators_publish_a_calendar_that_still_holds_after_a_handover() {
+    let mut it = Deployment::start_with(&SEVEN);
+    it.write("week.toml", CALENDAR.into());
+    it.write("rival.toml", CALENDAR.replace("07:00", "07:15"));
+    it.write("narrow.toml", CALENDAR.replace("07:00", "22:15"));
+    assert!(
+        it.run(3, &format!("{PROPOSE} narrow.toml --exchange narrow"))
+            .contains("narrow.toml, line 6: the band has 7")
+    );
+    for name in ["week", "rival"] {
+        it.run(0, &format!("{PROPOSE} {name}.toml --exchange {name}"));
+    }
+    let consent = |it: &Deployment, code, exchange: &str, reviewed: &str, operator: usize| {
+        let review = it.json(&format!("calendar review --exchange {reviewed}"));
+        let fingerprint = review["fingerprint"].as_str().unwrap();
+        it.run(
+            code,
+            &format!("calendar consent --exchange {exchange} --fingerprint {fingerprint} --dir op{operator}"),
+        )
+    };
+    assert!(consent(&it, 1, "rival", "week", 1).contains("another fingerprint"));
+    (1..=4).for_each(|operator| drop(consent(&it, 0, "week", "week", operator)));
+    assert_eq!(it.run(0, "calendar list"), "");
+    assert_eq!(hand_in(&it, "week", &[1, 2, 3, 4, 4]), 422);
+
+    // Two operators are down for the fifth signature. One that has the calendar then restarts.
+    [6, 7].into_iter().for_each(|operator| it.kill_node((operator, 0)));
+    assert!(consent(&it, 0, "week", "week", 5).contains("published"));
+    [6, 7].into_iter().for_each(|operator| it.start_node((operator, 0)));
+    it.kill_node((1, 0));
+    it.start_node((1, 0));
+    eventually("the nodes", || SEVEN.iter().all(|&operator| it.is_ready((operator, 0))));
+    assert_eq!(it.json("calendar list --operator 1")["last_interval"], 667);
+    assert!(it.run(1, "calendar review --exchange rival").contains("overlaps"));
+    assert_eq!([hand_in(&it, "rival", &SEVEN), hand_in(&it, "week", &SEVEN)], [409, 204]);
+
+    it.ceremony("epoch1", &SEVEN, 1, "--after epoch0");
+    it.amend("epoch propose epoch1/committee.toml");
+    let reader = Reader::new(it.committee("epoch1"), &Access::default()).unwrap();
+    let signed = it.runtime.block_on(reader.calendars(0)).unwrap().remove(0);
+    assert_eq!(signed.verify(&it.committee("epoch1")), Ok(()));
+}
+
+#[test]
+fn statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice() {
+    let meters = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
+    let it = Deployment::found(&[1, 2, 3, 4], meters, "--interval 2s --cutoff 2s");
+    backdate(&it, 700);
+    let (committee, calendar) = (it.committee("epoch0"), it.path("week.toml"));
+    it.write("week.toml", CALENDAR.into());
+    let secret = OfficeSecret::from_seed(&[9; 32]);
+    let calendar = gridsum_billing::file::compile(&calendar, &committee, secret.public()).unwrap().calendar;
+    let signed = sign(&it, SignedCalendar::propose(calendar, &key(&it, "utility.key")), &[1, 2, 3]);
+    let office = Arc::new(Office { secret, signed, statements: Mutex::default() });
+    let url = office.clone().serve(&it);
+    let ((_relaying, gateway), (_useless, no_office)) =
+        (start_gateway(&it, &format!("--office {url}")), start_gateway(&it, ""));
+
+    let ways = [
+        format!("--billing --gateway {gateway} --transport udp"),
+        format!("--billing --gateway {gateway} --transport http"),
+        format!("--office {url} --transport http"),
+        format!("--office {} --gateway {no_office}", url.replace("http", "coap")),
+    ];
+    let run = |meter, way: &str| {
+        it.write("nothing.csv", "time,import_wh,export_wh\n".into());
+        let mut command = it.command(&format!("meter run --csv --dir home{meter} {way}"));
+        crate::support::expect(0, command.stdin(std::fs::File::open(it.path("nothing.csv")).unwrap()))
+    };
+    for (meter, way) in (1..).zip(&ways) {
+        live_a_week(&it, meter);
+        assert!(run(meter, &format!("--billing --gateway {no_office}")).contains("has no office"));
+        assert!(run(meter, way).contains("signed for every statement"), "{way}");
+        assert!(!run(meter, way).contains("statement"));
+    }
+    let statements = office.statements.lock().clone();
+    assert_eq!(Vec::from_iter(statements.iter().map(|it| it.meter)), [1, 2, 3, 4]);
+
+    let printed = it.run(0, "meter statement --dir home1");
+    for line in [
+        "2027-03-22 to 2027-03-28",
+        "import       62 kWh  night",
+        "105 kWh  day",
+        "0 kWh  night + day",
+        "has signed",
+    ] {
+        assert!(printed.contains(line), "{printed}");
+    }
+    let check = |code, day_kwh: u64| {
+        let line = |band, kwh: u64| json!({ "flow": "import", "bands": [band], "kwh": kwh, "price": "2", "amount": (2 * kwh).to_string() });
+        let invoice = json!({
+            "meter": "1", "calendar": statements[0].calendar, "stay": statements[0].stay, "estimated": false,
+            "first_day": "2027-03-22", "last_day": "2027-03-28", "currency": "EUR",
+            "lines": [line("night", 62), line("day", day_kwh)], "total": (2 * (62 + day_kwh)).to_string(),
+        });
+        it.write("invoice.json", invoice.to_string());
+        it.run(code, "meter statement --dir home1 --invoice invoice.json")
+    };
+    assert!(check(0, 105).contains("adds up to 334 EUR"));
+    assert!(check(1, 106).contains("line 2 bills 106 kWh, and the meter stated 105"));
+}
+
+/// Two of the traps in `docs/billing.md`: a gateway makes meter 55 look dead, and its reading comes late.
+#[test]
+fn a_committee_opens_no_dead_meters_bill_and_revises_no_total() {
+    let it = Deployment::start();
+    let (committee, interval) = (it.committee("epoch0"), it.next_interval() + 1);
+    it.deliver(&committee, reports(&committee, interval, own_keys(1..METERS)));
+    let before = it.publication(interval);
+    assert_eq!(before.districts()[0].wh(), Some((1..METERS as i64).sum()));
+    assert_eq!(
+        it.deliver(&committee, reports(&committee, interval, own_keys([METERS])))[0].outcome,
+        Some(Verdict::Late)
+    );
+
+    let enquiry = batch::encode(&[Request::Enquiry(Enquiry { meter: METERS, from: 0, nonce: [0; 16] })]);
+    for operator in 1..=4 {
+        let (status, _) = it.ask((operator, 0), batch::PATH, Some(enquiry.clone())).unwrap();
+        assert!(matches!(status, 404 | 405), "{status}");
+        let reader =
+            Reader::new(committee.clone(), &Access::default()).unwrap().only(Operator(operator as u8));
+        let totals = it.runtime.block_on(reader.publication(Which::Interval(interval), WAIT_MAX));
+        assert_eq!(totals.unwrap().statements, before.statements);
+    }
+    assert_eq!(it.publication(interval + 1).districts()[0].counted, 0);
+}
+
+fn key(it: &Deployment, path: &str) -> gridsum_protocol::keys::SigningKey {
+    read_secrets(&it.path(path)).unwrap().signing
+}
+
+/// Has the operators sign their terms again, with a first close so many intervals earlier.
+fn backdate(it: &Deployment, intervals: u64) {
+    let mut terms = it.committee("epoch0").terms().clone();
+    terms.schedule.first_close_ms -= intervals * terms.schedule.interval_ms;
+    let sign = |operator| key(it, &format!("op{operator}/keys/operator.key")).sign(&terms.fingerprint());
+    let file = CommitteeFile { signatures: (1..=terms.members.len()).map(sign).collect(), terms };
+    it.write("epoch0/committee.toml", Committee::new(file).unwrap().to_toml());
+}
+
+fn sign(it: &Deployment, proposal: SignedCalendar, operators: &[usize]) -> SignedCalendar {
+    let approve =
+        |operator| Approval::sign(&proposal.calendar, &key(it, &format!("op{operator}/keys/operator.key")));
+    SignedCalendar { approvals: operators.iter().map(approve).collect(), ..proposal }
+}
+
+/// Signs a proposal without the checks that the command makes, and returns the status of operator 1's answer.
+fn hand_in(it: &Deployment, exchange: &str, operators: &[usize]) -> u16 {
+    let proposal =
+        wire::decode_versioned(&std::fs::read(it.path(exchange).join("calendar.bin")).unwrap()).unwrap();
+    it.ask((1, 0), "/v1/calendars", Some(wire::encode_versioned(&sign(it, proposal, operators)))).unwrap().0
+}
+
+fn start_gateway(it: &Deployment, arguments: &str) -> (Guarded, String) {
+    let mut command = it.command(&format!("gateway --listen 127.0.0.1:0 {arguments}"));
+    let mut child = Guarded(command.stdout(Stdio::piped()).spawn().unwrap());
+    let line = BufReader::new(child.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    (child, line.replace("listening on ", ""))
+}
+
+/// 250 Wh in each interval. No operator is up, so each reading is taken as settled.
+fn live_a_week(it: &Deployment, meter: MeterId) {
+    let (folder, committee) = (it.path(&format!("home{meter}")), it.committee("epoch0"));
+    Identity { meter, district: "Harbour".into(), class: Class::Household, secret: secret(meter) }
+        .establish(&folder)
+        .unwrap();
+    let home =
+        Home::open(&folder, committee.clone(), |config| (config.bills, config.keep_ms) = (true, 0)).unwrap();
+    // Each sample is synced to disk, so most of the week is left as a gap.
+    for interval in (0..=668).filter(|interval| *interval < 150 || *interval == 668) {
+        let sample = Sample {
+            at_ms: committee.schedule().start(interval),
+            import_wh: 250 * interval,
+            export_wh: 0,
+            device: 1,
+        };
+        home.with(|meter| {
+            meter.sample(now_ms(), sample).and_then(|_| meter.settle(now_ms(), interval.saturating_sub(1)))
+        })
+        .unwrap();
+    }
+}
+
+struct Office {
+    secret: OfficeSecret,
+    signed: SignedCalendar,
+    statements: Mutex<Vec<Statement>>,
+}
+
+impl Office {
+    /// Returns its URL.
+    fn serve(self: Arc<Self>, it: &Deployment) -> String {
+        let bind = |_| {
+            let listener = it.runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).ok()?;
+            Some((
+                it.runtime.block_on(tokio::net::UdpSocket::bind(listener.local_addr().ok()?)).ok()?,
+                listener,
+            ))
+        };
+        let ((socket, listener), office) = ((0..8).find_map(bind).unwrap(), self.clone());
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let post = async move |body: axum::body::Bytes| {
+            batch::encode(&Vec::from_iter(
+                batch::decode_requests(&body).unwrap().iter().map(|it| office.answer(it)),
+            ))
+        };
+        it.runtime.spawn(
+            axum::serve(listener, axum::Router::new().route(batch::PATH, axum::routing::post(post)))
+                .into_future(),
+        );
+        it.runtime.spawn(async move {
+            let mut buffer = [0; 2048];
+            while let Ok((length, from)) = socket.recv_from(&mut buffer).await {
+                if let Ok((caller, datagram::Request::Billing(request))) =
+                    coap::read_request(&buffer[..length])
+                {
+                    let response = caller.respond(&datagram::Response::Billing(self.answer(&request)));
+                    socket.send_to(&response.unwrap(), from).await.unwrap();
+                }
+            }
+        });
+        url
+    }
+
+    fn answer(&self, request: &Request) -> Response {
+        let keys = |meter| secret(meter).enrolment(meter, Class::Household);
+        match request {
+            Request::Enquiry(enquiry) if enquiry.from >= self.signed.calendar.period().end => Response::Wait,
+            Request::Enquiry(enquiry) => {
+                let call = Call { calendar: self.signed.calendar.digest(), moves: Vec::new() };
+                Response::Call(self.secret.call(enquiry, call, &keys(enquiry.meter).exchange_key).unwrap())
+            }
+            Request::Piece { index, .. } => Response::piece(&wire::encode_versioned(&self.signed), *index),
+            Request::Statement(sealed) => {
+                let (signed, mut statements) = (self.secret.open(sealed).unwrap(), self.statements.lock());
+                assert!(signed.verify(keys(signed.statement.meter).signing_key));
+                if !statements.contains(&signed.statement) {
+                    statements.push(signed.statement);
+                }
+                Response::Receipt(self.secret.receipt(sealed))
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! `gridsum-meter statement`.
+
+use anyhow::{Context, ensure};
+use gridsum_billing::civil;
+use gridsum_billing::invoice::{Flow, Invoice, band_names};
+use gridsum_meter::billing::Answer;
+use gridsum_meter::home::statements;
+use gridsum_protocol::billing::{Calendar, Figure};
+use serde_json::json;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    folder: crate::Folder,
+    /// Print every statement, and not only the last period's
+    #[arg(long, conflicts_with = "invoice")]
+    all: bool,
+    /// Check this invoice, in JSON, against the statement for its days
+    #[arg(long, value_name = "FILE")]
+    invoice: Option<PathBuf>,
+    /// Print each statement, or the check, as a line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let all = statements(&args.folder.dir)?;
+    let (_, last) = all.last().with_context(|| {
+        let folder = args.folder.dir.display();
+        format!("{folder} has no statement yet; `gridsum-meter run --billing` makes one after each period")
+    })?;
+    if let Some(path) = &args.invoice {
+        return check(path, &all, args.json);
+    }
+    for (answer, calendar) in all.iter().filter(|(_, calendar)| args.all || calendar == last) {
+        print(answer, calendar, args.json)?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn check(path: &Path, all: &[(Answer, Calendar)], json: bool) -> anyhow::Result<ExitCode> {
+    let read = || anyhow::Ok(serde_json::from_slice::<Invoice>(&std::fs::read(path)?)?);
+    let invoice = read().with_context(|| format!("cannot use the invoice {}", path.display()))?;
+    let covers = |(answer, calendar): &&(Answer, Calendar)| {
+        civil::dates(calendar, answer.statement.stay).is_ok_and(|dates| dates.contains(&invoice.first_day))
+    };
+    let (answer, calendar) = all
+        .iter()
+        .find(covers)
+        .with_context(|| format!("the meter has made no statement for {}", invoice.first_day))?;
+    ensure!(
+        !(answer.statement.is_blank() && invoice.estimated),
+        "the meter saw too little of those days to give figures, so there is nothing to check the estimate against"
+    );
+    let wrong: Vec<_> = invoice.check(&answer.statement, calendar).iter().map(ToString::to_string).collect();
+    if json {
+        println!("{}", json!({ "matches": wrong.is_empty(), "discrepancies": wrong }));
+    } else {
+        print(answer, calendar, false)?;
+        wrong.iter().for_each(|what| println!("WRONG in the invoice: {what}."));
+        if wrong.is_empty() {
+            let (total, currency) = (invoice.total, invoice.currency.escape_debug());
+            println!("The invoice bills just this energy, and adds up to {total} {currency}.");
+            println!("Compare its prices and charges with your contract.");
+        }
+    }
+    Ok(if wrong.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn print(Answer { statement, receipt, .. }: &Answer, calendar: &Calendar, json: bool) -> anyhow::Result<()> {
+    let (first_day, last_day) = civil::dates(calendar, statement.stay)?.into_inner();
+    let spread: u32 = statement.spread.iter().copied().map(u32::from).sum();
+    if json {
+        let named = |figures: &[Figure]| {
+            Vec::from_iter(
+                figures.iter().map(|it| json!({ "bands": band_names(*it, calendar), "kwh": it.kwh })),
+            )
+        };
+        let line = json!({
+            "meter": statement.meter.to_string(), "calendar": statement.calendar, "stay": statement.stay,
+            "first_day": first_day, "last_day": last_day,
+            "import": named(&statement.import), "export": named(&statement.export),
+            "spread_intervals": spread, "unmetered_intervals": statement.unmetered, "receipt": receipt,
+        });
+        println!("{line}");
+        return Ok(());
+    }
+    println!("Meter {}, {first_day} to {last_day} ({}):", statement.meter, calendar.time_zone);
+    for (flow, figures) in [(Flow::Import, &statement.import), (Flow::Export, &statement.export)] {
+        for figure in figures {
+            println!("  {flow} {:>8} kWh  {}", figure.kwh, band_names(*figure, calendar).join(" + "));
+        }
+    }
+    if spread > 0 {
+        println!("  {spread} intervals lay in gaps between samples. Their energy was spread evenly.");
+    }
+    if statement.unmetered > 0 {
+        println!("  {} intervals were not metered, and are in no figure.", statement.unmetered);
+    }
+    match receipt {
+        Some(_) => println!("The utility has signed for this statement."),
+        None => println!("The utility has not signed for this statement yet. The meter goes on sending it."),
+    }
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! The ways to the utility's office: a meter's, one request at a time, and a gateway's, in batches.
+
+use super::Uplink;
+use super::port::Port;
+use super::route::{Address, Route, Transport};
+use crate::access::Access;
+use crate::reader::body::Body;
+use gridsum_protocol::billing::{Request, Response, batch};
+use gridsum_protocol::{coap, datagram};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// How long each copy of a datagram waits for its answer. CoAP's own timers start at 2 s, and double.
+const TIMEOUTS_S: [u64; 3] = [2, 4, 8];
+
+/// The office, or a gateway that relays to it. Nothing that it answers has been verified.
+#[derive(Clone, Debug)]
+pub struct OfficeLink {
+    url: String,
+    udp: Option<String>,
+    http: Option<(reqwest::Client, String)>,
+}
+
+impl OfficeLink {
+    /// Checks the URL. No token is shown.
+    pub fn new(url: &str, transport: Transport, access: &Access) -> Result<Self, String> {
+        let Address { udp, http } = Address::new(url, transport).map_err(|error| error.to_string())?;
+        let client = access.anonymous().client().map_err(|error| error.to_string())?;
+        let client = client.build().map_err(|error| error.to_string())?;
+        Ok(Self { url: url.into(), udp, http: http.map(|base| (client, base + batch::PATH)) })
+    }
+
+    /// As it was given.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Asks by datagram. If that gets no answer, this link goes by HTTP from then on.
+    pub async fn ask(&mut self, request: &Request) -> Result<Response, String> {
+        if let Some(authority) = &self.udp {
+            match ask_by_datagram(authority, request).await {
+                Err(_) if self.http.is_some() => self.udp = None,
+                outcome => return outcome,
+            }
+        }
+        Ok(self.post(std::slice::from_ref(request)).await?.remove(0))
+    }
+
+    /// Sends up to [`batch::REQUESTS_MAX`] by HTTP, and returns a response to each.
+    pub async fn post(&self, requests: &[Request]) -> Result<Vec<Response>, String> {
+        let (client, url) = self.http.as_ref().ok_or("it has no HTTP address")?;
+        let request = client.post(url).body(batch::encode(requests));
+        let bytes_max = 5 + requests.iter().map(Request::response_bytes_max).sum::<usize>();
+        let bytes = async { Body::open(request, Duration::ZERO, bytes_max).await?.all().await };
+        let bytes = bytes.await.map_err(|failure| failure.to_string())?;
+        batch::decode_responses(&bytes, requests.len()).map_err(|error| error.to_string())
+    }
+}
+
+impl Uplink {
+    /// A link through each gateway, and last to the office itself, if its URL is known.
+    pub fn office_links(&self, office: Option<&str>) -> Result<Vec<OfficeLink>, String> {
+        let urls = self.routes.iter().filter_map(Route::gateway).chain(office);
+        urls.map(|url| OfficeLink::new(url, self.transport, &self.access)).collect()
+    }
+}
+
+async fn ask_by_datagram(authority: &str, request: &Request) -> Result<Response, String> {
+    let (mut port, token) = (Port::open(authority.into()), rand::random::<[u8; 8]>());
+    let datagram = coap::request(rand::random(), &token, datagram::Request::billing(request));
+    for seconds in TIMEOUTS_S {
+        port.send(datagram.clone());
+        let answer = async {
+            loop {
+                let bytes =
+                    port.receive().await.ok_or("its socket has closed")?.map_err(|e| e.to_string())?;
+                match coap::read_response(&bytes) {
+                    _ if coap::token(&bytes) != Some(&token) => {}
+                    Some((_, datagram::Response::Billing(response))) => return Ok(response),
+                    _ => return Err("it is neither an office nor a gateway to one".to_owned()),
+                }
+            }
+        };
+        if let Ok(outcome) = timeout(Duration::from_secs(seconds), answer).await {
+            return outcome;
+        }
+    }
+    Err("it does not answer datagrams".into())
+}

@@ -1,0 +1,56 @@
+//! Relays meters' billing requests to the utility's office, in batches. The gateway can read none of the figures.
+//!
+//! Bills can wait and readings cannot. So this has a small queue of its own, and refuses whatever does not fit.
+
+use gridsum_client::uplink::OfficeLink;
+use gridsum_protocol::billing::{Refusal, Request, Response};
+use parking_lot::Mutex;
+use std::time::Duration;
+
+/// How long requests gather. One batch is under way at a time.
+const LINGER: Duration = Duration::from_millis(100);
+/// That makes 2,560 requests a second at most, so a flood takes no more than 11 Mbit/s of the way out.
+const QUEUE_MAX: usize = 256;
+pub(crate) const UNRELAYED: Response = Response::Refused(Refusal::Unrelayed);
+
+type Reply = Box<dyn FnOnce(Response) + Send>;
+
+pub(crate) struct Billing {
+    office: Option<OfficeLink>,
+    queue: Mutex<Vec<(Request, Reply)>>,
+}
+
+impl Billing {
+    pub fn new(office: Option<OfficeLink>) -> Self {
+        Self { office, queue: Mutex::default() }
+    }
+
+    /// Returns whether the request is sent on. If so, `reply` gets the office's response, or [`UNRELAYED`].
+    pub fn relay(&self, request: Request, reply: impl FnOnce(Response) + Send + 'static) -> bool {
+        let mut queue = self.queue.lock();
+        let has_room = self.office.is_some() && queue.len() < QUEUE_MAX;
+        if has_room {
+            queue.push((request, Box::new(reply)));
+        }
+        has_room
+    }
+
+    /// Never returns. Nothing is sent while readings are short of room on the way out.
+    pub async fn run(&self, is_congested: impl Fn() -> bool) {
+        let Some(office) = &self.office else { return std::future::pending().await };
+        let mut was_reached = true;
+        loop {
+            tokio::time::sleep(LINGER).await;
+            if self.queue.lock().is_empty() || is_congested() {
+                continue;
+            }
+            let (requests, replies): (Vec<_>, Vec<_>) = self.queue.lock().drain(..).unzip();
+            let responses = office.post(&requests).await;
+            if let (true, Err(error)) = (std::mem::replace(&mut was_reached, responses.is_ok()), &responses) {
+                tracing::warn!(office = office.url(), %error, "cannot reach the office; meters will ask again");
+            }
+            let responses = responses.unwrap_or_default().into_iter().chain(std::iter::repeat(UNRELAYED));
+            replies.into_iter().zip(responses).for_each(|(reply, response)| reply(response));
+        }
+    }
+}
