@@ -17,6 +17,10 @@ const SOCKETS_MAX: usize = 8;
 const GATHER: Duration = Duration::from_millis(2);
 /// How often a silent socket moves the watermark, and so how long it can delay the end of admission.
 const IDLE: Duration = Duration::from_millis(10);
+/// Verdicts come in thousands, with each sync of the disk, and an interface's queue holds one or two thousand datagrams.
+/// So they leave this many a millisecond, unless that would take longer than `SPREAD_MS_MAX`.
+const RESPONSES_PER_MS: usize = 80;
+const SPREAD_MS_MAX: usize = 100;
 
 /// Verifying can wait, and reading cannot: what overflows a socket's buffer is lost. So a reader gets a core first.
 const READER_NICENESS: i32 = -10;
@@ -41,12 +45,8 @@ impl Sockets {
         for socket in &self.0 {
             let (intake, responder) = Intake::new(worker.clone());
             let mut sender = Sender::new(socket);
-            context.child("responder").dedicated().spawn(|_| {
-                responder.run(move |responses| {
-                    responses.into_iter().for_each(|(to, bytes)| sender.push(to, bytes));
-                    sender.flush();
-                })
-            });
+            let respond = |_| responder.run(move |responses| send(&mut sender, responses));
+            context.child("responder").dedicated().spawn(respond);
             let (socket, worker, stamp, failed) =
                 (socket.clone(), worker.clone(), unread.clone(), failed.clone());
             std::thread::Builder::new().name("udp".into()).spawn(move || {
@@ -59,6 +59,18 @@ impl Sockets {
         drop((failed, unread));
         Err(failures.recv().await.unwrap_or_else(|| io::Error::other("its threads have ended")))
     }
+}
+
+fn send(sender: &mut Sender, responses: Vec<(Peer, Vec<u8>)>) {
+    let slice = responses.len().div_ceil(SPREAD_MS_MAX).max(RESPONSES_PER_MS);
+    for (sent, (to, bytes)) in responses.into_iter().enumerate() {
+        if sent > 0 && sent.is_multiple_of(slice) {
+            sender.flush();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        sender.push(to, bytes);
+    }
+    sender.flush();
 }
 
 /// The kernel stamps each datagram as it arrives, so the time that it spends in the socket does not make it late.

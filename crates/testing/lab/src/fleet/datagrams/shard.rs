@@ -24,6 +24,9 @@ const IDLE_MS: u64 = 10;
 const BACKLOG_SHORT: usize = 16;
 /// What is kept of the datagrams that come for a flight while it is at a verifier.
 const MISSED_MAX: usize = 16;
+/// Separate devices never stall together. If this thread does, making up for it at once would overflow the machine's
+/// own queue, which holds some 20 ms of sends. So it makes up for this much of a stall gradually.
+const ARREARS_MS_MAX: u64 = 100;
 
 pub(super) struct Shard {
     fates: Arc<Fates>,
@@ -73,12 +76,14 @@ impl Shard {
     }
 
     fn start_due(&mut self) -> usize {
-        let before = self.slots.len();
+        let (before, now) = (self.slots.len(), now_ms());
+        // This releases two milliseconds of sends, and a turn takes a little over one.
+        let released = (self.next_send().unwrap_or(now) + 1).clamp(now - ARREARS_MS_MAX, now);
         while let Some(&send) = self.sends.get(self.slots.len())
             && self.slots.len() - before < WAVE_METERS
-            && let now = now_ms()
-            && send.at_ms <= self.fates.clock.at(now)
+            && send.at_ms <= self.fates.clock.at(released)
         {
+            let now = now_ms();
             let flight = Flight::start(&self.fates, send, self.slots.len(), &mut self.wire, now);
             self.slots.push(Slot::Done);
             self.place(Box::new(flight), None, now);
@@ -176,14 +181,17 @@ impl Shard {
         self.verifiers.give(flight);
     }
 
+    fn next_send(&self) -> Option<UnixMs> {
+        self.sends.get(self.slots.len()).map(|send| self.fates.clock.zero.saturating_add_signed(send.at_ms))
+    }
+
     fn idle_time(&self) -> Duration {
-        let send = self
-            .sends
-            .get(self.slots.len())
-            .map(|send| self.fates.clock.zero.saturating_add_signed(send.at_ms));
         let timer = self.timers.peek().map(|Reverse((due, _))| *due);
         let now = now_ms();
-        let due = [send, timer, self.wire.next_due()].into_iter().flatten().fold(now + IDLE_MS, UnixMs::min);
+        let due = [self.next_send(), timer, self.wire.next_due()]
+            .into_iter()
+            .flatten()
+            .fold(now + IDLE_MS, UnixMs::min);
         Duration::from_millis(due.saturating_sub(now))
     }
 
