@@ -37,7 +37,7 @@ impl Caller {
     }
 
     /// Notes that it was the first to bring so many meters' reports, each with a good ticket. For an hour or two it
-    /// then gets their shares of the threads besides its own. One alone earns nothing, so single meters take no memory.
+    /// then gets their shares of the threads and the memory besides its own. One alone earns nothing, so single meters take no memory.
     pub fn credit(&self, reports: usize) {
         if reports > 1 {
             self.session.credit(reports as u64);

@@ -148,6 +148,10 @@ impl Queue {
         self.state.lock().credit(party, units, Instant::now());
     }
 
+    pub fn weight(&self, party: Party) -> u64 {
+        self.state.lock().weight(party)
+    }
+
     fn work(&self) {
         OWN_QUEUE.set(std::ptr::from_ref(self).addr());
         let (mut state, mut cost) = (self.state.lock(), Duration::ZERO);

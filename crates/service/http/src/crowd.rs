@@ -8,16 +8,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// In a full server, even an address with few connections loses one that has brought no request for this long.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// An address with this much credit, such as a gateway's, keeps its few connections however old they are. A tenth of
+/// two million meters earn that for 1,600 addresses at most, which is too few to fill a server.
+const ESTABLISHED_WEIGHT: u64 = 1024;
 /// One place in this many is kept free of hoarders, so that the listener need not wait for each to close.
 const SPARE_SHARES: usize = 16;
 
 /// When the server is nearly full, each new connection closes the idlest of the address that has the most.
+///
+/// Addresses are cheap, so a crowd may fill it with a few each, and keep them busy. Then the oldest goes.
 pub(crate) struct Crowd {
     crowded_from: usize,
-    /// An address with no more connections than this loses none to a newcomer.
+    /// An address with no more connections than this does not hoard.
     few: usize,
+    /// How long such a connection is safe. Newcomers wait meanwhile.
+    stay_min: Duration,
     born: Instant,
     counts: Arc<Counts>,
     table: Mutex<Table>,
@@ -36,48 +41,47 @@ struct Table {
     parties: HashMap<u64, BTreeMap<u64, Arc<State>>>,
     /// Each party's number of connections, and the party.
     ranking: BTreeSet<(usize, u64)>,
+    /// The party of each connection that is not known to be established, by the order of opening.
+    by_age: BTreeMap<u64, u64>,
     connections: usize,
 }
 
 struct State {
+    joined: Instant,
     /// When it opened or last brought a request, in microseconds since the crowd was born.
     active_us: AtomicU64,
     session: Arc<Session>,
 }
 
 impl Crowd {
-    pub fn new(places: usize, few: usize, counts: Arc<Counts>) -> Arc<Self> {
+    pub fn new(places: usize, few: usize, stay_min: Duration, counts: Arc<Counts>) -> Arc<Self> {
         let crowded_from = places - places / SPARE_SHARES;
-        Arc::new(Self { crowded_from, few, born: Instant::now(), counts, table: Mutex::default() })
+        Arc::new(Self { crowded_from, few, stay_min, born: Instant::now(), counts, table: Mutex::default() })
     }
 
     /// Adds a connection, and makes room for the next if it has to.
     pub fn join(self: &Arc<Self>, party: u64, session: Arc<Session>) -> Guest {
-        let (id, state) = (session.id, Arc::new(State { active_us: AtomicU64::new(0), session }));
+        let (id, state) =
+            (session.id, Arc::new(State { joined: Instant::now(), active_us: AtomicU64::new(0), session }));
         let guest = Guest { crowd: self.clone(), party, id, state };
         guest.note_request();
         let mut table = self.table.lock();
         table.change(party, |held| held.insert(id, guest.state.clone()));
-        if table.connections >= self.crowded_from {
-            table.take_idlest(self.few).inspect(|state| self.evict(state));
-        }
+        table.by_age.insert(id, party);
+        drop(table);
+        self.make_room();
         guest
     }
 
-    /// Makes room in a server that is full though nobody hoards.
-    pub fn sweep(&self) {
-        let (table, silent_us) =
-            (self.table.lock(), self.born.elapsed().saturating_sub(SILENCE_MAX).as_micros());
-        if table.connections >= self.crowded_from {
-            let states = table.parties.values().flat_map(BTreeMap::values);
-            let is_silent = |state: &&Arc<State>| u128::from(state.active_us.load(Relaxed)) < silent_us;
-            states.filter(is_silent).for_each(|state| self.evict(state));
-        }
-    }
-
-    fn evict(&self, state: &State) {
-        if state.session.close() {
-            self.counts.note(Refusal::Evicted);
+    /// Closes connections until the server is no longer crowded, or all that are left are safe.
+    pub fn make_room(&self) {
+        let mut table = self.table.lock();
+        while table.connections >= self.crowded_from
+            && let Some(state) = table.take_idlest(self.few).or_else(|| table.take_oldest(self.stay_min))
+        {
+            if state.session.close() {
+                self.counts.note(Refusal::Evicted);
+            }
         }
     }
 }
@@ -90,17 +94,32 @@ impl Guest {
 
 impl Drop for Guest {
     fn drop(&mut self) {
-        self.crowd.table.lock().change(self.party, |held| held.remove(&self.id));
+        self.crowd.table.lock().remove(self.party, self.id);
     }
 }
 
 impl Table {
     fn take_idlest(&mut self, few: usize) -> Option<Arc<State>> {
         let &(_, party) = self.ranking.last().filter(|(held, _)| *held > few)?;
-        self.change(party, |held| {
-            let (&id, _) = held.iter().min_by_key(|(_, state)| state.active_us.load(Relaxed))?;
-            held.remove(&id)
-        })
+        let held = self.parties.get(&party)?.iter();
+        let (&id, _) = held.min_by_key(|(_, state)| state.active_us.load(Relaxed))?;
+        self.remove(party, id)
+    }
+
+    fn take_oldest(&mut self, stay_min: Duration) -> Option<Arc<State>> {
+        loop {
+            let (&id, &party) = self.by_age.first_key_value()?;
+            let state = self.parties.get(&party)?.get(&id)?;
+            if state.session.address_weight() < ESTABLISHED_WEIGHT {
+                return (state.joined.elapsed() >= stay_min).then(|| self.remove(party, id))?;
+            }
+            self.by_age.remove(&id);
+        }
+    }
+
+    fn remove(&mut self, party: u64, id: u64) -> Option<Arc<State>> {
+        self.by_age.remove(&id);
+        self.change(party, |held| held.remove(&id))
     }
 
     /// Edits one party's connections, and keeps the counts in step.
@@ -125,7 +144,7 @@ mod tests {
 
     #[test]
     fn a_thousand_gateways_keep_their_connections_among_a_hundred_hoarders() {
-        let (crowd, mut ids) = (Crowd::new(19_488, 8, Arc::new(Counts::new(1))), 0..);
+        let (crowd, mut ids) = (Crowd::new(19_488, 8, Duration::MAX, Arc::new(Counts::new(1))), 0..);
         let session = |id| Session::new(id, Default::default(), Sides::default());
         let mut join = |party| crowd.join(party, session(ids.next().unwrap_or_default()));
         let mut gateways: Vec<_> = (0..4000).map(|n| join(n % 1000)).collect();
@@ -136,6 +155,9 @@ mod tests {
         assert_eq!((evicted(&gateways), 48_000 - evicted(&hoarders)), (0, crowd.crowded_from - 1));
         drop((gateways, hoarders));
         let table = crowd.table.lock();
-        assert_eq!((table.connections, table.parties.len(), table.ranking.len()), (0, 0, 0));
+        assert_eq!(
+            (table.connections, table.parties.len(), table.ranking.len(), table.by_age.len()),
+            (0, 0, 0, 0)
+        );
     }
 }

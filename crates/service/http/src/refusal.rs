@@ -26,7 +26,7 @@ pub enum Refusal {
     Displaced,
     #[error("too many connections from this address")]
     Connections,
-    #[error("connections ran short, and this address had the most")]
+    #[error("connections ran short, and this one was the oldest, or its address had the most")]
     Evicted,
     #[error("the TLS handshake failed")]
     Handshake,

@@ -29,14 +29,19 @@ use tokio::time::{interval, sleep, timeout};
 const BACKLOG: i32 = 65_535;
 /// Open files that connections may not take, so that a crowd cannot keep the process from its disk and peers.
 const FILES_RESERVED: u64 = 512;
-/// An address with no more connections than this loses none to a newcomer. A gateway opens four.
+/// An address with no more connections than this does not hoard. A gateway opens five.
 const FEW_CONNECTIONS: usize = 8;
+const FEW_READING_CONNECTIONS: usize = 2;
+/// Time for a handshake and an upload. To keep a full server's queue full, a crowd must open 15,000 connections a second.
+const STAY_MIN: Duration = Duration::from_secs(3);
 /// Readers may have one connection in this many, up to a number whose buffers take 400 MiB at worst.
 const READER_SHARES: usize = 4;
 const READERS_MAX: usize = 4096;
 /// Readers get one thread for this many that uploads have.
 const THREADS_PER_READER_THREAD: usize = 4;
 const CHORES_PERIOD: Duration = Duration::from_secs(10);
+/// How often a full server, which accepts nobody, looks for connections whose stay is over.
+const ROOM_PERIOD: Duration = Duration::from_millis(250);
 /// How long requests under way may take to finish when the server is stopped.
 const DRAIN: Duration = Duration::from_secs(3);
 
@@ -111,19 +116,25 @@ impl Server {
         let uploads = Crew::start("uploads", threads, Priority::Normal, &runtime)?;
         let reads = Crew::start("reads", threads / THREADS_PER_READER_THREAD, Priority::Low, &runtime)?;
         let sides = Sides { uploads: uploads.queue(), reads: reads.queue() };
-        let crowd = Crowd::new(places, FEW_CONNECTIONS, counts.clone());
-        let readers = Crowd::new((places / READER_SHARES).clamp(2, READERS_MAX), 0, counts.clone());
+        let crowd = Crowd::new(places, FEW_CONNECTIONS, STAY_MIN, counts.clone());
+        // Nothing makes a reader wait for a place, so none can be promised a stay.
+        let readers_max = (places / READER_SHARES).clamp(2, READERS_MAX);
+        let readers = Crowd::new(readers_max, FEW_READING_CONNECTIONS, Duration::ZERO, counts.clone());
         let host = Arc::new(Host::new(router, gate, settings.limits, readers, counts.clone()));
         let (mut stop, mut chores, mut sessions) = (pin!(stop), interval(CHORES_PERIOD), 0);
+        let mut rounds = interval(ROOM_PERIOD);
         loop {
             let accept = async { (counts.places.clone().acquire_owned().await, listener.accept().await) };
             let (place, accepted) = tokio::select! {
                 () = &mut stop => break,
                 next = accept => next,
+                _ = rounds.tick() => {
+                    crowd.make_room();
+                    continue;
+                }
                 _ = chores.tick() => {
                     addresses.sweep();
                     counts.dropped();
-                    crowd.sweep();
                     identity.iter_mut().for_each(Identity::refresh);
                     continue;
                 }

@@ -56,6 +56,17 @@ impl Session {
         }
     }
 
+    /// As how many addresses its party counts, by its token and its credit.
+    pub fn weight(&self) -> u64 {
+        let party = *self.party.lock();
+        self.sides.uploads.weight(party)
+    }
+
+    /// The same without its token, which could be shown from any number of addresses.
+    pub fn address_weight(&self) -> u64 {
+        self.sides.uploads.weight(self.address)
+    }
+
     pub fn is_reader(&self) -> bool {
         self.is_reader.load(Relaxed)
     }
