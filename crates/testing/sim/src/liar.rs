@@ -53,7 +53,7 @@ pub(crate) fn fish(machine: &Machine, plan: &Plan, stock: &Stock, network: &Arc<
     });
 }
 
-async fn lie(machine: Machine, liar: Arc<Liar>, orders: Orders) {
+pub(crate) async fn lie(machine: Machine, liar: Arc<Liar>, orders: Orders) {
     let name = match orders.strategy {
         Strategy::Equivocate => "lies.equivocate",
         Strategy::BadSums => "lies.bad_sums",
@@ -65,6 +65,8 @@ async fn lie(machine: Machine, liar: Arc<Liar>, orders: Orders) {
         Strategy::Flood => "lies.flood",
         Strategy::Filibuster => "lies.filibuster",
         Strategy::Shun => "lies.shun",
+        Strategy::Ambush => "lies.ambush",
+        Strategy::Smuggle => "lies.smuggle",
         Strategy::All => "lies.all",
     };
     // A flood at full rate would cost more than all the other seeds together.

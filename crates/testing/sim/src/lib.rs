@@ -14,6 +14,7 @@ mod disk;
 mod host;
 mod judge;
 mod liar;
+pub mod load;
 mod log;
 mod machine;
 mod meters;

@@ -2,6 +2,7 @@
 
 mod ack_and_drop;
 mod all;
+mod ambush;
 mod bad_sums;
 mod censor;
 mod equivocate;
@@ -10,6 +11,7 @@ mod flood;
 mod phantom;
 mod probe;
 mod shun;
+mod smuggle;
 mod stall;
 
 use crate::plot::Plot;
@@ -44,6 +46,10 @@ pub enum Strategy {
     Filibuster,
     /// Shows the longest possible lane to all honest operators but one.
     Shun,
+    /// Shows them a lane of real reports instead, in the last seconds, and stalls the vote.
+    Ambush,
+    /// Tries to have a seal decided whose long, hidden branches only a bare quorum holds.
+    Smuggle,
     /// Switches among [`Self::PURE`] at random.
     All,
 }
@@ -61,6 +67,9 @@ impl Strategy {
         Self::Flood,
     ];
 
+    /// The strategies that make honest operators fetch as much as they can. Each needs a lane that is still empty.
+    pub const BULKY: [Self; 3] = [Self::Shun, Self::Ambush, Self::Smuggle];
+
     pub(crate) fn attack(self) -> Box<dyn Attack> {
         match self {
             Self::Equivocate => Box::<equivocate::Equivocate>::default(),
@@ -73,6 +82,8 @@ impl Strategy {
             Self::Flood => Box::<flood::Flood>::default(),
             Self::Filibuster => Box::<filibuster::Filibuster>::default(),
             Self::Shun => Box::<shun::Shun>::default(),
+            Self::Ambush => Box::<ambush::Ambush>::default(),
+            Self::Smuggle => Box::<smuggle::Smuggle>::default(),
             Self::All => Box::<all::All>::default(),
         }
     }

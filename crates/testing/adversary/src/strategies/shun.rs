@@ -23,8 +23,8 @@ const SPARE_MS: u64 = 1_000;
 
 #[derive(Default)]
 pub(super) struct Shun {
-    /// How many batches the furthest follower has, in each interval that is not past its cutoff.
-    followed: BTreeMap<Interval, u32>,
+    /// How many batches the furthest follower has, in each interval whose lane still grows.
+    pub followed: BTreeMap<Interval, u32>,
     next_reply: UnixMs,
 }
 
@@ -101,10 +101,14 @@ fn grow(plot: &mut Plot, interval: Interval, followed: u32) {
     let lead = head.batches.saturating_sub(followed) as usize;
     let room = RUN_BATCHES_MAX.saturating_sub(lead).min(room_by(plot.now));
     for start in rest.step_by(size).take(room.min(BATCHES_PER_TICK)) {
-        let body = inventions(plot, start..entries_max.min(start + size));
+        let body = inventions(plot, plot.me, start..entries_max.min(start + size));
         lane(plot, interval).push(&seat.scope(interval), body, &seat.secrets.signing);
     }
-    let mut sent = head.batches;
+    show(plot, interval, head.batches);
+}
+
+/// Sends the followers all of the lane but its first `sent` batches.
+pub(super) fn show(plot: &mut Plot, interval: Interval, mut sent: u32) {
     while let Some(run) = lane(plot, interval).run_after(sent).filter(|run| !run.is_empty()) {
         sent += run.len() as u32;
         let envelope = Envelope::Round(interval, Message::Batches(run));
@@ -113,9 +117,9 @@ fn grow(plot: &mut Plot, interval: Interval, followed: u32) {
 }
 
 /// Some of the lane's entries: for each meter in turn, a pass and a fail.
-fn inventions(plot: &Plot, positions: Range<usize>) -> Body {
+pub(super) fn inventions(plot: &Plot, author: Operator, positions: Range<usize>) -> Body {
     let every_other = |parity: usize| {
-        let salt = u64::from(plot.me.0) << 1 | parity as u64;
+        let salt = u64::from(author.0) << 1 | parity as u64;
         let positions = positions.clone().filter(|position| position % 2 == parity);
         positions.map(|position| plot.phantom((position / 2) as Slot, salt)).collect()
     };
@@ -123,7 +127,7 @@ fn inventions(plot: &Plot, positions: Range<usize>) -> Body {
 }
 
 /// The scene keeps the lane, and so answers the shunned operator's traces.
-fn lane(plot: &mut Plot, interval: Interval) -> &mut Branch {
+pub(super) fn lane(plot: &mut Plot, interval: Interval) -> &mut Branch {
     if plot.scene(interval).hidden.is_empty() {
         let empty = (Branch::new(plot.me, Head::default()), plot.honest());
         plot.scene(interval).hidden.push(empty);
@@ -135,6 +139,6 @@ fn is_shunned(plot: &Plot, peer: Operator) -> bool {
     plot.honest().first() == Some(&peer)
 }
 
-fn followers(plot: &Plot) -> Vec<Operator> {
+pub(super) fn followers(plot: &Plot) -> Vec<Operator> {
     plot.honest().into_iter().skip(1).collect()
 }

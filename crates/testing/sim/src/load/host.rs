@@ -1,0 +1,126 @@
+//! One worker of a trial, with its link and its processors.
+
+use super::link::Link;
+use super::world::{Agenda, Cargo, ONE_WAY_MS};
+use super::{City, Trial};
+use crate::liar;
+use crate::machine::{Machine, Process, elapsed_ms};
+use bytes::Bytes;
+use commonware_runtime::deterministic::Context;
+use commonware_runtime::{Clock, Spawner, Supervisor};
+use gridsum_adversary::{Liar, Orders};
+use gridsum_aggregator::Tuning;
+use gridsum_node::net::{Inbox, Transport};
+use gridsum_node::worker::{Parts, Worker};
+use gridsum_node::{Aside, Cores, NoTap, Retention, Tap};
+use gridsum_protocol::Operator;
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::upload::Upload;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+const SYNC_MS: u64 = 5;
+/// Eight cores verify a report in this time.
+const VERIFY_US: u64 = 6;
+/// As in the real inbox, a peer has one part in this many of the round's thread, averaged over this long.
+const PEER_SHARE: u64 = 6;
+const PEER_WINDOW_US: u64 = 3_000_000;
+
+pub(super) struct Host {
+    pub operator: Operator,
+    pub worker: Arc<Worker<Machine>>,
+    pub inbox: Inbox<Machine>,
+    pub link: Link<Cargo>,
+    machine: Machine,
+    /// Until when the cores and the round's thread are busy, and each peer's share of that thread is spent.
+    cores_us: u64,
+    thread_us: u64,
+    spent_us: BTreeMap<Operator, u64>,
+}
+
+impl Host {
+    pub async fn start(
+        context: &Context,
+        operator: Operator,
+        trial: &Trial,
+        city: &Arc<City>,
+        agenda: &Agenda,
+    ) -> Self {
+        let process = Arc::new(Process::new(operator.index(), Arc::default()));
+        let machine = Machine::new(context.child("host").with_attribute("host", operator), process);
+        machine.disk().lock().sync_ms = SYNC_MS;
+        let mut tap: Arc<dyn Tap> = Arc::new(NoTap);
+        if let Some(strategy) = trial.liars.filter(|_| city.suspects.contains(&operator)) {
+            let keys = city.suspects.map(|liar| (liar, city.secrets[liar.index()].signing.clone())).into();
+            let liar = Arc::new(Liar::new(0));
+            tap = liar.clone();
+            machine.child("liar").spawn(move |machine| liar::lie(machine, liar, Orders { strategy, keys }));
+        }
+        let port =
+            Port { context: context.child("port"), operator, city: city.clone(), agenda: agenda.clone() };
+        let parts = Parts {
+            post: city.seats[operator.index()].clone().into(),
+            transport: Arc::new(port),
+            cores: Cores::inline(),
+            aside: Aside::inline(),
+            tuning: Tuning::default(),
+            retention: Retention::default(),
+            tap,
+        };
+        let started = Worker::start(machine.child("worker"), machine.child("outer"), parts).await;
+        let (worker, tasks) = started.expect("an empty disk is a good one");
+        machine.child("tasks").spawn(|_| tasks);
+        let inbox = Inbox::new(machine.child("inbox"), worker.clone());
+        let link =
+            Link::new(if operator == city.honest[0] { trial.narrow_mbit_s } else { trial.others_mbit_s });
+        Self { operator, worker, inbox, link, machine, cores_us: 0, thread_us: 0, spent_us: BTreeMap::new() }
+    }
+
+    /// When the round's thread will be through with a peer's message that comes now.
+    pub fn schedule(&mut self, now_ms: u64, from: Operator, thread_us: u64) -> u64 {
+        let spent_us = self.spent_us.entry(from).or_default();
+        *spent_us = (*spent_us).max(1000 * now_ms) + PEER_SHARE * thread_us;
+        self.thread_us = self.thread_us.max(1000 * now_ms) + thread_us;
+        self.thread_us.max(spent_us.saturating_sub(PEER_WINDOW_US)) / 1000
+    }
+
+    /// Stamps these meters' reports now, and hands them over when the cores would have got to them.
+    pub fn upload(&mut self, now_ms: u64, city: &City, meters: &[usize]) {
+        if meters.is_empty() {
+            return;
+        }
+        let parcels = meters.iter().map(|&meter| &city.parcels[meter]);
+        let upload = Upload {
+            interval: 0,
+            late: false,
+            tickets: parcels.clone().map(|parcel| parcel.ticket(self.operator)).collect(),
+            reports: parcels.map(|parcel| Report::decode(parcel.report().clone()).ok()).collect(),
+        };
+        self.cores_us = self.cores_us.max(1000 * now_ms) + meters.len() as u64 * city.scale() * VERIFY_US;
+        let wait = Duration::from_micros(self.cores_us - 1000 * now_ms);
+        let (worker, stamp) = (self.worker.clone(), self.worker.stamp());
+        self.machine.child("upload").spawn(async move |machine| {
+            machine.sleep(wait).await;
+            drop(worker.upload(0, stamp, upload).await)
+        });
+    }
+}
+
+struct Port {
+    context: Context,
+    operator: Operator,
+    city: Arc<City>,
+    agenda: Agenda,
+}
+
+impl Transport for Port {
+    fn send(&self, to: &[PublicKey], bytes: Bytes, urgent: bool) {
+        let operators = self.city.committee.threshold().operators();
+        let copies = operators
+            .filter(|&operator| to.contains(&self.city.link_key(operator)))
+            .map(|operator| (operator, Cargo::Message { from: self.operator, bytes: bytes.clone(), urgent }));
+        self.agenda.lock().entry(elapsed_ms(&self.context) + ONE_WAY_MS).or_default().extend(copies);
+    }
+}
