@@ -6,8 +6,8 @@
 use crate::stage::Stage;
 use crate::world::{FOUR, METERS, PLAYERS, SEVEN};
 use arbitrary::{Arbitrary, Unstructured};
-use gridsum_aggregator::Event;
-use gridsum_aggregator::message::{Message, Status};
+use gridsum_aggregator::message::{Message, Order, Status};
+use gridsum_aggregator::{Event, Form};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head, Proposal};
 use gridsum_protocol::report::Report;
@@ -58,7 +58,11 @@ enum Lie {
     Trace {
         head: u8,
         after: u8,
-        skip: u8,
+        size: u8,
+    },
+    Run {
+        request: u8,
+        batches: [u8; 3],
     },
     Fork(u8, u8),
     Fetch([u8; 2]),
@@ -87,7 +91,7 @@ enum Lie {
         positions: [u8; 2],
     },
     Ids {
-        after: u8,
+        request: u8,
         count: u8,
         salt: u8,
     },
@@ -203,9 +207,18 @@ impl Play {
                 let heard = OperatorSet(heard);
                 Message::Status(Status { heads: heads(numbers), decided, sums: heard, endorsements: heard })
             }
-            Lie::Pull { author, after } => Message::Pull { author: Operator(author), after: after.into() },
-            Lie::Trace { head: number, after, skip } => {
-                Message::Backfill { head: head(number), after: after.into(), skip }
+            Lie::Pull { author, after } => {
+                Message::Pull { author: Operator(author), after: after.into(), order: order(after) }
+            }
+            Lie::Trace { head: number, after, size } => {
+                Message::Backfill { head: head(number), after: after.into(), order: order(size) }
+            }
+            Lie::Run { request, batches: numbers } => {
+                let form = |&n: &u8| Some(Form::new(pick(&batches, n)?, |_| n % 2 == 0));
+                Message::Run {
+                    request: (request % 8).into(),
+                    batches: numbers.iter().filter_map(form).collect(),
+                }
             }
             Lie::Fork(a, b) => Message::Fork(Box::new(
                 [pick(&batches, a)?, pick(&batches, b)?].map(|batch| batch.link(&scope)),
@@ -253,11 +266,13 @@ impl Play {
                 }
                 wire::decode(&bytes).ok()?
             }
-            Lie::WantIds { after, positions } => {
-                Message::WantIds { after: after.into(), positions: positions.map(u16::from).into() }
-            }
-            Lie::Ids { after, count, salt } => {
-                Message::Ids { after: after.into(), ids: vec![Hash([salt; 32]); count.into()] }
+            Lie::WantIds { after, positions } => Message::WantIds {
+                request: 0,
+                after: after.into(),
+                gaps: vec![positions.map(u16::from).into()],
+            },
+            Lie::Ids { request, count, salt } => {
+                Message::Ids { request: (request % 8).into(), ids: vec![Hash([salt; 32]); count.into()] }
             }
         })
     }
@@ -297,4 +312,8 @@ fn audience(stage: &Stage, set: u8) -> impl Iterator<Item = Operator> + use<> {
 
 fn pick<T: Clone>(items: &[T], number: u8) -> Option<T> {
     items.get(usize::from(number).checked_rem(items.len())?).cloned()
+}
+
+fn order(number: u8) -> Order {
+    Order { request: 0, bytes: u32::from(number) << 4, whole: number % 2 == 1 }
 }

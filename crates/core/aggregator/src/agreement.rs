@@ -108,15 +108,12 @@ impl Agreement {
         self.examining = Some(digest);
     }
 
-    /// Takes the decision, and returns whether it is news.
-    pub fn decide(&mut self, decision: Decision, cx: &mut Context) -> bool {
-        let is_news = self.decision.is_none();
-        if is_news {
+    pub fn decide(&mut self, decision: Decision, cx: &mut Context) {
+        if self.decision.is_none() {
             cx.record(Record::Decided(decision.clone()));
             cx.act(Action::StopEngine);
             self.decision = Some(decision);
         }
-        is_news
     }
 
     /// Takes the decision from the log.
@@ -190,7 +187,7 @@ mod tests {
 
     fn is_approved(proposal: Proposal, amendments: Vec<Hash>) -> bool {
         let (mut agreement, mut cx) = (Agreement::default(), context());
-        let (mut backfill, lanes) = (Backfill::new(cx.me, cx.threshold), Lanes::new(METERS, &cx));
+        let (mut backfill, lanes) = (Backfill::new(cx.threshold), Lanes::new(METERS, &cx));
         agreement.consider(None, amendments);
         agreement.examine(proposal.digest(&cx.scope));
         agreement.adopt(proposal, &mut backfill, &lanes, &mut cx);

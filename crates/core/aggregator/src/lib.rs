@@ -52,7 +52,7 @@ mod verify;
 pub use interface::{Action, Arrival, Asker, Counted, Decision, Event, Origin, Peer, Record, RequestId};
 pub use job::{Done, Job};
 pub use keyring::Keyring;
-pub use lanes::CompactBatch;
+pub use lanes::{CompactBatch, Form};
 pub use misbehaviour::Misbehaviour;
 pub use params::Tuning;
 pub use progress::{Counters, Phase, Progress};

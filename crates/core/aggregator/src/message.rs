@@ -1,6 +1,6 @@
 //! What workers say to each other about one interval.
 
-use crate::CompactBatch;
+use crate::{CompactBatch, Form};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_crypto::Point;
@@ -14,11 +14,9 @@ use gridsum_protocol::{Hash, Operator};
 /// No honest message is longer. The longest is a tally of the most districts that a roster may have.
 pub const MESSAGE_BYTES_MAX: usize = 2 << 20;
 /// The most batches in one message.
-pub const RUN_BATCHES_MAX: usize = 128;
-/// A run of batches stops growing once it has this many entries.
-pub const RUN_ENTRIES_MAX: usize = 2 * BATCH_ENTRIES_MAX;
-/// The most pages of a branch that are asked of one peer at a time: 5 MB.
-pub const BACKFILL_PAGES_MAX: u8 = 8;
+pub const RUN_BATCHES_MAX: usize = 512;
+/// A run of batches stops growing once its entries take this many bytes.
+pub const RUN_BYTES_MAX: usize = 1 << 20;
 /// The most reports in one request.
 pub const FETCH_REPORTS_MAX: usize = 512;
 /// The most such requests that may be open between two workers, each way.
@@ -29,7 +27,7 @@ pub const FETCH_REQUESTS_MAX: usize = 4;
 pub enum Message {
     /// Where the sender stands.
     Status(Status),
-    /// A new batch of the sender's, or the reply to a [`Message::Pull`] or [`Message::Backfill`].
+    /// New batches of the sender's, whole.
     Batches(Vec<Batch>),
     /// Asks for a lane as the receiver follows it, oldest batch first.
     Pull {
@@ -37,15 +35,17 @@ pub enum Message {
         author: Operator,
         /// How many batches the sender has.
         after: u32,
+        /// How much to send, and how.
+        order: Order,
     },
-    /// Asks for one [`page`] of the branch that ends in a given head, newest batch first.
+    /// Asks for the branch that ends in a given head, newest batch first.
     Backfill {
         /// The head.
         head: Head,
         /// How many of the branch's first batches to leave out.
         after: u32,
-        /// How many pages before the head's own.
-        skip: u8,
+        /// How much to send, and how.
+        order: Order,
     },
     /// Proof that a lane has forked, so that nobody follows it further.
     Fork(Box<[Link; 2]>),
@@ -79,24 +79,44 @@ pub enum Message {
     Compact(CompactBatch),
     /// Asks for the ids that the sender could not put back into a [`Message::Compact`].
     WantIds {
-        /// How many batches of the receiver's lane precede that one.
+        /// Comes back with the reply.
+        request: u32,
+        /// How many batches of the receiver's lane precede the first.
         after: u32,
-        /// Which of its passes.
-        positions: Vec<u16>,
+        /// For that batch and each further one, which of its passes.
+        gaps: Vec<Vec<u16>>,
     },
     /// The reply to a [`Message::WantIds`].
     Ids {
-        /// Which batch.
-        after: u32,
+        /// Which request.
+        request: u32,
         /// In the order asked.
         ids: Vec<Hash>,
     },
+    /// The reply to a [`Message::Pull`] or [`Message::Backfill`].
+    Run {
+        /// Which request.
+        request: u32,
+        /// None, if the sender has none.
+        batches: Vec<Form>,
+    },
+}
+
+/// The terms of a request for batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    /// Comes back with the reply.
+    pub request: u32,
+    /// The run ends with the batch that takes it beyond this, as [`Form::bytes`] counts.
+    pub bytes: u32,
+    /// Whether every id is to be sent.
+    pub whole: bool,
 }
 
 impl Message {
     /// The shortest message that tells peers of a new batch.
     pub fn announcing(batch: &Batch) -> Self {
-        CompactBatch::new(batch).map_or_else(|| Self::Batches(vec![batch.clone()]), Self::Compact)
+        CompactBatch::new(batch, |_| true).map_or_else(|| Self::Batches(vec![batch.clone()]), Self::Compact)
     }
 
     /// Roughly how many microseconds of the round's thread this message takes, at worst.
@@ -107,9 +127,12 @@ impl Message {
         let cost = match self {
             Self::Batches(batches) => batches.iter().map(|batch| SIGNATURE + batch.body.entries() / 8).sum(),
             Self::Compact(compact) => SIGNATURE + (compact.passes.len() + compact.fails.len()) / 4,
-            Self::WantIds { positions, .. } => positions.len() / 8,
+            Self::Run { batches, .. } => batches.iter().map(|form| SIGNATURE + form.entries() / 4).sum(),
+            Self::WantIds { gaps, .. } => gaps.iter().map(Vec::len).sum::<usize>() / 8,
             Self::Ids { ids, .. } => ids.len() / 64,
-            Self::Pull { .. } | Self::Backfill { .. } => RUN_ENTRIES_MAX / 8,
+            Self::Pull { order, .. } | Self::Backfill { order, .. } => {
+                BATCH_ENTRIES_MAX / 8 + RUN_BYTES_MAX.min(order.bytes as usize) / 32
+            }
             Self::Fetch { entries, .. } => 4 * entries.len(),
             Self::Reports { reports, .. } => reports.len(),
             Self::Proposal(proposal) => {
@@ -126,22 +149,15 @@ impl Message {
 }
 
 /// As many of these batches, from the first, as go in one message.
-pub fn run(batches: impl Iterator<Item = Batch>) -> Vec<Batch> {
-    let mut entries = 0;
-    let has_room = |batch: &Batch| {
-        let room = entries < RUN_ENTRIES_MAX;
-        entries += batch.body.entries();
-        room
-    };
-    batches.take(RUN_BATCHES_MAX).take_while(has_room).collect()
-}
-
-/// Which page of its branch the batch with this head is on. A page fits in one message.
-///
-/// The head alone says how many pages there are, so several can be asked for before the first has come.
-pub fn page(head: &Head) -> u64 {
-    let batch_weight = (RUN_ENTRIES_MAX / RUN_BATCHES_MAX) as u64;
-    (u64::from(head.entries) + u64::from(head.batches) * batch_weight) / RUN_ENTRIES_MAX as u64
+pub fn run(batches: impl Iterator<Item = Form>, order: Order) -> Vec<Form> {
+    let (mut batches, mut run, mut bytes) = (batches.take(RUN_BATCHES_MAX), Vec::new(), 0);
+    while bytes <= RUN_BYTES_MAX.min(order.bytes as usize)
+        && let Some(form) = batches.next()
+    {
+        bytes += form.bytes();
+        run.push(form);
+    }
+    run
 }
 
 /// Where a worker stands. Nothing is believed because of it: it only prompts requests, resends and patience.

@@ -17,14 +17,34 @@ pub(crate) const DRAFT_LEAD_MS: u64 = 2_000;
 /// How many meters are drafted at a time: some milliseconds of the round's thread.
 pub(crate) const DRAFT_STEP_METERS: usize = 100_000;
 
-/// How long a round waits for things, in milliseconds.
+/// How many batches a lane is followed beyond what peers have reported: seconds of an honest lane's growth.
+pub(crate) const LEAD_BATCHES_MAX: u32 = 128;
+/// A margin in a lane's batches, for clocks that differ by some seconds.
+pub(crate) const SKEW_BATCHES: u32 = 512;
+/// A lane may name one part in this many of its lead in reports that are not in hand: 1 MB of a liar's inventions.
+pub(crate) const DEBT_SHARE: usize = 4;
+/// What one peer may have waiting: a whole lane of two million meters, compact.
+pub(crate) const WAITING_BYTES_MAX: usize = 16 << 20;
+/// A part of the window grows to this many times its floor, which by default is the longest run.
+pub(crate) const WINDOW_GROWTH_MAX: usize = 8;
+/// One part in this many of the floor is too little to matter to any link.
+pub(crate) const TRICKLE_SHARE: usize = 8;
+/// Overtaken reports that come at one part in this many of the best rate seen show a full link.
+pub(crate) const BEHIND_SHARE: usize = 3;
+/// The longest that one peer is waited for. Slower replies say more about a pause than about a link.
+pub(crate) const PATIENCE_MS_MAX: u64 = 4_000;
+/// How long a busy node makes a peer wait for each chunk read and each report sent: ten times what they cost.
+pub(crate) const SERVE_CHUNK_US: usize = 300;
+pub(crate) const SERVE_REPORT_US: usize = 80;
+
+/// How long a round waits for things, and the two sizes that a simulation must scale down.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// How often batches and answers go out. Shorter means quicker acks, and more signatures and syncs.
     pub tick_ms: u64,
     /// How often peers hear where this worker stands, which is how losses and forks are noticed.
     pub status_ms: u64,
-    /// How long a request may go unanswered before it is sent again, perhaps to another peer.
+    /// How long until what may have been lost is sent again. The window holds this much of a full link.
     pub retry_ms: u64,
     /// How long a few reports wait for company, since checking many at once is much cheaper.
     pub linger_ms: u64,
@@ -34,6 +54,10 @@ pub struct Tuning {
     pub fetch_delay_ms: u64,
     /// How long to wait, once five lanes are settled, for the lanes of other peers that show signs of life.
     pub grace_ms: u64,
+    /// How many entries a lane is followed beyond what peers have reported: most of a second of the fastest burst.
+    pub lead_entries: u32,
+    /// What may be asked of a peer that has delivered nothing lately. A liar can sit on this much.
+    pub window_floor_bytes: usize,
 }
 
 impl Tuning {
@@ -52,6 +76,8 @@ const DEFAULT: Tuning = Tuning {
     patience_ms: 250,
     fetch_delay_ms: 1_000,
     grace_ms: 150,
+    lead_entries: 1 << 17,
+    window_floor_bytes: 128 << 10,
 };
 
 impl Default for Tuning {

@@ -123,15 +123,8 @@ impl Round {
             }
             Event::Done(done) => self.finish(done),
             Event::Lead => self.agreement.lead(&mut self.sync.backfill, &self.lanes, &mut self.cx),
-            Event::Examine(digest) => {
-                self.agreement.examine(digest);
-                self.sync.hurry_proposal();
-            }
-            Event::Decided(decision) => {
-                if self.agreement.decide(decision, &mut self.cx) {
-                    self.sync.hurry_proposal();
-                }
-            }
+            Event::Examine(digest) => self.agreement.examine(digest),
+            Event::Decided(decision) => self.agreement.decide(decision, &mut self.cx),
             Event::Amendments { propose, accept } => self.agreement.consider(propose, accept),
         }
         self.spread_news();
@@ -139,6 +132,7 @@ impl Round {
         self.advance_close();
         self.advance_vote();
         self.advance_totals();
+        self.with_sync(Synchronizer::request);
     }
 
     /// The next thing to do.
@@ -195,6 +189,7 @@ impl Round {
     fn admit(&mut self, arrivals: &[Arrival], until: UnixMs) {
         let admitted = self.admission.select(arrivals, self.stage, &mut self.table);
         self.cx.counters.admitted += admitted.len() as u64;
+        self.sync.note_admitted(admitted.iter().map(|(key, _)| *key), &self.table);
         self.store(admitted, Origin::Meter);
         for arrival in arrivals {
             self.admission.answer_or_wait(arrival, self.stage, &mut self.table, &self.cx);
@@ -204,9 +199,8 @@ impl Round {
 
     fn tick(&mut self) {
         self.attest();
-        self.with_sync(Synchronizer::follow_all_waiting);
-        self.lanes.settle(&self.table);
         self.with_sync(Synchronizer::tick);
+        self.lanes.settle(&self.table);
         if self.verifier.backlog() == 0 && !self.agreement.has_started() {
             self.totals.extend_draft(&mut self.table, &self.cx);
         }
@@ -251,7 +245,7 @@ impl Round {
             Outcome::Received { from, request, reports, signed } => {
                 let fetched = self.with_sync(|sync, local| sync.take_fetched(from, reports, &signed, local));
                 self.store(fetched, Origin::Peer);
-                self.with_sync(|sync, local| sync.finish_fetch(from, request, local));
+                self.with_sync(|sync, local| sync.finish_fetch(request, local));
             }
             Outcome::Verified { findings, accumulator } => {
                 self.totals.accumulators.take_back(accumulator);
@@ -461,7 +455,6 @@ impl Round {
         if let Some(proposal) = wanted.and_then(|digest| self.sync.obtain_proposal(digest, &mut self.cx)) {
             self.agreement.adopt(proposal, &mut self.sync.backfill, &self.lanes, &mut self.cx);
         }
-        self.with_sync(Synchronizer::request_backfill);
         if self.stage.takes_part() {
             self.agreement.advance(&self.sync.backfill, &self.lanes, &mut self.cx);
         }
@@ -477,7 +470,6 @@ impl Round {
             for (key, passers) in mismatched {
                 self.sync.want(passers, key, &self.table, &self.cx);
             }
-            self.with_sync(Synchronizer::request_reports);
         }
         self.totals.advance(&self.table, &self.log, &mut self.rng, &mut self.cx);
     }

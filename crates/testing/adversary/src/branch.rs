@@ -1,9 +1,13 @@
 //! A lane of the liar's own making.
 
-use gridsum_aggregator::message::{page, run};
+use gridsum_aggregator::Form;
+use gridsum_aggregator::message::{Message, Order, run};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::lane::{Batch, Body, Head, Scope};
 use gridsum_protocol::{Hash, Operator};
+
+/// What is sent unasked in one message.
+const PUSH: Order = Order { request: 0, bytes: 576 << 10, whole: true };
 
 /// Correctly signed batches that follow `base`.
 #[derive(Clone)]
@@ -35,25 +39,38 @@ impl Branch {
     /// One message's worth after this many batches, oldest first.
     pub fn run_after(&self, after: u32) -> Option<Vec<Batch>> {
         let later = self.batches.get(after.checked_sub(self.base.batches)? as usize..)?;
-        Some(run(later.iter().map(|(_, batch)| batch.clone())))
+        Some(later[..whole(later.iter(), PUSH).len()].iter().map(|(_, batch)| batch.clone()).collect())
     }
 
-    /// The page that is `skip` before that of `head`, newest first.
-    pub fn page_before(&self, head: &Head, skip: u8) -> Option<Vec<Batch>> {
-        let wanted = page(head).checked_sub(skip.into())?;
+    /// The reply to a pull.
+    pub fn pulled(&self, after: u32, order: Order) -> Option<Message> {
+        let later = self.batches.get(after.checked_sub(self.base.batches)? as usize..)?;
+        Some(Message::Run { request: order.request, batches: whole(later.iter(), order) })
+    }
+
+    /// The reply to a request for backfill.
+    pub fn backfilled(&self, head: &Head, order: Order) -> Option<Message> {
         let older = self.batches[..=self.position(head)?].iter().rev();
-        Some(older.filter(|(head, _)| page(head) == wanted).map(|(_, batch)| batch.clone()).collect())
+        Some(Message::Run { request: order.request, batches: whole(older, order) })
     }
 
-    /// The ids of some passes in the batch that follows this many.
-    pub fn ids(&self, after: u32, positions: &[u16]) -> Option<Vec<Hash>> {
-        let (_, batch) = self.batches.get(after.checked_sub(self.base.batches)? as usize)?;
-        let Body::Judged { passes, .. } = &batch.body else { return None };
-        positions.iter().map(|&position| Some(passes.get(usize::from(position))?.id)).collect()
+    /// The ids of some passes in the batches that follow this many.
+    pub fn ids(&self, after: u32, gaps: &[Vec<u16>]) -> Option<Vec<Hash>> {
+        let later = self.batches.get(after.checked_sub(self.base.batches)? as usize..)?;
+        let id = |batch: &Batch, position: u16| match &batch.body {
+            Body::Judged { passes, .. } => Some(passes.get(usize::from(position))?.id),
+            Body::End | Body::Seal(_) => None,
+        };
+        later.iter().zip(gaps).flat_map(|((_, batch), gaps)| gaps.iter().map(|&gap| id(batch, gap))).collect()
     }
 
     fn position(&self, head: &Head) -> Option<usize> {
         let index = head.batches.checked_sub(self.base.batches + 1)? as usize;
         (self.batches.get(index)?.0 == *head).then_some(index)
     }
+}
+
+/// A liar spares nobody's link.
+fn whole<'a>(batches: impl Iterator<Item = &'a (Head, Batch)>, order: Order) -> Vec<Form> {
+    run(batches.map(|(_, batch)| Form::Whole(batch.clone())), order)
 }

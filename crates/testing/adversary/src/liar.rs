@@ -208,9 +208,17 @@ impl Active {
                         let bodies = self.attack.retell(plot, interval, to, body);
                         bodies.into_iter().filter_map(|body| plot.append(interval, to, body)).collect()
                     }
-                    _ => batches.iter().filter(|b| plot.scene(interval).may_show(to, b)).cloned().collect(),
+                    _ => {
+                        let may_show =
+                            |it: &&Batch| plot.scene(interval).may_show(to, (it.author, it.previous.batches));
+                        batches.iter().filter(may_show).cloned().collect()
+                    }
                 };
                 told.chunks(RUN_BATCHES).map(|run| Message::Batches(run.to_vec())).collect()
+            }
+            Message::Run { request, batches } => {
+                let shown = batches.iter().filter(|form| plot.scene(interval).may_show(to, form.place()));
+                vec![Message::Run { request: *request, batches: shown.cloned().collect() }]
             }
             // The worker inside is honest enough to denounce its own operator.
             Message::Fork(links) if plot.is_liar(links[0].author) => Vec::new(),

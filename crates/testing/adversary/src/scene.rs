@@ -22,6 +22,7 @@ pub(crate) struct Scene {
     /// What the worker inside has passed, which honest operators will hold too.
     pub passes: Vec<Entry>,
     pub ballots: Ballots,
+    pub has_led: bool,
 }
 
 /// The liar's lane as one peer is told it.
@@ -36,7 +37,16 @@ struct Story {
 impl Scene {
     pub fn new(me: Operator, ballots: Ballots) -> Self {
         let (stories, seals) = Default::default();
-        Self { me, stories, hidden: Vec::new(), seals, heads: Vec::new(), passes: Vec::new(), ballots }
+        Self {
+            me,
+            stories,
+            hidden: Vec::new(),
+            seals,
+            heads: Vec::new(),
+            passes: Vec::new(),
+            ballots,
+            has_led: false,
+        }
     }
 
     /// Starts a peer's story from the true head, unless it has one. Returns the story's head.
@@ -61,9 +71,9 @@ impl Scene {
     }
 
     /// Whether a peer can see a batch without seeing through its story.
-    pub fn may_show(&self, peer: Operator, batch: &Batch) -> bool {
-        let is_older = |story: &Story| batch.previous.batches < story.branch.base.batches;
-        batch.author != self.me || self.stories.get(&peer).is_none_or(is_older)
+    pub fn may_show(&self, peer: Operator, (author, after): (Operator, u32)) -> bool {
+        let is_older = |story: &Story| after < story.branch.base.batches;
+        author != self.me || self.stories.get(&peer).is_none_or(is_older)
     }
 
     /// Whether a peer that follows the liar's lane up to `head` has swallowed a lie.
@@ -78,15 +88,13 @@ impl Scene {
         let story = self.stories.get(&peer).map(|story| &story.branch);
         let hidden = self.hidden.iter().filter(|(_, audience)| audience.contains(&peer));
         match request {
-            Message::Pull { author, after } if *author == self.me => {
-                story?.run_after(*after).map(Message::Batches)
-            }
-            Message::Backfill { head, skip, .. } => {
+            Message::Pull { author, after, order } if *author == self.me => story?.pulled(*after, *order),
+            Message::Backfill { head, order, .. } => {
                 let mut branches = hidden.map(|(branch, _)| branch).chain(story);
-                branches.find_map(|branch| branch.page_before(head, *skip)).map(Message::Batches)
+                branches.find_map(|branch| branch.backfilled(head, *order))
             }
-            Message::WantIds { after, positions } => {
-                Some(Message::Ids { after: *after, ids: story?.ids(*after, positions)? })
+            Message::WantIds { request, after, gaps } => {
+                Some(Message::Ids { request: *request, ids: story?.ids(*after, gaps)? })
             }
             _ => None,
         }

@@ -92,6 +92,16 @@ impl Plot {
             .then(|| (interval, view.get()))
     }
 
+    /// Once, when every honest operator has sealed: the views of the first turn that this colluder leads.
+    ///
+    /// It is for a liar whose worker inside is too confused to start its engine.
+    pub fn views_to_lead(&mut self, interval: Interval) -> Vec<u64> {
+        let (honest, views) = (self.honest().len(), 1..=self.seat.threshold().size() as u64);
+        let scene = self.scene(interval);
+        let is_due = scene.seals.len() >= honest && !std::mem::replace(&mut scene.has_led, true);
+        views.filter(|&view| is_due && scene.ballots.leads(View::new(view))).collect()
+    }
+
     /// Proposes these seals to one peer.
     pub fn propose(&mut self, interval: Interval, view: u64, to: Operator, seals: Vec<Batch>) {
         self.put_forward(interval, view, to, Proposal { seals, amendment: None });

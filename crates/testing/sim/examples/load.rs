@@ -6,11 +6,11 @@ use gridsum_sim::load::{City, Path, Strategy, Trial};
 use rayon::prelude::*;
 use std::sync::Arc;
 
-const KINDS: [&str; 5] = ["lanes", "runs", "ids", "reports", "other"];
+const KINDS: [&str; 6] = ["lanes", "runs", "ids", "reports", "other", "from liars"];
 
 fn main() {
     let mut arguments = std::env::args().skip(1);
-    let meters = arguments.next().map_or(20_000, |meters| meters.parse().expect("METERS is a number"));
+    let meters = arguments.next().map_or(31_250, |meters| meters.parse().expect("METERS is a number"));
     let filter = arguments.next().unwrap_or_default();
     let settings = [
         ("wide", 10_000, 10_000, 0..10_000, Path::Uploads),

@@ -7,12 +7,13 @@ use crate::plan::{Cue, Effect, Plan, Start};
 use crate::{Rng, log};
 use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
+use gridsum_aggregator::Form;
 use gridsum_aggregator::message::Message;
 use gridsum_node::net::{EngineChannel, Envelope};
 use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::PublicKey;
-use gridsum_protocol::lane::Body;
+use gridsum_protocol::lane::{Batch, Body};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
@@ -190,10 +191,10 @@ fn cue(envelope: &Envelope) -> Option<(Cue, Interval)> {
     Some(match envelope {
         Envelope::Round(interval, message) => {
             let cue = match message {
-                Message::Batches(batches) => match batches.last()?.body {
-                    Body::Judged { .. } => Cue::Pass,
-                    Body::End => Cue::End,
-                    Body::Seal(_) => Cue::Seal,
+                Message::Batches(batches) => step(batches.last()?),
+                Message::Run { batches, .. } => match batches.last()? {
+                    Form::Whole(batch) => step(batch),
+                    Form::Compact(_) => Cue::Pass,
                 },
                 Message::Compact(_) => Cue::Pass,
                 Message::Proposal(_) => Cue::Proposal,
@@ -210,6 +211,14 @@ fn cue(envelope: &Envelope) -> Option<(Cue, Interval)> {
         Envelope::Archive(_) => (Cue::Archive, 0),
         _ => return None,
     })
+}
+
+fn step(batch: &Batch) -> Cue {
+    match batch.body {
+        Body::Judged { .. } => Cue::Pass,
+        Body::End => Cue::End,
+        Body::Seal(_) => Cue::Seal,
+    }
 }
 
 /// One host's way onto the network.

@@ -1,4 +1,4 @@
-//! How a new batch travels: without the ids of its passes, which its receivers mostly have.
+//! How a batch travels: without the ids of its passes, which its receivers mostly have.
 //!
 //! Each pass is four bytes: the slot, and in the bits left over a *tag* of the id, by which the receiver picks
 //! among its own candidates for the meter. A few *parities* supply the ids that it lacks. The result is only a
@@ -15,15 +15,63 @@ use gridsum_protocol::{Hash, Operator};
 /// makes up for 2 or 3 unknown ids in 100.
 const PASSES_PER_PARITY: usize = 72;
 
-/// A batch of the sender's own lane, with most of its ids left out.
+/// A batch as it travels.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Form {
+    /// With every id.
+    Whole(Batch),
+    /// Without those that the receiver is thought to know.
+    Compact(CompactBatch),
+}
+
+impl Form {
+    /// The shorter form, for a receiver that knows the ids which `is_known` accepts.
+    pub fn new(batch: Batch, is_known: impl Fn(&Entry) -> bool) -> Self {
+        CompactBatch::new(&batch, is_known).map_or(Self::Whole(batch), Self::Compact)
+    }
+
+    /// Its author, and how many batches precede it.
+    pub fn place(&self) -> (Operator, u32) {
+        let (Self::Whole(Batch { author, previous, .. })
+        | Self::Compact(CompactBatch { author, previous, .. })) = self;
+        (*author, previous.batches)
+    }
+
+    /// How many entries the batch has.
+    pub fn entries(&self) -> usize {
+        match self {
+            Self::Whole(batch) => batch.body.entries(),
+            Self::Compact(compact) => compact.passes.len() + compact.fails.len(),
+        }
+    }
+
+    /// What its entries take. Parities add a third at most.
+    pub fn bytes(&self) -> usize {
+        let Self::Compact(it) = self else { return self.entries() * size_of::<Entry>() };
+        size_of_val(&it.passes[..]) + size_of_val(&it.ids[..]) + size_of_val(&it.fails[..])
+    }
+
+    pub(crate) fn reconstruct(&self, table: &Table, passes_min: usize) -> Option<Reconstruction> {
+        match self {
+            Self::Whole(batch) => Some(Reconstruction { batch: batch.clone(), gaps: Vec::new() }),
+            Self::Compact(compact) => compact.reconstruct(table, passes_min),
+        }
+    }
+}
+
+/// A batch with most of its ids left out.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CompactBatch {
+    /// Whose lane.
+    pub author: Operator,
     /// The head that it extends.
     pub previous: Head,
     /// Which bits of a pass are its slot. The others are its tag.
     pub slot_mask: u32,
     /// The passes, in the batch's order.
     pub passes: Vec<u32>,
+    /// The ids that are not left out, each with its position among the passes.
+    pub ids: Vec<(u16, Hash)>,
     /// Each is the exclusive or of some of the passes' ids.
     pub parities: Vec<Hash>,
     /// The fails. They are rare, and travel whole.
@@ -34,10 +82,12 @@ pub struct CompactBatch {
 
 impl CompactBatch {
     /// The compact form of a batch, if it has one that is shorter.
-    pub fn new(batch: &Batch) -> Option<Self> {
+    pub fn new(batch: &Batch, is_known: impl Fn(&Entry) -> bool) -> Option<Self> {
         let Body::Judged { passes, fails } = &batch.body else { return None };
         let grid = Grid::new(passes.len());
-        if passes.len() <= grid.len() {
+        let unknown = (0..).zip(passes).filter(|(_, entry)| !is_known(entry));
+        let ids: Vec<_> = unknown.map(|(position, entry)| (position, entry.id)).collect();
+        if passes.len() <= grid.len() + ids.len() {
             return None;
         }
         let slot_mask = u32::MAX >> passes.iter().fold(1, |bits, entry| bits | entry.slot).leading_zeros();
@@ -45,32 +95,34 @@ impl CompactBatch {
         for (position, entry) in passes.iter().enumerate() {
             grid.toggle(&mut parities, position, entry.id);
         }
-        let Batch { previous, signature, .. } = *batch;
+        let Batch { author, previous, signature, .. } = *batch;
         let passes = passes.iter().map(|entry| shorten(entry, slot_mask, &signature)).collect();
-        Some(Self { previous, slot_mask, passes, parities, fails: fails.clone(), signature })
+        Some(Self { author, previous, slot_mask, passes, ids, parities, fails: fails.clone(), signature })
     }
 
     /// Puts back as many ids as can be worked out. Returns `None` if the sizes are impossible.
     ///
     /// A report that is not stored may be a liar's invention, and is considered only if it has `passes_min` passes.
-    pub(crate) fn reconstruct(
-        &self,
-        author: Operator,
-        table: &Table,
-        passes_min: usize,
-    ) -> Option<Reconstruction> {
-        let Self { previous, slot_mask, passes: shortened, mut parities, fails, signature } = self.clone();
+    fn reconstruct(&self, table: &Table, passes_min: usize) -> Option<Reconstruction> {
+        let Self { author, previous, slot_mask, passes: shortened, ids, mut parities, fails, signature } =
+            self.clone();
         let grid = Grid::new(shortened.len());
         if shortened.len() + fails.len() > BATCH_ENTRIES_MAX || parities.len() != grid.len() {
             return None;
+        }
+        let mut given = vec![None; if ids.is_empty() { 0 } else { shortened.len() }];
+        for (position, id) in ids {
+            *given.get_mut(usize::from(position))? = Some(id);
         }
         table.prefetch(shortened.iter().map(|pass| pass & slot_mask));
         let (mut passes, mut gaps) = (Vec::with_capacity(shortened.len()), Vec::new());
         for (position, pass) in shortened.into_iter().enumerate() {
             let slot = pass & slot_mask;
             let credible = table.of(slot).filter(|it| it.is_stored() || it.passes.len() >= passes_min);
-            let fitting = credible.filter(|it| shorten(&it.entry(), slot_mask, &signature) == pass);
-            let id = fitting.max_by_key(|candidate| candidate.is_stored()).map(|candidate| candidate.id);
+            let mut fitting = credible.filter(|it| shorten(&it.entry(), slot_mask, &signature) == pass);
+            // Where two fit, the parities say which.
+            let only = || fitting.next().filter(|_| fitting.next().is_none()).map(|candidate| candidate.id);
+            let id = given.get(position).copied().flatten().or_else(only);
             match id {
                 Some(id) => grid.toggle(&mut parities, position, id),
                 None => gaps.push(position as u16),
@@ -90,15 +142,6 @@ pub(crate) struct Reconstruction {
     pub batch: Batch,
     /// The positions of the passes whose ids are still unknown.
     pub gaps: Vec<u16>,
-}
-
-impl Reconstruction {
-    /// Takes the author's word for the unknown ids.
-    pub fn fill(&mut self, ids: Vec<Hash>) {
-        if let Body::Judged { passes, .. } = &mut self.batch.body {
-            self.gaps.drain(..).zip(ids).for_each(|(position, id)| passes[usize::from(position)].id = id);
-        }
-    }
 }
 
 /// The tag is a multiply-shift hash keyed by the signature, so a meter cannot make two reports that share one.
@@ -193,13 +236,13 @@ mod tests {
     }
 
     fn reconstruct(batch: &Batch, table: &Table) -> Reconstruction {
-        CompactBatch::new(batch).unwrap().reconstruct(batch.author, table, 0).unwrap()
+        CompactBatch::new(batch, |_| true).unwrap().reconstruct(table, 0).unwrap()
     }
 
     #[test]
     fn a_pass_takes_under_six_bytes_and_a_tiny_batch_stays_whole() {
-        assert!(wire::encode(&CompactBatch::new(&batch(800)).unwrap()).len() < 6 * 800);
-        assert_eq!(CompactBatch::new(&batch(6)), None);
+        assert!(wire::encode(&CompactBatch::new(&batch(800), |_| true).unwrap()).len() < 6 * 800);
+        assert_eq!(CompactBatch::new(&batch(6), |_| true), None);
     }
 
     #[test]
@@ -221,19 +264,21 @@ mod tests {
         let batch = batch(1000);
         for unknown in [4, 8, 16, 128, 255] {
             let known = passes(&batch).iter().filter(|pass| pass.id.0[0] > unknown);
-            let mut guess = reconstruct(&batch, &table(known.copied()));
-            guess.fill(guess.gaps.iter().map(|&gap| passes(&batch)[usize::from(gap)].id).collect());
+            let (table, mut compact) = (table(known.copied()), CompactBatch::new(&batch, |_| true).unwrap());
+            let gaps = reconstruct(&batch, &table).gaps;
+            compact.ids.extend(gaps.into_iter().map(|gap| (gap, passes(&batch)[usize::from(gap)].id)));
+            let guess = compact.reconstruct(&table, 0).unwrap();
             assert_eq!((&guess.batch, guess.gaps), (&batch, Vec::new()));
         }
     }
 
     #[test]
     fn impossible_sizes_are_refused() {
-        let (table, mut compact) = (Table::new(METERS), CompactBatch::new(&batch(100)).unwrap());
+        let (table, mut compact) = (Table::new(METERS), CompactBatch::new(&batch(100), |_| true).unwrap());
         compact.parities.pop();
-        assert!(compact.reconstruct(Operator(1), &table, 0).is_none());
-        let compact = CompactBatch::new(&batch(BATCH_ENTRIES_MAX as u32)).unwrap();
-        assert!(compact.reconstruct(Operator(1), &table, 0).is_none());
+        assert!(compact.reconstruct(&table, 0).is_none());
+        let compact = CompactBatch::new(&batch(BATCH_ENTRIES_MAX as u32), |_| true).unwrap();
+        assert!(compact.reconstruct(&table, 0).is_none());
     }
 
     #[test]
@@ -241,15 +286,13 @@ mod tests {
         let (batch, mut rng) = (batch(300), rand_chacha::ChaCha20Rng::seed_from_u64(1));
         let table = table(passes(&batch).iter().copied());
         for _ in 0..2000 {
-            let mut bytes = wire::encode(&CompactBatch::new(&batch).unwrap());
+            let mut bytes = wire::encode(&CompactBatch::new(&batch, |_| true).unwrap());
             for _ in 0..rng.random_range(1..30) {
                 let position = rng.random_range(0..bytes.len());
                 bytes[position] = rng.random();
             }
             let compact = wire::decode::<CompactBatch>(&bytes).ok();
-            if let Some(mut guess) = compact.and_then(|compact| compact.reconstruct(Operator(1), &table, 0)) {
-                guess.fill(vec![Hash::default(); rng.random_range(0..400)]);
-            }
+            drop(compact.and_then(|compact| compact.reconstruct(&table, 0)));
         }
     }
 }

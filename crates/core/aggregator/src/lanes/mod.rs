@@ -2,10 +2,9 @@
 
 mod compact;
 
-pub use compact::CompactBatch;
 pub(crate) use compact::Reconstruction;
+pub use compact::{CompactBatch, Form};
 
-use crate::message::{BACKFILL_PAGES_MAX, page, run};
 use crate::{Context, Key, Record, Table, Uptime};
 use gridsum_protocol::keys::{Signature, SigningKey};
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head};
@@ -122,7 +121,7 @@ impl Lanes {
         };
         // One pass and one fail for each meter, the end and the seal.
         let fits = batch.previous.entries as usize + entries <= 2 * self.meters + 2;
-        // Every batch has an entry. A count that had saturated would put thousands of batches on one page.
+        // Every batch has an entry. So the count of batches cannot saturate either.
         let is_counted = batch.previous.batches <= batch.previous.entries;
         body && fits
             && is_counted
@@ -222,6 +221,7 @@ impl Lanes {
         let passes = table[key].passes.len();
         self.certified += usize::from(passes == self.threshold.quorum());
         self.news.push_back(News::Passed { author, key, passes: passes as u8 });
+        self.freeze_slanderers(key, table);
     }
 
     fn count_fail(&mut self, author: Operator, key: Key, table: &mut Table) {
@@ -231,6 +231,14 @@ impl Lanes {
         }
         table[key].fails.insert(author);
         self.news.push_back(News::Failed { author, key });
+        self.freeze_slanderers(key, table);
+    }
+
+    /// A certified report fits every share, so whoever fails it lies. Fails travel whole, and so are worth stopping.
+    fn freeze_slanderers(&mut self, key: Key, table: &Table) {
+        if !table[key].fails.is_empty() && table[key].is_certified(self.threshold) {
+            table[key].fails.iter().for_each(|author| self.freeze(author));
+        }
     }
 
     pub fn poll_news(&mut self) -> Option<News> {
@@ -310,23 +318,13 @@ impl Lanes {
         }
     }
 
-    /// One message's worth of a followed branch, oldest first.
-    pub fn run_after(&self, author: Operator, after: u32, table: &Table) -> Vec<Batch> {
-        let heads = self.lane(author).followed.iter().skip(after as usize);
-        run(heads.filter_map(|head| self.batches.get(head)).map(|batch| batch.restore(table)))
+    /// A followed branch but for its first batches, oldest first.
+    pub fn followed(&self, author: Operator, after: u32) -> impl Iterator<Item = &Kept> {
+        self.lane(author).followed.iter().skip(after as usize).filter_map(|head| self.batches.get(head))
     }
 
-    /// A page of any branch, newest first: the answer to a [`crate::message::Message::Backfill`].
-    pub fn page_before(&self, head: Head, after: u32, skip: u8, table: &Table) -> Vec<Batch> {
-        let Some(wanted) = page(&head).checked_sub(skip.into()).filter(|_| skip < BACKFILL_PAGES_MAX) else {
-            return Vec::new();
-        };
-        let older = self.branch(head).skip_while(|(head, _)| page(head) > wanted);
-        let on_page = older.take_while(|(head, _)| page(head) == wanted && head.batches > after);
-        on_page.map(|(_, batch)| batch.restore(table)).collect()
-    }
-
-    fn branch(&self, head: Head) -> impl Iterator<Item = (Head, &Kept)> {
+    /// What is at hand of any branch, newest first.
+    pub fn branch(&self, head: Head) -> impl Iterator<Item = (Head, &Kept)> {
         let step = |head: Head| Some((head, self.batches.get(&head)?));
         std::iter::successors(step(head), move |(_, batch)| step(batch.previous))
     }

@@ -1,62 +1,108 @@
-//! Whole batches: pulling those that were missed, checking those that come, and serving them.
+//! Batches that were missed or that seals reach: asking for them, checking those that come, and serving them.
 
+use super::scheduler::Ask;
 use super::{Local, Synchronizer};
-use crate::message::{Message, RUN_BATCHES_MAX};
+use crate::lanes::{Form, Kept};
+use crate::message::{Message, Order, RUN_BATCHES_MAX, Status, run};
 use crate::{Action, Handled, Misbehaviour, Record, ensure};
 use gridsum_protocol::Operator;
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::lane::{Batch, Head, Link};
-
-/// A liar chooses how slow its replies are, and its lane may be needed from another peer.
-const REPLY_WAIT_MS_MAX: u64 = 5_000;
+use gridsum_protocol::lane::{Batch, Entry, Head, Link};
 
 impl Synchronizer {
-    /// Asks a peer for what this worker has missed of that peer's lane, or forgotten of its own.
-    pub fn pull(&mut self, from: Operator, local: &mut Local) {
-        let peer = &self.peers[from.index()];
-        let is_due = peer.pulled_at.is_none_or(|at| local.cx.now() >= at + self.reply_wait_ms(from, local));
-        let Some((status, _)) = peer.latest.as_ref().filter(|_| is_due) else { return };
-        let behind = |author: &Operator| {
-            self.may_follow(*author, local)
-                && self.should_pull(from, *author, local)
-                && local.lanes.lane(*author).head().batches < status.heads[author.index()].batches
+    /// Asks for the branches that seals reach: of their sealers first, unless those have had time enough.
+    pub(super) fn request_branches(&mut self, local: &mut Local) {
+        let trails: Vec<_> = self.backfill.pursued().map(|it| (it.author, it.head, it.sealers)).collect();
+        for (author, head, sealers) in trails {
+            let (ask, now) = (Ask::Branch(author, head), local.cx.now());
+            let is_first = |peer| sealers.contains(peer) && self.backfill.doublings == 0;
+            let first = self.scheduler.choose(now, &ask, is_first);
+            let Some(peer) = first.or_else(|| self.scheduler.choose(now, &ask, |_| true)) else { continue };
+            // A fork shows only when the trail gets to the followed length, and may begin anywhere before that.
+            let followed = local.lanes.lane(author).head();
+            let base = if followed.batches < head.batches { followed } else { Head::default() };
+            let (order, after) = (self.order(author, base, head, local), base.batches);
+            let word = |request| Message::Backfill { head, after, order: Order { request, ..order } };
+            self.scheduler.send(peer, ask, order.bytes as usize, local.cx, word);
+        }
+    }
+
+    /// Asks for more of each lane: of its author if a batch was lost, and of any peer that has long had more.
+    ///
+    /// So a liar gains nothing by keeping its lane from one operator, which would otherwise need it all at the close.
+    pub(super) fn request_lanes(&mut self, local: &mut Local) {
+        for author in local.cx.threshold.operators() {
+            let (mine, ask) = (local.lanes.lane(author).head(), Ask::Lane(author));
+            let is_missing = self.peers[author.index()].waiting.get(mine.batches).is_none();
+            let claim = |peer: Operator| match &self.peers[peer.index()] {
+                it if author == local.cx.me || (peer == author && is_missing) => it.status(),
+                _ if peer == author || self.inflow.is_behind(local) => None,
+                it => it.aged[0].as_ref(),
+            };
+            let head = |status: &Status| status.heads[author.index()];
+            let has_more = |peer| claim(peer).is_some_and(|it| head(it).batches > mine.batches);
+            let peer = self.scheduler.choose(local.cx.now(), &ask, has_more);
+            let Some(peer) = peer.filter(|_| self.may_follow(author, local)) else { continue };
+            let theirs = self.peers[peer.index()].status().map_or(mine, head);
+            let (order, after) = (self.order(author, mine, theirs, local), mine.batches);
+            let word = |request| Message::Pull { author, after, order: Order { request, ..order } };
+            local.cx.counters.pulls += 1;
+            self.scheduler.send(peer, ask, order.bytes as usize, local.cx, word);
+        }
+    }
+
+    fn order(&self, author: Operator, from: Head, to: Head, local: &Local) -> Order {
+        let most = to.entries.saturating_sub(from.entries) as usize * size_of::<Entry>();
+        let whole = self.peers[author.index()].wants_whole || author == local.cx.me;
+        Order { request: 0, bytes: most.min(self.scheduler.spare(local.cx)) as u32, whole }
+    }
+
+    /// Takes the reply to a [`Message::Pull`] or [`Message::Backfill`]. If it came too late, it may still be of use.
+    pub(super) fn receive_run(
+        &mut self,
+        from: Operator,
+        request: u32,
+        mut run: Vec<Form>,
+        local: &mut Local,
+    ) -> Handled {
+        let (before, bytes) = (local.lanes.heads(), run.iter().map(Form::bytes).sum());
+        let fits = |ask: &Ask| matches!(ask, Ask::Lane(_) | Ask::Branch(..));
+        let ask = self.scheduler.answered(local.cx.now(), from, request, bytes, fits).cloned();
+        if ask == Some(Ask::Lane(from)) {
+            self.receive_own(from, std::mem::take(&mut run), local)?;
+        }
+        let has_gaps = !self.receive_relayed(run, local)?;
+        let Some(Ask::Lane(author) | Ask::Branch(author, _)) = ask else { return Ok(()) };
+        let (peer, mine) = (&mut self.peers[author.index()], local.lanes.lane(author).head());
+        // If the author has sent the next batch, its ids cost less than the batch whole.
+        let is_waiting = peer.waiting.get(mine.batches).is_some();
+        let (has_helped, wants_whole) = match ask {
+            Some(Ask::Branch(_, head)) => (local.lanes.get(&head).is_some(), has_gaps),
+            _ => (mine != before[author.index()] || (from == author && is_waiting), has_gaps && !is_waiting),
         };
-        for author in local.cx.threshold.operators().filter(behind).collect::<Vec<_>>() {
-            self.request_lane(from, author, local);
+        if has_helped || wants_whole {
+            peer.wants_whole = wants_whole;
+            self.scheduler.close(request);
         }
+        self.follow_waiting(author, local);
+        Ok(())
     }
 
-    /// How long to wait for a peer's ids or batches. On a full link they are slow and not lost, and asking again fills it more.
-    pub fn reply_wait_ms(&self, from: Operator, local: &Local) -> u64 {
-        (2 * self.peers[from.index()].fetcher.reply_ms()).min(REPLY_WAIT_MS_MAX).max(local.cx.tuning.retry_ms)
-    }
-
-    pub fn request_lane(&mut self, from: Operator, author: Operator, local: &mut Local) {
-        local.cx.counters.pulls += 1;
-        self.peers[from.index()].pulled_at = Some(local.cx.now());
-        local.cx.send(from, Message::Pull { author, after: local.lanes.lane(author).head().batches });
-    }
-
-    pub fn receive_batches(&mut self, from: Operator, batches: Vec<Batch>, local: &mut Local) -> Handled {
-        let before = local.lanes.lane(from).head();
-        let mine_before = local.lanes.lane(local.cx.me).head();
-        let result = batches.into_iter().take(RUN_BATCHES_MAX).try_for_each(|batch| {
-            let was_taken = self.receive_batch(&batch, local)?;
-            if let (Err(why), false) = (self.keep_if_early(from, batch, local), was_taken) {
-                local.cx.blame(why);
+    /// Returns whether every batch could be reconstructed. Nobody is asked for the ids of these.
+    fn receive_relayed(&mut self, run: Vec<Form>, local: &mut Local) -> Result<bool, Misbehaviour> {
+        for form in run.into_iter().take(RUN_BATCHES_MAX) {
+            let guess = self.reconstruct(&form, local).ok_or(Misbehaviour::MalformedBatch)?;
+            match guess.gaps.is_empty().then(|| self.receive_batch(&guess.batch, local)) {
+                Some(Ok(_)) => {}
+                Some(Err(why)) if matches!(form, Form::Whole(_)) => return Err(why),
+                _ => return Ok(false),
             }
-            Ok(())
-        });
-        self.follow_all_waiting(local);
-        if local.lanes.lane(from).head() != before || local.lanes.lane(local.cx.me).head() != mine_before {
-            self.peers[from.index()].pulled_at = None;
-            self.pull(from, local);
         }
-        result
+        Ok(true)
     }
 
     /// The signature is checked only if the batch is of use. Returns whether it was.
-    pub fn receive_batch(&mut self, batch: &Batch, local: &mut Local) -> Result<bool, Misbehaviour> {
+    pub(super) fn receive_batch(&mut self, batch: &Batch, local: &mut Local) -> Result<bool, Misbehaviour> {
         ensure(local.lanes.is_well_formed(batch), Misbehaviour::MalformedBatch)?;
         let (head, lane) = (batch.head(&local.cx.scope), local.lanes.lane(batch.author));
         let extends = lane.head() == batch.previous && self.may_follow(batch.author, local);
@@ -65,15 +111,11 @@ impl Synchronizer {
         if !extends && rival.is_none() && !reached {
             return Ok(false);
         }
-        ensure(
-            local.committee.signed_by(batch.author, &head.digest, &batch.signature),
-            Misbehaviour::ForgedBatch,
-        )?;
+        let is_signed = local.committee.signed_by(batch.author, &head.digest, &batch.signature);
+        ensure(is_signed, Misbehaviour::ForgedBatch)?;
         if let Some(rival) = rival.and_then(|rival| local.lanes.get(&rival)) {
-            local.convict(Box::new([
-                rival.restore(local.table).link(&local.cx.scope),
-                batch.link(&local.cx.scope),
-            ]));
+            let links = [&rival.restore(local.table), batch].map(|batch| batch.link(&local.cx.scope));
+            local.convict(Box::new(links));
         }
         if extends {
             local.lanes.follow(head, batch.clone(), local.table, local.cx);
@@ -104,18 +146,27 @@ impl Local<'_> {
         self.cx.act(Action::Accuse(Evidence::Fork(links)));
     }
 
-    pub fn serve_pull(&mut self, to: Operator, author: Operator, after: u32) -> Handled {
+    pub fn serve_pull(&mut self, to: Operator, author: Operator, after: u32, order: Order) -> Handled {
         ensure(self.cx.threshold.has(author), Misbehaviour::MalformedRequest)?;
-        self.send_batches(to, self.lanes.run_after(author, after, self.table))
+        self.send_run(to, order, self.run(self.lanes.followed(author, after), order))
     }
 
-    pub fn serve_backfill(&mut self, to: Operator, head: Head, after: u32, skip: u8) -> Handled {
-        self.send_batches(to, self.lanes.page_before(head, after, skip, self.table))
+    pub fn serve_backfill(&mut self, to: Operator, head: Head, after: u32, order: Order) -> Handled {
+        let branch = self.lanes.branch(head).take_while(|(head, _)| head.batches > after);
+        self.send_run(to, order, self.run(branch.map(|(_, batch)| batch), order))
     }
 
-    fn send_batches(&mut self, to: Operator, batches: Vec<Batch>) -> Handled {
-        ensure(!batches.is_empty(), Misbehaviour::Unanswerable)?;
-        self.cx.send(to, Message::Batches(batches));
-        Ok(())
+    /// A report with `f + 1` passes is in an honest lane, so the peer will know its id. A liar's inventions are not.
+    fn run<'a>(&self, batches: impl Iterator<Item = &'a Kept>, order: Order) -> Vec<Form> {
+        let passes = |entry: &Entry| self.table.find(entry).map_or(0, |key| self.table[key].passes.len());
+        let is_known = |entry: &Entry| !order.whole && passes(entry) >= self.cx.threshold.witnesses();
+        run(batches.map(|batch| Form::new(batch.restore(self.table), is_known)), order)
+    }
+
+    /// An empty reply lets the peer turn to another at once.
+    fn send_run(&mut self, to: Operator, order: Order, batches: Vec<Form>) -> Handled {
+        let handled = ensure(!batches.is_empty(), Misbehaviour::Unanswerable);
+        self.cx.send(to, Message::Run { request: order.request, batches });
+        handled
     }
 }

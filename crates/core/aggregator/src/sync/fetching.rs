@@ -1,12 +1,13 @@
 //! Getting reports from peers, and giving them.
 
-use super::fetcher::Pace;
+use super::scheduler::{Ask, Request};
 use super::{Local, Synchronizer};
-use crate::message::{FETCH_REQUESTS_MAX, Message};
-use crate::{Context, Handled, Key, Misbehaviour, Stage, Table, Task, Uptime, Verification, ensure};
+use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, Message};
+use crate::params::TRICKLE_SHARE;
+use crate::{Context, Handled, Key, Misbehaviour, Stage, Table, Task, Uptime, Verification};
 use bytes::Bytes;
 use gridsum_protocol::lane::{Entry, Slot};
-use gridsum_protocol::report::Report;
+use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
 use gridsum_protocol::{Operator, OperatorSet};
 use std::collections::BTreeMap;
 
@@ -22,33 +23,52 @@ impl Synchronizer {
         peers.iter().for_each(|peer| self.want_from(peer, key, table, cx));
     }
 
-    pub fn request_reports(&mut self, local: &mut Local) {
-        let patient = local.is_admitting;
-        let pace = Pace {
-            delay_ms: if patient { local.cx.tuning.fetch_delay_ms } else { 0 },
-            retry_ms: local.cx.tuning.retry_ms,
-            requests_max: if patient { 1 } else { FETCH_REQUESTS_MAX },
-            listed_only: local.stage == Stage::Listed,
-            me: local.cx.me,
-        };
-        for peer in local.cx.others() {
-            while let Some((request, keys)) =
-                self.peers[peer.index()].fetcher.request(local.cx.now(), local.table, pace)
+    /// Each peer is asked for as many as its part of the window holds. On a link that is behind, all share a trickle.
+    pub(super) fn request_reports(&mut self, local: &mut Local) {
+        let (now, tuning, is_reports) =
+            (local.cx.now(), local.cx.tuning, |ask: &Ask| matches!(ask, Ask::Reports(_)));
+        let delay_ms = if local.is_admitting { tuning.fetch_delay_ms } else { 0 };
+        for peer in self.scheduler.peers() {
+            let (fetcher, scheduler) = (&mut self.peers[peer.index()].fetcher, &mut self.scheduler);
+            fetcher.ripen(now, delay_ms, |key| local.needs(key));
+            // Until the close, stragglers wait for the last reply, and so come many to a request.
+            let is_urgent = !local.is_admitting || fetcher.len() >= FETCH_REPORTS_MAX;
+            let requests_max = if is_urgent { FETCH_REQUESTS_MAX } else { 1 };
+            while !fetcher.is_distrusted
+                && scheduler.asked_of(peer).filter(|ask| is_reports(ask)).count() < requests_max
             {
-                let entries = keys.iter().map(|&key| local.table[key].entry()).collect();
-                local.cx.send(peer, Message::Fetch { request, entries });
+                let mut room = scheduler.room(peer, local.cx);
+                if self.inflow.is_behind(local) {
+                    room = (tuning.window_floor_bytes / TRICKLE_SHARE)
+                        .saturating_sub(scheduler.awaited(now, is_reports));
+                }
+                let count = room.div_ceil(REPORT_BYTES_MAX).min(FETCH_REPORTS_MAX);
+                let keys =
+                    fetcher.take(now, scheduler.patience_ms(), count, local.table, |key| local.needs(key));
+                if keys.is_empty() {
+                    break;
+                }
+                keys.iter().for_each(|&key| local.table[key].asked = true);
+                let entries: Vec<_> = keys.iter().map(|&key| local.table[key].entry()).collect();
+                let bytes = entries.len() * REPORT_BYTES_MAX;
+                scheduler.send(peer, Ask::Reports(keys), bytes, local.cx, |request| Message::Fetch {
+                    request,
+                    entries,
+                });
             }
         }
     }
 
-    pub fn receive_reports(
+    pub(super) fn receive_reports(
         &mut self,
         from: Operator,
         request: u32,
         reports: Vec<Bytes>,
         now: Uptime,
     ) -> Handled {
-        ensure(self.peers[from.index()].fetcher.accept(now, request, reports.len()), Misbehaviour::Unneeded)?;
+        let fits = |ask: &Ask| matches!(ask, Ask::Reports(keys) if reports.len() <= keys.len());
+        let bytes = reports.len() * REPORT_BYTES_MAX;
+        self.scheduler.answered(now, from, request, bytes, fits).ok_or(Misbehaviour::Unneeded)?;
         self.tasks.push_back(Task::Receive { from, request, reports });
         Ok(())
     }
@@ -62,7 +82,7 @@ impl Synchronizer {
         local: &mut Local,
     ) -> Vec<(Key, Bytes)> {
         if signed.contains(&false) {
-            self.peers[from.index()].fetcher.distrust();
+            self.peers[from.index()].fetcher.is_distrusted = true;
             local.cx.blame(Misbehaviour::ForgedReport);
         }
         let mut fresh = BTreeMap::new();
@@ -78,11 +98,29 @@ impl Synchronizer {
             }
         }
         local.cx.counters.fetched += fresh.len() as u64;
+        self.inflow.note(fresh.len(), 0);
         fresh.into_iter().collect()
     }
 
-    pub fn finish_fetch(&mut self, from: Operator, request: u32, local: &mut Local) {
-        self.peers[from.index()].fetcher.finish(local.cx.now(), request, local.table);
+    pub fn finish_fetch(&mut self, request: u32, local: &mut Local) {
+        self.scheduler.close(request).into_iter().for_each(|request| self.end(request, local));
+    }
+
+    /// Arranges for what a request has not brought to be asked for again.
+    pub(super) fn end(&mut self, Request { peer, ask, .. }: Request, local: &mut Local) {
+        let peer = &mut self.peers[peer.index()];
+        match ask {
+            Ask::Reports(keys) => {
+                keys.iter().for_each(|&key| local.table[key].asked = false);
+                let again_at = local.cx.now() + local.cx.tuning.retry_ms;
+                peer.fetcher.retry(again_at, keys.into_iter().filter(|&key| local.needs(key)));
+            }
+            Ask::Ids(after, _) => {
+                peer.waiting.drop_before(after + 1);
+                peer.wants_whole = true;
+            }
+            Ask::Lane(_) | Ask::Branch(..) => {}
+        }
     }
 
     pub fn serve_fetch(
@@ -112,5 +150,18 @@ impl Synchronizer {
             self.peers[to.index()].supplier.charge(local.cx.now(), &reports);
             self.tasks.push_back(Task::Serve { to, request, reports });
         }
+    }
+}
+
+impl Local<'_> {
+    /// Whether a report is still worth fetching. After the decision, only the listed ones are.
+    pub(super) fn needs(&self, key: Key) -> bool {
+        let (table, is_listed) = (&*self.table, self.stage == Stage::Listed);
+        table[key].is_lacking()
+            && if is_listed {
+                table.marks(key).listed
+            } else {
+                !table.has_enough(table[key].slot, self.cx.me)
+            }
     }
 }

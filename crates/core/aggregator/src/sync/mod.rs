@@ -1,43 +1,52 @@
 //! All that is asked of peers or served to them: lanes, ids, reports, backfill and proposals.
 //!
 //! Links may lose any message. So peers tell each other where they stand, and ask again for what they lack. The
-//! same exchange brings a restarted operator up to date before it acts.
+//! same exchange brings a restarted operator up to date before it acts. No file here has a retry loop: each says
+//! what is lacking now, and the `scheduler` says whether, and whom, it may ask.
 
 mod backfill;
 mod batches;
 mod fetcher;
 mod fetching;
+mod inflow;
 mod pacing;
 mod reconstructing;
+mod scheduler;
 mod status;
 mod supplier;
 mod waiting;
 
 pub(crate) use backfill::Backfill;
 
+use crate::lanes::Form;
 use crate::message::{Message, Status};
 use crate::totals::Opening;
-use crate::{Action, Context, Decision, Handled, Lanes, Misbehaviour, Stage, Table, Task, Uptime};
+use crate::{Action, Context, Decision, Handled, Key, Lanes, Misbehaviour, Stage, Table, Task, Uptime};
 use fetcher::Fetcher;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::lane::{Batch, Proposal};
+use gridsum_protocol::report::REPORT_BYTES_MAX;
 use gridsum_protocol::{Hash, Operator};
+use inflow::Inflow;
+use scheduler::Scheduler;
 use std::collections::VecDeque;
 use supplier::Supplier;
 use waiting::Waiting;
 
 pub(crate) struct Synchronizer {
     pub backfill: Backfill,
+    scheduler: Scheduler,
+    inflow: Inflow,
     /// By operator. This operator's own is unused.
     peers: Vec<Counterpart>,
     /// Reports for peers, and from them. Liars can supply this work without end.
     tasks: VecDeque<Task>,
     /// Enough peers have confirmed that the disk has forgotten nothing.
     caught_up: bool,
-    /// A compact batch has been reconstructed wrongly, which is a sign of invented reports.
-    wary: bool,
     next_status: Uptime,
-    next_proposal_request: Uptime,
+    next_ageing: Uptime,
+    /// The proposal that peers have been asked for since the last status.
+    asked_proposal: Option<Hash>,
 }
 
 /// This worker's own side of the exchange, which the other parts own.
@@ -61,26 +70,40 @@ struct Counterpart {
     fetcher: Fetcher,
     supplier: Supplier,
     waiting: Waiting,
+    /// The waiting batch that lacked ids when it was last tried, in this tick.
+    stalled_at: Option<u32>,
+    /// One of its lane's batches has been reconstructed wrongly.
+    wary: bool,
+    /// Its lane's next batches are to be asked for with their ids.
+    wants_whole: bool,
     /// The last proposal that it sent, in case the engine asks about it.
     proposal: Option<(Hash, Proposal)>,
     /// The first status that it sent to this run: what a restarted worker has to catch up with.
     first: Option<Status>,
     latest: Option<(Status, Uptime)>,
-    /// When it was last asked for a lane, unless a lane has grown since.
-    pulled_at: Option<Uptime>,
+    /// Its status of some time ago, and the next to be that. What it had then is no longer on its way here.
+    aged: [Option<Status>; 2],
     next_reminder: Uptime,
+}
+
+impl Counterpart {
+    fn status(&self) -> Option<&Status> {
+        self.latest.as_ref().map(|(status, _)| status)
+    }
 }
 
 impl Synchronizer {
     pub fn new(restarted: bool, cx: &Context) -> Self {
         Self {
-            backfill: Backfill::new(cx.me, cx.threshold),
+            backfill: Backfill::new(cx.threshold),
+            scheduler: Scheduler::new(cx),
+            inflow: Inflow::default(),
             peers: cx.threshold.operators().map(|_| Counterpart::default()).collect(),
             tasks: VecDeque::new(),
             caught_up: !restarted,
-            wary: false,
             next_status: Uptime::default(),
-            next_proposal_request: Uptime::default(),
+            next_ageing: Uptime::default(),
+            asked_proposal: None,
         }
     }
 
@@ -92,12 +115,15 @@ impl Synchronizer {
     pub fn receive(&mut self, from: Operator, message: Message, local: &mut Local) -> Handled {
         match message {
             Message::Status(status) => self.receive_status(from, status, local),
-            Message::Batches(batches) => self.receive_batches(from, batches, local),
-            Message::Compact(compact) => self.receive_compact(from, compact, local),
-            Message::WantIds { after, positions } => local.serve_ids(from, after, positions),
-            Message::Ids { after, ids } => self.receive_ids(from, after, ids, local),
-            Message::Pull { author, after } => local.serve_pull(from, author, after),
-            Message::Backfill { head, after, skip } => local.serve_backfill(from, head, after, skip),
+            Message::Batches(whole) => {
+                self.receive_own(from, whole.into_iter().map(Form::Whole).collect(), local)
+            }
+            Message::Compact(compact) => self.receive_own(from, vec![Form::Compact(compact)], local),
+            Message::WantIds { request, after, gaps } => local.serve_ids(from, request, after, &gaps),
+            Message::Ids { request, ids } => self.receive_ids(from, request, &ids, local),
+            Message::Pull { author, after, order } => local.serve_pull(from, author, after, order),
+            Message::Backfill { head, after, order } => local.serve_backfill(from, head, after, order),
+            Message::Run { request, batches } => self.receive_run(from, request, batches, local),
             Message::Fork(links) => local.receive_fork(links),
             Message::Fetch { request, entries } => self.serve_fetch(from, request, entries, local),
             Message::Reports { request, reports } => {
@@ -108,9 +134,31 @@ impl Synchronizer {
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        self.request_reports(local);
-        local.cx.threshold.operators().for_each(|peer| self.serve_next(peer, local));
+        self.inflow.tick(local.cx.now(), local.cx.tuning.fetch_delay_ms);
+        self.scheduler.tick(local.cx).into_iter().for_each(|lost| self.end(lost, local));
+        for peer in local.cx.others() {
+            self.peers[peer.index()].stalled_at = None;
+            self.follow_waiting(peer, local);
+            self.serve_next(peer, local);
+        }
         self.send_status(local);
+    }
+
+    /// Asks for what is lacking, as far as the window allows: first what the vote needs, and last what is largest.
+    pub fn request(&mut self, local: &mut Local) {
+        if local.stage < Stage::Listed {
+            self.backfill.advance(local.lanes);
+            self.backfill.extend_credit(local.decision.is_some(), local.cx);
+            self.request_branches(local);
+        }
+        self.request_lanes(local);
+        self.request_ids(local);
+        self.request_reports(local);
+    }
+
+    /// Notes the reports that meters have just brought.
+    pub fn note_admitted(&mut self, keys: impl ExactSizeIterator<Item = Key>, table: &Table) {
+        self.inflow.note(keys.len(), keys.filter(|&key| !table[key].attesters().is_empty()).count());
     }
 
     pub fn next_task(&mut self) -> Option<Task> {
@@ -119,18 +167,13 @@ impl Synchronizer {
 
     /// Tells peers of a new batch of this operator's.
     pub fn announce(&self, batch: Batch, local: &mut Local) {
-        // For the last batches, a request for ids would delay the totals.
-        if !local.is_admitting && !local.has_backlog {
+        // For the last batches, a request for ids would delay the totals. They are not the last while much is to fetch.
+        let few = local.cx.tuning.window_floor_bytes / REPORT_BYTES_MAX;
+        let owing = self.peers.iter().filter(|peer| peer.fetcher.len() > few).count();
+        if !local.is_admitting && !local.has_backlog && owing <= local.cx.threshold.faults() {
             local.cx.broadcast(Message::Batches(vec![batch]));
         } else {
             local.cx.act(Action::Announce(local.cx.peers(), batch));
-        }
-    }
-
-    pub fn request_backfill(&mut self, Local { lanes, cx, .. }: &mut Local) {
-        self.backfill.advance(lanes);
-        for (peer, request) in self.backfill.requests(cx.now(), cx.tuning.retry_ms, lanes) {
-            cx.send(peer, request);
         }
     }
 
@@ -143,15 +186,9 @@ impl Synchronizer {
     pub fn obtain_proposal(&mut self, wanted: Hash, cx: &mut Context) -> Option<Proposal> {
         let sent =
             self.peers.iter_mut().find_map(|peer| peer.proposal.take_if(|(digest, _)| *digest == wanted));
-        if sent.is_none() && cx.now() >= self.next_proposal_request {
-            self.next_proposal_request = cx.now() + cx.tuning.status_ms;
+        if sent.is_none() && self.asked_proposal.replace(wanted) != Some(wanted) {
             cx.broadcast(Message::WantProposal(wanted));
         }
         sent.map(|(_, proposal)| proposal)
-    }
-
-    /// Another proposal may be wanted now, and is to be asked for at once.
-    pub fn hurry_proposal(&mut self) {
-        self.next_proposal_request = Uptime::default();
     }
 }

@@ -1,106 +1,133 @@
-//! Turning a peer's compact batches back into whole ones, and asking it for the ids that cannot be worked out.
+//! Following the batches that a peer sends of its own lane, and asking it for the ids that cannot be worked out.
 //!
 //! All of this is a shortcut. Whatever goes wrong in it, the lane falls behind its author's status and is pulled.
 
-use super::waiting::{Delay, Unread};
+use super::scheduler::Ask;
 use super::{Local, Synchronizer};
-use crate::lanes::{CompactBatch, Reconstruction};
+use crate::lanes::{Form, Reconstruction};
+use crate::message::{RUN_BATCHES_MAX, RUN_BYTES_MAX};
+use crate::params::TRICKLE_SHARE;
 use crate::{Handled, Message, Misbehaviour, ensure};
-use gridsum_protocol::lane::Batch;
 use gridsum_protocol::{Hash, Operator};
 
 impl Synchronizer {
-    pub fn receive_compact(&mut self, from: Operator, compact: CompactBatch, local: &mut Local) -> Handled {
-        ensure(!local.lanes.lane(from).frozen, Misbehaviour::Unneeded)?;
-        let added = self.peers[from.index()].waiting.add(Unread::Compact(compact));
+    /// A batch that cannot be followed yet waits. It may be the end or the seal, which must not need a pull.
+    pub(super) fn receive_own(&mut self, from: Operator, forms: Vec<Form>, local: &mut Local) -> Handled {
+        let handled = forms.into_iter().take(RUN_BATCHES_MAX).try_for_each(|form| {
+            if !matches!(&form, Form::Whole(batch) if self.receive_batch(batch, local)?) {
+                let (lane, (author, after)) = (local.lanes.lane(from), form.place());
+                let is_early = author == from && !lane.frozen && after >= lane.head().batches;
+                let kept = ensure(is_early, Misbehaviour::Unneeded);
+                kept.and_then(|()| self.peers[from.index()].waiting.add(form))
+                    .unwrap_or_else(|why| local.cx.blame(why));
+            }
+            Ok(())
+        });
         self.follow_waiting(from, local);
-        added
+        handled
     }
 
-    /// Keeps a whole batch that cannot be followed yet. It may be the end or the seal, which must not need a pull.
-    pub fn keep_if_early(&mut self, from: Operator, batch: Batch, local: &Local) -> Handled {
-        let lane = local.lanes.lane(from);
-        let is_early = batch.author == from && !lane.frozen && batch.previous.batches >= lane.head().batches;
-        ensure(is_early, Misbehaviour::Unneeded)?;
-        self.peers[from.index()].waiting.add(Unread::Whole(batch))
+    /// Hands on the batches whose turn has come, to be checked like any others.
+    pub(super) fn follow_waiting(&mut self, from: Operator, local: &mut Local) {
+        loop {
+            let followed = local.lanes.lane(from).head().batches;
+            self.peers[from.index()].waiting.drop_before(followed);
+            let peer = &self.peers[from.index()];
+            let is_due = |_: &_| peer.stalled_at != Some(followed) && self.may_follow(from, local);
+            let Some(form) = peer.waiting.get(followed).filter(is_due) else { return };
+            let handled = match self.reconstruct(form, local) {
+                Some(guess) if !guess.gaps.is_empty() => {
+                    return self.peers[from.index()].stalled_at = Some(followed);
+                }
+                Some(guess) => self.receive_batch(&guess.batch, local),
+                None => Err(Misbehaviour::MalformedBatch),
+            };
+            let peer = &mut self.peers[from.index()];
+            if handled.is_err() {
+                local.cx.counters.wrong_reconstructions += 1;
+                peer.wants_whole = true;
+            }
+            // A second wrong batch is no accident, and those behind it are not worth the work.
+            let is_hopeless = handled.is_err() && std::mem::replace(&mut peer.wary, true);
+            peer.waiting.drop_before(if is_hopeless { u32::MAX } else { followed + 1 });
+        }
     }
 
-    pub fn receive_ids(&mut self, from: Operator, after: u32, ids: Vec<Hash>, local: &mut Local) -> Handled {
-        self.peers[from.index()].waiting.guess_mut(after).ok_or(Misbehaviour::Unneeded)?.fill(ids);
+    /// A liar can invent a report to fit a tag. So once a lane has come out wrong, few passes no longer make one credible.
+    pub(super) fn reconstruct(&self, form: &Form, local: &Local) -> Option<Reconstruction> {
+        let wary = local.cx.threshold.has(form.place().0).then(|| self.peers[form.place().0.index()].wary)?;
+        form.reconstruct(local.table, if wary { local.cx.threshold.witnesses() } else { 0 })
+    }
+
+    /// Lanes name the same reports. So where many ids are unknown they take turns, and one's ids serve the others.
+    pub(super) fn request_ids(&mut self, local: &mut Local) {
+        let (is_ids, tuning) = (|ask: &Ask| matches!(ask, Ask::Ids(..)), local.cx.tuning);
+        for author in self.scheduler.peers() {
+            let (peer, after) = (&self.peers[author.index()], local.lanes.lane(author).head().batches);
+            if peer.stalled_at != Some(after)
+                || self.scheduler.asked_of(author).any(is_ids)
+                || self.scheduler.awaited(local.cx.now(), is_ids) > tuning.window_floor_bytes / TRICKLE_SHARE
+            {
+                continue;
+            }
+            let (mut gaps, mut bytes, mut entries) = (Vec::new(), 0, 0);
+            while bytes < self.scheduler.spare(local.cx)
+                && entries < tuning.lead_entries as usize
+                && gaps.len() < RUN_BATCHES_MAX
+                && let Some(form) = peer.waiting.get(after + gaps.len() as u32)
+                && let Some(guess) = self.reconstruct(form, local)
+            {
+                bytes += guess.gaps.len() * size_of::<Hash>();
+                entries += guess.batch.body.entries();
+                gaps.push(guess.gaps);
+            }
+            if bytes == 0 {
+                self.peers[author.index()].stalled_at = None;
+                continue;
+            }
+            local.cx.counters.ids_asked += (bytes / size_of::<Hash>()) as u64;
+            let ask = Ask::Ids(after, gaps.clone());
+            self.scheduler.send(author, ask, bytes, local.cx, |request| Message::WantIds {
+                request,
+                after,
+                gaps,
+            });
+        }
+    }
+
+    pub(super) fn receive_ids(
+        &mut self,
+        from: Operator,
+        request: u32,
+        ids: &[Hash],
+        local: &mut Local,
+    ) -> Handled {
+        let fits = |ask: &Ask| matches!(ask, Ask::Ids(_, gaps) if gaps.iter().flatten().count() == ids.len());
+        let ask = self.scheduler.answered(local.cx.now(), from, request, size_of_val(ids), fits);
+        let Some(Ask::Ids(after, gaps)) = ask else { return Err(Misbehaviour::Unneeded) };
+        let (peer, mut ids) = (&mut self.peers[from.index()], ids.iter().copied());
+        for (after, gaps) in (*after..).zip(gaps) {
+            peer.waiting.supply(after, gaps.iter().copied().zip(&mut ids).collect());
+        }
+        peer.stalled_at = None;
+        self.scheduler.close(request);
         self.follow_waiting(from, local);
         Ok(())
-    }
-
-    pub fn follow_all_waiting(&mut self, local: &mut Local) {
-        local.cx.threshold.operators().for_each(|author| self.follow_waiting(author, local));
-    }
-
-    /// Hands on the batches whose turn has come, to be checked like any others, and reads further ones.
-    pub fn follow_waiting(&mut self, from: Operator, local: &mut Local) {
-        while self.may_follow(from, local) {
-            let followed = local.lanes.lane(from).head().batches;
-            match self.peers[from.index()].waiting.take(local.cx.now(), followed) {
-                Some(batch) => self.follow_guess(&batch, local),
-                None if self.read_next(from, followed, local) => {}
-                None => return,
-            }
-        }
-    }
-
-    fn follow_guess(&mut self, batch: &Batch, local: &mut Local) {
-        if self.receive_batch(batch, local).is_err() {
-            self.wary = true;
-            local.cx.counters.wrong_reconstructions += 1;
-            self.request_lane(batch.author, batch.author, local);
-        }
-    }
-
-    /// Every batch is asked about as it comes, so a lane that has gaps throughout is one round trip late, no more.
-    /// Returns whether one was read.
-    fn read_next(&mut self, from: Operator, followed: u32, local: &mut Local) -> bool {
-        let guess = match self.peers[from.index()].waiting.next_unread(followed) {
-            Some(Unread::Whole(batch)) => Some(Reconstruction { batch: batch.clone(), gaps: Vec::new() }),
-            Some(Unread::Compact(compact)) => self.guess(from, compact, local),
-            None => return false,
-        };
-        if guess.is_none() {
-            local.cx.blame(Misbehaviour::MalformedBatch);
-        }
-        if let Some(Reconstruction { batch, gaps }) = guess.as_ref().filter(|guess| !guess.gaps.is_empty()) {
-            local.cx.counters.ids_asked += gaps.len() as u64;
-            local.cx.send(from, Message::WantIds { after: batch.previous.batches, positions: gaps.clone() });
-        }
-        self.peers[from.index()].waiting.mark_read(local.cx.now(), guess);
-        true
-    }
-
-    /// A wrong guess costs a pull. One is a sign of inventions, and those never get an honest operator's pass.
-    fn guess(&self, author: Operator, compact: &CompactBatch, local: &Local) -> Option<Reconstruction> {
-        let passes_min = if self.wary { local.cx.threshold.witnesses() } else { 0 };
-        compact.reconstruct(author, local.table, passes_min)
-    }
-
-    /// Whether to pull a lane from a peer that has more of it.
-    ///
-    /// Not while ids are on their way. If the author has died without giving them, any peer will do:
-    /// a report of a meter that signed two can depend on those last passes for its ack.
-    pub fn should_pull(&self, from: Operator, author: Operator, local: &Local) -> bool {
-        match self.peers[author.index()].waiting.delay(local.lanes.lane(author).head().batches) {
-            Delay::Unread => false,
-            Delay::Asked(since) if local.cx.now() < since + self.reply_wait_ms(author, local) => false,
-            Delay::Asked(_) => author == from || !self.alive(local.cx).contains(author),
-            Delay::Missing => author == from || author == local.cx.me,
-        }
     }
 }
 
 impl Local<'_> {
-    pub fn serve_ids(&mut self, to: Operator, after: u32, positions: Vec<u16>) -> Handled {
-        let head = self.lanes.lane(self.cx.me).head_after(after.saturating_add(1));
-        let passes = &head.and_then(|head| self.lanes.get(&head)).ok_or(Misbehaviour::Unanswerable)?.passes;
-        let id = |&position: &u16| Some(self.table[*passes.get(usize::from(position))?].id);
-        let ids: Option<_> = positions.iter().take(passes.len()).map(id).collect();
-        self.cx.send(to, Message::Ids { after, ids: ids.ok_or(Misbehaviour::MalformedRequest)? });
+    pub fn serve_ids(&mut self, to: Operator, request: u32, after: u32, gaps: &[Vec<u16>]) -> Handled {
+        let (count, mut ids) = (gaps.iter().map(Vec::len).sum::<usize>(), Vec::new());
+        ensure(count * size_of::<Hash>() < 3 * RUN_BYTES_MAX / 2, Misbehaviour::MalformedRequest)?;
+        for (batch, gaps) in self.lanes.followed(self.cx.me, after).zip(gaps).take(RUN_BATCHES_MAX) {
+            for &position in gaps {
+                let key = batch.passes.get(usize::from(position)).ok_or(Misbehaviour::MalformedRequest)?;
+                ids.push(self.table[*key].id);
+            }
+        }
+        ensure(ids.len() == count, Misbehaviour::Unanswerable)?;
+        self.cx.send(to, Message::Ids { request, ids });
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Telling peers where this worker stands, and acting on where they do.
 
-use super::{Local, Synchronizer};
-use crate::message::{Message, Status};
+use super::{Counterpart, Local, Synchronizer};
+use crate::message::{Message, Order, Status};
 use crate::totals::Opening;
 use crate::{Context, Handled, Lanes, Misbehaviour, Uptime, ensure};
 use gridsum_protocol::{Operator, OperatorSet};
@@ -12,6 +12,14 @@ impl Synchronizer {
             return;
         }
         self.next_status = local.cx.now() + local.cx.tuning.status_ms;
+        self.asked_proposal = None;
+        self.review_debts(local);
+        if local.cx.now() >= self.next_ageing {
+            self.next_ageing = local.cx.now() + self.scheduler.patience_ms();
+            for peer in &mut self.peers {
+                peer.aged = [peer.aged[1].take(), peer.status().cloned()];
+            }
+        }
         let (sums, endorsements) = local.opening.map(Opening::heard).unwrap_or_default();
         let (heads, decided) = (local.lanes.heads(), local.decision.is_some());
         let status = Status { heads, decided, sums, endorsements };
@@ -30,7 +38,6 @@ impl Synchronizer {
             }
             reminders.into_iter().for_each(|message| local.cx.send(from, message));
         }
-        self.pull(from, local);
         if !self.caught_up {
             let confirmers = self.confirmers(local.lanes, local.decision.is_some(), local.cx);
             self.caught_up = confirmers.len() >= local.cx.threshold.quorum();
@@ -66,7 +73,7 @@ impl Synchronizer {
 
     /// What each peer last said.
     pub fn statuses(&self) -> impl Iterator<Item = &Status> {
-        self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0))
+        self.peers.iter().filter_map(Counterpart::status)
     }
 
     /// The most that `f + 1` peers claim. Some honest one has got that far.
@@ -90,11 +97,8 @@ impl Synchronizer {
                 && !lane.convicted
                 && lane.head_after(head.batches).is_some_and(|followed| followed != *head)
             {
-                messages.push(Message::Backfill {
-                    head: *head,
-                    after: head.batches.saturating_sub(1),
-                    skip: 0,
-                });
+                let order = Order { request: 0, bytes: 0, whole: true };
+                messages.push(Message::Backfill { head: *head, after: 0, order });
             }
         }
         messages

@@ -4,15 +4,10 @@
 //! either a few reports or long runs of them, so it loses little when it is made to wait for what it cost.
 
 use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX};
+use crate::params::{SERVE_CHUNK_US, SERVE_REPORT_US};
 use crate::{Handled, Located, Misbehaviour, Uptime, ensure};
 use gridsum_protocol::lane::Entry;
 use std::collections::{BTreeSet, VecDeque};
-
-/// About what it costs to read a chunk, and to send a report.
-const CHUNK_US: usize = 30;
-const REPORT_US: usize = 8;
-/// A busy node gives each peer one part in this many of a core.
-const SHARE: usize = 10;
 
 /// One peer's requests. They are served one at a time.
 #[derive(Default)]
@@ -40,8 +35,8 @@ impl Supplier {
 
     pub fn charge(&mut self, now: Uptime, reports: &[Located]) {
         let chunks: BTreeSet<_> = reports.iter().map(|report| report.place.chunk()).collect();
-        let cost_us = chunks.len() * CHUNK_US + reports.len() * REPORT_US;
-        self.paid_at = now + (cost_us * SHARE / 1000) as u64;
+        let cost_us = chunks.len() * SERVE_CHUNK_US + reports.len() * SERVE_REPORT_US;
+        self.paid_at = now + (cost_us / 1000) as u64;
     }
 
     pub fn finish(&mut self) {

@@ -102,5 +102,5 @@ fn a_peer_whose_replies_are_slow_is_given_as_long_again_before_it_is_asked_for_i
         bench.counters(1).pulls
     };
     let (prompt, slow) = (pulls_in_6_s(0), pulls_in_6_s(1_500));
-    assert!(prompt >= 10 && slow == 1, "{prompt} and {slow}");
+    assert!(prompt >= 5 && slow == 1, "{prompt} and {slow}");
 }

@@ -238,8 +238,8 @@ fn a_long_lane_that_one_operator_was_denied_reaches_it_about_once() {
         assert!(bench.now < CUTOFF_MS + 1_000);
         bench.run_until(bench.now + 1);
         for (_, _, message) in bench.in_flight.iter().filter(|(_, to, _)| to.operator.0 == 1) {
-            let Message::Batches(batches) = message else { continue };
-            copies += batches.iter().filter(|batch| batch.author.0 == LIAR).count();
+            let Message::Run { batches, .. } = message else { continue };
+            copies += batches.iter().filter(|form| form.place().0.0 == LIAR).count();
         }
     }
     // Each of the five sealers is asked for the first two pages.

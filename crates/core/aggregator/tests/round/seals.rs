@@ -2,7 +2,7 @@
 
 use crate::bench::{Bench, CUTOFF_MS};
 use gridsum_aggregator::Event;
-use gridsum_aggregator::message::{Message, RUN_BATCHES_MAX, Status};
+use gridsum_aggregator::message::{Message, Order, RUN_BATCHES_MAX, Status};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::{Hash, Operator};
 
@@ -34,13 +34,13 @@ fn seal(bench: &mut Bench, liar: u8, heads: Vec<Head>) {
     say(bench, liar, 1, Message::Batches(vec![seal]));
 }
 
-/// How many whole batches honest operators send to operator 1 until then.
+/// How many batches honest operators send to operator 1 until then.
 fn batches_to_1(bench: &mut Bench, until: u64) -> usize {
     let mut sent = 0;
     while bench.now < until {
         bench.run_until(bench.now + 1);
         for (_, to, message) in &bench.in_flight {
-            if let (Operator(1), Message::Batches(batches)) = (to.operator, message) {
+            if let (Operator(1), Message::Run { batches, .. }) = (to.operator, message) {
                 sent += batches.len();
             }
         }
@@ -64,19 +64,24 @@ fn a_seal_that_puts_a_head_in_the_wrong_lane_does_not_keep_honest_peers_sending_
 }
 
 #[test]
-fn a_page_fits_in_a_message_even_if_its_batches_all_claim_the_last_place_in_their_lane() {
+fn a_run_fits_in_a_message_even_if_its_batches_all_claim_the_last_place_in_their_lane() {
     let mut bench = bench(600);
     let (mut branch, mut head) = (Vec::new(), Head { batches: u32::MAX, entries: 1_024, ..Head::default() });
-    for slot in 0..150 {
+    for slot in 0..600 {
         let batch;
         (batch, head) = sign(&mut bench, LIAR, head, phantom(slot));
         branch.push(batch);
     }
     seal(&mut bench, LIAR, [vec![Head::default(); 6], vec![head]].concat());
     branch.into_iter().rev().for_each(|batch| say(&mut bench, LIAR, 1, Message::Batches(vec![batch])));
-    say(&mut bench, LIAR, 1, Message::Backfill { head, after: 0, skip: 0 });
+    say(
+        &mut bench,
+        LIAR,
+        1,
+        Message::Backfill { head, after: 0, order: Order { request: 0, bytes: u32::MAX, whole: true } },
+    );
     for (_, _, message) in &bench.in_flight {
-        if let Message::Batches(page) = message {
+        if let Message::Run { batches: page, .. } = message {
             assert!(page.len() <= RUN_BATCHES_MAX, "{} batches", page.len());
         }
     }
@@ -113,6 +118,7 @@ fn a_slow_clock_does_not_keep_an_operator_from_tracing_what_honest_seals_reach()
     bench.node(1).slow_ms = 600_000;
     bench.send_own_numbers(0..50);
     // Too few follow the lane for their statuses to vouch for its length.
+    bench.link = |_, _, message| !matches!(message, Message::Pull { .. });
     let mut head = Head::default();
     for slot in 0..1600 {
         let batch;

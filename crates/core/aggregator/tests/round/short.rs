@@ -57,28 +57,28 @@ fn an_operator_that_lacks_every_report_asks_for_ids_and_pulls_nothing() {
 }
 
 #[test]
-fn after_one_wrong_guess_a_report_that_is_not_held_needs_three_passes() {
+fn once_a_lane_has_come_out_wrong_a_report_that_is_not_held_needs_three_passes() {
     let mut bench = with_liar(50);
-    let (batch, head) = phantoms(&mut bench, Head::default(), 1);
+    let (batch, _) = phantoms(&mut bench, Head::default(), 1);
     let echo = bench.node(6).seat.clone();
-    let asked_on_echo = |bench: &mut Bench, to: u8| {
-        let (copy, _) = Batch::sign(
-            &echo.scope(0),
-            Operator(6),
-            Head::default(),
-            batch.body.clone(),
-            &echo.secrets.signing,
-        );
+    let (copy, _) =
+        Batch::sign(&echo.scope(0), Operator(6), Head::default(), batch.body.clone(), &echo.secrets.signing);
+    (1..=3).for_each(|to| say(&mut bench, to, Message::Batches(vec![batch.clone()])));
+    bench.tell(
+        2,
+        Event::Message(echo.me, Message::announcing(&Batch { signature: batch.signature, ..copy.clone() })),
+    );
+    // A liar's own wrong batch does not make other lanes dearer.
+    let (next, _) = phantoms(&mut bench, batch.head(&echo.scope(0)), 1);
+    say(&mut bench, 3, Message::announcing(&Batch { signature: batch.signature, ..next }));
+    say(&mut bench, 3, Message::Ids { request: 1, ids: vec![Hash([1; 32]); 10] });
+    assert_eq!(bench.counters(3).wrong_reconstructions, 1);
+    let asked = [1, 2, 3].map(|to| {
         let before = bench.counters(to).ids_asked;
         bench.tell(to, Event::Message(echo.me, Message::announcing(&copy)));
         bench.counters(to).ids_asked - before
-    };
-    (1..=2).for_each(|to| say(&mut bench, to, Message::Batches(vec![batch.clone()])));
-    let (mut unsigned, _) = phantoms(&mut bench, head, 1);
-    unsigned.signature = batch.signature;
-    say(&mut bench, 2, Message::announcing(&unsigned));
-    say(&mut bench, 2, Message::Ids { after: 1, ids: vec![Hash([1; 32]); 10] });
-    assert_eq!((asked_on_echo(&mut bench, 1), asked_on_echo(&mut bench, 2)), (0, 10));
+    });
+    assert_eq!(asked, [0, 10, 0]);
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn an_end_that_overtakes_a_waiting_batch_is_kept() {
     say(&mut bench, 1, Message::announcing(&batch));
     say(&mut bench, 1, Message::announcing(&end));
     assert_eq!(entries_followed(&mut bench, 1)[6], 0);
-    say(&mut bench, 1, Message::Ids { after: 0, ids: vec![Hash([1; 32]); 10] });
+    say(&mut bench, 1, Message::Ids { request: 1, ids: vec![Hash([1; 32]); 10] });
     assert_eq!(entries_followed(&mut bench, 1)[6], 11);
 }
 
@@ -123,7 +123,7 @@ fn wrong_tags_parities_and_ids_never_change_what_is_followed() {
     let (seat, body) = (bench.node(7).seat.clone(), Body::Judged { passes, fails: Vec::new() });
     let (batch, _) = Batch::sign(&seat.scope(0), Operator(7), Head::default(), body, &seat.secrets.signing);
 
-    let mut short = CompactBatch::new(&batch).expect("it is long enough");
+    let mut short = CompactBatch::new(&batch, |_| true).expect("it is long enough");
     short.passes[3] ^= 1 << 31;
     say(&mut bench, 1, Message::Compact(short.clone()));
     assert_eq!(
@@ -136,13 +136,9 @@ fn wrong_tags_parities_and_ids_never_change_what_is_followed() {
     say(&mut bench, 2, Message::Compact(short.clone()));
     short.passes.iter_mut().for_each(|pass| *pass ^= 1 << 30);
     say(&mut bench, 3, Message::Compact(short));
-    say(&mut bench, 3, Message::Ids { after: 0, ids: vec![Hash([9; 32]); 20] });
+    say(&mut bench, 3, Message::Ids { request: 1, ids: vec![Hash([9; 32]); 20] });
     for to in [2, 3] {
-        let counters = bench.counters(to);
-        assert_eq!(
-            (entries_followed(&mut bench, to)[6], counters.wrong_reconstructions, counters.pulls),
-            (0, 1, 1)
-        );
+        assert_eq!((entries_followed(&mut bench, to)[6], bench.counters(to).wrong_reconstructions), (0, 1));
         say(&mut bench, to, Message::Batches(vec![batch.clone()]));
         assert_eq!(entries_followed(&mut bench, to)[6], 20);
     }
@@ -154,24 +150,25 @@ fn a_fork_told_in_short_is_convicted() {
     for to in 1..=6 {
         let (batch, _) = phantoms(&mut bench, Head::default(), to);
         say(&mut bench, to, Message::announcing(&batch));
-        say(&mut bench, to, Message::Ids { after: 0, ids: vec![Hash([to; 32]); 10] });
+        say(&mut bench, to, Message::Ids { request: 1, ids: vec![Hash([to; 32]); 10] });
     }
     bench.run_until(500);
     assert!((1..=6).all(|to| bench.node(to).evidence[0].accused() == Culprit::Operator(Operator(7))));
 }
 
 #[test]
-fn a_liar_can_keep_only_so_many_batches_and_entries_waiting() {
-    for (size, kept) in [(10, 128), (8192, 32)] {
+fn a_liar_that_gives_no_ids_is_asked_for_a_window_of_them_and_no_more() {
+    for (size, asked) in [(10, 410), (8192, 1)] {
         let mut bench = with_liar(50);
         let (mut batch, _) = phantoms(&mut bench, Head::default(), 1);
         batch.body =
             Body::Judged { passes: vec![Entry { slot: 0, id: Hash([1; 32]) }; size], fails: Vec::new() };
-        let mut short = CompactBatch::new(&batch).expect("it is long enough");
-        for after in 0..200 {
+        let mut short = CompactBatch::new(&batch, |_| true).expect("it is long enough");
+        for after in (0..500).rev() {
             short.previous.batches = after;
             say(&mut bench, 1, Message::Compact(short.clone()));
         }
-        assert_eq!(bench.counters(1).ids_asked, kept * size as u64);
+        bench.run_until(900);
+        assert_eq!(bench.counters(1).ids_asked, asked * size as u64);
     }
 }

@@ -4,7 +4,6 @@
 //! Then it passes every report, as fast as it is followed. It fails none, which would give it away. In the vote it stalls.
 
 use super::shun::{Shun, lane, show};
-use super::stall::Stall;
 use super::{Attack, Fate};
 use crate::plot::Plot;
 use gridsum_aggregator::Arrival;
@@ -64,7 +63,6 @@ impl Attack for Ambush {
 
     fn outbound(&mut self, plot: &mut Plot, to: Operator, envelope: &Envelope) -> Fate {
         match envelope {
-            Envelope::Engine(..) => Stall.outbound(plot, to, envelope),
             // Followers that lack a report would stop at it.
             Envelope::Round(_, Message::Reports { .. }) => Fate::Pass,
             _ => self.shun.outbound(plot, to, envelope),
@@ -72,6 +70,14 @@ impl Attack for Ambush {
     }
 
     fn inbound(&mut self, plot: &mut Plot, from: Operator, envelope: &Envelope) -> bool {
+        // A leader's vote for a block that never comes holds its view until the second, longer timer.
+        if let &Envelope::Round(interval, _) = envelope {
+            for view in plot.views_to_lead(interval) {
+                let ballots = &plot.scene(interval).ballots;
+                let vote = ballots.support(&ballots.block(view, Hash::default())).swap_remove(0);
+                plot.honest().into_iter().for_each(|peer| plot.lie(peer, &vote));
+            }
+        }
         self.shun.inbound(plot, from, envelope)
     }
 }

@@ -4,8 +4,8 @@
 use super::{Attack, Fate};
 use crate::plot::Plot;
 use bytes::Bytes;
-use gridsum_aggregator::CompactBatch;
-use gridsum_aggregator::message::{MESSAGE_BYTES_MAX, Message, Status};
+use gridsum_aggregator::message::{MESSAGE_BYTES_MAX, Message, Order, Status};
+use gridsum_aggregator::{CompactBatch, Form};
 use gridsum_node::net::{ArchiveMessage, EngineChannel, Envelope};
 use gridsum_protocol::keys::{Endorsement, Signature};
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Head, Proposal, Slot};
@@ -65,10 +65,11 @@ fn small(plot: &mut Plot, interval: Interval) -> Option<Envelope> {
         (extreme(), Head { batches: extreme(), entries: extreme(), digest: Hash::default() });
     let (anyone, everyone) = (Operator(plot.rng.random_range(0..20)), OperatorSet(u16::MAX));
     let heads = vec![head; plot.seat.threshold().size()];
-    let message = match plot.rng.random_range(0..15) {
+    let order = Order { request: number, bytes: number, whole: number % 2 == 0 };
+    let message = match plot.rng.random_range(0..16) {
         0 => Message::Status(Status { heads, decided: true, sums: everyone, endorsements: everyone }),
-        1 => Message::Pull { author: anyone, after: number },
-        2 => Message::Backfill { head, after: number, skip: number as u8 },
+        1 => Message::Pull { author: anyone, after: number, order },
+        2 => Message::Backfill { head, after: number, order },
         3 => Message::Fetch { request: REQUEST, entries: vec![plot.phantom(number, 0)] },
         4 => Message::Certificate(noise(plot, 400)),
         5 => Message::Proposal(Proposal { seals: plot.seals_with(interval, &heads, 0), amendment: None }),
@@ -89,8 +90,13 @@ fn small(plot: &mut Plot, interval: Interval) -> Option<Envelope> {
             return Some(Envelope::Engine(interval, *channels.choose(&mut plot.rng)?, noise(plot, 100)));
         }
         11 => Message::Compact(unsigned_short(plot, interval)?),
-        12 => Message::WantIds { after: number, positions: (0..plot.rng.random_range(0..100)).collect() },
-        13 => Message::Ids { after: number, ids: vec![Hash::default(); plot.rng.random_range(0..3)] },
+        12 => Message::WantIds {
+            request: 0,
+            after: number,
+            gaps: vec![(0..plot.rng.random_range(0..100)).collect()],
+        },
+        13 => Message::Ids { request: number, ids: vec![Hash::default(); plot.rng.random_range(0..3)] },
+        14 => Message::Run { request: number, batches: vec![Form::Compact(unsigned_short(plot, interval)?)] },
         _ => return Some(Envelope::Archive(ArchiveMessage::WantList { interval, after: number })),
     };
     Some(Envelope::Round(interval, message))
@@ -148,7 +154,7 @@ fn unsigned_short(plot: &mut Plot, interval: Interval) -> Option<CompactBatch> {
     previous.batches += plot.rng.random_range(0..4);
     let count = plot.rng.random_range(0..=plot.meters().min(BATCH_ENTRIES_MAX));
     let passes = (0..count as Slot).map(|slot| plot.phantom(slot, 0)).collect();
-    CompactBatch::new(&unsigned(me, previous, Body::Judged { passes, fails: Vec::new() }))
+    CompactBatch::new(&unsigned(me, previous, Body::Judged { passes, fails: Vec::new() }), |_| true)
 }
 
 fn noise(plot: &mut Plot, length: usize) -> Bytes {

@@ -7,7 +7,7 @@
 
 use super::{Attack, Fate};
 use crate::plot::Plot;
-use gridsum_aggregator::message::{FETCH_REPORTS_MAX, Message, Status};
+use gridsum_aggregator::message::{FETCH_REPORTS_MAX, Message, Order, Status};
 use gridsum_node::net::{ArchiveMessage, Envelope};
 use gridsum_protocol::lane::Proposal;
 use gridsum_protocol::sums::PartialSums;
@@ -20,6 +20,8 @@ pub(super) struct Probe {
     ticks: u32,
 }
 
+/// The longest run, in the form that is the most work to make.
+const MOST: Order = Order { request: 0, bytes: u32::MAX, whole: false };
 /// Sets the probe's requests apart from those of the worker inside.
 const REQUEST: u32 = u32::MAX;
 
@@ -73,11 +75,11 @@ fn request(plot: &mut Plot, interval: Interval, turn: u32) -> Option<Envelope> {
             Message::Sums(PartialSums::sign(plot.me, Hash(plot.rng.random()), vec![[[0; 32]; 2]], plot.key()))
         }
         4 => Message::Tally(wire::decode(&[0; 4]).ok()?),
-        5 => Message::Pull { author: *plot.honest().choose(&mut plot.rng)?, after: 0 },
+        5 => Message::Pull { author: *plot.honest().choose(&mut plot.rng)?, after: 0, order: MOST },
         6 => Message::Backfill {
             head: *plot.scene(interval).heads.clone().choose(&mut plot.rng)?,
             after: 0,
-            skip: 0,
+            order: MOST,
         },
         _ => {
             let interval = plot.rng.random_range(0..=interval);

@@ -9,7 +9,7 @@ use crate::TICK_MS;
 use crate::branch::Branch;
 use crate::plot::Plot;
 use gridsum_aggregator::Tuning;
-use gridsum_aggregator::message::{Message, RUN_BATCHES_MAX};
+use gridsum_aggregator::message::Message;
 use gridsum_node::net::Envelope;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Head, Slot};
 use gridsum_protocol::{Interval, Operator, UnixMs};
@@ -18,6 +18,8 @@ use std::ops::Range;
 
 /// A little under the pace at which statuses let a lane be followed.
 const BATCHES_PER_TICK: usize = 16;
+/// How far a follower may be beyond its last status.
+const LEAD_BATCHES: usize = 128;
 /// The lane is complete this long before the cutoff.
 const SPARE_MS: u64 = 1_000;
 
@@ -50,12 +52,12 @@ impl Attack for Shun {
                 status.heads[me.index()] = lane(plot, *interval).head();
                 Fate::Swap(Envelope::Round(*interval, Message::Status(status)))
             }
-            Envelope::Round(_, Message::Batches(batches))
+            Envelope::Round(_, Message::Run { batches, .. })
                 if is_shunned(plot, to)
                     && plot.now >= self.next_reply
-                    && batches.first().is_some_and(|batch| batch.author == plot.me) =>
+                    && batches.first().is_some_and(|form| form.place().0 == plot.me) =>
             {
-                let delay_ms = Tuning::default().retry_ms * 3 / 4;
+                let delay_ms = Tuning::default().retry_ms * 3 / 8;
                 self.next_reply = plot.now + delay_ms;
                 Fate::Delay(delay_ms)
             }
@@ -72,10 +74,10 @@ impl Attack for Shun {
                 plot.score.heard += u64::from(batches > 0);
                 true
             }
-            Envelope::Round(interval, Message::Pull { author, after }) if *author == plot.me => {
-                let run = lane(plot, *interval).run_after(*after);
+            Envelope::Round(interval, Message::Pull { author, after, order }) if *author == plot.me => {
+                let run = lane(plot, *interval).pulled(*after, *order);
                 if let Some(run) = run.filter(|_| followers(plot).contains(&from)) {
-                    plot.lie(from, &Envelope::Round(*interval, Message::Batches(run)));
+                    plot.lie(from, &Envelope::Round(*interval, run));
                 }
                 false
             }
@@ -99,7 +101,7 @@ fn grow(plot: &mut Plot, interval: Interval, followed: u32) {
     let batches = room_by(end).clamp(1, ticks as usize * BATCHES_PER_TICK);
     let size = rest.len().div_ceil(batches).clamp(1, BATCH_ENTRIES_MAX);
     let lead = head.batches.saturating_sub(followed) as usize;
-    let room = RUN_BATCHES_MAX.saturating_sub(lead).min(room_by(plot.now));
+    let room = LEAD_BATCHES.saturating_sub(lead).min(room_by(plot.now));
     for start in rest.step_by(size).take(room.min(BATCHES_PER_TICK)) {
         let body = inventions(plot, plot.me, start..entries_max.min(start + size));
         lane(plot, interval).push(&seat.scope(interval), body, &seat.secrets.signing);

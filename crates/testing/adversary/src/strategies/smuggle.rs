@@ -29,12 +29,6 @@ impl Attack for Smuggle {
     }
 
     fn outbound(&mut self, plot: &mut Plot, to: Operator, envelope: &Envelope) -> Fate {
-        if let Some((interval, view)) = plot.as_lead(envelope) {
-            let heads = self.heads(plot, interval);
-            let seals = plot.seals_with(interval, &heads, 0);
-            plot.propose(interval, view, to, seals);
-            return Fate::Drop;
-        }
         match envelope {
             &Envelope::Round(interval, Message::Status(ref status)) => {
                 // Beside its hidden branch the seal is a fork, so the other colluders keep their names clean.
@@ -46,7 +40,7 @@ impl Attack for Smuggle {
                 }
                 Fate::Pass
             }
-            Envelope::Round(_, Message::Batches(_)) => Fate::Pass,
+            Envelope::Round(_, Message::Run { .. }) => Fate::Pass,
             Envelope::Round(..) | Envelope::Engine(..) => Fate::Drop,
             Envelope::Archive(_) | Envelope::Amendment(_) => Fate::Pass,
         }
@@ -55,6 +49,9 @@ impl Attack for Smuggle {
     fn inbound(&mut self, plot: &mut Plot, from: Operator, envelope: &Envelope) -> bool {
         if !plot.is_liar(from) {
             plot.score.heard += u64::from(matches!(envelope, Envelope::Round(_, Message::Backfill { .. })));
+            if let &Envelope::Round(interval, _) = envelope {
+                plot.views_to_lead(interval).into_iter().for_each(|view| self.lead(plot, interval, view));
+            }
             return true;
         }
         // A colluder's only votes are for its own proposals.
@@ -68,6 +65,14 @@ impl Attack for Smuggle {
 }
 
 impl Smuggle {
+    fn lead(&mut self, plot: &mut Plot, interval: Interval, view: u64) {
+        let heads = self.heads(plot, interval);
+        let seals = plot.seals_with(interval, &heads, 0);
+        for peer in plot.seat.clone().counterparts() {
+            plot.propose(interval, view, peer.operator, seals.clone());
+        }
+    }
+
     /// Makes an interval's hidden branches, the first time.
     fn heads(&mut self, plot: &mut Plot, interval: Interval) -> Vec<Head> {
         let hide = || {

@@ -40,7 +40,8 @@ impl Attack for Stall {
                 Some(Body::Judged { .. }) => just_before(tuning.patience_ms),
                 _ => just_before(tuning.patience_ms + tuning.grace_ms),
             },
-            Envelope::Round(_, Message::Reports { .. }) => just_before(4 * tuning.retry_ms),
+            Envelope::Round(_, Message::Reports { .. }) => just_before(2 * tuning.retry_ms),
+            Envelope::Round(_, Message::Run { .. } | Message::Ids { .. }) => just_before(tuning.retry_ms / 2),
             _ => just_before(tuning.retry_ms),
         }
     }

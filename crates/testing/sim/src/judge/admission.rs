@@ -1,12 +1,14 @@
 //! What workers do with datagrams, and with copies that their meters never signed.
 
+use super::wire::own_batches;
 use super::{Judge, Rule};
 use crate::log;
 use crate::meters::Origin;
+use gridsum_aggregator::Form;
 use gridsum_aggregator::message::Message;
 use gridsum_protocol::coap;
 use gridsum_protocol::datagram::Response;
-use gridsum_protocol::lane::Body;
+use gridsum_protocol::lane::{Batch, Body};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::{Hash, Operator};
 
@@ -36,16 +38,16 @@ impl Judge {
                 "served",
                 reports.iter().filter_map(|bytes| Some(Report::decode(bytes.clone()).ok()?.id())).collect(),
             ),
-            Message::Batches(batches) => {
-                let own = batches.iter().filter(|batch| batch.author == operator);
-                let entries = own.flat_map(|batch| match &batch.body {
-                    Body::Judged { passes, fails } => [&passes[..], fails].concat(),
-                    Body::End | Body::Seal(_) => Vec::new(),
+            _ => {
+                let entries = own_batches(operator, message).flat_map(|form| match form {
+                    Form::Whole(Batch { body: Body::Judged { passes, fails }, .. }) => {
+                        [passes, fails].concat()
+                    }
+                    Form::Whole(_) => Vec::new(),
+                    Form::Compact(compact) => compact.fails,
                 });
                 ("judged", entries.map(|entry| entry.id).collect())
             }
-            Message::Compact(short) => ("failed", short.fails.iter().map(|entry| entry.id).collect()),
-            _ => return,
         };
         if let Some(pick) = ids.iter().find_map(|id| self.unsigned.get(id)) {
             self.fail(Rule::Unsigned, format!("operator {operator} {deed} {pick:?}"));

@@ -12,12 +12,12 @@ use commonware_runtime::Supervisor;
 use commonware_runtime::deterministic::Context;
 use foldhash::fast::FixedState;
 use futures::FutureExt;
-use gridsum_aggregator::Record;
 use gridsum_aggregator::message::Message;
+use gridsum_aggregator::{CompactBatch, Form, Record};
 use gridsum_crypto::Share;
 use gridsum_node::net::Envelope;
 use gridsum_protocol::keys::Signature;
-use gridsum_protocol::lane::Head;
+use gridsum_protocol::lane::{Batch, Head};
 use gridsum_protocol::totals::Summary;
 use gridsum_protocol::{Hash, Interval, Operator, Slice};
 use parking_lot::Mutex;
@@ -80,13 +80,12 @@ impl Judge {
                     );
                 }
             }
-            Message::Batches(batches) if self.plan.role(operator) == Role::Honest => {
-                for batch in batches.iter().filter(|batch| batch.author == operator) {
-                    self.require_one_branch(from, interval, batch.previous, batch.signature);
+            _ if self.plan.role(operator) == Role::Honest => {
+                for form in own_batches(operator, message) {
+                    let (Form::Whole(Batch { previous, signature, .. })
+                    | Form::Compact(CompactBatch { previous, signature, .. })) = form;
+                    self.require_one_branch(from, interval, previous, signature);
                 }
-            }
-            Message::Compact(short) if self.plan.role(operator) == Role::Honest => {
-                self.require_one_branch(from, interval, short.previous, short.signature);
             }
             _ => {}
         }
@@ -178,6 +177,17 @@ impl Judge {
         set.iter().for_each(|pick| sum += &self.stock.report(*pick).shares[operator.index()]);
         sum
     }
+}
+
+/// The batches of an operator's own lane that a message carries.
+pub(super) fn own_batches(operator: Operator, message: &Message) -> impl Iterator<Item = Form> {
+    let forms = match message {
+        Message::Batches(batches) => batches.iter().cloned().map(Form::Whole).collect(),
+        Message::Compact(compact) => vec![Form::Compact(compact.clone())],
+        Message::Run { batches, .. } => batches.clone(),
+        _ => Vec::new(),
+    };
+    forms.into_iter().filter(move |form| form.place().0 == operator)
 }
 
 /// Enough of a scalar to know it by.

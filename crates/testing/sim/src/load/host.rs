@@ -65,7 +65,7 @@ impl Host {
             transport: Arc::new(port),
             cores: Cores::inline(),
             aside: Aside::inline(),
-            tuning: Tuning::default(),
+            tuning: miniature(city.scale()),
             retention: Retention::default(),
             tap,
         };
@@ -106,6 +106,13 @@ impl Host {
             drop(worker.upload(0, stamp, upload).await)
         });
     }
+}
+
+fn miniature(scale: u64) -> Tuning {
+    let real = Tuning::default();
+    let (lead_entries, window_floor_bytes) =
+        (real.lead_entries / scale as u32, real.window_floor_bytes / scale as usize);
+    Tuning { lead_entries, window_floor_bytes, ..real }
 }
 
 struct Port {

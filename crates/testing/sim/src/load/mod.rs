@@ -59,7 +59,7 @@ pub struct Measure {
     pub close_ms: Option<u64>,
     /// The share of the readings that the totals count.
     pub counted: f64,
-    /// By kind of message, the bytes for each reading that peers sent into the narrow link.
+    /// The bytes for each reading that peers sent into the narrow link: by kind of message, or as "from liars".
     pub bytes: BTreeMap<&'static str, f64>,
 }
 

@@ -128,8 +128,9 @@ impl World<'_> {
                 Cargo::Message { from, bytes, .. } | Cargo::Read { from, bytes } => {
                     let cost = Cost::of(&bytes, self.city.scale());
                     if to == self.city.honest[0] {
-                        *self.measure.bytes.entry(cost.kind).or_default() +=
-                            cost.bytes as f64 / METERS as f64;
+                        let is_liar = self.trial.liars.is_some() && self.city.suspects.contains(&from);
+                        let kind = if is_liar { "from liars" } else { cost.kind };
+                        *self.measure.bytes.entry(kind).or_default() += cost.bytes as f64 / METERS as f64;
                     }
                     let at_ms = self.hosts[to.index()].schedule(now_ms, from, cost.thread_us);
                     self.plan(at_ms, to, Cargo::Read { from, bytes });

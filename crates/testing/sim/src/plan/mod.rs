@@ -115,6 +115,11 @@ impl Plan {
                 patience_ms: one_of(&mut rng, &[0, 250, 250, 1_000]),
                 fetch_delay_ms: one_of(&mut rng, &[100, 1_000]),
                 grace_ms: one_of(&mut rng, &[0, 150, 150, 1_000]),
+                lead_entries: one_of(&mut rng, &[16, 64, Tuning::default().lead_entries]),
+                window_floor_bytes: one_of(
+                    &mut rng,
+                    &[1 << 10, 8 << 10, Tuning::default().window_floor_bytes],
+                ),
                 ..Tuning::default()
             },
             reports_kept: one_of(&mut rng, &[1, REPORTS_KEPT_FOR_GOOD]),

@@ -26,6 +26,7 @@ impl Draft {
         let count = if self.rng.random_bool(0.7) { faults } else { self.rng.random_range(0..=faults) };
         let liar = match one_of(&mut self.rng, &Strategy::PURE) {
             _ if self.rng.random_ratio(1, 8) => Role::Liar(Strategy::All),
+            _ if self.rng.random_ratio(1, 4) => Role::Liar(one_of(&mut self.rng, &Strategy::BULKY)),
             strategy => Role::Liar(strategy),
         };
         let roles = [(Role::Unreliable, 3), (Role::Twins, 2), (liar, 4)];

@@ -1,0 +1,242 @@
+//! The one account of what has been asked of whom. It decides when more may be asked, of which peer, and how much.
+//!
+//! Replies share the link with the meters, the lanes and the votes, so the bytes on their way are kept within a
+//! *window*: a floor, and as much again as came in the last `retry_ms`. On a free link that doubles with every round
+//! trip, and on a full one it is a short queue. A peer earns its part by delivering, so a liar holds up little.
+
+use crate::params::{PATIENCE_MS_MAX, WINDOW_GROWTH_MAX};
+use crate::{Context, Key, Message, Uptime};
+use gridsum_protocol::Operator;
+use gridsum_protocol::lane::Head;
+use std::collections::VecDeque;
+
+/// How many lost requests are remembered. Their replies show how slow a link is that seemed dead.
+const LOST_MAX: usize = 256;
+
+pub(super) struct Scheduler {
+    open: Vec<Request>,
+    lost: VecDeque<(u32, Uptime)>,
+    /// The other operators, the one asked longest ago first.
+    sources: Vec<Source>,
+    patience_ms: u64,
+    last_number: u32,
+}
+
+/// What a request is for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Ask {
+    /// The next batches of a lane.
+    Lane(Operator),
+    /// The batches of a lane that lead up to a head.
+    Branch(Operator, Head),
+    /// The ids at these positions of the peer's own batches, from the one that follows so many.
+    Ids(u32, Vec<Vec<u16>>),
+    Reports(Vec<Key>),
+}
+
+pub(super) struct Request {
+    pub peer: Operator,
+    pub ask: Ask,
+    number: u32,
+    /// What the reply is expected to take, or 0 once it has come.
+    bytes: usize,
+    sent: Uptime,
+}
+
+struct Source {
+    peer: Operator,
+    /// The bytes that it has delivered, fading with time.
+    earned: usize,
+    /// How long its last reply took, even if that came too late.
+    reply_ms: u64,
+}
+
+impl Scheduler {
+    pub fn new(cx: &Context) -> Self {
+        let sources = cx.others().map(|peer| Source { peer, earned: 0, reply_ms: 0 }).collect();
+        let patience_ms = cx.tuning.retry_ms / 2;
+        Self { open: Vec::new(), lost: VecDeque::new(), sources, patience_ms, last_number: 0 }
+    }
+
+    /// How long a peer has before another may be asked for the same thing. No `f` peers can stretch it.
+    pub fn patience_ms(&self) -> u64 {
+        self.patience_ms
+    }
+
+    /// The other operators, in the order in which they are to be asked.
+    pub fn peers(&self) -> Vec<Operator> {
+        self.sources.iter().map(|source| source.peer).collect()
+    }
+
+    /// What is asked of a peer, until the request is closed or lost.
+    pub fn asked_of(&self, peer: Operator) -> impl Iterator<Item = &Ask> {
+        self.open.iter().filter(move |request| request.peer == peer).map(|request| &request.ask)
+    }
+
+    /// The bytes of such requests that are on their way, and not overdue.
+    pub fn awaited(&self, now: Uptime, kind: impl Fn(&Ask) -> bool) -> usize {
+        let awaited = self.open.iter().filter(|it| now < it.sent + self.patience_ms && kind(&it.ask));
+        awaited.map(|request| request.bytes).sum()
+    }
+
+    /// Whom to ask for something that one reply supplies: nobody while one is awaited, and none who has let us down.
+    pub fn choose(&self, now: Uptime, ask: &Ask, has_it: impl Fn(Operator) -> bool) -> Option<Operator> {
+        let is_fit = |&peer: &Operator| has_it(peer) && self.asked_of(peer).all(|other| other != ask);
+        let peer = self.sources.iter().map(|source| source.peer).find(is_fit);
+        peer.filter(|_| self.awaited(now, |other| other == ask) == 0)
+    }
+
+    /// How many bytes such a request may be for: all of the window that is free, and never less than the floor.
+    pub fn spare(&self, cx: &Context) -> usize {
+        let earned: usize = self.sources.iter().map(|source| source.earned).sum();
+        widen(earned.saturating_sub(self.open.iter().map(|request| request.bytes).sum()), cx)
+    }
+
+    /// How much is free of one peer's own part of the window, for what all peers are asked at once.
+    pub fn room(&self, peer: Operator, cx: &Context) -> usize {
+        let earned = self.sources.iter().filter(|source| source.peer == peer).map(|source| source.earned);
+        let used = self.open.iter().filter(|request| request.peer == peer).map(|request| request.bytes);
+        widen(earned.sum(), cx).saturating_sub(used.sum())
+    }
+
+    /// Sends a request, which is worded once it has its number.
+    pub fn send(
+        &mut self,
+        peer: Operator,
+        ask: Ask,
+        bytes: usize,
+        cx: &mut Context,
+        word: impl FnOnce(u32) -> Message,
+    ) {
+        self.last_number = self.last_number.wrapping_add(1);
+        self.open.push(Request { peer, ask, number: self.last_number, bytes: bytes.max(1), sent: cx.now() });
+        self.sources.sort_by_key(|source| source.peer == peer);
+        cx.send(peer, word(self.last_number));
+    }
+
+    /// Notes a reply, and returns what was asked if it is the first that `fits` an open request.
+    ///
+    /// The request stays open. Unless it is then closed, this peer is not asked the same again until it is lost.
+    pub fn answered(
+        &mut self,
+        now: Uptime,
+        peer: Operator,
+        number: u32,
+        bytes: usize,
+        fits: impl Fn(&Ask) -> bool,
+    ) -> Option<&Ask> {
+        let source = self.sources.iter_mut().find(|source| source.peer == peer)?;
+        if let Some(&(_, sent)) = self.lost.iter().find(|lost| lost.0 == number) {
+            source.reply_ms = now - sent;
+        }
+        let request = self.open.iter_mut().find(|it| (it.peer, it.number) == (peer, number));
+        let request = request.filter(|it| it.bytes > 0 && fits(&it.ask))?;
+        source.reply_ms = now - request.sent;
+        source.earned += bytes.min(std::mem::take(&mut request.bytes));
+        Some(&request.ask)
+    }
+
+    pub fn close(&mut self, number: u32) -> Option<Request> {
+        self.open.extract_if(.., |request| request.number == number).next()
+    }
+
+    /// Lets a tick pass, and gives up the requests that are now lost.
+    pub fn tick(&mut self, cx: &Context) -> Vec<Request> {
+        for source in &mut self.sources {
+            let faded = (source.earned * cx.tuning.tick_ms as usize).div_ceil(cx.tuning.retry_ms as usize);
+            source.earned = source.earned.saturating_sub(faded);
+        }
+        let mut reply_ms: Vec<_> = self.sources.iter().map(|source| source.reply_ms).collect();
+        reply_ms.sort_unstable();
+        let honest_ms = reply_ms.into_iter().nth_back(cx.threshold.faults()).unwrap_or(0);
+        self.patience_ms = (2 * honest_ms).min(PATIENCE_MS_MAX).max(cx.tuning.retry_ms / 2);
+        // Long enough for more than `f` peers to have had their turn, so that liars cannot pass one back and forth.
+        let turns = cx.threshold.witnesses() as u64 + 1;
+        let is_lost = |request: &mut Request| {
+            let source = self.sources.iter().find(|source| source.peer == request.peer);
+            let own_ms = source.map_or(0, |source| 2 * source.reply_ms).min(turns * PATIENCE_MS_MAX);
+            // Reports take longer, as they must wait for a core. Once they have come, their check closes the request.
+            let is_reports = matches!(request.ask, Ask::Reports(_));
+            let lost_ms = own_ms.max((turns * self.patience_ms) << u8::from(is_reports));
+            cx.now() >= request.sent + lost_ms && !(is_reports && request.bytes == 0)
+        };
+        let lost: Vec<_> = self.open.extract_if(.., is_lost).collect();
+        lost.iter().for_each(|request| self.lost.push_front((request.number, request.sent)));
+        self.lost.truncate(LOST_MAX);
+        lost
+    }
+}
+
+fn widen(earned: usize, cx: &Context) -> usize {
+    (cx.tuning.window_floor_bytes + earned).min(WINDOW_GROWTH_MAX * cx.tuning.window_floor_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::context;
+
+    const LANE: Ask = Ask::Lane(Operator(7));
+
+    fn send(scheduler: &mut Scheduler, peer: u8, bytes: usize, cx: &mut Context) -> u32 {
+        scheduler.send(Operator(peer), LANE, bytes, cx, |_| Message::Batches(Vec::new()));
+        scheduler.last_number
+    }
+
+    /// Has a peer deliver this much, this long after it is asked.
+    fn exchange(scheduler: &mut Scheduler, peer: u8, bytes: usize, at_ms: u64, cx: &mut Context) {
+        let number = send(scheduler, peer, bytes, cx);
+        cx.clock.set(at_ms);
+        assert!(scheduler.answered(cx.now(), Operator(peer), number, bytes, |_| true).is_some());
+        scheduler.close(number);
+    }
+
+    #[test]
+    fn a_peer_earns_room_by_delivering_and_loses_it_with_time() {
+        let mut cx = context();
+        let (mut scheduler, floor) = (Scheduler::new(&cx), cx.tuning.window_floor_bytes);
+        exchange(&mut scheduler, 2, floor, 0, &mut cx);
+        send(&mut scheduler, 3, floor, &mut cx);
+        assert_eq!([2, 3, 4].map(|peer| scheduler.room(Operator(peer), &cx)), [2 * floor, 0, floor]);
+        assert_eq!(scheduler.spare(&cx), floor);
+        (0..400).for_each(|_| drop(scheduler.tick(&cx)));
+        assert_eq!(scheduler.room(Operator(2), &cx), floor);
+    }
+
+    #[test]
+    fn silent_peers_are_passed_over_in_turn_until_their_requests_are_lost() {
+        let mut cx = context();
+        let (mut scheduler, mut asked) = (Scheduler::new(&cx), Vec::new());
+        for now in (0..1_300).step_by(10) {
+            cx.clock.set(now);
+            scheduler.tick(&cx);
+            if let Some(peer) = scheduler.choose(cx.now(), &LANE, |peer| peer.0 <= 4) {
+                send(&mut scheduler, peer.0, 1, &mut cx);
+                asked.push((now, peer.0));
+            }
+        }
+        assert_eq!(asked, [(0, 2), (250, 3), (500, 4), (1_000, 2), (1_250, 3)]);
+    }
+
+    #[test]
+    fn two_slow_peers_cannot_stretch_the_patience_and_three_can() {
+        let mut cx = context();
+        let mut scheduler = Scheduler::new(&cx);
+        let patience_ms = [2, 3, 4].map(|peer| {
+            exchange(&mut scheduler, peer, 1, 1_000 * u64::from(peer - 1), &mut cx);
+            scheduler.tick(&cx);
+            scheduler.patience_ms()
+        });
+        assert_eq!(patience_ms, [250, 250, 2_000]);
+    }
+
+    #[test]
+    fn only_the_first_fitting_reply_of_the_peer_that_was_asked_counts() {
+        let mut cx = context();
+        let mut scheduler = Scheduler::new(&cx);
+        let number = send(&mut scheduler, 2, 1, &mut cx);
+        let replies = [(3, true), (2, false), (2, true), (2, true)]
+            .map(|(peer, fits)| scheduler.answered(cx.now(), Operator(peer), number, 1, |_| fits).is_some());
+        assert_eq!(replies, [false, false, true, false]);
+    }
+}
