@@ -96,9 +96,3 @@ const _: () = {
     assert!(linger_ms + tick_ms < grace_ms, "a peer gets to verify its last reports and end its lane");
     assert!(JOBS_PER_SERVICE > 1, "peers cannot take every job");
 };
-
-/// Whether `GRIDSUM_DESIGN` names this rival design.
-pub(crate) fn trying(design: &str) -> bool {
-    static DESIGN: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    DESIGN.get_or_init(|| std::env::var("GRIDSUM_DESIGN").unwrap_or_default()) == design
-}

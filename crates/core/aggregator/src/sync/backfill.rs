@@ -95,11 +95,7 @@ impl Backfill {
         let is_closing = sealers.len() >= self.threshold.witnesses();
         self.closing_since = self.closing_since.or(is_closing.then(|| cx.now()));
         let doublings = self.closing_since.map_or(0, |since| (cx.now() - since) / (2 * cx.tuning.retry_ms));
-        self.doublings = if is_decided || crate::params::trying("any-seal") {
-            u32::BITS.into()
-        } else {
-            doublings.min(u32::BITS.into())
-        };
+        self.doublings = if is_decided { u32::BITS.into() } else { doublings.min(u32::BITS.into()) };
         self.credit = u64::from(cx.tuning.lead_entries) << self.doublings;
     }
 

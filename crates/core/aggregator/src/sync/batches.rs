@@ -36,9 +36,7 @@ impl Synchronizer {
             let is_missing = self.peers[author.index()].waiting.get(mine.batches).is_none();
             let claim = |peer: Operator| match &self.peers[peer.index()] {
                 it if author == local.cx.me || (peer == author && is_missing) => it.status(),
-                _ if peer == author || crate::params::trying("no-relay") || self.inflow.is_behind(local) => {
-                    None
-                }
+                _ if peer == author || self.inflow.is_behind(local) => None,
                 it => it.aged[0].as_ref(),
             };
             let head = |status: &Status| status.heads[author.index()];
@@ -55,9 +53,7 @@ impl Synchronizer {
 
     fn order(&self, author: Operator, from: Head, to: Head, local: &Local) -> Order {
         let most = to.entries.saturating_sub(from.entries) as usize * size_of::<Entry>();
-        let whole = self.peers[author.index()].wants_whole
-            || author == local.cx.me
-            || crate::params::trying("whole-runs");
+        let whole = self.peers[author.index()].wants_whole || author == local.cx.me;
         Order { request: 0, bytes: most.min(self.scheduler.spare(local.cx)) as u32, whole }
     }
 

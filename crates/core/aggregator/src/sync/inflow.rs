@@ -31,15 +31,6 @@ impl Inflow {
 
     /// Never after the cutoff, so that no sender can delay the totals by it.
     pub fn is_behind(&self, local: &Local) -> bool {
-        let share = if crate::params::trying("no-hold") {
-            0
-        } else if crate::params::trying("hold-8") {
-            8
-        } else if crate::params::trying("hold-16") {
-            16
-        } else {
-            BEHIND_SHARE
-        };
-        (local.is_admitting || crate::params::trying("hold-late")) && share * self.overtaken[1] > self.best
+        local.is_admitting && BEHIND_SHARE * self.overtaken[1] > self.best
     }
 }

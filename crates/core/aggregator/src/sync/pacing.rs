@@ -44,7 +44,6 @@ impl Synchronizer {
         let followed = local.lanes.lane(author).head().entries;
         self.peers[author.index()].fetcher.len() >= debt_max(local.cx)
             && local.stage != Stage::Recovering
-            && !crate::params::trying("any-debt")
             && followed >= self.witnessed(local.cx, |status| status.heads[author.index()].entries)
     }
 

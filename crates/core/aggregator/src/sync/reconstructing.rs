@@ -67,7 +67,6 @@ impl Synchronizer {
             if peer.stalled_at != Some(after)
                 || self.scheduler.asked_of(author).any(is_ids)
                 || self.scheduler.awaited(local.cx.now(), is_ids) > tuning.window_floor_bytes / TRICKLE_SHARE
-                    && !crate::params::trying("ids-at-once")
             {
                 continue;
             }

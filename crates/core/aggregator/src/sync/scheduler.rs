@@ -168,7 +168,6 @@ impl Scheduler {
 }
 
 fn widen(earned: usize, cx: &Context) -> usize {
-    let earned = if crate::params::trying("floor-only") { 0 } else { earned };
     (cx.tuning.window_floor_bytes + earned).min(WINDOW_GROWTH_MAX * cx.tuning.window_floor_bytes)
 }
 
