@@ -5,7 +5,7 @@
 reports seconds apart. A lane is followed in order, so one unknown id holds up every pass behind it.
 
 Only the form on the wire changes. The receiver guesses the whole batch, and the author's signature says whether it guessed right.
-[The protocol](../docs/protocol.md#short-batches) has the rules.
+[The protocol](../docs/protocol.md#compact-batches) has the rules.
 
 ## Options
 

@@ -8,7 +8,8 @@ ALL = [1, 2, 3, 4, 5, 6, 7]
 # With the lab's default keys these lead the first two views of interval 0.
 LEADERS = [4, 6]
 OTHERS = [1, 2, 3, 5, 7]
-STRATEGIES = ["equivocate", "bad-sums", "ack-and-drop", "censor", "phantom", "probe", "stall", "flood", "all", "shun"]
+STRATEGIES = ["equivocate", "bad-sums", "ack-and-drop", "censor", "phantom", "probe", "stall", "flood", "all"]
+STRATEGIES += ["shun", "ambush", "smuggle"]
 
 
 @dataclass(frozen=True)

@@ -85,7 +85,9 @@ impl Round {
             }
             Record::Followed(batch) if self.lanes.is_well_formed(&batch) => {
                 if self.lanes.lane(batch.author).head() == batch.previous {
-                    self.lanes.apply(batch.head(&self.cx.scope), &batch, &mut self.table);
+                    let head = batch.head(&self.cx.scope);
+                    self.lanes.apply(head, &batch, &mut self.table);
+                    self.sync.want_mentioned(self.lanes.get(&head), &self.table, &self.cx);
                     self.spread_news();
                 }
             }
@@ -349,7 +351,6 @@ impl Round {
             match news {
                 News::Passed { author, key, passes } => {
                     self.verifier.note_pass(author, key, passes, &mut self.table, &mut self.cx);
-                    self.sync.want_from(author, key, &self.table, &self.cx);
                     if author == self.cx.me && self.stage == Stage::Recovering {
                         self.totals.note_old_pass(key, &self.table);
                     }
@@ -359,10 +360,7 @@ impl Round {
                         self.review(key);
                     }
                 }
-                News::Failed { author, key } => {
-                    self.sync.want_from(author, key, &self.table, &self.cx);
-                    self.review(key);
-                }
+                News::Failed(key) => self.review(key),
                 // What a seal reaches is backfilled before any proposal names it, since liars can make that large.
                 News::Sealed(head, seal) => self.sync.backfill.add(head, &seal, &self.lanes),
             }

@@ -32,10 +32,7 @@ pub(crate) enum News {
         key: Key,
         passes: u8,
     },
-    Failed {
-        author: Operator,
-        key: Key,
-    },
+    Failed(Key),
     /// A lane's first seal, and the head that it makes.
     Sealed(Head, Box<Batch>),
 }
@@ -230,7 +227,7 @@ impl Lanes {
             return self.freeze(author);
         }
         table[key].fails.insert(author);
-        self.news.push_back(News::Failed { author, key });
+        self.news.push_back(News::Failed(key));
         self.freeze_slanderers(key, table);
     }
 

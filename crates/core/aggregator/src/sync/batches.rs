@@ -119,6 +119,7 @@ impl Synchronizer {
         }
         if extends {
             local.lanes.follow(head, batch.clone(), local.table, local.cx);
+            self.want_mentioned(local.lanes.get(&head), local.table, local.cx);
         } else if reached {
             local.cx.counters.batches_backfilled += 1;
             local.lanes.keep(head, batch);

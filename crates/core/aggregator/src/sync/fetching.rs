@@ -2,6 +2,7 @@
 
 use super::scheduler::{Ask, Request};
 use super::{Local, Synchronizer};
+use crate::lanes::Kept;
 use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, Message};
 use crate::params::TRICKLE_SHARE;
 use crate::{Context, Handled, Key, Misbehaviour, Stage, Table, Task, Uptime, Verification};
@@ -12,15 +13,18 @@ use gridsum_protocol::{Operator, OperatorSet};
 use std::collections::BTreeMap;
 
 impl Synchronizer {
-    /// Notes that a peer's lane mentions a report, in case it does not come from its meter.
-    pub fn want_from(&mut self, peer: Operator, key: Key, table: &Table, cx: &Context) {
-        if peer != cx.me && table[key].is_lacking() {
-            self.peers[peer.index()].fetcher.want(cx.now(), key);
-        }
+    /// Notes the reports that a newly followed batch mentions, in case they do not come from their meters.
+    pub fn want_mentioned(&mut self, batch: Option<&Kept>, table: &Table, cx: &Context) {
+        let Some(Kept { author, passes, fails, .. }) = batch else { return };
+        let author = [*author].into_iter().collect();
+        passes.iter().chain(fails).for_each(|&key| self.want(author, key, table, cx));
     }
 
     pub fn want(&mut self, peers: OperatorSet, key: Key, table: &Table, cx: &Context) {
-        peers.iter().for_each(|peer| self.want_from(peer, key, table, cx));
+        if table[key].is_lacking() {
+            let peers = peers.iter().filter(|&peer| peer != cx.me);
+            peers.for_each(|peer| self.peers[peer.index()].fetcher.want(cx.now(), key));
+        }
     }
 
     /// Each peer is asked for as many as its part of the window holds. On a link that is behind, all share a trickle.

@@ -59,14 +59,16 @@ impl Synchronizer {
         form.reconstruct(local.table, if wary { local.cx.threshold.witnesses() } else { 0 })
     }
 
-    /// Lanes name the same reports. So where many ids are unknown they take turns, and one's ids serve the others.
+    /// Lanes name the same reports. So they take turns, and one's ids serve the others.
     pub(super) fn request_ids(&mut self, local: &mut Local) {
         let (is_ids, tuning) = (|ask: &Ask| matches!(ask, Ask::Ids(..)), local.cx.tuning);
+        // At the close, round trips matter more than a few copies.
+        let overlap_max = if local.is_admitting { 0 } else { tuning.window_floor_bytes / TRICKLE_SHARE };
         for author in self.scheduler.peers() {
             let (peer, after) = (&self.peers[author.index()], local.lanes.lane(author).head().batches);
             if peer.stalled_at != Some(after)
                 || self.scheduler.asked_of(author).any(is_ids)
-                || self.scheduler.awaited(local.cx.now(), is_ids) > tuning.window_floor_bytes / TRICKLE_SHARE
+                || self.scheduler.awaited(local.cx.now(), is_ids) > overlap_max
             {
                 continue;
             }

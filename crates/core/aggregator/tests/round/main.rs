@@ -2,6 +2,7 @@
 
 mod admission;
 mod bench;
+mod cost;
 mod fetching;
 mod liars;
 mod misbehaviour;

@@ -1,0 +1,20 @@
+//! The close and its bytes on a narrow link, in simulated time.
+
+use gridsum_sim::load::{City, Path, Strategy, Trial};
+use std::sync::Arc;
+
+#[test]
+fn the_bulkiest_liars_cost_a_needed_node_on_a_narrow_link_seconds_and_few_bytes() {
+    let city = Arc::new(City::new(4_000));
+    for liars in Strategy::BULKY {
+        let (narrow_mbit_s, others_mbit_s, sending_ms) = (300, 10_000, 0..10_000);
+        let trial =
+            Trial { liars: Some(liars), narrow_mbit_s, others_mbit_s, sending_ms, path: Path::Uploads };
+        let measure = trial.run(&city, false);
+        assert!(
+            measure.counted == 1.0 && measure.close_ms.is_some_and(|ms| ms <= 4_000),
+            "{liars:?}: {measure:?}"
+        );
+        assert!(measure.bytes["runs"] <= 30.0, "{liars:?}: {measure:?}");
+    }
+}
