@@ -54,6 +54,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Liars](liars.md): six attacks that worked.
 - [The simulator](simulator.md): six bugs that it found.
 - [Attacking admission](attacking-admission.md): the simulator on both paths, and five bugs found by reading.
+- [An attack from outside](outside-attack.md): eight ways to stop a gateway, a node or a handover, and what closed them.
 - [The fault campaign](fault-campaign.md), and [rare failures of the tests](rare-failures.md).
 - [Secrets in logs](secrets-in-logs.md): a search, and eight planted leaks.
 - Reviews by others than the authors: [cryptography](cryptography-review.md), [amendments and late changes](second-review.md),
