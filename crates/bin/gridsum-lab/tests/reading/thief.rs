@@ -100,8 +100,11 @@ fn everything_served(running: &Running) -> Vec<Vec<u8>> {
             let path = (route.replace("{interval}", "0").replace("{digest}", &roster))
                 .replace("{meter}", &VICTIM.to_string())
                 .replace("/list", "/list?district=Centre,%20old%20town&page=0");
-            // This committee has made no amendment, and an amendment holds no report.
-            if ["/v1/adoptions/", "/v1/epochs/"].iter().any(|prefix| path.starts_with(prefix)) {
+            // This committee has no amendment and no tariff calendar, and neither holds a report.
+            if ["/v1/adoptions/", "/v1/epochs/", "/v1/calendars"]
+                .iter()
+                .any(|prefix| path.starts_with(prefix))
+            {
                 continue;
             }
             loot.push(loop {
