@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 
 fn main() -> std::io::Result<()> {
+    write("billing", billing::seeds(), billing::run)?;
     write("datagrams", datagrams::seeds(), datagrams::run)?;
     write("disk", disk::seeds(), disk::run)?;
     write("envelopes", envelopes::seeds(), envelopes::run)?;

@@ -3,6 +3,7 @@
 //! Where a target covers several decoders, the first byte of the input picks one. Whatever decodes is then put
 //! to use, since a value that is accepted and panics later is no better than a decoder that panics.
 
+pub mod billing;
 pub mod datagrams;
 pub mod disk;
 pub mod envelopes;

@@ -15,8 +15,6 @@ use std::path::{Path, PathBuf};
 use toml::Spanned;
 
 const WEEKDAYS: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
-/// What each interval of a rehearsal stands for.
-const TIME_LAPSE_INTERVAL_MS: u64 = 900_000;
 
 /// A calendar, and what its file says besides.
 #[derive(Clone, Debug)]
@@ -116,7 +114,7 @@ impl File {
     fn first_interval(&self, committee: &Committee, start_ms: u64) -> Result<(Interval, u64), Mistake> {
         let schedule = committee.schedule();
         match (&self.first_interval, Calendar::is_time_lapse(schedule)) {
-            (Some(first), true) => Ok((*first.get_ref(), TIME_LAPSE_INTERVAL_MS)),
+            (Some(first), true) => Ok((*first.get_ref(), Calendar::TIME_LAPSE_INTERVAL_MS)),
             (Some(first), false) => {
                 Err(at(first, "this is only for committees with intervals under a minute"))
             }

@@ -38,6 +38,8 @@ fn five_operators_publish_a_calendar_that_still_holds_after_a_handover() {
     for name in ["week", "rival"] {
         it.run(0, &format!("{PROPOSE} {name}.toml --exchange {name}"));
     }
+    println!("{}", it.run(0, "calendar review --exchange week --against week.toml"));
+    it.run(1, "calendar review --exchange rival --against week.toml");
     let consent = |it: &Deployment, code, exchange: &str, reviewed: &str, operator: usize| {
         let review = it.json(&format!("calendar review --exchange {reviewed}"));
         let fingerprint = review["fingerprint"].as_str().unwrap();

@@ -40,12 +40,15 @@ pub struct Calendar {
 }
 
 impl Calendar {
+    /// What each interval of a time lapse stands for.
+    pub const TIME_LAPSE_INTERVAL_MS: u64 = 900_000;
+
     /// Names it, and is what the utility and operators sign.
     pub fn digest(&self) -> Hash {
         wire::digest("gridsum/1 calendar", self)
     }
 
-    /// Whether a schedule is a rehearsal's, with intervals under a minute. Each of them then stands for a longer one
+    /// Whether a schedule is a rehearsal's, with intervals under a minute. Each of them then stands for a quarter hour
     /// on a day of the calendar's choosing. Otherwise a calendar's times must be the schedule's own.
     pub fn is_time_lapse(schedule: &Schedule) -> bool {
         schedule.interval_ms < 60_000
@@ -94,11 +97,11 @@ impl Calendar {
     /// Checks every rule but the signatures, as an operator does before it signs.
     pub fn check(&self, committee: &Committee) -> Result<(), CalendarError> {
         let schedule = committee.schedule();
-        let is_on_schedule =
-            (self.start_ms, self.interval_ms) == (schedule.start(self.first), schedule.interval_ms);
-        if self.deployment != committee.terms().first_roster
-            || !(is_on_schedule || Self::is_time_lapse(schedule))
-        {
+        let is_on_schedule = match Self::is_time_lapse(schedule) {
+            true => self.interval_ms == Self::TIME_LAPSE_INTERVAL_MS,
+            false => (self.start_ms, self.interval_ms) == (schedule.start(self.first), schedule.interval_ms),
+        };
+        if self.deployment != committee.terms().first_roster || !is_on_schedule {
             return Err(CalendarError::Foreign);
         }
         if !PERIOD_DAYS.contains(&self.days.len()) {

@@ -6,6 +6,7 @@ use gridsum_crypto::schnorr;
 use gridsum_protocol::billing::*;
 use gridsum_protocol::datagram::{self, DATAGRAM_BYTES_MAX};
 use gridsum_protocol::{coap, wire};
+use serde_json::json;
 
 const SEED: [u8; 32] = [7; 32];
 
@@ -168,4 +169,40 @@ fn each_request_fits_a_datagram_and_has_room_for_its_response() {
     assert_eq!(batch::decode_requests(&batch::encode(&requests)), Ok(requests));
     assert!(batch::decode_responses(&batch::encode(&responses), 2).is_err());
     assert_eq!(batch::decode_responses(&batch::encode(&responses), 3), Ok(responses));
+}
+
+#[test]
+fn vectors() {
+    let (world, meter) = (World::new(7), ExchangeSecret::from_seed(&SEED));
+    let (names, bands) = (
+        vec!["night".into(), "day".into()],
+        (0..28 * 96).map(|at| usize::from((28..88).contains(&(at % 96)))),
+    );
+    let signed = signed(&world, Calendar { names, bands: bands.collect(), ..calendar(&world) }, 5);
+    let (digest, enquiry) = (signed.calendar.digest(), Enquiry { meter: 7, from: 10, nonce: [1; 16] });
+    let call = office().call(&enquiry, Call { calendar: digest, moves: vec![10] }, &meter.public()).unwrap();
+    let statement = Statement {
+        stay: Stay { from_day: 10, until_day: 28 },
+        import: vec![Figure { bands: 1, kwh: 61 }, Figure { bands: 2, kwh: 140 }],
+        spread: vec![3, 0],
+        ..statement(&signed.calendar, vec![Figure { bands: 3, kwh: 25 }])
+    };
+    let sealed = seal(statement);
+    let exchange = |request, response| {
+        let response = wire::encode_versioned(&datagram::Response::Billing(response));
+        json!({ "request": hex::encode(datagram::Request::billing(&request)), "response": hex::encode(response) })
+    };
+    crate::vectors::pin(
+        "billing",
+        json!({
+            "office_seed": hex::encode([9; 32]),
+            "office": office().public(),
+            "meter_seed": hex::encode(SEED),
+            "signed_calendar": hex::encode(wire::encode_versioned(&signed)),
+            "calendar_digest": digest,
+            "enquiry": exchange(Request::Enquiry(enquiry), Response::Call(call)),
+            "signed_statement": office().open(&sealed).unwrap(),
+            "statement": exchange(Request::Statement(sealed.clone()), Response::Receipt(office().receipt(&sealed))),
+        }),
+    );
 }

@@ -38,7 +38,7 @@ impl Errand {
         let hash = hash_secret("gridsum/1 enquiry nonce", &[meter.config.secret.as_bytes(), salt]);
         let enquiry = survey.earliest.map(|earliest| Enquiry {
             meter: meter.config.meter,
-            from: earliest.max(survey.answered),
+            from: earliest.max(survey.stamp.answered),
             nonce: core::array::from_fn(|index| hash.0[index]),
         });
         let mut errand = Self { request: None, enquiry, download: None, tried_until: 0, setback: None };

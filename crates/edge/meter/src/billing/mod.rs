@@ -96,7 +96,7 @@ impl<S: Storage> Meter<S> {
             return Ok(self.keep_answers(&answers)?);
         }
         let survey = Profile::survey(&mut self.shelf)?;
-        if calendar.first < survey.answered {
+        if calendar.first < survey.stamp.answered {
             return Err(Declined::Overlap);
         }
         let latest = self.schedule().last_opened(now).map_or(0, |interval| interval.saturating_add(1));

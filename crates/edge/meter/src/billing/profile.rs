@@ -12,10 +12,10 @@ use core::ops::Range;
 use gridsum_protocol::Interval;
 
 /// With its header and checksum, a page is 512 bytes at most.
-const POINTS_BYTES_MAX: usize = 512 - 33;
+const POINTS_BYTES_MAX: usize = 512 - 71;
 
 /// The registers at the start of one interval.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Point {
     pub interval: Interval,
     pub import_wh: u64,
@@ -23,7 +23,9 @@ pub(crate) struct Point {
     pub device: u64,
 }
 
-/// A ring of pages. At four bytes a point, a household's holds 75 days of quarter hours.
+/// A ring of pages. At four bytes a point, a household's holds 68 days of quarter hours.
+///
+/// If the office stays away for longer, what is overwritten becomes one gap, which starts at the [`Stamp::anchor`].
 #[derive(Default)]
 pub(crate) struct Profile {
     /// The sequence number of the page that is being filled, once it has been looked for.
@@ -37,6 +39,7 @@ impl Profile {
             Some(page) => page,
             None => Self::survey(shelf)?.newest_page(shelf)?,
         };
+        page.stamp.anchor.get_or_insert(((page.sequence, 0), point));
         page.push(point);
         if page.points.len() > POINTS_BYTES_MAX {
             page = Page { sequence: page.sequence.saturating_add(1), points: Vec::new(), ..page };
@@ -51,44 +54,57 @@ impl Profile {
 
     /// Reads every page.
     pub fn survey(shelf: &mut Shelf<impl Storage>) -> Result<Survey, StorageError> {
-        let mut survey = Survey { newest: 0, answered: 0, earliest: None };
+        let mut survey = Survey { newest: 0, stamp: Stamp::default(), earliest: None };
         for slot in 0..Record::PAGES {
             if let Found::Intact(page) = shelf.read::<Page>(Record::Page(slot))? {
                 survey.newest = survey.newest.max(page.sequence);
-                survey.answered = survey.answered.max(page.answered);
                 survey.earliest = page.iter().map(|point| point.interval).chain(survey.earliest).min();
+                if page.stamp.answered >= survey.stamp.answered {
+                    survey.stamp = page.stamp;
+                }
             }
         }
+        survey.earliest =
+            survey.stamp.anchor.iter().map(|(_, point)| point.interval).chain(survey.earliest).min();
         Ok(survey)
     }
 
     /// Notes that all before `answered` has been answered for, and empties the pages that nothing later needs.
     pub fn spend(shelf: &mut Shelf<impl Storage>, answered: Interval) -> Result<(), StorageError> {
         let survey = Self::survey(shelf)?;
-        if survey.answered >= answered {
+        if survey.stamp.answered >= answered {
             return Ok(());
         }
-        let needed = survey.bounds(shelf, &(answered..answered))?.0.map_or(0, |(place, _)| place.0);
+        let (anchor, _) = survey.bounds(shelf, &(answered..answered))?;
+        let needed = anchor.map_or(0, |((sequence, _), _)| sequence);
         for sequence in survey.sequences().take_while(|&sequence| sequence < needed) {
             if Page::read(shelf, sequence)?.is_some_and(|page| !page.points.is_empty()) {
-                Page { sequence, answered: survey.answered, points: Vec::new() }.write(shelf)?;
+                Page { sequence, stamp: survey.stamp, points: Vec::new() }.write(shelf)?;
             }
         }
-        Page { answered, ..survey.newest_page(shelf)? }.write(shelf)
+        Page { stamp: Stamp { answered, anchor }, ..survey.newest_page(shelf)? }.write(shelf)
     }
 }
 
 /// What the pages say together.
 pub(crate) struct Survey {
     newest: u32,
-    /// The meter will not answer again for any interval before this.
-    pub answered: Interval,
+    pub stamp: Stamp,
     /// The lowest interval that has a point.
     pub earliest: Option<Interval>,
 }
 
+/// How far the meter has got. Each page passes it on to the next.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Stamp {
+    /// The meter will not answer again for any interval before this.
+    pub answered: Interval,
+    /// A copy of the point from which energy is still to be stated.
+    anchor: Option<Placed>,
+}
+
 /// A point, behind its page's sequence number and its position there.
-type Placed = ((u32, usize), Point);
+type Placed = ((u32, u8), Point);
 
 impl Survey {
     /// Gives each pair of neighbouring points that bears on these intervals, unless there is none from their end up to
@@ -125,7 +141,10 @@ impl Survey {
         intervals: &Range<Interval>,
     ) -> Result<(Option<Placed>, Option<Placed>), StorageError> {
         let (mut before, mut after) = (None::<Placed>, None::<Placed>);
-        self.each(shelf, |placed @ (_, Point { interval, .. })| {
+        self.each(shelf, |placed @ (place, Point { interval, .. })| {
+            if before.is_some_and(|(earlier, _)| place <= earlier) {
+                return;
+            }
             if interval <= intervals.start && before.is_none_or(|(_, best)| best.interval < interval) {
                 (before, after) = (Some(placed), None);
             } else if interval >= intervals.end && after.is_none_or(|(_, best)| interval < best.interval) {
@@ -135,15 +154,18 @@ impl Survey {
         Ok((before, after))
     }
 
-    /// In the order in which they were taken.
+    /// The anchor, and then all in the order in which they were taken.
     fn each(
         &self,
         shelf: &mut Shelf<impl Storage>,
         mut visit: impl FnMut(Placed),
     ) -> Result<(), StorageError> {
+        self.stamp.anchor.into_iter().for_each(&mut visit);
         for sequence in self.sequences() {
             if let Some(page) = Page::read(shelf, sequence)? {
-                page.iter().enumerate().for_each(|(position, point)| visit(((sequence, position), point)));
+                page.iter()
+                    .zip(0..=u8::MAX)
+                    .for_each(|(point, position)| visit(((sequence, position), point)));
             }
         }
         Ok(())
@@ -155,15 +177,14 @@ impl Survey {
 
     fn newest_page(&self, shelf: &mut Shelf<impl Storage>) -> Result<Page, StorageError> {
         let points = Page::read(shelf, self.newest)?.map(|page| page.points).unwrap_or_default();
-        Ok(Page { sequence: self.newest, answered: self.answered, points })
+        Ok(Page { sequence: self.newest, stamp: self.stamp, points })
     }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Page {
     sequence: u32,
-    /// See [`Survey::answered`].
-    answered: Interval,
+    stamp: Stamp,
     /// Each as its differences from the one before, in LEB128. The first is told from zeros.
     ///
     /// A point starts with a head: 0 for the next interval on the same device, or 1 and then those two differences.

@@ -77,18 +77,39 @@ fn a_lost_page_is_only_a_gap() {
 }
 
 #[test]
-fn the_profile_holds_seventy_days_in_32_kib_and_is_emptied_once_answered_for() {
+fn the_profile_holds_two_months_in_32_kib_and_is_emptied_once_answered_for() {
     let world = World::new();
     let mut home = Home::after(&world, 100 * 96, plain);
     let pages = |home: &Home| {
         Vec::from_iter((0..Record::PAGES).map(|page| home.flash.get(Record::Page(page)).unwrap().len()))
     };
     assert!(pages(&home).iter().all(|&bytes| bytes <= 512));
-    for first in [FIRST + 30 * 96, FIRST + 65 * 96] {
-        let statement = home.ask(&world, &day_and_night(first, 35), &[]).unwrap().remove(0);
+    for first in [FIRST + 38 * 96, FIRST + 69 * 96] {
+        let statement = home.ask(&world, &day_and_night(first, 31), &[]).unwrap().remove(0);
         assert_eq!((statement.spread, statement.unmetered), (vec![0, 0], 0));
     }
-    assert_eq!(pages(&home).iter().filter(|&&bytes| bytes > 33).count(), 1);
+    assert_eq!(pages(&home).iter().filter(|&&bytes| bytes > 71).count(), 1);
+}
+
+#[test]
+fn an_office_that_stays_away_for_longer_than_the_profile_lasts_still_gets_all_the_energy() {
+    let (world, month) = (World::new(), 30 * 96);
+    // The first month is answered for in time, or not even that.
+    for on_time in [1, 0] {
+        let (mut home, mut stated) = (Home::after(&world, month, plain), 0);
+        for number in 0..5 {
+            if number == on_time {
+                home.live(FIRST + month..FIRST + 5 * month, plain);
+            }
+            let mut office =
+                Office::new(world.sign(&calendar(FIRST + number * month, &[96; 30], |_| 0), 5), &[]);
+            assert_eq!(home.errand(0, |request| office.answer(request)), None);
+            let statement = &office.statements[0];
+            assert_eq!((statement.unmetered, statement.spread[0] > 0), (0, (on_time..3).contains(&number)));
+            stated += statement.import[0].kwh;
+        }
+        assert!(stated.abs_diff(kwh((FIRST..FIRST + 5 * month).map(|k| plain(k).0))) <= 2);
+    }
 }
 
 #[test]

@@ -46,6 +46,9 @@ enum Command {
     },
     /// An operator: see a proposed calendar's days and bands.
     Review {
+        /// Refuse it unless it is what this calendar file makes. Take spot prices from the market, and not from the utility
+        #[arg(long, value_name = "FILE")]
+        against: Option<PathBuf>,
         /// Also print the band of every interval, as CSV
         #[arg(long, conflicts_with = "json")]
         intervals: bool,
@@ -97,13 +100,19 @@ pub fn run(Args { command, json }: Args) -> anyhow::Result<ExitCode> {
                 exchange.put_proposal(&proposal)?;
                 table::print(&proposal.calendar, mean_prices.as_deref(), json)?;
             }
-            Command::Review { intervals, step } => {
+            Command::Review { against, intervals, step } => {
                 let (exchange, reader) = step.open().await?;
                 let proposal = exchange.proposal()?;
                 if let Some(objection) = objection(&proposal, &reader).await? {
                     return refused(&objection);
                 }
-                table::print(&proposal.calendar, None, json)?;
+                let own = against
+                    .map(|file| compile(&file, reader.charter().newest(), proposal.calendar.office))
+                    .transpose()?;
+                if own.as_ref().is_some_and(|own| own.calendar != proposal.calendar) {
+                    return refused(&"it is not the calendar that your file makes");
+                }
+                table::print(&proposal.calendar, own.and_then(|own| own.mean_prices).as_deref(), json)?;
                 if intervals {
                     table::print_intervals(&proposal.calendar)?;
                 }
