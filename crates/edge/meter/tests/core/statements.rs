@@ -118,6 +118,8 @@ fn a_calendar_needs_five_members_of_a_committee_that_is_not_past() {
     let mut home = Home::after(&world, WEEK, plain);
     let (now, refused) = (home.now(), Err(Declined::Calendar(CalendarError::NoQuorum)));
     assert_eq!(home.meter.answer(now, &world.sign(&calendar, 4), &[]), refused);
+    let mut office = Office::new(world.sign(&calendar, 4), &[]);
+    assert_eq!(home.errand(0, |request| office.answer(request)), refused.err().map(Setback::Declined));
     let old = world.sign(&calendar, 5);
     home.meter.adopt(world.hand_over(FIRST + WEEK - 2)).unwrap();
     assert_eq!(home.meter.answer(now + 20 * 900_000, &old, &[]), refused);
