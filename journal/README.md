@@ -13,6 +13,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The ceremony](ceremony.md): making 21 keys among seven operators who trust nobody.
 - [Amendments](amendments.md): changing the roster and the committee without stopping.
 - [Vouching](vouching.md): cover that neither the utility nor the network can take away.
+- [Statements](statements.md): bills that the meter adds up itself, and what building them changed in the design.
 - [Breaking up the round](breaking-up-the-round.md): one owner for each piece of state, and how we knew that nothing changed.
 
 ## Speed

@@ -54,3 +54,17 @@ impl Billing {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_client::uplink::Transport;
+
+    #[test]
+    fn a_full_queue_takes_no_more() {
+        let billing =
+            Billing::new(OfficeLink::new("http://office", Transport::Http, &Default::default()).ok());
+        let request = Request::Piece { calendar: Default::default(), index: 0 };
+        assert_eq!((0..1000).filter(|_| billing.relay(request.clone(), drop)).count(), QUEUE_MAX);
+    }
+}
