@@ -41,11 +41,13 @@ A meter answers for each day once. Had moves been notices that are pushed to it,
 April's calendar before March's would have made March unanswerable. Moves cannot go in the calendar, which is public. So the meter asks, with a nonce, and the office signs which calendar is next and what the moves are. The
 answer is sealed to the meter, since anyone can ask. That costs the office about as much again as the statement does.
 
-## Four rules that the design lacked
+## Five rules that the design lacked
 
 - **A period has seven days or more.** It asked that only of a stay, but a period is the stay of everyone who does not move.
 - **A gap gives no cover.** Energy that is spread over a gap would count as moving in every interval of it. A band of the target and 49 intervals of a power cut would then show the target.
 - **A statement of under 50 metered intervals is blank.** Merging ends at one figure, which for a meter fitted at 23:45 on the last day is one reading.
+- **Skipped time gives no cover.** Writing the threat model showed that whoever answers a meter's time requests could make a week pass in minutes. Points after a step of the clock are now marked. A step across a reboot
+  looks like a power cut, whose energy must be billed, so that remains.
 - **A receipt signs the sealed bytes.** There are few plausible statements, so a signature on the figures would let a gateway try them all. All statements are padded to one length, which would otherwise show the merges.
 
 Thin bands are pooled, and not each merged with a neighbour, because that keeps the most bands priced. A pool that is still thin takes a neighbour by its number. Taking the one with the least energy would

@@ -20,6 +20,8 @@ pub(crate) struct Ledger {
     last: Option<Sample>,
     /// The marks since [`Self::take_points`]. One sample can set two.
     points: Vec<Point>,
+    /// Whether the clock has been set since the last mark.
+    is_stepped: bool,
 }
 
 /// The registers of one meter at one moment.
@@ -91,7 +93,7 @@ impl Ledger {
     pub fn new(schedule: Schedule, tolerance_ms: u64, mark: Option<Mark>) -> Self {
         // One sample must never stand for two boundaries.
         let tolerance_ms = tolerance_ms.min(schedule.interval_ms.saturating_sub(1) / 2);
-        Self { schedule, tolerance_ms, last: None, mark, points: Vec::new() }
+        Self { schedule, tolerance_ms, last: None, mark, points: Vec::new(), is_stepped: false }
     }
 
     pub fn mark(&self) -> Option<Mark> {
@@ -105,6 +107,7 @@ impl Ledger {
     /// Forgets everything, since nothing to come can be compared with it.
     pub fn reset(&mut self, loss: Loss) -> Option<Entry> {
         self.last = None;
+        self.is_stepped |= loss == Loss::Clock;
         self.mark.take().map(|_| Entry::Lost(loss))
     }
 
@@ -150,7 +153,8 @@ impl Ledger {
         let Sample { import_wh, export_wh, device, .. } = end.sample;
         let interval =
             self.schedule.last_closed(end.boundary_ms).map_or(0, |closed| closed.saturating_add(1));
-        self.points.push(Point { interval, import_wh, export_wh, device });
+        let is_stepped = core::mem::take(&mut self.is_stepped);
+        self.points.push(Point { interval, import_wh, export_wh, device, is_stepped });
         let start = self.mark.replace(end)?;
         if start.boundary_ms.saturating_add(self.schedule.interval_ms) != end.boundary_ms {
             return Some(Entry::Lost(Loss::Gap));

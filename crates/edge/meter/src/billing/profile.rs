@@ -12,7 +12,7 @@ use core::ops::Range;
 use gridsum_protocol::Interval;
 
 /// With its header and checksum, a page is 512 bytes at most.
-const POINTS_BYTES_MAX: usize = 512 - 71;
+const POINTS_BYTES_MAX: usize = 512 - 72;
 
 /// The registers at the start of one interval.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,6 +21,8 @@ pub(crate) struct Point {
     pub import_wh: u64,
     pub export_wh: u64,
     pub device: u64,
+    /// The clock has been set since the point before, so less time may have passed than it seems.
+    pub is_stepped: bool,
 }
 
 /// A ring of pages. At four bytes a point, a household's holds 68 days of quarter hours.
@@ -187,7 +189,8 @@ struct Page {
     stamp: Stamp,
     /// Each as its differences from the one before, in LEB128. The first is told from zeros.
     ///
-    /// A point starts with a head: 0 for the next interval on the same device, or 1 and then those two differences.
+    /// A point starts with a head: 0 for the next interval on the same device, or else those two differences follow.
+    /// It is then 2 if the clock was set, and otherwise 1.
     #[borsh(deserialize_with = "gridsum_protocol::wire::read_list")]
     points: Vec<u8>,
 }
@@ -218,8 +221,10 @@ impl Page {
             self.points.push(number as u8);
         };
         match (point.interval.wrapping_sub(last.interval), point.device ^ last.device) {
-            (1, 0) => put(0),
-            (intervals, device) => [1, intervals, device].into_iter().for_each(&mut put),
+            (1, 0) if !point.is_stepped => put(0),
+            (intervals, device) => {
+                [1 + u64::from(point.is_stepped), intervals, device].into_iter().for_each(&mut put)
+            }
         }
         put(point.import_wh.wrapping_sub(last.import_wh));
         put(point.export_wh.wrapping_sub(last.export_wh));
@@ -239,12 +244,14 @@ impl Page {
             Some(number)
         };
         core::iter::from_fn(move || {
-            let (intervals, device) = if take()? == 0 { (1, 0) } else { (take()?, take()?) };
+            let head = take()?;
+            let (intervals, device) = if head == 0 { (1, 0) } else { (take()?, take()?) };
             point = Point {
                 interval: point.interval.wrapping_add(intervals),
                 import_wh: point.import_wh.wrapping_add(take()?),
                 export_wh: point.export_wh.wrapping_add(take()?),
                 device: point.device ^ device,
+                is_stepped: head == 2,
             };
             Some(point)
         })

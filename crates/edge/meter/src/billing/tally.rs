@@ -12,12 +12,14 @@ pub(super) struct Tally<'a> {
     export: Register,
     spread: [u16; BANDS_MAX],
     metered: u16,
+    /// Those of them that really passed, as far as the meter can tell.
+    elapsed: u16,
 }
 
 impl<'a> Tally<'a> {
     pub fn new(calendar: &'a Calendar, stay: Stay) -> Self {
-        let (import, export, spread, metered) = Default::default();
-        Self { calendar, stay, import, export, spread, metered }
+        let (import, export, spread, metered, elapsed) = Default::default();
+        Self { calendar, stay, import, export, spread, metered, elapsed }
     }
 
     /// Adds what the registers moved between two points, as far as that lies in the stay.
@@ -25,6 +27,7 @@ impl<'a> Tally<'a> {
         let moved = to.import_wh.checked_sub(from.import_wh).zip(to.export_wh.checked_sub(from.export_wh));
         let Some((import_wh, export_wh)) = moved.filter(|_| from.device == to.device) else { return };
         let (stay, length) = (self.calendar.intervals(self.stay), to.interval - from.interval);
+        let is_gap = length > 1 || to.is_stepped;
         for interval in from.interval.max(stay.start)..to.interval.min(stay.end) {
             let Some(band) = self.calendar.band(interval) else { continue };
             for (register, wh) in [(&mut self.import, import_wh), (&mut self.export, export_wh)] {
@@ -32,17 +35,18 @@ impl<'a> Tally<'a> {
                 let part = wh / length + u64::from(interval - from.interval < wh % length);
                 register.wh[band] = register.wh[band].saturating_add(part);
                 // All of a gap's energy may have moved in one interval, so a gap gives no cover.
-                register.moved[band] += u16::from(length == 1 && wh > 0);
+                register.moved[band] += u16::from(!is_gap && wh > 0);
             }
-            self.spread[band] += u16::from(length > 1);
+            self.spread[band] += u16::from(is_gap);
             self.metered += 1;
+            self.elapsed += u16::from(!to.is_stepped);
         }
     }
 
     pub fn into_statement(self, meter: MeterId, calendar: Hash) -> Statement {
         let (bands, intervals) = (self.calendar.names.len(), self.calendar.intervals(self.stay));
-        // A meter that was fitted just before the period's end would otherwise state one reading.
-        let is_blank = usize::from(self.metered) < BAND_INTERVALS_MIN;
+        // A meter that was fitted just before the period's end, or had its clock put forward, would otherwise state one reading.
+        let is_blank = usize::from(self.elapsed) < BAND_INTERVALS_MIN;
         let figures = |register: &Register| if is_blank { Vec::new() } else { register.figures(bands) };
         let (import, export, spread) =
             (figures(&self.import), figures(&self.export), self.spread[..bands].into());

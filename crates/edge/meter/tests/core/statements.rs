@@ -88,7 +88,7 @@ fn the_profile_holds_two_months_in_32_kib_and_is_emptied_once_answered_for() {
         let statement = home.ask(&world, &day_and_night(first, 31), &[]).unwrap().remove(0);
         assert_eq!((statement.spread, statement.unmetered), (vec![0, 0], 0));
     }
-    assert_eq!(pages(&home).iter().filter(|&&bytes| bytes > 71).count(), 1);
+    assert_eq!(pages(&home).iter().filter(|&&bytes| bytes > 72).count(), 1);
 }
 
 #[test]
