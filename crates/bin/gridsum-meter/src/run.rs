@@ -2,7 +2,8 @@
 
 use clap::value_parser;
 use gridsum_cli::Log;
-use gridsum_meter_daemon::{Clock, Framing, Source, Timing};
+use gridsum_meter::Address;
+use gridsum_meter_daemon::{Clock, Framing, Source, Timing, Topic};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -18,6 +19,15 @@ pub struct Args {
     /// The serial port's data bits, parity and stop bits: 8n1 from DSMR 4 on, 7e1 before
     #[arg(long, default_value = "8n1", value_parser = ["8n1", "7e1"])]
     framing: String,
+    /// The topic on which the dongle publishes raw telegrams
+    #[arg(long, value_name = "TOPIC", requires = "mqtt")]
+    mqtt_topic: Option<String>,
+    /// The name to give the broker
+    #[arg(long, value_name = "NAME", requires_all = ["mqtt", "mqtt_password_file"])]
+    mqtt_user: Option<String>,
+    /// A file that holds that user's password
+    #[arg(long, value_name = "FILE", requires = "mqtt_user")]
+    mqtt_password_file: Option<PathBuf>,
     /// Whose clock places a live telegram in time. Telegrams that carry no time go by the host's
     #[arg(long, default_value = "meter", value_parser = ["meter", "host"], conflicts_with_all = ["file", "csv"])]
     clock: String,
@@ -49,6 +59,9 @@ struct Input {
     /// Read live telegrams from a TCP socket, such as ser2net's
     #[arg(long, value_name = "HOST:PORT")]
     tcp: Option<String>,
+    /// Read live telegrams from an MQTT broker, where a P1 dongle publishes them
+    #[arg(long, value_name = "HOST[:PORT]", requires = "mqtt_topic", value_parser = parse_broker)]
+    mqtt: Option<Address>,
     /// Read recorded telegrams from a file, to its end
     #[arg(long)]
     file: Option<PathBuf>,
@@ -63,6 +76,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let source = match args.input {
         Input { serial: Some(path), .. } => Source::Serial { path, baud: args.baud, framing },
         Input { tcp: Some(address), .. } => Source::Tcp(address),
+        Input { mqtt: Some(Address { host, port }), .. } => {
+            let (name, login) =
+                (args.mqtt_topic.unwrap_or_default(), args.mqtt_user.zip(args.mqtt_password_file));
+            Source::Mqtt(Topic { host, port, name, login })
+        }
         Input { file: Some(path), .. } => Source::File(path),
         Input { .. } => Source::Csv,
     };
@@ -92,4 +110,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Ok(worst.into())
     })
+}
+
+fn parse_broker(text: &str) -> Result<Address, &'static str> {
+    Address::from_authority(text, 1883).ok_or("expected a host, or host:port")
 }

@@ -83,11 +83,12 @@ pub fn take<T: BorshDeserialize>(bytes: &mut &[u8]) -> Result<T, DecodeError> {
     T::deserialize(bytes).map_err(malformed)
 }
 
-/// Reads a list, and allocates only for items that have come. Borsh would go by the length that is claimed, which
+/// Reads a list, and allocates for few more items than have come. Borsh would go by the length that is claimed, which
 /// takes 4 KiB for each list and 1 MiB for a string: more than a meter has.
 pub fn read_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
-    let mut list = Vec::new();
-    for _ in 0..u32::deserialize_reader(reader)? {
+    let count = u32::deserialize_reader(reader)?;
+    let mut list = Vec::with_capacity(count.min(8) as usize);
+    for _ in 0..count {
         list.push(T::deserialize_reader(reader)?);
     }
     list.shrink_to_fit();

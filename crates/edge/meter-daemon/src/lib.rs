@@ -6,6 +6,7 @@
 mod bookkeeper;
 mod errands;
 mod error;
+mod mqtt;
 pub mod p1;
 mod sample;
 mod source;
@@ -13,6 +14,7 @@ mod station;
 mod table;
 
 pub use error::StationError;
+pub use mqtt::Topic;
 pub use sample::{Clock, Timing};
 pub use source::{Framing, Source};
 pub use station::{Outcome, Station};

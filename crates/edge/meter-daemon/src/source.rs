@@ -1,6 +1,7 @@
 //! Where samples come from. Reading blocks, so it has a thread of its own.
 
 use crate::error::StationError;
+use crate::mqtt::Topic;
 use crate::p1::Framer;
 use crate::sample::{Arrival, Event, Sampler, Timing};
 use crate::table;
@@ -30,6 +31,8 @@ pub enum Source {
     },
     /// Live telegrams from `host:port`, which is dialled again whenever it fails.
     Tcp(String),
+    /// Live telegrams from an MQTT broker, which is dialled again whenever it fails.
+    Mqtt(Topic),
     /// Recorded telegrams, each with its own time.
     File(PathBuf),
     /// CSV on standard input.
@@ -120,13 +123,14 @@ impl Source {
                 socket.set_read_timeout(Some(SILENCE_MAX))?;
                 Ok(Box::new(socket))
             }
+            Self::Mqtt(topic) => Ok(Box::new(topic.subscribe()?)),
             Self::File(path) => Ok(Box::new(File::open(path)?)),
             Self::Csv => Ok(Box::new(io::stdin())),
         }
     }
 
     fn is_live(&self) -> bool {
-        matches!(self, Self::Serial { .. } | Self::Tcp(_))
+        matches!(self, Self::Serial { .. } | Self::Tcp(_) | Self::Mqtt(_))
     }
 }
 
@@ -135,6 +139,7 @@ impl std::fmt::Display for Source {
         match self {
             Self::Serial { path, .. } | Self::File(path) => path.display().fmt(f),
             Self::Tcp(address) => address.fmt(f),
+            Self::Mqtt(Topic { host, port, name, .. }) => write!(f, "{name} at {host}:{port}"),
             Self::Csv => f.write_str("standard input"),
         }
     }

@@ -5,6 +5,7 @@
 mod billing;
 mod consent;
 mod deployment;
+mod device;
 mod handing_in;
 mod liars;
 mod outages;

@@ -135,6 +135,7 @@ fn a_removed_operator_and_its_epochs_reports_are_refused() {
         it.run(0, &format!("meter submit --dir home --wh 5 --interval {interval} --transport {transport}"));
         std::fs::remove_file(it.path("home/epochs")).unwrap();
     }
+    crate::device::find_the_new_committee(&it);
     let totals = it.publication(from);
     assert!(totals.verify(&new).is_ok() && totals.verify(&old).is_err());
 

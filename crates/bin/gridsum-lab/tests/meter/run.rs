@@ -5,12 +5,14 @@ use crate::{Daemon, Home, OTHERS_WH, committee, total};
 use gridsum_client::now_ms;
 use gridsum_lab::keys::Keys;
 use gridsum_lab::scenario::Script;
+use gridsum_lab::testbed::Port;
 use gridsum_protocol::{Hash, Threshold};
 use rustix::pty::{self, OpenptFlags};
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::TcpListener;
 use std::ops::RangeInclusive;
+use std::process::Command;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
@@ -29,10 +31,11 @@ fn telegrams_and_csv_end_up_in_the_total() {
     scope(|scope| {
         scope.spawn(|| through_a_terminal_with_a_restart(&running, span));
         scope.spawn(|| through_a_socket_that_drops(&running, span));
+        scope.spawn(|| through_a_broker_that_restarts(&running, span));
         scope.spawn(|| from_a_file(&running, span));
         scope.spawn(|| from_csv(&running, span));
     });
-    assert_eq!(total(&running), (OTHERS_WH + 4 * HOME_WH, 54));
+    assert_eq!(total(&running), (OTHERS_WH + 5 * HOME_WH, 55));
 }
 
 /// An old meter sends neither a time nor a checksum. No operator is up, so its readings stay in the outbox.
@@ -116,6 +119,56 @@ fn through_a_socket_that_drops(running: &Running, span: Span) {
         let text = telegrams(seconds, "AA") + "/ABC5 half of one";
         bridge.accept().unwrap().0.write_all(text.as_bytes()).unwrap();
     }
+    meter.wait_for("interval 0: saved");
+}
+
+/// The broker is a real mosquitto, which `scripts/test` installs.
+fn through_a_broker_that_restarts(running: &Running, span: Span) {
+    let (home, reserved) = (Home::new(running, 57), Port::reserve().unwrap());
+    let port = reserved.address().port();
+    let tool = |line: &str| {
+        let (mut command, path) = (Command::new("env"), std::env::var("PATH").unwrap() + ":/usr/sbin");
+        command.args(line.split(' ')).env("PATH", path).current_dir(&home.folder);
+        command
+    };
+    let settings = format!("listener {port} 127.0.0.1\npassword_file users\nuser root\nlog_type all\n");
+    fs::write(home.folder.join("broker.conf"), settings).unwrap();
+    fs::write(home.folder.join("password"), "secret\n").unwrap();
+    expect(0, &mut tool("mosquitto_passwd -c -b users home secret"));
+    let start_broker = || {
+        let mut broker = Daemon::start(tool("mosquitto -c broker.conf"));
+        broker.wait_for("running");
+        broker
+    };
+    let publish = |flags: &str, message: &str| {
+        expect(
+            0,
+            tool(&format!("mosquitto_pub -h 127.0.0.1 -p {port} -u home -P secret -q 1 {flags} -m"))
+                .arg(message),
+        );
+    };
+    let start_meter = |user| {
+        let source = format!("--mqtt 127.0.0.1:{port} --mqtt-topic p1/raw --mqtt-user {user}");
+        let mut command = home.meter(&format!("run {source} --mqtt-password-file password {LIVE}"));
+        command.current_dir(&home.folder);
+        Daemon::start(command)
+    };
+
+    let mut broker = start_broker();
+    start_meter("stranger").wait_for("NotAuthorized");
+    // Were this taken, it would stand for the start of the interval, and the total would be wrong.
+    publish("-t p1/raw -r", &telegram(span.first, "AA"));
+    let mut meter = start_meter("home");
+    broker.wait_for("Sending SUBACK");
+    publish("-t p1/raw", telegram(span.first + 1, "AA").trim_end());
+    publish("-t p1/raw", "/ABC5 half\r\n/ABC5 of one\r\n");
+    meter.wait_for("cut short");
+    drop(broker);
+
+    let mut broker = start_broker();
+    broker.wait_for("Sending SUBACK");
+    let last = telegram(span.last + 1, "AA");
+    [&last[..50], &last[50..]].into_iter().for_each(|piece| publish("-t p1/raw", piece));
     meter.wait_for("interval 0: saved");
 }
 

@@ -18,7 +18,7 @@ pub struct Network {
     /// How long one sending goes on.
     pub patience_ms: u64,
     /// The longest handover that is fetched, which bounds what a liar can make the device allocate: about four times this.
-    /// Seven operators' takes 2.6 kB with one worker each, and about 0.7 kB for each further one.
+    /// Seven operators' takes about 3 kB with one worker each, and about 0.7 kB for each further one.
     pub handover_bytes_max: usize,
 }
 
@@ -64,7 +64,11 @@ impl Address {
         let mut schemes = [("https://", 443), ("http://", 80), ("coap://", 5683)].into_iter();
         let (rest, usual_port) =
             schemes.find_map(|(scheme, port)| Some((url.strip_prefix(scheme)?, port)))?;
-        let authority = rest.split('/').next()?;
+        Self::from_authority(rest.split('/').next()?, usual_port)
+    }
+
+    /// Reads `host` or `host:port`. An IPv6 address stands in brackets.
+    pub fn from_authority(authority: &str, usual_port: u16) -> Option<Self> {
         let (host, port) = match authority.rsplit_once(':').filter(|_| !authority.ends_with(']')) {
             Some((host, port)) => (host, port.parse().ok()?),
             None => (authority, usual_port),

@@ -1,0 +1,69 @@
+//! A meter that has only datagrams, as firmware does, against real nodes and a real gateway.
+
+use crate::deployment::{Deployment, PATIENCE, secret};
+use gridsum_client::now_ms;
+use gridsum_meter::{Address, Config, Device, Event, Meter, Network, Record, Storage, StorageError};
+use gridsum_protocol::MeterId;
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::roster::Class;
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::net::UdpSocket;
+use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
+
+/// Both meters know only the first committee. One asks the operators for the handover, and the other a gateway.
+pub fn find_the_new_committee(it: &Deployment) {
+    let mut gateway = it.command("gateway --listen 127.0.0.1:0 --admin-listen 127.0.0.1:0");
+    let mut gateway = Gateway(gateway.stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(gateway.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let address = lines.find_map(|line| Address::from_url(line.strip_prefix("listening on ")?)).unwrap();
+    report(it, 2, Network::default());
+    report(it, 3, Network { gateways: vec![address], direct: false, ..Network::default() });
+}
+
+fn report(it: &Deployment, meter: MeterId, network: Network) {
+    let (mut memory, config) = (Memory::default(), Config::new(meter, Class::Household, secret(meter)));
+    Meter::format(&mut memory, &config, None).unwrap();
+    let mut device =
+        Device::new(Meter::open(memory, config, it.committee("epoch0")).unwrap(), network, [0; 32]);
+    let (socket, mut buffer, began) = (UdpSocket::bind("127.0.0.1:0").unwrap(), [0; 2048], Instant::now());
+    socket.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+    // It reports every interval, as a meter does, since a loaded machine may make any one of them late.
+    while !matches!(device.poll_event(), Some(Event::Settled { verdict: Verdict::Saved, .. })) {
+        assert!(began.elapsed() < PATIENCE, "meter {meter} has had no reading saved");
+        let (meter, now) = (device.meter(), now_ms());
+        if let Some(interval) = meter.schedule().last_closed(now).filter(|&it| meter.reading(it).is_none()) {
+            meter.post(now, interval, 5).unwrap();
+        }
+        while let Some(transmit) = device.poll_transmit(now_ms()).unwrap() {
+            socket.send_to(&transmit.datagram, (transmit.to.host, transmit.to.port)).unwrap();
+        }
+        if let Ok(length) = socket.recv(&mut buffer) {
+            device.handle_datagram(now_ms(), &buffer[..length]).unwrap();
+        }
+    }
+    assert_eq!(device.receipt().unwrap().verify(&it.committee("epoch1")), Ok(Verdict::Saved));
+}
+
+#[derive(Default)]
+struct Memory(BTreeMap<Record, Vec<u8>>);
+
+impl Storage for Memory {
+    fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError> {
+        Ok(self.0.get(&record).cloned())
+    }
+
+    fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError> {
+        self.0.insert(record, bytes.into());
+        Ok(())
+    }
+}
+
+struct Gateway(Child);
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
