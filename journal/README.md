@@ -46,6 +46,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Staleness](staleness.md): readers that fail closed.
 - [Flapping](flapping.md): naming meters that keep dropping out.
 - [Real meters](real-meters.md): from a P1 port to readings.
+- [One core for every meter](meter-core.md): no second signature on flash that fails, and handovers in datagrams.
 - [A meter's timers](meter-timers.md): when to send, to send again, and to give up on UDP.
 
 ## Attacking it
