@@ -43,7 +43,7 @@ follows from the key and the reading, so whoever has the folder can try all 65,5
 
 A handover is about 3 kB. CoAP's block-wise transfer answers a short request with a long block, so a forged sender would amplify it
 some fifty times, unless servers first check addresses. Instead a request is padded to the piece that it wants, as polls already are. The usual
-question, whether there is a next epoch, wants no bytes: 20 out and 19 back. A handover costs twice its size, once in an epoch.
+question, whether there is a next epoch, wants no bytes: 21 out and 19 back, with CoAP's header. A handover costs twice its size, once in an epoch.
 
 The meter keeps the last two committees under its keyed checksum, and not the chain, which would grow by 3 kB an epoch.
 
