@@ -25,7 +25,7 @@ pub enum Command {
     /// Send one reading, print the outcome, and keep the receipt.
     Submit(submit::Args),
     /// Read a real meter, and report each interval's net energy.
-    Run(run::Args),
+    Run(Box<run::Args>),
     /// Print what the meter has told the utility for a bill, or check an invoice against it.
     Statement(statement::Args),
     /// Print what a P1 telegram says, or why it is unusable.
@@ -42,7 +42,7 @@ impl Command {
         match self {
             Self::Init(args) => init::run(args),
             Self::Submit(args) => submit::run(args),
-            Self::Run(args) => run::run(args),
+            Self::Run(args) => run::run(*args),
             Self::Statement(args) => statement::run(args),
             Self::Inspect(args) => inspect::run(args),
             Self::Request(args) => payloads::request(args),
