@@ -210,6 +210,7 @@ impl RosterChange {
     }
 
     /// What it takes of [`UNREVIEWED_ROWS_MAX`].
+    #[cfg(feature = "std")]
     pub(crate) fn rows(&self) -> usize {
         AMENDMENT_ROWS
             + self.remove.len()
