@@ -99,7 +99,7 @@ enum Lie {
 
 #[derive(Arbitrary, Debug)]
 enum Claim {
-    Judged { passes: [Option<u8>; 2], fails: Option<u8> },
+    Attested { passes: [Option<u8>; 2], fails: Option<u8> },
     End,
     Seal([u8; 7]),
 }
@@ -189,7 +189,7 @@ impl Play {
         Some(match lie {
             Lie::Batch { after, body } => {
                 let body = match body {
-                    Claim::Judged { passes, fails } => Body::Judged {
+                    Claim::Judged { passes, fails } => Body::Attested {
                         passes: passes.into_iter().flatten().map(entry).collect(),
                         fails: fails.into_iter().map(entry).collect(),
                     },
@@ -257,7 +257,7 @@ impl Play {
             Lie::Echo(number) => pick(&self.stage.overheard, number)?,
             Lie::Short { count, salt, flip } => {
                 let passes = (0..count.into()).map(|slot| Entry { slot, id: Hash([salt; 32]) }).collect();
-                let body = Body::Judged { passes, fails: Vec::new() };
+                let body = Body::Attested { passes, fails: Vec::new() };
                 let (batch, _) = Batch::sign(&scope, liar, tip(liar, 0), body, key);
                 let mut bytes = wire::encode(&Message::announcing(&batch));
                 self.forged.push(batch);

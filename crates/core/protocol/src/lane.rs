@@ -85,7 +85,7 @@ impl Batch {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Body {
     /// The author's judgement of some reports.
-    Judged {
+    Attested {
         /// Reports that it holds and found good: at most one for each meter, ever.
         passes: Vec<Entry>,
         /// Reports that another lane passed, and that it found bad.
@@ -101,7 +101,7 @@ impl Body {
     /// How much this adds to [`Head::entries`].
     pub fn entries(&self) -> usize {
         match self {
-            Self::Judged { passes, fails } => passes.len() + fails.len(),
+            Self::Attested { passes, fails } => passes.len() + fails.len(),
             Self::End | Self::Seal(_) => 1,
         }
     }

@@ -58,7 +58,7 @@ impl Branch {
     pub fn ids(&self, after: u32, gaps: &[Vec<u16>]) -> Option<Vec<Hash>> {
         let later = self.batches.get(after.checked_sub(self.base.batches)? as usize..)?;
         let id = |batch: &Batch, position: u16| match &batch.body {
-            Body::Judged { passes, .. } => Some(passes.get(usize::from(position))?.id),
+            Body::Attested { passes, .. } => Some(passes.get(usize::from(position))?.id),
             Body::End | Body::Seal(_) => None,
         };
         later.iter().zip(gaps).flat_map(|((_, batch), gaps)| gaps.iter().map(|&gap| id(batch, gap))).collect()

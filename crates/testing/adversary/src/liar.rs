@@ -196,7 +196,7 @@ impl Active {
                 let told: Vec<Batch> = match &batches[..] {
                     [batch] if plot.scene(interval).is_news(to, batch) => {
                         let mut body = batch.body.clone();
-                        if let Body::Judged { passes, .. } = &body
+                        if let Body::Attested { passes, .. } = &body
                             && plot.honest().first() == Some(&to)
                         {
                             plot.scene(interval).passes.extend(passes);

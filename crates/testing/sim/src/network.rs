@@ -215,7 +215,7 @@ fn cue(envelope: &Envelope) -> Option<(Cue, Interval)> {
 
 fn step(batch: &Batch) -> Cue {
     match batch.body {
-        Body::Judged { .. } => Cue::Pass,
+        Body::Attested { .. } => Cue::Pass,
         Body::End => Cue::End,
         Body::Seal(_) => Cue::Seal,
     }

@@ -83,7 +83,7 @@ pub struct CompactBatch {
 impl CompactBatch {
     /// The compact form of a batch, if it has one that is shorter.
     pub fn new(batch: &Batch, is_known: impl Fn(&Entry) -> bool) -> Option<Self> {
-        let Body::Judged { passes, fails } = &batch.body else { return None };
+        let Body::Attested { passes, fails } = &batch.body else { return None };
         let grid = Grid::new(passes.len());
         let unknown = (0..).zip(passes).filter(|(_, entry)| !is_known(entry));
         let ids: Vec<_> = unknown.map(|(position, entry)| (position, entry.id)).collect();
@@ -131,7 +131,7 @@ impl CompactBatch {
         }
         grid.solve(parities, &mut passes, &mut gaps);
         Some(Reconstruction {
-            batch: Batch { author, previous, body: Body::Judged { passes, fails }, signature },
+            batch: Batch { author, previous, body: Body::Attested { passes, fails }, signature },
             gaps,
         })
     }
@@ -218,12 +218,12 @@ mod tests {
     fn batch(passes: u32) -> Batch {
         let passes = (0..passes).map(|index| entry(index * 7919 % METERS as u32, 0)).collect();
         let signature = Signature(std::array::from_fn(|index| entry(index as u32, 0).id.0[0]));
-        let body = Body::Judged { passes, fails: vec![entry(5, 5)] };
+        let body = Body::Attested { passes, fails: vec![entry(5, 5)] };
         Batch { author: Operator(1), previous: Head::default(), body, signature }
     }
 
     fn passes(batch: &Batch) -> &[Entry] {
-        let Body::Judged { passes, .. } = &batch.body else { return &[] };
+        let Body::Attested { passes, .. } = &batch.body else { return &[] };
         passes
     }
 

@@ -110,7 +110,7 @@ impl Lanes {
     pub fn is_well_formed(&self, batch: &Batch) -> bool {
         let entries = batch.body.entries();
         let body = match &batch.body {
-            Body::Judged { passes, fails } => {
+            Body::Attested { passes, fails } => {
                 self.are_distinct_meters(passes) && self.are_distinct_meters(fails)
             }
             Body::End => true,
@@ -196,7 +196,7 @@ impl Lanes {
                 lane.sealed = true;
                 self.news.push_back(News::Sealed(head, Box::new(batch.clone())));
             }
-            Body::Judged { passes, fails } => {
+            Body::Attested { passes, fails } => {
                 table.prefetch(passes.iter().map(|entry| entry.slot));
                 let mut keys = |entries: &[_]| entries.iter().map(|entry| table.intern(entry)).collect();
                 let (passes, fails): (Vec<_>, Vec<_>) = (keys(passes), keys(fails));
@@ -339,15 +339,15 @@ impl Kept {
     /// The batch as its author signed it.
     pub fn restore(&self, table: &Table) -> Batch {
         let entries = |keys: &[Key]| keys.iter().map(|&key| table[key].entry()).collect();
-        let judged = || Body::Judged { passes: entries(&self.passes), fails: entries(&self.fails) };
-        let body = self.body.clone().unwrap_or_else(judged);
+        let attested = || Body::Attested { passes: entries(&self.passes), fails: entries(&self.fails) };
+        let body = self.body.clone().unwrap_or_else(attested);
         Batch { author: self.author, previous: self.previous, body, signature: self.signature }
     }
 
     /// Its passes, if it is not followed.
     fn stray_passes(&self) -> &[Entry] {
         match &self.body {
-            Some(Body::Judged { passes, .. }) => passes,
+            Some(Body::Attested { passes, .. }) => passes,
             _ => &[],
         }
     }

@@ -63,7 +63,7 @@ mod tests {
 
     fn whole(after: u32, entries: usize) -> Form {
         let (previous, signature) = (Head { batches: after, ..Head::default() }, Signature([0; 64]));
-        let body = Body::Judged { passes: vec![entry(0, 0); entries], fails: Vec::new() };
+        let body = Body::Attested { passes: vec![entry(0, 0); entries], fails: Vec::new() };
         Form::Whole(Batch { author: Operator(1), previous, body, signature })
     }
 

@@ -126,7 +126,7 @@ impl Verifier {
         let take =
             |entries: &mut Vec<Entry>| entries.drain(..entries.len().min(BATCH_ENTRIES_MAX / 2)).collect();
         let has_any = !(self.passes.is_empty() && self.fails.is_empty());
-        has_any.then(|| Body::Judged { passes: take(&mut self.passes), fails: take(&mut self.fails) })
+        has_any.then(|| Body::Attested { passes: take(&mut self.passes), fails: take(&mut self.fails) })
     }
 
     /// If a report has just come to be held, and is its meter's second, has the pair turned into evidence.

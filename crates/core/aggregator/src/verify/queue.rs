@@ -20,8 +20,8 @@ pub(super) struct VerificationQueue {
     threshold: Threshold,
     /// Turns a slot into this operator's position in its line.
     rotation: usize,
-    /// Reports whose proofs others have vouched for.
-    vouched: Queue,
+    /// Reports whose proofs others have attested.
+    attested: Queue,
     /// Reports whose proofs may need checking, by how many others go first. The first are this operator's duty.
     by_turn: Vec<Queue>,
     pace: Pace,
@@ -31,7 +31,7 @@ impl VerificationQueue {
     pub fn new(threshold: Threshold, me: Operator, interval: Interval) -> Self {
         let rotation = me.index() + (interval % threshold.size() as u64) as usize;
         let by_turn = vec![Queue::new(); threshold.size() - threshold.faults()];
-        Self { threshold, rotation, vouched: Queue::new(), by_turn, pace: Pace::default() }
+        Self { threshold, rotation, attested: Queue::new(), by_turn, pace: Pace::default() }
     }
 
     /// This operator's position in the line for a meter.
@@ -39,10 +39,10 @@ impl VerificationQueue {
         (slot as usize + self.rotation) % self.threshold.size()
     }
 
-    /// Adds a report that was just spooled, or has just been vouched for.
+    /// Adds a report that was just stored, or that `f + 1` have just passed.
     pub fn push(&mut self, now: Uptime, key: Key, table: &Table) {
         let queue = if table[key].passes.len() >= self.threshold.witnesses() {
-            &mut self.vouched
+            &mut self.attested
         } else {
             let turn = self.position(table[key].slot).saturating_sub(self.threshold.faults());
             &mut self.by_turn[turn]
@@ -67,10 +67,10 @@ impl VerificationQueue {
         }
         self.pace.update(now, &self.by_turn, table, tuning);
 
-        // Vouched reports go first: they are cheap, and two passes from an ack.
-        let vouched = std::iter::once((&mut self.vouched, false, 0));
-        let unvouched = self.by_turn.iter_mut().zip(0..).map(|(queue, turn)| (queue, true, turn));
-        for (queue, proofs, turn) in vouched.chain(unvouched) {
+        // Attested reports go first: they are cheap, and two passes from an ack.
+        let attested = std::iter::once((&mut self.attested, false, 0));
+        let unattested = self.by_turn.iter_mut().zip(0..).map(|(queue, turn)| (queue, true, turn));
+        for (queue, proofs, turn) in attested.chain(unattested) {
             while queue.pop_front_if(|(key, _)| !wanted(table, *key, proofs)).is_some() {}
             let waits_for = if patient { turn } else { 0 };
             let is_due = |since, extra_ms| {

@@ -65,7 +65,7 @@ fn three_passes_spare_the_proof_and_two_do_not() {
 fn of_two_good_reports_from_one_meter_one_is_passed_and_the_pair_is_exposed() {
     let mut rig = Rig::with([entry(0, 1), entry(0, 2)]);
     rig.run();
-    let attested = Body::Judged { passes: vec![entry(0, 1)], fails: Vec::new() };
+    let attested = Body::Attested { passes: vec![entry(0, 1)], fails: Vec::new() };
     assert_eq!([(); 2].map(|()| rig.verifier.next_attestations()), [Some(attested), None]);
     assert!(matches!(rig.verifier.next_exposure(), Some(Task::Expose(pair)) if pair.len() == 2));
 }
@@ -79,6 +79,6 @@ fn a_bad_report_is_failed_only_once_another_lane_passes_it_and_a_forged_one_neve
     for (slot, passes) in [(0, 1), (0, 2), (1, 1)] {
         rig.hear_passes(entry(slot, 1), passes);
     }
-    let attested = Body::Judged { passes: Vec::new(), fails: vec![entry(0, 1)] };
+    let attested = Body::Attested { passes: Vec::new(), fails: vec![entry(0, 1)] };
     assert_eq!(rig.verifier.next_attestations(), Some(attested));
 }

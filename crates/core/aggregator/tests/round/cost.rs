@@ -21,7 +21,8 @@ fn miniature(meters: usize) -> Bench {
 
 /// Signs a branch of passes from the start of a lane, ten to a batch.
 fn branch(bench: &mut Bench, author: u8, entries: &[Entry]) -> (Vec<Batch>, Head) {
-    let bodies = entries.chunks(10).map(|passes| Body::Judged { passes: passes.to_vec(), fails: Vec::new() });
+    let bodies =
+        entries.chunks(10).map(|passes| Body::Attested { passes: passes.to_vec(), fails: Vec::new() });
     sign(bench, author, bodies)
 }
 
@@ -107,7 +108,7 @@ fn an_operator_that_fails_a_certified_report_is_followed_no_further() {
     for fails_at_ms in [0, 1_000] {
         let mut bench = miniature(50);
         let fails =
-            real(&mut bench, 2).into_iter().map(|it| Body::Judged { passes: Vec::new(), fails: vec![it] });
+            real(&mut bench, 2).into_iter().map(|it| Body::Attested { passes: Vec::new(), fails: vec![it] });
         let (batches, _) = sign(&mut bench, 7, fails);
         bench.run_until(fails_at_ms);
         say(&mut bench, 1, &batches[..1]);

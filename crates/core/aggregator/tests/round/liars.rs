@@ -18,7 +18,7 @@ fn bench(meters: usize) -> Bench {
 /// Fails of reports that do not exist.
 fn phantoms(slots: &[u32], salt: u8) -> Body {
     let phantom = |(&slot, index): (&u32, u8)| Entry { slot, id: Hash([salt ^ index; 32]) };
-    Body::Judged { passes: Vec::new(), fails: slots.iter().zip(0..).map(phantom).collect() }
+    Body::Attested { passes: Vec::new(), fails: slots.iter().zip(0..).map(phantom).collect() }
 }
 
 /// Hands one operator a branch of the liar's lane, from its start.
@@ -123,7 +123,8 @@ fn hacked_meters_reports_that_a_liar_serves_around_the_cutoff_keep_no_lane_open(
         });
         bench.link = |_, _, _| false;
         bench.run_until(CUTOFF_MS - 1_500);
-        let bodies = [Body::Judged { passes, fails: Vec::new() }, Body::Judged { passes: Vec::new(), fails }];
+        let bodies =
+            [Body::Attested { passes, fails: Vec::new() }, Body::Attested { passes: Vec::new(), fails }];
         hand(&mut bench, 1, bodies);
         bench.run_until(served_ms);
         let reports = reports.iter().flatten().map(|report| report.bytes().clone()).collect();

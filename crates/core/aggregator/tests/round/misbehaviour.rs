@@ -66,7 +66,7 @@ fn offence(reason: Misbehaviour, bench: &mut Bench) -> (Peer, Vec<Message>) {
         }
         Misbehaviour::MalformedRequest => fetch(FETCH_REPORTS_MAX + 1),
         Misbehaviour::ForgedReport => {
-            let mention = batch(Body::Judged { passes: Vec::new(), fails: vec![phantom] });
+            let mention = batch(Body::Attested { passes: Vec::new(), fails: vec![phantom] });
             bench.tell(1, Event::Message(LIAR, Message::Batches(vec![mention])));
             bench.run_until(1_200);
             let mut forgery = bench.report(0, 1).bytes().to_vec();

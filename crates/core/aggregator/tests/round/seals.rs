@@ -15,7 +15,7 @@ fn bench(meters: usize) -> Bench {
 }
 
 fn phantom(slot: u32) -> Body {
-    Body::Judged { passes: Vec::new(), fails: vec![Entry { slot, id: Hash([1; 32]) }] }
+    Body::Attested { passes: Vec::new(), fails: vec![Entry { slot, id: Hash([1; 32]) }] }
 }
 
 fn sign(bench: &mut Bench, author: u8, previous: Head, body: Body) -> (Batch, Head) {

@@ -23,7 +23,7 @@ fn with_liar(meters: usize) -> Bench {
 fn phantoms(bench: &mut Bench, previous: Head, salt: u8) -> (Batch, Head) {
     let first = previous.entries;
     let passes = (first..first + 10).map(|slot| Entry { slot, id: Hash([salt; 32]) }).collect();
-    let (seat, body) = (&bench.node(7).seat, Body::Judged { passes, fails: Vec::new() });
+    let (seat, body) = (&bench.node(7).seat, Body::Attested { passes, fails: Vec::new() });
     Batch::sign(&seat.scope(0), Operator(7), previous, body, &seat.secrets.signing)
 }
 
@@ -36,7 +36,7 @@ fn say(bench: &mut Bench, to: u8, message: Message) {
 fn a_report_that_some_lack_costs_no_request() {
     let mut bench = Bench::new(&[70]);
     bench.link = |_, _, message| match message {
-        Message::Batches(batches) => !matches!(batches[0].body, Body::Judged { .. }),
+        Message::Batches(batches) => !matches!(batches[0].body, Body::Attested { .. }),
         _ => true,
     };
     let reports = bench.send_own_numbers(0..69);
@@ -120,7 +120,7 @@ fn wrong_tags_parities_and_ids_never_change_what_is_followed() {
     let reports = bench.send_own_numbers(0..20);
     bench.run_until(200);
     let passes = reports.iter().zip(0..).map(|(report, slot)| Entry { slot, id: report.id() }).collect();
-    let (seat, body) = (bench.node(7).seat.clone(), Body::Judged { passes, fails: Vec::new() });
+    let (seat, body) = (bench.node(7).seat.clone(), Body::Attested { passes, fails: Vec::new() });
     let (batch, _) = Batch::sign(&seat.scope(0), Operator(7), Head::default(), body, &seat.secrets.signing);
 
     let mut short = CompactBatch::new(&batch, |_| true).expect("it is long enough");
@@ -162,7 +162,7 @@ fn a_liar_that_gives_no_ids_is_asked_for_a_window_of_them_and_no_more() {
         let mut bench = with_liar(50);
         let (mut batch, _) = phantoms(&mut bench, Head::default(), 1);
         batch.body =
-            Body::Judged { passes: vec![Entry { slot: 0, id: Hash([1; 32]) }; size], fails: Vec::new() };
+            Body::Attested { passes: vec![Entry { slot: 0, id: Hash([1; 32]) }; size], fails: Vec::new() };
         let mut short = CompactBatch::new(&batch, |_| true).expect("it is long enough");
         for after in (0..500).rev() {
             short.previous.batches = after;

@@ -85,5 +85,5 @@ impl Attack for Ambush {
 fn passes(reports: &BTreeMap<Slot, Hash>) -> Vec<Body> {
     let entries: Vec<_> = reports.iter().map(|(&slot, &id)| Entry { slot, id }).collect();
     let batches = entries.chunks(entries.len().div_ceil(BATCHES).clamp(1, BATCH_ENTRIES_MAX));
-    batches.map(|passes| Body::Judged { passes: passes.to_vec(), fails: Vec::new() }).collect()
+    batches.map(|passes| Body::Attested { passes: passes.to_vec(), fails: Vec::new() }).collect()
 }

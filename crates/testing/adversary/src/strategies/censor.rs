@@ -26,10 +26,10 @@ impl Attack for Censor {
 
     fn retell(&mut self, plot: &mut Plot, _: Interval, _: Operator, body: Body) -> Vec<Body> {
         match body {
-            Body::Judged { passes, .. } if passes.is_empty() => Vec::new(),
-            Body::Judged { passes, .. } => {
+            Body::Attested { passes, .. } if passes.is_empty() => Vec::new(),
+            Body::Attested { passes, .. } => {
                 let (fails, passes) = passes.into_iter().partition(|entry| is_victim(entry.slot));
-                vec![Body::Judged { passes, fails }]
+                vec![Body::Attested { passes, fails }]
             }
             Body::End => vec![Body::End],
             Body::Seal(_) => vec![Body::Seal(plot.empty_heads())],

@@ -64,14 +64,14 @@ impl Attack for Equivocate {
     fn retell(&mut self, plot: &mut Plot, interval: Interval, to: Operator, body: Body) -> Vec<Body> {
         match body {
             _ if self.struck >= Some(interval) && Style::of(interval) != Style::Early => Vec::new(),
-            Body::Judged { mut passes, fails } if Style::of(interval) == Style::Early => {
+            Body::Attested { mut passes, fails } if Style::of(interval) == Style::Early => {
                 let denied = passes.iter_mut().filter(|entry| (entry.slot + Slot::from(to.0)) % 3 == 0);
                 denied.for_each(|entry| *entry = plot.phantom(entry.slot, to.0.into()));
-                vec![Body::Judged { passes, fails }]
+                vec![Body::Attested { passes, fails }]
             }
             // A second fail for a meter would get the last-moment branch cut off there.
-            Body::Judged { passes, .. } if passes.is_empty() => Vec::new(),
-            Body::Judged { passes, .. } => vec![Body::Judged { passes, fails: Vec::new() }],
+            Body::Attested { passes, .. } if passes.is_empty() => Vec::new(),
+            Body::Attested { passes, .. } => vec![Body::Attested { passes, fails: Vec::new() }],
             body => vec![body],
         }
     }
@@ -132,7 +132,7 @@ fn strike(plot: &mut Plot, interval: Interval, peer: Operator, delay_ms: u64) {
     };
     let count = (most - most * plot.rank(peer) / 16) as Slot;
     let entries: Vec<_> = (0..count).map(|slot| plot.phantom(slot, peer.0.into())).collect();
-    let judged = |fails: &[_]| Body::Judged { passes: Vec::new(), fails: fails.to_vec() };
+    let judged = |fails: &[_]| Body::Attested { passes: Vec::new(), fails: fails.to_vec() };
     let branch = plot.forge(interval, plot.me, base, entries.chunks(per_batch).map(judged));
     let mut sent = base.batches;
     while let Some(run) = branch.run_after(sent).filter(|run| !run.is_empty()) {

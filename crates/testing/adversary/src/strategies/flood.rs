@@ -154,7 +154,7 @@ fn unsigned_short(plot: &mut Plot, interval: Interval) -> Option<CompactBatch> {
     previous.batches += plot.rng.random_range(0..4);
     let count = plot.rng.random_range(0..=plot.meters().min(BATCH_ENTRIES_MAX));
     let passes = (0..count as Slot).map(|slot| plot.phantom(slot, 0)).collect();
-    CompactBatch::new(&unsigned(me, previous, Body::Judged { passes, fails: Vec::new() }), |_| true)
+    CompactBatch::new(&unsigned(me, previous, Body::Attested { passes, fails: Vec::new() }), |_| true)
 }
 
 fn noise(plot: &mut Plot, length: usize) -> Bytes {

@@ -58,10 +58,10 @@ impl Attack for Phantom {
             (_, None) => plot.phantom(entry.slot, 0),
         };
         match body {
-            Body::Judged { passes, .. } if passes.is_empty() => Vec::new(),
-            Body::Judged { passes, .. } => {
+            Body::Attested { passes, .. } if passes.is_empty() => Vec::new(),
+            Body::Attested { passes, .. } => {
                 let fails = passes.iter().map(|entry| plot.phantom(entry.slot, plot.me.0.into())).collect();
-                vec![Body::Judged { passes: passes.iter().map(claim).collect(), fails }]
+                vec![Body::Attested { passes: passes.iter().map(claim).collect(), fails }]
             }
             Body::End => vec![Body::End],
             Body::Seal(_) => vec![Body::Seal(self.heads(plot, interval))],
@@ -146,7 +146,7 @@ fn pile(plot: &Plot, on_one_meter: bool) -> Vec<Body> {
     let passes: Vec<_> = (0..entries).map(entry).collect();
     passes
         .chunks(per_batch)
-        .map(|passes| Body::Judged { passes: passes.to_vec(), fails: Vec::new() })
+        .map(|passes| Body::Attested { passes: passes.to_vec(), fails: Vec::new() })
         .collect()
 }
 

@@ -125,7 +125,7 @@ pub(super) fn inventions(plot: &Plot, author: Operator, positions: Range<usize>)
         let positions = positions.clone().filter(|position| position % 2 == parity);
         positions.map(|position| plot.phantom((position / 2) as Slot, salt)).collect()
     };
-    Body::Judged { passes: every_other(0), fails: every_other(1) }
+    Body::Attested { passes: every_other(0), fails: every_other(1) }
 }
 
 /// The scene keeps the lane, and so answers the shunned operator's traces.

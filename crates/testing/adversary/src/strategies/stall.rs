@@ -37,7 +37,7 @@ impl Attack for Stall {
             Envelope::Round(_, Message::Status(_)) => Fate::Pass,
             Envelope::Round(_, Message::Proposal(_)) => Fate::Drop,
             Envelope::Round(_, Message::Batches(batches)) => match batches.last().map(|batch| &batch.body) {
-                Some(Body::Judged { .. }) => just_before(tuning.patience_ms),
+                Some(Body::Attested { .. }) => just_before(tuning.patience_ms),
                 _ => just_before(tuning.patience_ms + tuning.grace_ms),
             },
             Envelope::Round(_, Message::Reports { .. }) => just_before(2 * tuning.retry_ms),

@@ -40,7 +40,7 @@ impl Judge {
             ),
             _ => {
                 let entries = own_batches(operator, message).flat_map(|form| match form {
-                    Form::Whole(Batch { body: Body::Judged { passes, fails }, .. }) => {
+                    Form::Whole(Batch { body: Body::Attested { passes, fails }, .. }) => {
                         [passes, fails].concat()
                     }
                     Form::Whole(_) => Vec::new(),

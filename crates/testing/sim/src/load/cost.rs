@@ -41,7 +41,7 @@ impl Cost {
                 Form::Compact(compact) => (compact.passes.len(), scale),
                 // A liar that fills a batch in miniature could do no more at full scale.
                 Form::Whole(_) if form.entries() == BATCH_ENTRIES_MAX => (0, 1),
-                Form::Whole(Batch { body: Body::Judged { .. }, .. }) => (0, scale),
+                Form::Whole(Batch { body: Body::Attested { .. }, .. }) => (0, scale),
                 Form::Whole(_) => (0, 1),
             };
             let variable = (form.bytes() - size_of::<u32>() * passes) as f64 + PASS_BYTES * passes as f64;
