@@ -24,6 +24,7 @@ pub const RUN_AMENDMENTS_MAX: usize = 128;
 /// and gives each meter a place, so without a limit one key could take all their memory.
 pub const UNREVIEWED_ROWS_MAX: usize = 500_000;
 /// As how many rows an amendment counts beside its own, so that empty ones are limited too.
+#[cfg(feature = "std")]
 const AMENDMENT_ROWS: usize = 20;
 /// What the rows of one amendment may take.
 const ROWS_BYTES_MAX: usize = AMENDMENT_BYTES_MAX - 1024;
