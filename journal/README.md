@@ -41,6 +41,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Strangers](strangers.md): two sides that share nothing, and no queue that is first come, first served.
 - [Dialling](dialling.md): one of each pair calls.
 - [Disks](disks.md): three things look like a damaged file.
+- [One owner in the node](one-owner-in-the-node.md): views that can only read, and the names that changed.
 - [Seeing it](seeing-it.md): saying why a total is late.
 - [The reading API](reading-api.md), [auditing](auditing.md) and [the control room](control-room.md).
 - [Staleness](staleness.md): readers that fail closed.

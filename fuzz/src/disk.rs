@@ -8,7 +8,7 @@ use crate::world::{FOUR, METERS};
 use bytes::Bytes;
 use gridsum_aggregator::{Chunk, Record};
 use gridsum_crypto::pad::Pad;
-use gridsum_node::pads::Cache;
+use gridsum_node::pads::PadCache;
 use gridsum_protocol::{Operator, wire};
 use std::fs;
 use std::sync::LazyLock;
@@ -33,7 +33,7 @@ pub fn run(input: &[u8]) {
         1 => (0..33).for_each(|position| drop(Chunk(Bytes::copy_from_slice(bytes)).report(position))),
         2 => drop(wire::decode_versioned::<Vec<Vec<Pad>>>(bytes)),
         _ => {
-            let (cache, seat) = (Cache::of(&FOUR.seats[0]), &FOUR.seats[0]);
+            let (cache, seat) = (PadCache::of(&FOUR.seats[0]), &FOUR.seats[0]);
             fs::create_dir_all(FOLDER.path().join("pads")).unwrap();
             fs::write(cache.path(FOLDER.path()), bytes).unwrap();
             cache.load(FOLDER.path(), seat);
@@ -43,7 +43,7 @@ pub fn run(input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let stage = FOUR.played();
-    let (node, seat, cache) = (&stage.nodes[0], &FOUR.seats[0], Cache::of(&FOUR.seats[0]));
+    let (node, seat, cache) = (&stage.nodes[0], &FOUR.seats[0], PadCache::of(&FOUR.seats[0]));
     let pads: Vec<_> = (0..METERS as u32).map(|slot| seat.keyring.get(slot).unwrap_or_default()).collect();
     let folder = tempfile::tempdir().unwrap();
     cache.write(folder.path(), pads[..2].iter()).unwrap();

@@ -20,7 +20,7 @@ struct Crews {
 
 /// What is asked for. The number names who asks, so that those who want the same take fair turns.
 #[derive(Clone, Copy)]
-pub(crate) enum Errand {
+pub(crate) enum SideWork {
     /// An upload's questions about a past interval.
     Upload(u64),
     /// The same from datagrams, whose senders cannot be told apart. Together they count as the holder of a token.
@@ -47,18 +47,18 @@ impl Aside {
     /// The work keeps its thread while it waits, so it is charged for the disk's time too. `None` means busy.
     pub(crate) async fn run<T: Send + 'static>(
         &self,
-        errand: Errand,
+        kind: SideWork,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
         let Some(crews) = &self.0 else { return Some(work.await) };
-        let (crew, id) = match errand {
-            Errand::Upload(id) => (&crews.past, id),
-            Errand::Datagrams => (&crews.past, 0),
-            Errand::CatchUp(id) => (&crews.peers, id),
-            Errand::Amendment(id) => (&crews.amendments, id),
+        let (crew, id) = match kind {
+            SideWork::Upload(id) => (&crews.past, id),
+            SideWork::Datagrams => (&crews.past, 0),
+            SideWork::CatchUp(id) => (&crews.peers, id),
+            SideWork::Amendment(id) => (&crews.amendments, id),
         };
         let runtime = crews.runtime.clone();
-        crew.run(Party { id, is_known: matches!(errand, Errand::Datagrams) }, move || runtime.block_on(work))
+        crew.run(Party { id, is_known: matches!(kind, SideWork::Datagrams) }, move || runtime.block_on(work))
             .await
     }
 }

@@ -5,7 +5,7 @@
 //! - [`store`] is the disk, [`net`] the links to peers, and `engine` the BFT agreement.
 //! - `udp` takes meters' datagrams. `http` takes gateways' uploads, and serves readers and the `metrics`.
 //! - [`Aside`] has the threads for what no open interval waits for.
-//! - `usher` gives the worker its keys, roster and [`pads`] for each term, and erases them afterwards.
+//! - `epochs` gives the worker its keys, roster and [`pads`] for each term, and erases them afterwards.
 //! - [`serve()`] puts them together from a [`Config`].
 
 mod aside;
@@ -13,6 +13,7 @@ mod config;
 mod cores;
 mod data_dir;
 mod engine;
+mod epochs;
 mod http;
 mod metrics;
 pub mod net;
@@ -22,7 +23,6 @@ mod serve;
 pub mod store;
 mod tap;
 mod udp;
-mod usher;
 pub mod worker;
 
 pub use aside::Aside;

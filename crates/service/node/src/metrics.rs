@@ -2,6 +2,7 @@
 //!
 //! No name, label or value is about a single meter.
 
+use crate::net::DropReason;
 use gridsum_aggregator::{Counters, Misbehaviour, Phase};
 use gridsum_protocol::Operator;
 use gridsum_protocol::answer::{Answer, Notice, Verdict};
@@ -71,11 +72,11 @@ pub(crate) struct Metrics {
     pub registry: Registry,
     pub peer_sent_bytes: IntCounter,
     pub peer_received_bytes: IntCounter,
-    pub peer_messages_dropped: IntCounter,
     pub disk_errors: IntCounter,
     pub sync_seconds: Histogram,
     answers: [IntCounter; ANSWERS.len()],
     datagrams: [IntCounter; FATES.len()],
+    drops: [IntCounter; DropReason::ALL.len()],
     /// In the order of [`named`], and then of [`Misbehaviour::ALL`].
     events: Vec<IntCounter>,
     accusations: IntCounterVec,
@@ -95,12 +96,11 @@ impl Metrics {
         let answers = family("answers_total", "Answers sent, one for each report or poll.", "answer");
         let datagrams = family("datagrams_total", "Datagrams read, by what became of them.", "fate");
         let events = family("round_events_total", "What has happened to reports and lanes.", "event");
-        let drops = family("round_messages_dropped_total", "Peers' messages that a round refused.", "reason");
+        let drops = family("peer_messages_dropped_total", "Peers' messages that were of no use.", "reason");
         let steps = about("last_close_step_seconds", "Time after the cutoff in each step of the last close.");
         Self {
             peer_sent_bytes: counter("peer_sent_bytes_total", "Messages to peers, before encryption."),
             peer_received_bytes: counter("peer_received_bytes_total", "Messages from peers, once decrypted."),
-            peer_messages_dropped: counter("peer_messages_dropped_total", "Messages over a peer's budget."),
             disk_errors: counter("disk_errors_total", "Failures to use the data folder."),
             sync_seconds: histogram(
                 "disk_sync_seconds",
@@ -109,6 +109,7 @@ impl Metrics {
             ),
             answers: ANSWERS.map(|answer| answers.with_label_values(&[answer])),
             datagrams: FATES.map(|fate| datagrams.with_label_values(&[fate])),
+            drops: DropReason::ALL.map(|(_, why)| drops.with_label_values(&[why])),
             events: named(&Counters::default())
                 .map(|(event, _)| events.with_label_values(&[event]))
                 .chain(Misbehaviour::ALL.iter().map(|why| drops.with_label_values(&[why.label()])))
@@ -134,6 +135,15 @@ impl Metrics {
 
     pub fn note_datagram(&self, fate: DatagramFate) {
         self.datagrams[fate as usize].inc();
+    }
+
+    pub fn note_drop(&self, why: DropReason) {
+        self.drops[why as usize].inc();
+    }
+
+    #[cfg(test)]
+    pub fn drops(&self, why: DropReason) -> u64 {
+        self.drops[why as usize].get()
     }
 
     pub fn note_counters(&self, before: &Counters, now: &Counters) {

@@ -25,11 +25,11 @@ const BLOCK_METERS: usize = 4096;
 const LOADERS_MAX: usize = 8;
 
 /// A checksum, and the encoded pads of up to [`BLOCK_METERS`] meters.
-type Block = (Hash, Zeroizing<Vec<u8>>);
+type PadBlock = (Hash, Zeroizing<Vec<u8>>);
 
 /// Names one worker's cache.
 #[derive(Clone, Copy, Debug, borsh::BorshSerialize)]
-pub struct Cache {
+pub struct PadCache {
     /// The committee's keyset.
     pub keyset: Hash,
     /// The roster's digest.
@@ -42,7 +42,7 @@ pub struct Cache {
     pub slices: Slice,
 }
 
-impl Cache {
+impl PadCache {
     /// The cache for a seat.
     pub fn of(seat: &Seat) -> Self {
         let (keyset, slices) = (seat.committee.keyset(), seat.committee.slices());
@@ -124,7 +124,7 @@ impl Cache {
         pool.install(|| self.write(data_dir, pads)).map(|()| true)
     }
 
-    fn open_block(&self, index: u32, (checksum, bytes): Block) -> Option<Vec<Vec<Pad>>> {
+    fn open_block(&self, index: u32, (checksum, bytes): PadBlock) -> Option<Vec<Vec<Pad>>> {
         (checksum == self.checksum(index, &bytes)).then(|| wire::decode_versioned(&bytes).ok())?
     }
 
@@ -137,7 +137,7 @@ impl Cache {
     }
 }
 
-fn read_block(file: &mut impl io::Read) -> Option<Block> {
+fn read_block(file: &mut impl io::Read) -> Option<PadBlock> {
     let (checksum, bytes) = borsh::BorshDeserialize::deserialize_reader(file).ok()?;
     Some((checksum, Zeroizing::new(bytes)))
 }
@@ -157,7 +157,7 @@ pub(crate) fn carry_over(old: &Seat, new: &Seat) -> usize {
 }
 
 /// Erases every other cache in a data folder, and every other draft. One that fails spares no other.
-pub(crate) fn erase_except(data_dir: &Path, in_use: &[Cache]) -> anyhow::Result<()> {
+pub(crate) fn erase_except(data_dir: &Path, in_use: &[PadCache]) -> anyhow::Result<()> {
     let paths = data_dir.join("pads").read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
     paths
         .filter(|path| in_use.iter().all(|cache| cache.path(data_dir) != path.with_extension("")))
@@ -186,8 +186,8 @@ mod tests {
 
     fn write(seat: &Seat, data_dir: &Path) -> PathBuf {
         seat.warm(0);
-        Cache::of(seat).write(data_dir, seat.keyring.get(0).into_iter()).unwrap();
-        Cache::of(seat).path(data_dir)
+        PadCache::of(seat).write(data_dir, seat.keyring.get(0).into_iter()).unwrap();
+        PadCache::of(seat).path(data_dir)
     }
 
     #[test]
@@ -195,7 +195,7 @@ mod tests {
         let (meters, folder) = (3 * BLOCK_METERS as Slot + 1, tempfile::tempdir().unwrap());
         let seats = seats(meters.into());
         let pads = |slot: Slot| [Pad(u128::from(slot).to_le_bytes())];
-        let (cache, seat) = (Cache::of(&seats()), seats());
+        let (cache, seat) = (PadCache::of(&seats()), seats());
         cache.write(folder.path(), (0..meters).map(pads)).unwrap();
         let sound = |seat: &Seat| (0..meters).filter(|it| seat.keyring.get(*it) == Some(&pads(*it))).count();
         assert!(cache.load(folder.path(), &seat) && sound(&seat) == meters as usize);
@@ -214,7 +214,7 @@ mod tests {
         let (path, seat) = (write(&seats(), folder.path()), seats());
         let load = |bytes: &[u8]| {
             fs::write(&path, bytes).unwrap();
-            Cache::of(&seat).load(folder.path(), &seat) || seat.keyring.get(0).is_some()
+            PadCache::of(&seat).load(folder.path(), &seat) || seat.keyring.get(0).is_some()
         };
         let sound = fs::read(&path).unwrap();
         for bit in 0..8 * sound.len() {

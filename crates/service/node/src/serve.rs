@@ -1,9 +1,9 @@
 //! A real node: files, sockets and signals.
 
 use crate::aside::OuterRuntime;
+use crate::epochs::Epochs;
 use crate::net::Inbox;
 use crate::net::links::Links;
-use crate::usher::Usher;
 use crate::worker::{Parts, Worker};
 use crate::{Aside, Config, Cores, Tap, data_dir, http, udp};
 use anyhow::{Context as _, bail};
@@ -18,7 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
     let _lock = data_dir::claim(&config.data_dir)?;
     let threads = config.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);
-    let (usher, post) = Usher::new(config, threads)?;
+    let (epochs, identity) = Epochs::new(config, threads)?;
     let listeners = http::Listeners::bind(config, threads)?;
     let sockets = udp::Sockets::bind(listeners.public(), threads).context("cannot take UDP on `listen`")?;
     let (outer, archive) = OuterRuntime::start(&config.data_dir.join("archive"))?;
@@ -33,19 +33,19 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
     runtime::Runner::new(runtime).start(async |context| {
         // With a handler, a write past the limit on file size fails as on a full disk, and does not kill.
         let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-        let mut links = Links::open(context.child("links"), &post.key.link_key(post.slice), config.peer_listen)?;
+        let mut links = Links::open(context.child("links"), &identity.key.link_key(identity.slice), config.peer_listen)?;
         let (transport, cores) = (links.transport.clone(), Cores::threads(threads)?);
         let (aside, tuning) = (Aside::threads(&outer.handle)?, Tuning::default());
-        let parts = Parts { post, transport, cores, aside, tuning, retention: config.retention, tap };
-        let (worker, tasks) = Worker::start(context.child("worker"), archive.child("archive"), parts).await?;
-        let node = http::Node::new(worker.clone(), config, usher.pads_ready.clone(), &listeners);
+        let parts = Parts { identity, transport, cores, aside, tuning, retention: config.retention, tap };
+        let (worker, seating, tasks) = Worker::start(context.child("worker"), archive.child("archive"), parts).await?;
+        let node = http::Node::new(worker.clone(), config, epochs.pads_ready.clone(), &listeners);
         // What reaches the sockets while the pads are read is on time, though its round may open before it is read.
-        let unread = worker.stamp();
-        usher.start(&worker)?;
+        let unread = worker.ingress.stamp();
+        epochs.start(&worker, seating)?;
         let engine = gridsum_crypto::Engine::fastest().name();
         tracing::info!(worker = config.worker, listen = %config.listen, engine, "serving");
 
-        let (mut inbox, mut peers) = (Inbox::new(context.child("inbox"), worker.clone()), worker.peers());
+        let (mut inbox, mut peers) = (Inbox::new(context.child("inbox"), worker.router.clone()), worker.membership.peers());
         peers.mark_changed();
         let receive = async {
             loop {

@@ -43,7 +43,7 @@ impl Sockets {
     ) -> io::Result<()> {
         let (failed, mut failures) = tokio::sync::mpsc::channel(1);
         for socket in &self.0 {
-            let (intake, responder) = Intake::new(worker.clone());
+            let (intake, responder) = Intake::new(worker.ingress.clone());
             let mut sender = Sender::new(socket);
             let respond = |_| responder.run(move |responses| send(&mut sender, responses));
             context.child("responder").dedicated().spawn(respond);

@@ -84,8 +84,8 @@ impl Provisions {
         link(&cache.path(&self.pads), &cache.path(data_dir))
     }
 
-    fn pad_cache(&self, (operator, slice): (Operator, Slice)) -> pads::Cache {
-        pads::Cache {
+    fn pad_cache(&self, (operator, slice): (Operator, Slice)) -> pads::PadCache {
+        pads::PadCache {
             keyset: self.keys.keyset(),
             roster: self.roster_digest,
             operator,

@@ -1,11 +1,11 @@
-//! Changing the roster: the utility's and the operators' part, and the part that a real node's usher plays with its files.
+//! Changing the roster: the utility's and the operators' part, and the part that a real node's epochs thread plays with its files.
 
 use crate::machine::Machine;
 use crate::plan::Plan;
 use crate::stock::Stock;
 use crate::town::Term;
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use gridsum_node::worker::Worker;
+use gridsum_node::worker::{Seating, Worker};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,24 +21,25 @@ pub(crate) fn start(
     stock: &Arc<Stock>,
     host: usize,
     worker: &Arc<Worker<Machine>>,
+    seating: Seating,
 ) {
     let (peer, stock, worker) = (plan.hosts[host], stock.clone(), worker.clone());
     let mut submitted = if plan.amendment_to == Some(host) { 0 } else { stock.amendments.len() };
-    machine.child("usher").spawn(async move |machine| {
+    machine.child("epochs").spawn(async move |machine| {
         let mut seated = BTreeSet::from([0]);
         loop {
             machine.sleep(PERIOD).await;
-            let needed = worker.terms_needed();
+            let needed = worker.membership.terms_needed(worker.now());
             for &term in needed.difference(&seated) {
-                let history = worker.standing().history;
+                let history = worker.membership.configuration().history;
                 let holding =
                     history.adoptions().iter().filter(|adoption| history.holds_from(adoption) <= term);
-                worker.take_seat(term, stock.seat(peer, Term::after(holding.count())));
+                seating.take_seat(term, stock.seat(peer, Term::after(holding.count())));
             }
-            seated.difference(&needed).for_each(|&term| worker.leave_seat(term));
+            seated.difference(&needed).for_each(|&term| seating.leave_seat(term));
             seated = needed;
             if let Some(next) = stock.amendments.get(submitted) {
-                submitted += usize::from(worker.submit(next.clone()).await.is_ok());
+                submitted += usize::from(worker.amendments.submit(next.clone()).await.is_ok());
             }
         }
     });

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use gridsum_aggregator::{Counters, Phase, Progress};
 use gridsum_node::net::Inbox;
-use gridsum_node::worker::{Parts, Worker};
+use gridsum_node::worker::{Parts, Seating, Worker};
 use gridsum_node::{Aside, Cores, Retention};
 use gridsum_protocol::Interval;
 use gridsum_protocol::keys::PublicKey;
@@ -134,7 +134,7 @@ impl Host {
     pub fn receive(&self, datagram: Datagram) {
         let arrived = self.arrived();
         if let Some(Serving { worker, socket, .. }) = &self.state.lock().serving {
-            let _ = socket.send((datagram, worker.stamp(), arrived));
+            let _ = socket.send((datagram, worker.ingress.stamp(), arrived));
         }
     }
 
@@ -207,7 +207,7 @@ impl Host {
             (Arc::new(Process::new(self.index, self.disk.clone())), &self.network.context);
         let machine = Machine::new(context.child("host").with_attribute("host", self.index), process.clone());
         let parts = Parts {
-            post: if cold {
+            identity: if cold {
                 Arc::new(self.stock.cold_seat(peer, Term::First))
             } else {
                 self.stock.seat(peer, Term::First)
@@ -224,10 +224,10 @@ impl Host {
         let host = self.clone();
         let task = machine.spawn(async move |machine| {
             let failure = match Worker::start(machine.child("worker"), machine.child("outer"), parts).await {
-                Ok((worker, tasks)) => tokio::select! {
+                Ok((worker, seating, tasks)) => tokio::select! {
                     biased;
                     _ = tasks => "a task of its worker ended".into(),
-                    never = host.serve(&machine, worker) => never,
+                    never = host.serve(&machine, worker, seating) => never,
                 },
                 Err(error) => error.to_string(),
             };
@@ -237,23 +237,28 @@ impl Host {
     }
 
     /// Opens the worker to peers and meters, and shows the judge all that a reader could fetch from it.
-    async fn serve(self: &Arc<Self>, machine: &Machine, worker: Arc<Worker<Machine>>) -> String {
+    async fn serve(
+        self: &Arc<Self>,
+        machine: &Machine,
+        worker: Arc<Worker<Machine>>,
+        seating: Seating,
+    ) -> String {
         self.state.lock().serving = Some(Serving {
             machine: machine.child("serving"),
             worker: worker.clone(),
-            inbox: Inbox::new(machine.child("inbox"), worker.clone()),
+            inbox: Inbox::new(machine.child("inbox"), worker.router.clone()),
             socket: socket::open(machine, self, &worker),
             served: BTreeSet::new(),
             counters: BTreeMap::new(),
         });
         if self.plan.amendment_to.is_some() {
-            amending::start(machine, &self.plan, &self.stock, self.index, &worker);
+            amending::start(machine, &self.plan, &self.stock, self.index, &worker, seating);
         }
         // As a real node does, in the background. Until then it cannot check tickets.
         let deriver = worker.clone();
         machine.child("pads").spawn(async move |machine| {
             machine.sleep(DERIVING).await;
-            let seat = deriver.seat(deriver.oldest_live());
+            let seat = deriver.membership.seat(deriver.membership.oldest_live());
             seat.iter()
                 .for_each(|seat| (0..seat.roll.meters().len() as u32).for_each(|slot| seat.warm(slot)));
         });

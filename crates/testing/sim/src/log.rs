@@ -18,7 +18,7 @@ const MARKS: [(&str, &str); 8] = [
     ("a leader failed", "engine.leader_changes"),
     ("took the totals from a peer", "catch_up.totals"),
     ("took the list from a peer", "catch_up.lists"),
-    ("the ledger is damaged", "store.ledgers_repaired"),
+    ("the write-ahead log is damaged", "store.ledgers_repaired"),
     ("the record of votes is damaged", "store.votes_discarded"),
     ("a file cannot be read", "store.files_refetched"),
     ("cannot write to the data folder", "store.write_failures"),

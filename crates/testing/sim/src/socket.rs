@@ -22,7 +22,7 @@ pub(crate) type Socket = mpsc::UnboundedSender<(Datagram, Stamp, Arrived)>;
 
 pub(crate) fn open(machine: &Machine, host: &Arc<Host>, worker: &Arc<Worker<Machine>>) -> Socket {
     let (socket, mut unread) = mpsc::unbounded_channel();
-    let (mut intake, responder) = Intake::new(worker.clone());
+    let (mut intake, responder) = Intake::new(worker.ingress.clone());
     let sender = host.clone();
     machine.child("responder").spawn(|_| {
         responder.run(move |responses| responses.into_iter().for_each(|(to, bytes)| send(&sender, to, bytes)))

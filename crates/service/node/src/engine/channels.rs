@@ -20,14 +20,14 @@ use tokio::sync::mpsc;
 const CAPACITY: NonZeroUsize = NZUsize!(1024);
 
 #[derive(Clone)]
-pub(super) struct Sender {
+pub(super) struct ChannelSender {
     outbox: Outbox,
     interval: Interval,
     channel: EngineChannel,
     recipients: Vec<PublicKey>,
 }
 
-impl Sender {
+impl ChannelSender {
     pub fn new(
         outbox: Outbox,
         interval: Interval,
@@ -38,7 +38,7 @@ impl Sender {
     }
 }
 
-impl LimitedSender for Sender {
+impl LimitedSender for ChannelSender {
     type PublicKey = PublicKey;
     type Checked<'a> = Self;
 
@@ -53,7 +53,7 @@ impl LimitedSender for Sender {
     }
 }
 
-impl CheckedSender for Sender {
+impl CheckedSender for ChannelSender {
     type PublicKey = PublicKey;
 
     fn recipients(&self) -> Vec<PublicKey> {
@@ -68,14 +68,14 @@ impl CheckedSender for Sender {
 }
 
 #[derive(Debug)]
-pub(super) struct Receiver(mpsc::Receiver<(PublicKey, Bytes)>);
+pub(super) struct ChannelReceiver(mpsc::Receiver<(PublicKey, Bytes)>);
 
-pub(super) fn receiver() -> (mpsc::Sender<(PublicKey, Bytes)>, Receiver) {
+pub(super) fn receiver() -> (mpsc::Sender<(PublicKey, Bytes)>, ChannelReceiver) {
     let (sender, receiver) = mpsc::channel(CAPACITY.get());
-    (sender, Receiver(receiver))
+    (sender, ChannelReceiver(receiver))
 }
 
-impl commonware_p2p::Receiver for Receiver {
+impl commonware_p2p::Receiver for ChannelReceiver {
     type Error = super::Stopped;
     type PublicKey = PublicKey;
 

@@ -9,11 +9,11 @@ mod channels;
 
 use crate::Runtime;
 use crate::net::links::{link_key, private_key, public_key};
-use crate::net::{EngineChannel, Outbox};
-use crate::store::{Folder, StoreError, votes};
+use crate::net::{DropReason, EngineChannel, Outbox};
+use crate::store::{RoundFolder, StoreError, votes};
 use application::{Application, Examination, Signal};
 use bytes::Bytes;
-use channels::{Forgiving, Sender};
+use channels::{ChannelSender, Forgiving};
 use commonware_codec::{Decode, Encode};
 use commonware_consensus::simplex::elector::RoundRobin;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
@@ -49,7 +49,7 @@ const EARLY_MESSAGES_MAX: usize = 32;
 
 /// What the round, and peers, tell an interval's engine.
 #[derive(Debug)]
-pub(crate) enum Command {
+pub(crate) enum EngineCommand {
     Start,
     Propose(Hash),
     Approve(Hash),
@@ -60,7 +60,7 @@ pub(crate) enum Command {
 }
 
 /// Runs the instance for one interval, on behalf of its round.
-pub(crate) struct Engine<E> {
+pub(crate) struct ConsensusEngine<E> {
     context: E,
     scope: Scope,
     scheme: Scheme,
@@ -90,7 +90,7 @@ struct Instance {
 #[error("the engine stopped: {}", StoreError::Failed("the record of votes".into()))]
 pub(crate) struct Stopped;
 
-impl<E: Runtime> Engine<E> {
+impl<E: Runtime> ConsensusEngine<E> {
     pub fn new(context: E, seat: &Seat, scope: Scope, outbox: Outbox) -> Self {
         let scheme = voting_scheme(&seat.committee, &scope, &seat.secrets.signing)
             .expect("a seat's link key is in its committee file");
@@ -117,7 +117,7 @@ impl<E: Runtime> Engine<E> {
     /// Carries out commands, and passes the instance's questions to the round, until it is told to stop.
     pub async fn run(
         mut self,
-        mut commands: mpsc::Receiver<Command>,
+        mut commands: mpsc::Receiver<EngineCommand>,
         round: mpsc::Sender<Event>,
     ) -> Result<(), Stopped> {
         // The round may be waiting for its writer, and the writer for this task, so this task never waits.
@@ -131,7 +131,7 @@ impl<E: Runtime> Engine<E> {
                 }
                 signal = next_signal(&mut self.instance) => self.react(signal?).await,
                 command = commands.recv() => match command {
-                    None | Some(Command::Stop) => break,
+                    None | Some(EngineCommand::Stop) => break,
                     Some(command) => self.obey(command),
                 },
             };
@@ -145,20 +145,23 @@ impl<E: Runtime> Engine<E> {
         Ok(())
     }
 
-    fn obey(&mut self, command: Command) -> Option<Event> {
+    fn obey(&mut self, command: EngineCommand) -> Option<Event> {
         match command {
-            Command::Start if self.instance.is_none() => self.start(),
-            Command::Propose(digest) => self.proposing.take()?.send(Digest(digest.0)).ok()?,
-            Command::Approve(digest) => {
+            EngineCommand::Start if self.instance.is_none() => self.start(),
+            EngineCommand::Propose(digest) => self.proposing.take()?.send(Digest(digest.0)).ok()?,
+            EngineCommand::Approve(digest) => {
                 self.examining.take_if(|asked| asked.proposal == digest)?.reply.send(true).ok()?
             }
-            Command::Depose(leader) => {
+            EngineCommand::Depose(leader) => {
                 self.deposed.insert(leader);
                 self.refuse_if_deposed();
             }
-            Command::CheckCertificate(certificate) => return self.check(certificate),
-            Command::Message(from, channel, bytes) => self.deliver(from, channel, bytes),
-            Command::Start | Command::Stop => {}
+            EngineCommand::CheckCertificate(certificate) => match self.check(certificate) {
+                None => self.outbox.metrics.note_drop(DropReason::ForgedCertificate),
+                decided => return decided,
+            },
+            EngineCommand::Message(from, channel, bytes) => self.deliver(from, channel, bytes),
+            EngineCommand::Start | EngineCommand::Stop => {}
         }
         None
     }
@@ -212,12 +215,16 @@ impl<E: Runtime> Engine<E> {
             early.push_back((channel, bytes));
             if early.len() > EARLY_MESSAGES_MAX {
                 early.pop_front();
+                self.outbox.metrics.note_drop(DropReason::Overflow);
             }
             return;
         };
-        if let Some(from) = self.participants.iter().find(|key| link_key(key) == from) {
-            let _ = instance.channels[channel as usize].try_send((from.clone(), bytes));
-        }
+        let inlet = &instance.channels[channel as usize];
+        let sent = match self.participants.iter().find(|key| link_key(key) == from) {
+            Some(from) => inlet.try_send((from.clone(), bytes)).or(Err(DropReason::Overflow)),
+            None => Err(DropReason::Misdirected),
+        };
+        sent.unwrap_or_else(|why| self.outbox.metrics.note_drop(why));
     }
 
     fn start(&mut self) {
@@ -243,7 +250,7 @@ impl<E: Runtime> Engine<E> {
             forward: ForwardPolicy::Disabled,
             track_historical_votes: false,
             strategy: Sequential,
-            partition: Folder::Votes.name(self.scope.interval),
+            partition: RoundFolder::Votes.name(self.scope.interval),
             mailbox_size: NZUsize!(256),
             replay_buffer: NZUsize!(1 << 14),
             write_buffer: NZUsize!(1 << 14),
@@ -255,7 +262,10 @@ impl<E: Runtime> Engine<E> {
             let (inlet, receiver) = channels::receiver();
             (
                 inlet,
-                (Sender::new(self.outbox.clone(), self.scope.interval, channel, others.clone()), receiver),
+                (
+                    ChannelSender::new(self.outbox.clone(), self.scope.interval, channel, others.clone()),
+                    receiver,
+                ),
             )
         };
         let [votes, certificates, repair] =

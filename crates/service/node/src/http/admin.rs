@@ -32,7 +32,8 @@ struct Snapshot(Registry);
 
 impl Snapshot {
     fn add_rounds(&self, node: &Node, status: &Status) {
-        let (committee, seat) = (node.worker.committee_at(status.next), node.worker.seat(status.next));
+        let (committee, seat) =
+            (node.worker.membership.committee_at(status.next), node.worker.membership.seat(status.next));
         let meters = seat.map_or(0, |seat| seat.roll.meters().len());
         let overdue_ms = status.now_ms.saturating_sub(committee.schedule().cutoff(status.next));
         let backlog: usize = node.worker.progress().values().map(|progress| progress.backlog).sum();

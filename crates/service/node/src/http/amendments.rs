@@ -24,7 +24,7 @@ pub(super) async fn submit(
     body: Body,
 ) -> Result<StatusCode, Problem> {
     let received = caller.receive(body, AMENDMENT_BYTES_MAX).await?;
-    let outcome = node.worker.hand_in(caller.party(), received.bytes.clone()).await;
+    let outcome = node.worker.amendments.hand_in(caller.party(), received.bytes.clone()).await;
     let outcome = outcome.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
     outcome.map(|()| StatusCode::ACCEPTED).map_err(|error| match error {
         SubmitError::Refused(_) => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error.to_string()),

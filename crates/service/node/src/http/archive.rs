@@ -21,11 +21,11 @@ const PIECE_CHUNKS: usize = 4;
 
 impl Archive for Node {
     fn history(&self) -> Arc<History> {
-        self.worker.standing().history
+        self.worker.membership.configuration().history
     }
 
     fn slice(&self) -> Slice {
-        self.worker.slice()
+        self.worker.membership.slice()
     }
 
     fn latest(&self) -> Option<Interval> {

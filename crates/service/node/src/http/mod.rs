@@ -1,10 +1,10 @@
-//! The HTTP API: the door for reports, the probes and the page. What anyone may read is served by `gridsum_api`.
+//! The HTTP API: ingress for reports, the probes and the page. What anyone may read is served by `gridsum_api`.
 
 mod admin;
 mod amendments;
 mod archive;
 mod calendars;
-mod door;
+mod ingress;
 mod listeners;
 
 pub(crate) use listeners::Listeners;
@@ -48,7 +48,8 @@ impl Node {
         pads_ready: Arc<AtomicBool>,
         listeners: &Listeners,
     ) -> Arc<Self> {
-        let (rosters, data_dir) = (Rosters::new(config, &worker.committee_at(0)), config.data_dir.clone());
+        let (rosters, data_dir) =
+            (Rosters::new(config, &worker.membership.committee_at(0)), config.data_dir.clone());
         Arc::new(Self {
             worker,
             rosters,
@@ -80,8 +81,8 @@ fn router(node: Arc<Node>) -> std::io::Result<Router> {
     let own = probes()
         .layer(gridsum_api::any_origin())
         .routes(routes!(calendars::next, calendars::submit))
-        .routes(routes!(door::upload))
-        .routes(routes!(door::vet))
+        .routes(routes!(ingress::upload))
+        .routes(routes!(ingress::vet))
         .routes(routes!(amendments::submit));
     let page = gridsum_page::router(&gridsum_page::Config::default());
     gridsum_api::router(node.clone(), own.with_state(node).merge(page.into()))

@@ -2,9 +2,9 @@
 //!
 //! A peer has one queue for open intervals and one for everything else, so that its catching up never delays its votes.
 
-use super::Envelope;
+use super::{DropReason, Envelope};
 use crate::Runtime;
-use crate::worker::Worker;
+use crate::worker::Router;
 use bytes::Bytes;
 use gridsum_protocol::keys::PublicKey;
 use std::collections::BTreeMap;
@@ -27,12 +27,12 @@ const CATCH_UP_BUSY_BYTES_PER_S: u32 = 2 << 20;
 /// Hands what arrives from authenticated peers to a worker.
 pub struct Inbox<E: Runtime> {
     context: E,
-    worker: Arc<Worker<E>>,
+    router: Arc<Router<E>>,
     /// By peer, and by whether they are for open intervals.
-    queues: BTreeMap<(PublicKey, bool), Queue>,
+    queues: BTreeMap<(PublicKey, bool), PeerQueue>,
 }
 
-struct Queue {
+struct PeerQueue {
     messages: mpsc::Sender<Queued>,
     room: Arc<Semaphore>,
 }
@@ -41,28 +41,28 @@ type Queued = (Bytes, OwnedSemaphorePermit);
 
 impl<E: Runtime> Inbox<E> {
     /// Its tasks run under `context`.
-    pub fn new(context: E, worker: Arc<Worker<E>>) -> Self {
-        Self { context, worker, queues: BTreeMap::new() }
+    pub fn new(context: E, router: Arc<Router<E>>) -> Self {
+        Self { context, router, queues: BTreeMap::new() }
     }
 
     /// Queues a message, without waiting.
     pub fn deliver(&mut self, from: PublicKey, bytes: Bytes) {
         let is_open = Envelope::is_for_open_interval(&bytes);
         let queue = self.queues.entry((from, is_open)).or_insert_with(|| {
-            let (queue, receiver) = Queue::new(if is_open { OPEN_BYTES_MAX } else { OTHER_BYTES_MAX });
-            let worker = self.worker.clone();
-            self.context.child("peer").spawn(move |context| drain(context, worker, from, receiver));
+            let (queue, receiver) = PeerQueue::new(if is_open { OPEN_BYTES_MAX } else { OTHER_BYTES_MAX });
+            let router = self.router.clone();
+            self.context.child("peer").spawn(move |context| drain(context, router, from, receiver));
             queue
         });
-        let metrics = self.worker.metrics();
+        let metrics = self.router.metrics();
         metrics.peer_received_bytes.inc_by(bytes.len() as u64);
         if !queue.push(bytes) {
-            metrics.peer_messages_dropped.inc();
+            metrics.note_drop(DropReason::Overflow);
         }
     }
 }
 
-impl Queue {
+impl PeerQueue {
     fn new(bytes_max: usize) -> (Self, mpsc::Receiver<Queued>) {
         let (messages, receiver) = mpsc::channel(QUEUE_MESSAGES_MAX);
         (Self { messages, room: Arc::new(Semaphore::new(bytes_max)) }, receiver)
@@ -76,7 +76,7 @@ impl Queue {
 
 async fn drain<E: Runtime>(
     context: E,
-    worker: Arc<Worker<E>>,
+    router: Arc<Router<E>>,
     from: PublicKey,
     mut queue: mpsc::Receiver<Queued>,
 ) {
@@ -87,12 +87,14 @@ async fn drain<E: Runtime>(
         if let Some(excess) = budget.spend(context.current(), cost_us) {
             context.sleep(excess).await;
         }
-        match envelope {
-            Ok(envelope) => match worker.receive(from, envelope).await {
-                0 => {}
-                sent => budget.note_reply(sent, worker.is_busy()),
-            },
-            Err(error) => tracing::debug!(%error, "a peer sent a message that cannot be read"),
+        let routed = match envelope {
+            Ok(envelope) => router.receive(from, envelope).await,
+            Err(_) => Err(DropReason::Undecodable),
+        };
+        match routed {
+            Ok(0) => {}
+            Ok(sent) => budget.note_reply(sent, router.is_busy()),
+            Err(why) => router.metrics().note_drop(why),
         }
     }
 }
@@ -139,7 +141,7 @@ mod tests {
     #[test]
     fn a_queue_is_bounded_in_bytes_and_in_messages() {
         for (bytes, fit) in [(1 << 20, 8), (1, QUEUE_MESSAGES_MAX)] {
-            let (queue, _receiver) = Queue::new(OTHER_BYTES_MAX);
+            let (queue, _receiver) = PeerQueue::new(OTHER_BYTES_MAX);
             assert_eq!((0..5000).take_while(|_| queue.push(vec![0; bytes].into())).count(), fit);
         }
     }

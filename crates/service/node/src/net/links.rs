@@ -96,7 +96,7 @@ impl Links {
         let (sender, receiver) =
             network.register(0, Quota::per_second(NZU32!(4000)).allow_burst(NZU32!(256)));
         Ok(Self {
-            transport: Arc::new(Sender(Mutex::new(sender))),
+            transport: Arc::new(LinkSender(Mutex::new(sender))),
             receiver,
             network: network.start(),
             directory,
@@ -154,9 +154,9 @@ impl Links {
     }
 }
 
-struct Sender(Mutex<lookup::Sender<ed25519::PublicKey, Screened>>);
+struct LinkSender(Mutex<lookup::Sender<ed25519::PublicKey, Screened>>);
 
-impl Transport for Sender {
+impl Transport for LinkSender {
     fn send(&self, to: &[PublicKey], bytes: Bytes, urgent: bool) {
         if bytes.len() <= MESSAGE_BYTES_MAX {
             let to = Recipients::Some(to.iter().filter_map(public_key).collect());

@@ -1,9 +1,11 @@
 //! Messages between workers, and the links that carry them.
 
+mod drops;
 mod inbox;
 pub(crate) mod links;
 mod screen;
 
+pub(crate) use drops::DropReason;
 pub use inbox::Inbox;
 pub(crate) use screen::HANDSHAKES_MAX;
 

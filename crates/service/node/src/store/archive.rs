@@ -2,9 +2,9 @@
 //!
 //! All of it proves itself, so it is served from memory as soon as it is known and written afterwards.
 
+use super::interval_store::IntervalStore;
 use super::reports::Reports;
-use super::shelf::Shelf;
-use super::{Folder, Held, Lists, Spool, StoreError};
+use super::{Held, Lists, ReportLog, RoundFolder, StoreError};
 use crate::{Retention, Runtime};
 use gridsum_aggregator::{ChunkId, Counted, List};
 use gridsum_protocol::Interval;
@@ -24,12 +24,12 @@ const EVIDENCE_PER_INTERVAL_MAX: usize = 128;
 /// One worker's record of past intervals.
 pub struct Archive<E: Runtime> {
     context: E,
-    totals: Shelf<E>,
+    totals: IntervalStore<E>,
     lists: Lists<E>,
     reports: Reports<E>,
-    evidence: Shelf<E>,
+    evidence: IntervalStore<E>,
     /// An empty file for each interval that has folders of its own, since folders cannot be listed.
-    rounds: Shelf<E>,
+    rounds: IntervalStore<E>,
     held: watch::Sender<Held>,
     recent_totals: Mutex<BTreeMap<Interval, Arc<Publication>>>,
     unsaved: Mutex<Unsaved>,
@@ -45,8 +45,8 @@ struct Unsaved {
 impl<E: Runtime> Archive<E> {
     /// What readers can cause to be opened is in the storage of `outer`, apart from the rounds'.
     pub(crate) async fn open(context: E, outer: E) -> Result<Self, StoreError> {
-        let shelf = |name| Shelf::open(outer.child(name), name);
-        let totals = shelf("totals").await?;
+        let store = |name| IntervalStore::open(outer.child(name), name);
+        let totals = store("totals").await?;
         let mut held = Held::default();
         for interval in totals.index(Clone::clone) {
             held.insert(interval);
@@ -55,14 +55,14 @@ impl<E: Runtime> Archive<E> {
             totals,
             lists: Lists::open(outer.child("lists")).await?,
             reports: Reports::open(context.child("reports")).await?,
-            evidence: shelf("evidence").await?,
-            rounds: Shelf::open(context.child("rounds"), "rounds").await?,
+            evidence: store("evidence").await?,
+            rounds: IntervalStore::open(context.child("rounds"), "rounds").await?,
             held: watch::Sender::new(held),
             recent_totals: Mutex::default(),
             unsaved: Mutex::default(),
             context,
         };
-        // A crash may have torn these files. Taken for whole, they would get the ledger that can redo them removed.
+        // A crash may have torn these files. Taken for whole, they would get the log that can redo them removed.
         for interval in archive.unfinished().await {
             archive.totals(interval).await;
             let _ = archive.lists.check(interval).await;
@@ -149,13 +149,13 @@ impl<E: Runtime> Archive<E> {
     }
 
     /// Takes a list that this worker counted itself, and so has the reports for.
-    pub(crate) fn add_counted(&self, interval: Interval, counted: Counted, spool: &Arc<Spool<E>>) {
+    pub(crate) fn add_counted(&self, interval: Interval, counted: Counted, report_log: &Arc<ReportLog<E>>) {
         let locate = |listed: Vec<u32>| {
             let chunks = listed.into_iter().zip(0..).filter(|(members, _): &(u32, ChunkId)| *members != 0);
-            chunks.map(|(members, chunk)| Some((spool.extent(chunk)?, members))).collect()
+            chunks.map(|(members, chunk)| Some((report_log.extent(chunk)?, members))).collect()
         };
         if let Some(listed) = counted.listed.and_then(locate) {
-            self.reports.add(interval, listed, spool.clone());
+            self.reports.add(interval, listed, report_log.clone());
         }
         self.add_list(interval, counted.list);
     }
@@ -188,16 +188,16 @@ impl<E: Runtime> Archive<E> {
         Ok(())
     }
 
-    /// Whether the totals and the list are on disk, so that the round's ledger is no longer needed.
+    /// Whether the totals and the list are on disk, so that the round's write-ahead log is no longer needed.
     pub(crate) fn is_saved(&self, interval: Interval) -> bool {
         self.totals.has(interval) && self.lists.is_saved(interval)
     }
 
-    /// The intervals that have a ledger.
+    /// The intervals that have a write-ahead log.
     pub(crate) async fn unfinished(&self) -> Vec<Interval> {
         let mut unfinished = Vec::new();
         for interval in self.rounds.index(Clone::clone) {
-            if Folder::Ledger.exists(&self.context, interval).await {
+            if RoundFolder::Wal.exists(&self.context, interval).await {
                 unfinished.push(interval);
             }
         }
@@ -214,13 +214,13 @@ impl<E: Runtime> Archive<E> {
 
     /// Removes what only an open round needs.
     pub(crate) async fn finish(&self, interval: Interval) -> Result<(), StoreError> {
-        Folder::Votes.remove(&self.context, interval).await?;
-        Folder::Ledger.remove(&self.context, interval).await
+        RoundFolder::Votes.remove(&self.context, interval).await?;
+        RoundFolder::Wal.remove(&self.context, interval).await
     }
 
-    /// An interval's spool, shared by its round and its auditors.
-    pub(crate) async fn spool(&self, interval: Interval) -> Result<Arc<Spool<E>>, StoreError> {
-        self.reports.spool(interval).await
+    /// An interval's report log, shared by its round and its auditors.
+    pub(crate) async fn report_log(&self, interval: Interval) -> Result<Arc<ReportLog<E>>, StoreError> {
+        self.reports.report_log(interval).await
     }
 
     /// The oldest interval whose list is kept.
@@ -234,7 +234,7 @@ impl<E: Runtime> Archive<E> {
         self.reports.remove_below(floor).await?;
         for interval in self.rounds.index(|index| index.range(..floor).copied().collect::<Vec<_>>()) {
             self.finish(interval).await?;
-            Folder::Spool.remove(&self.context, interval).await?;
+            RoundFolder::Reports.remove(&self.context, interval).await?;
             self.rounds.remove(interval).await?;
         }
         self.lists.remove_below(self.lists_floor(retention)).await

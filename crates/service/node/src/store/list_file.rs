@@ -27,7 +27,7 @@ const RUN_POINTERS: usize = 256;
 
 pub(super) struct ListFile<B> {
     blocks: Blocks<B>,
-    head: Head,
+    head: ListHeader,
     /// Where each section starts, and the last one ends.
     entries_at: usize,
     leaves_at: usize,
@@ -36,7 +36,7 @@ pub(super) struct ListFile<B> {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Head {
+struct ListHeader {
     counts: Vec<u32>,
     fences: Vec<MeterId>,
 }
@@ -56,7 +56,7 @@ impl<B: Blob> ListFile<B> {
         let meters = districts.iter().copied().flatten().map(|listed| listed.meter);
         let mut index: Vec<(MeterId, u32)> = meters.zip(0..).collect();
         index.sort_unstable();
-        let head = Head {
+        let head = ListHeader {
             counts: districts.iter().map(|entries| entries.len() as u32).collect(),
             fences: index.iter().step_by(RUN_POINTERS).map(|(meter, _)| *meter).collect(),
         };
@@ -80,7 +80,7 @@ impl<B: Blob> ListFile<B> {
         Ok(Self::new(blocks, head, entries_at))
     }
 
-    fn new(blocks: Blocks<B>, head: Head, entries_at: usize) -> Self {
+    fn new(blocks: Blocks<B>, head: ListHeader, entries_at: usize) -> Self {
         let entries: usize = head.counts.iter().map(|count| *count as usize).sum();
         let leaves_at = entries_at + entries * Listed::BYTES;
         let index_at = leaves_at + pages(&head.counts) * LEAF_BYTES;

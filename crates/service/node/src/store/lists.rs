@@ -20,7 +20,7 @@ const FOLDER: &str = "lists";
 /// This worker's part of each list that it keeps.
 pub struct Lists<E: Runtime> {
     storage: E,
-    kept: RwLock<BTreeMap<Interval, Kept<E>>>,
+    kept: RwLock<BTreeMap<Interval, KeptList<E>>>,
     /// Sound files of an unknown version, with that version. They are never written over.
     foreign: BTreeMap<Interval, u8>,
 }
@@ -29,7 +29,7 @@ pub struct Lists<E: Runtime> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NoList;
 
-enum Kept<E: Runtime> {
+enum KeptList<E: Runtime> {
     /// Until it is written.
     Memory(Arc<List>),
     Disk(Arc<ListFile<E::Blob>>),
@@ -46,7 +46,7 @@ impl<E: Runtime> Lists<E> {
                 ListFile::open(blob, size).await
             };
             match open.await {
-                Ok(file) => drop(lists.kept.get_mut().insert(interval, Kept::Disk(Arc::new(file)))),
+                Ok(file) => drop(lists.kept.get_mut().insert(interval, KeptList::Disk(Arc::new(file)))),
                 Err(Unreadable::Format(DecodeError::Version(version))) => {
                     lists.foreign.insert(interval, version);
                 }
@@ -73,37 +73,37 @@ impl<E: Runtime> Lists<E> {
     /// The same, with the meter's position among the [`Self::entries`].
     pub async fn find(&self, interval: Interval, meter: MeterId) -> Result<Option<(usize, Hash)>, NoList> {
         match self.get(interval)? {
-            Kept::Memory(list) => Ok(list.find(meter)),
-            Kept::Disk(file) => self.or_forget(interval, &file, file.find(meter).await),
+            KeptList::Memory(list) => Ok(list.find(meter)),
+            KeptList::Disk(file) => self.or_forget(interval, &file, file.find(meter).await),
         }
     }
 
     /// Those of the entries at these positions that exist. Districts follow each other in their statements' order.
     pub async fn entries(&self, interval: Interval, positions: Range<usize>) -> Result<Vec<Listed>, NoList> {
         match self.get(interval)? {
-            Kept::Memory(list) => {
+            KeptList::Memory(list) => {
                 let entries = list.districts().iter().flat_map(|(_, entries)| entries);
                 Ok(entries.skip(positions.start).take(positions.len()).copied().collect())
             }
-            Kept::Disk(file) => self.or_forget(interval, &file, file.entries(positions).await),
+            KeptList::Disk(file) => self.or_forget(interval, &file, file.entries(positions).await),
         }
     }
 
     /// The Merkle leaves of a district's pages.
     pub async fn leaves(&self, interval: Interval, district: usize) -> Result<Vec<Hash>, NoList> {
         match self.get(interval)? {
-            Kept::Memory(list) => {
+            KeptList::Memory(list) => {
                 Ok(list.districts().get(district).map_or(Vec::new(), |(_, entries)| page_leaves(entries)))
             }
-            Kept::Disk(file) => self.or_forget(interval, &file, file.leaves(district).await),
+            KeptList::Disk(file) => self.or_forget(interval, &file, file.leaves(district).await),
         }
     }
 
     /// All of a list: 80 MB at two million meters. It is for simulations, and no request leads here.
     pub async fn whole(&self, interval: Interval) -> Result<Arc<List>, NoList> {
         let file = match self.get(interval)? {
-            Kept::Memory(list) => return Ok(list),
-            Kept::Disk(file) => file,
+            KeptList::Memory(list) => return Ok(list),
+            KeptList::Disk(file) => file,
         };
         self.check(interval).await?;
         let (mut list, mut start) = (List::default(), 0);
@@ -116,16 +116,16 @@ impl<E: Runtime> Lists<E> {
 
     /// Looks for damage throughout a list.
     pub(super) async fn check(&self, interval: Interval) -> Result<(), NoList> {
-        let Kept::Disk(file) = self.get(interval)? else { return Ok(()) };
+        let KeptList::Disk(file) = self.get(interval)? else { return Ok(()) };
         self.or_forget(interval, &file, file.check().await)
     }
 
     pub(super) fn add(&self, interval: Interval, list: Arc<List>) {
-        self.kept.write().entry(interval).or_insert(Kept::Memory(list));
+        self.kept.write().entry(interval).or_insert(KeptList::Memory(list));
     }
 
     pub(super) fn is_saved(&self, interval: Interval) -> bool {
-        matches!(self.kept.read().get(&interval), Some(Kept::Disk(_)))
+        matches!(self.kept.read().get(&interval), Some(KeptList::Disk(_)))
     }
 
     /// Writes the lists that are in memory. One that fails stays there, to be tried again.
@@ -135,7 +135,7 @@ impl<E: Runtime> Lists<E> {
             files::remove(&self.storage, FOLDER, interval).await?;
             let (blob, _) = self.storage.open(FOLDER, &interval.to_be_bytes()).await?;
             let file = ListFile::write(blob, &list).await?;
-            self.kept.write().insert(interval, Kept::Disk(Arc::new(file)));
+            self.kept.write().insert(interval, KeptList::Disk(Arc::new(file)));
         }
         Ok(())
     }
@@ -156,17 +156,17 @@ impl<E: Runtime> Lists<E> {
         Ok(())
     }
 
-    fn get(&self, interval: Interval) -> Result<Kept<E>, NoList> {
+    fn get(&self, interval: Interval) -> Result<KeptList<E>, NoList> {
         match self.kept.read().get(&interval).ok_or(NoList)? {
-            Kept::Memory(list) => Ok(Kept::Memory(list.clone())),
-            Kept::Disk(file) => Ok(Kept::Disk(file.clone())),
+            KeptList::Memory(list) => Ok(KeptList::Memory(list.clone())),
+            KeptList::Disk(file) => Ok(KeptList::Disk(file.clone())),
         }
     }
 
     fn first_unsaved(&self) -> Option<(Interval, Arc<List>)> {
         self.kept.read().iter().find_map(|(interval, kept)| match kept {
-            Kept::Memory(list) => Some((*interval, list.clone())),
-            Kept::Disk(_) => None,
+            KeptList::Memory(list) => Some((*interval, list.clone())),
+            KeptList::Disk(_) => None,
         })
     }
 
@@ -179,7 +179,7 @@ impl<E: Runtime> Lists<E> {
     ) -> Result<T, NoList> {
         read.map_err(|error| {
             let mut kept = self.kept.write();
-            if matches!(kept.get(&interval), Some(Kept::Disk(current)) if Arc::ptr_eq(current, file)) {
+            if matches!(kept.get(&interval), Some(KeptList::Disk(current)) if Arc::ptr_eq(current, file)) {
                 kept.remove(&interval);
                 drop(kept);
                 complain(interval, &error);
@@ -194,7 +194,7 @@ impl<E: Runtime> Lists<E> {
 }
 
 fn complain(interval: Interval, error: &Unreadable) {
-    tracing::warn!(shelf = FOLDER, interval, %error, "a file cannot be read, and is treated as missing");
+    tracing::warn!(store = FOLDER, interval, %error, "a file cannot be read, and is treated as missing");
 }
 
 #[cfg(test)]

@@ -1,32 +1,32 @@
 //! The disk.
 //!
-//! An open interval has a `ledger`, which is replayed after a restart, and a `spool` of reports. Both are
-//! Commonware's checksummed journals. What outlives the interval goes to the [`Archive`].
+//! An open interval has a write-ahead log (`wal`), which is replayed after a restart, and a `report_log`. Both
+//! are Commonware's checksummed journals. What outlives the interval goes to the [`Archive`].
 //!
 //! Damage is never an error here. What cannot be read is treated as missing, and is fetched again. Two things
 //! look like damage and are not: a disk that refuses a write, and a sound file from a newer program. Neither may
 //! cost a byte of what is there.
 
+mod amendments;
 mod archive;
 mod blocks;
 mod files;
 mod held;
-mod ledger;
+mod interval_store;
 mod list_file;
 mod lists;
-mod register;
+mod report_log;
 mod reports;
-mod shelf;
-mod spool;
 pub(crate) mod votes;
+mod wal;
 
+pub(crate) use amendments::AmendmentStore;
 pub use archive::Archive;
 pub use held::Held;
-pub use ledger::records;
-pub(crate) use ledger::{Ledger, Line};
 pub use lists::{Lists, NoList};
-pub(crate) use register::Register;
-pub(crate) use spool::{Extent, Spool};
+pub(crate) use report_log::{Extent, ReportLog};
+pub use wal::records;
+pub(crate) use wal::{WalEntry, WriteAheadLog};
 
 use commonware_runtime::Storage;
 use gridsum_protocol::Interval;
@@ -71,19 +71,19 @@ fn is_damage(error: &commonware_storage::journal::Error) -> bool {
     )
 }
 
-/// One of an interval's folders.
+/// One of an interval's folders. Their names are part of the data folder's format.
 #[derive(Clone, Copy)]
-pub(crate) enum Folder {
-    Ledger,
-    Spool,
+pub(crate) enum RoundFolder {
+    Wal,
+    Reports,
     Votes,
 }
 
-impl Folder {
+impl RoundFolder {
     pub fn name(self, interval: Interval) -> String {
         match self {
-            Self::Ledger => format!("ledger-{interval}"),
-            Self::Spool => format!("spool-{interval}"),
+            Self::Wal => format!("ledger-{interval}"),
+            Self::Reports => format!("spool-{interval}"),
             Self::Votes => format!("votes-{interval}"),
         }
     }

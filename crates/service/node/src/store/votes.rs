@@ -1,6 +1,6 @@
 //! The engine's own journal of its votes, as far as a node has to look after it.
 
-use super::{Folder, StoreError, is_damage};
+use super::{RoundFolder, StoreError, is_damage};
 use crate::Runtime;
 use commonware_codec::{EncodeSize, Read, Write};
 use commonware_runtime::ReadOptions;
@@ -20,7 +20,7 @@ pub(crate) async fn check<E: Runtime>(context: E, interval: Interval) -> Result<
     match read_through(context.child("journal"), interval).await {
         Err(error) if is_damage(&error) => {
             tracing::warn!(interval, %error, "the record of votes is damaged; going on without it");
-            Folder::Votes.remove(&context, interval).await
+            RoundFolder::Votes.remove(&context, interval).await
         }
         read => Ok(read?),
     }
@@ -28,7 +28,7 @@ pub(crate) async fn check<E: Runtime>(context: E, interval: Interval) -> Result<
 
 async fn read_through<E: Runtime>(context: E, interval: Interval) -> Result<(), Error> {
     let config = Config {
-        partition: Folder::Votes.name(interval),
+        partition: RoundFolder::Votes.name(interval),
         compression: None,
         codec_config: (),
         page_cache: page_cache(),

@@ -3,20 +3,23 @@
 //! Totals carry a quorum's signatures and name their lists, so any one peer can supply either. A worker that
 //! missed an interval never needs its shares.
 
-use super::{Contact, Worker};
+use super::contacts::Contact;
+use super::{Contacts, Membership, Services};
 use crate::Runtime;
-use crate::net::{ArchiveMessage, Envelope};
+use crate::net::{ArchiveMessage, DropReason, Envelope};
 use crate::store::Held;
 use gridsum_aggregator::List;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Interval, UnixMs};
+use gridsum_protocol::{Interval, Slice, UnixMs};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
+/// How many of peers' messages may wait.
+pub(super) const QUEUE_MAX: usize = 16;
 const PERIOD: Duration = Duration::from_millis(500);
 const RETRY_MS: u64 = 1_000;
 /// How many intervals' totals are asked for at once.
@@ -30,123 +33,131 @@ const OWN_LIST_MS: u64 = 3_000;
 /// How often the log may say that committee files differ. A liar can make it say so.
 const COMPLAINT_MS: u64 = 60_000;
 
-struct CatchUp<E: Runtime> {
-    worker: Arc<Worker<E>>,
+pub(super) struct CatchUp<E: Runtime> {
+    services: Arc<Services<E>>,
+    membership: Membership,
+    contacts: Contacts,
+    /// What `contacts` shows.
+    heard: watch::Sender<BTreeMap<PublicKey, Contact>>,
     /// Who has been asked for which totals, and when.
     asked: BTreeMap<(Interval, PublicKey), UnixMs>,
     /// Published intervals without a list, and when to ask for it next.
     listless: BTreeMap<Interval, UnixMs>,
-    download: Option<Download>,
+    download: Option<ListDownload>,
     /// Counts downloads, so that each tries another peer.
     attempts: usize,
     complained_ms: Option<UnixMs>,
 }
 
-struct Download {
+struct ListDownload {
     totals: Arc<Publication>,
+    slice: Slice,
     from: PublicKey,
     entries: Vec<Listed>,
     asked_ms: UnixMs,
 }
 
-pub(super) async fn run<E: Runtime>(
-    context: E,
-    worker: Arc<Worker<E>>,
-    mut messages: mpsc::Receiver<(PublicKey, ArchiveMessage)>,
-) {
-    let mut held = worker.archive.held();
-    let mut catch_up = CatchUp {
-        worker,
-        asked: BTreeMap::new(),
-        listless: BTreeMap::new(),
-        download: None,
-        attempts: 0,
-        complained_ms: None,
-    };
-    let mut tick = Box::pin(context.sleep(Duration::ZERO));
-    loop {
-        tokio::select! {
-            biased;
-            () = &mut tick => {
-                tick.set(context.sleep(PERIOD));
-                catch_up.announce();
-                catch_up.compare_committees();
-                catch_up.ask_for_list().await;
+impl<E: Runtime> CatchUp<E> {
+    pub fn new(
+        services: Arc<Services<E>>,
+        membership: Membership,
+        contacts: Contacts,
+        heard: watch::Sender<BTreeMap<PublicKey, Contact>>,
+    ) -> Self {
+        let (asked, listless, download, attempts, complained_ms) = Default::default();
+        Self { services, membership, contacts, heard, asked, listless, download, attempts, complained_ms }
+    }
+
+    pub async fn run(mut self, context: E, mut messages: mpsc::Receiver<(PublicKey, ArchiveMessage)>) {
+        let mut held = self.services.archive.held();
+        let mut tick = Box::pin(context.sleep(Duration::ZERO));
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut tick => {
+                    tick.set(context.sleep(PERIOD));
+                    let peers = self.membership.peer_keys();
+                    self.heard.send_modify(|heard| heard.retain(|key, _| peers.contains(key)));
+                    self.announce();
+                    self.compare_committees();
+                    self.ask_for_list().await;
+                }
+                Some((from, message)) = messages.recv() => {
+                    self.receive(from, message).await.unwrap_or_else(|why| self.services.metrics().note_drop(why));
+                }
+                Ok(()) = held.changed() => self.announce(),
             }
-            Some((from, message)) = messages.recv() => catch_up.receive(from, message).await,
-            Ok(()) = held.changed() => catch_up.announce(),
         }
     }
-}
 
-impl<E: Runtime> CatchUp<E> {
     fn announce(&self) {
-        let held = self.worker.archive.held().borrow().clone();
+        let held = self.services.archive.held().borrow().clone();
         let holdings = ArchiveMessage::Holdings {
             below: held.below,
             others: held.others.into_iter().rev().take(HOLDINGS_MAX).collect(),
-            now_ms: self.worker.now(),
-            committee: self.worker.tenure.first,
+            now_ms: self.services.now(),
+            committee: self.membership.first_fingerprint(),
         };
-        self.worker.outbox.send(self.worker.peer_keys(), &Envelope::Archive(holdings));
+        self.services.outbox.send(self.membership.peer_keys(), &Envelope::Archive(holdings));
     }
 
     fn compare_committees(&mut self) {
-        let (below, now) = (self.worker.archive.held().borrow().below, self.worker.now());
+        let (below, now) = (self.services.archive.held().borrow().below, self.services.now());
         if self.complained_ms.is_none_or(|last| now.abs_diff(last) >= COMPLAINT_MS)
-            && let Some(mismatch) = self.worker.committee_mismatch(below)
+            && let Some(mismatch) = self.contacts.committee_mismatch(below, now)
         {
             self.complained_ms = Some(now);
             tracing::error!("{mismatch}");
         }
     }
 
-    async fn receive(&mut self, from: PublicKey, message: ArchiveMessage) {
+    async fn receive(&mut self, from: PublicKey, message: ArchiveMessage) -> Result<(), DropReason> {
         match message {
             ArchiveMessage::Holdings { below, others, now_ms, committee } => {
                 let held = Held { below, others: others.into_iter().take(HOLDINGS_MAX).collect() };
                 self.ask_for_totals(from, &held);
-                self.worker
-                    .contacts
-                    .lock()
-                    .insert(from, Contact { heard_ms: self.worker.now(), clock_ms: now_ms, held, committee });
+                let contact = Contact { heard_ms: self.services.now(), clock_ms: now_ms, held, committee };
+                self.heard.send_modify(|heard| drop(heard.insert(from, contact)));
             }
-            // Requests are served elsewhere, and never come here.
-            ArchiveMessage::WantTotals(_) | ArchiveMessage::WantList { .. } => {}
+            // The router serves requests itself.
+            ArchiveMessage::WantTotals(_) | ArchiveMessage::WantList { .. } => {
+                return Err(DropReason::Misdirected);
+            }
             ArchiveMessage::Totals(totals) => {
                 let interval = totals.interval();
-                if !self.worker.archive.is_published(interval)
-                    && totals.verify(&self.worker.committee_at(interval)).is_ok()
-                {
-                    tracing::info!(interval, "took the totals from a peer");
-                    self.worker.archive.add_totals(totals);
+                if self.services.archive.is_published(interval) {
+                    return Err(DropReason::Unneeded);
                 }
+                totals.verify(&self.membership.committee_at(interval)).or(Err(DropReason::ForgedTotals))?;
+                tracing::info!(interval, "took the totals from a peer");
+                self.services.archive.add_totals(totals);
             }
             ArchiveMessage::ListPiece { interval, after, entries } => {
-                let expected = |download: &mut Download| {
-                    let length = (download.length(&self.worker) - download.entries.len()).min(PIECE_ENTRIES);
+                let expected = |download: &mut ListDownload| {
+                    let length = (download.length() - download.entries.len()).min(PIECE_ENTRIES);
                     (download.from, download.totals.interval(), download.entries.len(), length)
                         == (from, interval, after as usize, entries.len())
                 };
-                if let Some(mut download) = self.download.take_if(expected) {
-                    download.entries.extend(entries);
-                    self.continue_download(download);
-                    self.ask_for_list().await;
-                }
+                let mut download = self.download.take_if(expected).ok_or(DropReason::Unneeded)?;
+                download.entries.extend(entries);
+                let outcome = self.continue_download(download);
+                self.ask_for_list().await;
+                outcome?;
             }
         }
+        Ok(())
     }
 
     /// An interval is asked of up to `f + 1` peers that claim it, so liars that never answer delay nothing.
     fn ask_for_totals(&mut self, from: PublicKey, theirs: &Held) {
-        let (mine, now) = (self.worker.archive.held().borrow().clone(), self.worker.now());
+        let (mine, now) = (self.services.archive.held().borrow().clone(), self.services.now());
         self.asked
             .retain(|(interval, _), asked| !mine.contains(*interval) && now.abs_diff(*asked) < RETRY_MS);
         let claimed = (mine.below..theirs.below).chain(theirs.others.iter().copied());
         for interval in claimed.filter(|interval| !mine.contains(*interval)).take(TOTALS_WINDOW) {
             let askees = self.asked.keys().filter(|(asked, _)| *asked == interval).count();
             let busy = self.asked.keys().filter(|(_, peer)| *peer == from).count() >= TOTALS_WINDOW;
-            if askees < self.worker.committee_at(interval).threshold().witnesses()
+            if askees < self.membership.committee_at(interval).threshold().witnesses()
                 && !busy
                 && !self.asked.contains_key(&(interval, from))
             {
@@ -158,18 +169,18 @@ impl<E: Runtime> CatchUp<E> {
 
     /// Starts on the list that has waited longest, unless a download is making progress.
     async fn ask_for_list(&mut self) {
-        let (worker, now) = (self.worker.clone(), self.worker.now());
+        let (services, membership, now) = (&self.services, &self.membership, self.services.now());
         self.download.take_if(|download| now.abs_diff(download.asked_ms) >= 2 * RETRY_MS);
-        let held = worker.archive.held().borrow().clone();
-        let kept = (worker.archive.lists_floor(&worker.retention)..held.below).chain(held.others);
-        let served = |interval| worker.place_in(&worker.committee_at(interval)).is_some();
+        let held = services.archive.held().borrow().clone();
+        let kept = (services.archive.lists_floor(&services.retention)..held.below).chain(held.others);
+        let served = |interval| membership.place_in(&membership.committee_at(interval)).is_some();
         let due = |interval| (interval, self.listless.get(&interval).copied().unwrap_or(now + OWN_LIST_MS));
         self.listless = kept
-            .filter(|interval| !worker.archive.has_list(*interval) && served(*interval))
+            .filter(|interval| !services.archive.has_list(*interval) && served(*interval))
             .map(due)
             .collect();
         // A list that cannot be written stays in memory.
-        let can_store = worker.trouble.lock().archive.is_none();
+        let can_store = services.archive_alarm.failure().is_none();
         let next = self
             .listless
             .iter_mut()
@@ -178,52 +189,60 @@ impl<E: Runtime> CatchUp<E> {
         let Some((&interval, due)) = next.filter(|_| self.download.is_none() && can_store) else { return };
         *due = now + RETRY_MS;
 
-        let mut holders = worker.contacts(interval);
-        holders.retain(|(peer, _, contact)| peer.slice == worker.slice() && contact.held.contains(interval));
+        let mut holders = self.contacts.recent(interval, now);
+        holders
+            .retain(|(peer, _, contact)| peer.slice == membership.slice() && contact.held.contains(interval));
         self.attempts += 1;
         let holder = self.attempts.checked_rem(holders.len()).map(|index| holders[index].1);
-        if let (Some(from), Some(totals)) = (holder, worker.archive.totals(interval).await) {
-            self.continue_download(Download { totals, from, entries: Vec::new(), asked_ms: now });
+        if let (Some(from), Some(totals)) = (holder, services.archive.totals(interval).await) {
+            // Only an empty list ends here, and no peer has had a hand in it.
+            let _ = self.continue_download(ListDownload {
+                totals,
+                slice: membership.slice(),
+                from,
+                entries: Vec::new(),
+                asked_ms: now,
+            });
         }
     }
 
-    fn continue_download(&mut self, mut download: Download) {
+    fn continue_download(&mut self, mut download: ListDownload) -> Result<(), DropReason> {
         let interval = download.totals.interval();
-        if download.entries.len() < download.length(&self.worker) {
+        if download.entries.len() < download.length() {
             self.send(
                 download.from,
                 ArchiveMessage::WantList { interval, after: download.entries.len() as u32 },
             );
-            download.asked_ms = self.worker.now();
+            download.asked_ms = self.services.now();
             self.download = Some(download);
-            return;
+            return Ok(());
         }
         let (mut list, mut rest) = (List::default(), &download.entries[..]);
-        for count in download.counts(&self.worker) {
+        for count in download.counts() {
             list.push(rest.split_off(..count).unwrap_or_default().to_vec());
         }
-        if list.matches(&download.totals, self.worker.slice()) {
-            tracing::info!(interval, "took the list from a peer");
-            self.worker.archive.add_list(interval, Arc::new(list));
+        if !list.matches(&download.totals, download.slice) {
+            return Err(DropReason::WrongList);
         }
+        tracing::info!(interval, "took the list from a peer");
+        self.services.archive.add_list(interval, Arc::new(list));
+        Ok(())
     }
 
     fn send(&self, to: PublicKey, message: ArchiveMessage) {
-        self.worker.outbox.send([to], &Envelope::Archive(message));
+        self.services.outbox.send([to], &Envelope::Archive(message));
     }
 }
 
-impl Download {
+impl ListDownload {
     /// How many entries each district has in this worker's slice.
-    fn counts<E: Runtime>(&self, worker: &Worker<E>) -> impl Iterator<Item = usize> {
-        let slice = usize::from(worker.slice());
-        self.totals
-            .districts()
-            .iter()
-            .map(move |statement| statement.list.get(slice).map_or(0, |part| part.count as usize))
+    fn counts(&self) -> impl Iterator<Item = usize> {
+        let parts =
+            self.totals.districts().iter().map(|statement| statement.list.get(usize::from(self.slice)));
+        parts.map(|part| part.map_or(0, |part| part.count as usize))
     }
 
-    fn length<E: Runtime>(&self, worker: &Worker<E>) -> usize {
-        self.counts(worker).sum()
+    fn length(&self) -> usize {
+        self.counts().sum()
     }
 }

@@ -1,61 +1,61 @@
 //! A worker: one operator's process for one slice of the meters.
 //!
-//! The `clerk` opens a round for each interval and retires it once its totals are safe. `ingress` finds each
-//! datagram its round, as `uploads` does each upload, whose `reply` signs the answers. A `driver` feeds each round its events and runs its jobs,
-//! and a `writer` carries out its actions behind the disk, and answers its `requests`. `catch_up` fetches what was
-//! published while this worker was away, and `serving` gives it to peers.
-//! The `registrar` follows amendments, and `tenure` says what they make of this worker.
+//! Each piece of its state has one owner, which holds the sending end of a `watch` channel. The others are given
+//! views that can only read. All else passes between them as messages.
+//!
+//! | part | does | owns |
+//! |---|---|---|
+//! | `supervisor` | opens a `round` for each interval, and retires it once its totals are safe | which rounds are open |
+//! | `round` | runs one interval's state machine, its logs and its engine | its progress |
+//! | [`Ingress`] | finds each datagram and upload its round, and signs the answers | the watermark of arrivals |
+//! | [`Router`] | finds each peer's message its part, and serves what a peer missed | |
+//! | `catch_up` | fetches what was published while this worker was away | `contacts` |
+//! | `reconfiguration` | spreads amendments, and follows those that are adopted | the [`Configuration`] and the peers |
+//! | [`Seating`] | takes what comes from the operator's own files | seats and approvals |
+//! | `archive_writer` | writes and prunes the archive | |
 
+mod archive_writer;
 mod catch_up;
-mod clerk;
-mod docket;
-mod driver;
+mod contacts;
 mod ingress;
-mod jobs;
-mod registrar;
-mod reply;
-mod requests;
-mod serving;
+mod membership;
+mod reconfiguration;
+mod round;
+mod router;
+mod seating;
+mod services;
 mod status;
-mod tenure;
-mod uploads;
-mod writer;
+mod supervisor;
+#[cfg(test)]
+mod tests;
 
-pub use ingress::{Intake, Responder, Stamp};
-pub use registrar::SubmitError;
-pub use reply::Reply;
-pub use tenure::{Post, Standing, neighbours};
+pub use ingress::{Ingress, Intake, Reply, Responder, Stamp};
+pub use membership::{Configuration, Membership, WorkerIdentity, neighbours};
+pub use reconfiguration::{AmendmentDesk, SubmitError};
+pub use router::Router;
+pub use seating::Seating;
 
-use crate::aside::Errand;
-use crate::engine::Command;
 use crate::metrics::Metrics;
-use crate::net::{AmendmentMessage, ArchiveMessage, Envelope, Outbox, Transport};
+use crate::net::{Outbox, Transport};
 use crate::store::{Archive, StoreError};
 use crate::{Aside, Cores, Retention, Runtime, Tap};
+use catch_up::CatchUp;
 use commonware_runtime::Handle;
-use driver::RoundHandle;
-use gridsum_aggregator::{Event, Peer, Progress, Tuning};
-use gridsum_protocol::amendment::Amendment;
-use gridsum_protocol::keys::PublicKey;
-use gridsum_protocol::{Hash, Interval, UnixMs, wire};
-use parking_lot::{Mutex, RwLock};
-use registrar::{Registrar, Submission};
+use contacts::Contacts;
+use gridsum_aggregator::{Progress, Tuning};
+use gridsum_protocol::{Interval, UnixMs};
+use reconfiguration::Reconfiguration;
+use round::Rounds;
+use services::{DiskAlarm, Services};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::UNIX_EPOCH;
-use tenure::Tenure;
-use tokio::sync::{mpsc, oneshot};
-
-/// A peer that has been silent this long is taken to be down. Idle peers speak twice a second.
-const SILENCE_MS: u64 = 3_000;
-/// No honest vote or certificate is longer.
-const ENGINE_MESSAGE_BYTES_MAX: usize = 16 << 10;
+use supervisor::RoundSupervisor;
+use tokio::sync::{mpsc, watch};
 
 /// What a worker is made from.
 pub struct Parts {
     /// Who it is.
-    pub post: Post,
+    pub identity: WorkerIdentity,
     /// Its links.
     pub transport: Arc<dyn Transport>,
     /// Its threads.
@@ -70,229 +70,120 @@ pub struct Parts {
     pub tap: Arc<dyn Tap>,
 }
 
-/// A running worker, shared by its tasks and its HTTP handlers.
+/// A running worker as its sockets see it: the ways in, and what can be read. Its own tasks never hold one.
 pub struct Worker<E: Runtime> {
-    context: Arc<E>,
-    tenure: Tenure,
-    outbox: Outbox,
-    cores: Arc<Cores>,
-    aside: Aside,
-    tuning: Tuning,
-    retention: Retention,
-    archive: Archive<E>,
-    rounds: RwLock<BTreeMap<Interval, RoundHandle>>,
-    watermark: ingress::Watermark,
-    catch_up: mpsc::Sender<(PublicKey, ArchiveMessage)>,
-    registrar: mpsc::Sender<(PublicKey, AmendmentMessage)>,
-    submissions: mpsc::Sender<Submission>,
-    contacts: Mutex<BTreeMap<PublicKey, Contact>>,
-    trouble: Mutex<Trouble>,
-}
-
-/// The last failures to write, until that kind of writing works again.
-#[derive(Default)]
-struct Trouble {
-    round: Option<String>,
-    archive: Option<String>,
-}
-
-/// What a peer last said of itself.
-#[derive(Clone, Debug)]
-pub struct Contact {
-    /// When, by this worker's clock.
-    pub heard_ms: UnixMs,
-    /// When, by its own.
-    pub clock_ms: UnixMs,
-    /// The totals that it claims to have.
-    pub held: crate::store::Held,
-    /// The fingerprint of its first committee file.
-    pub committee: Hash,
+    /// The way in for meters and gateways.
+    pub ingress: Arc<Ingress<E>>,
+    /// The way in for peers.
+    pub router: Arc<Router<E>>,
+    /// The way in for amendments.
+    pub amendments: AmendmentDesk<E>,
+    /// Its committees and seats.
+    pub membership: Membership,
+    services: Arc<Services<E>>,
+    rounds: Rounds,
+    contacts: Contacts,
 }
 
 impl<E: Runtime> Worker<E> {
     /// Opens the disk and starts the worker's tasks. The handle ends only if one of them fails.
     ///
     /// Totals, lists and evidence go to the storage of `outer`, which may be the same as that of `context`.
-    pub async fn start(context: E, outer: E, parts: Parts) -> Result<(Arc<Self>, Handle<()>), StoreError> {
-        let Parts { post, transport, cores, aside, tuning, retention, tap } = parts;
-        post.seat.iter().for_each(|seat| tap.attach(0, seat, transport.clone()));
-        let (registrar, from_peers) = mpsc::channel(registrar::QUEUE_MAX);
-        let (submissions, submitted) = mpsc::channel(registrar::QUEUE_MAX);
-        let (catch_up, messages) = mpsc::channel(16);
-        let worker = Arc::new(Self {
+    pub async fn start(
+        context: E,
+        outer: E,
+        parts: Parts,
+    ) -> Result<(Arc<Self>, Seating, Handle<()>), StoreError> {
+        let Parts { identity, transport, cores, aside, tuning, retention, tap } = parts;
+        let outbox = Outbox { transport, tap, metrics: Arc::new(Metrics::new()) };
+        let (membership, owners) = Membership::new(&identity);
+        let seating = Seating { seats: owners.seats, approved: owners.approved, outbox: outbox.clone() };
+        identity.seat.into_iter().for_each(|seat| seating.take_seat(0, seat));
+        let services = Arc::new(Services {
             archive: Archive::open(context.child("archive"), outer).await?,
             context: Arc::new(context.child("shared")),
-            tenure: Tenure::new(post),
-            outbox: Outbox { transport, tap, metrics: Arc::new(Metrics::new()) },
+            round_alarm: DiskAlarm::new(outbox.metrics.clone()),
+            archive_alarm: DiskAlarm::new(outbox.metrics.clone()),
+            outbox,
             cores: Arc::new(cores),
             aside,
             tuning,
             retention,
-            rounds: RwLock::default(),
-            watermark: Default::default(),
-            catch_up,
-            registrar,
-            submissions,
-            contacts: Mutex::default(),
-            trouble: Mutex::default(),
         });
-        let registrar = Registrar::open(context.child("register"), worker.clone()).await?;
-        let unfinished = worker.archive.unfinished().await;
-        let oldest_live = unfinished.iter().copied().fold(worker.standing().settled, Interval::min);
-        worker.tenure.oldest_live.store(oldest_live, Ordering::Relaxed);
-        worker.relink();
-        let (for_clerk, for_catch_up, for_archive) = (worker.clone(), worker.clone(), worker.clone());
-        let task = context.spawn(async move |context| {
-            let clerk = context.child("clerk").spawn(|context| clerk::run(context, for_clerk, unfinished));
-            let catch_up = context
-                .child("catch_up")
-                .dedicated()
-                .spawn(|context| catch_up::run(context, for_catch_up, messages));
-            let archivist = context
-                .child("archivist")
-                .dedicated()
-                .spawn(|context| clerk::keep_archive(context, for_archive));
-            let registrar = context
-                .child("registrar")
-                .dedicated()
-                .spawn(|context| registrar.run(context, from_peers, submitted));
-            let _ = futures::future::select_all([clerk, catch_up, archivist, registrar]).await;
+        let ((to_catch_up, archive_messages), (to_reconfiguration, amendment_messages)) =
+            (mpsc::channel(catch_up::QUEUE_MAX), mpsc::channel(reconfiguration::QUEUE_MAX));
+        let (amendments, requests) = AmendmentDesk::new(services.clone());
+        let (open_rounds, heard) = (watch::Sender::default(), watch::Sender::default());
+        let rounds = Rounds(open_rounds.subscribe());
+        let contacts = Contacts { latest: heard.subscribe(), membership: membership.clone() };
+        let ingress = Arc::new(Ingress::new(services.clone(), membership.clone(), rounds.clone()));
+
+        let views = (membership.clone(), rounds.clone(), contacts.clone());
+        let owned = (owners.configuration, owners.peers);
+        let reconfiguration =
+            Reconfiguration::open(context.child("amendments"), services.clone(), views, owned).await?;
+        let (views, owned) = ((membership.clone(), contacts.clone()), (open_rounds, owners.oldest_live));
+        let supervisor = RoundSupervisor::open(services.clone(), ingress.watermark(), views, owned).await;
+        reconfiguration.relink();
+        let catch_up = CatchUp::new(services.clone(), membership.clone(), contacts.clone(), heard);
+        let for_archive = (services.clone(), membership.clone());
+        let tasks = context.spawn(async move |context| {
+            let thread = |name| context.child(name).dedicated();
+            let tasks = [
+                context.child("supervisor").spawn(|context| supervisor.run(context)),
+                thread("catch_up").spawn(|context| catch_up.run(context, archive_messages)),
+                thread("archive_writer")
+                    .spawn(|context| archive_writer::run(context, for_archive.0, for_archive.1)),
+                thread("reconfiguration")
+                    .spawn(|context| reconfiguration.run(context, amendment_messages, requests)),
+            ];
+            let _ = futures::future::select_all(tasks).await;
         });
-        Ok((worker, task))
-    }
-
-    /// Reads an amendment from anyone, and submits it. One is taken at a time, and parties take turns, so all that
-    /// strangers can put before the registrar's own work is one check.
-    pub(crate) async fn hand_in(
-        self: &Arc<Self>,
-        party: u64,
-        bytes: bytes::Bytes,
-    ) -> Result<Result<(), SubmitError>, wire::DecodeError> {
-        let worker = self.clone();
-        let submit = async move { Ok(worker.submit(wire::decode_versioned(&bytes)?).await) };
-        self.aside.run(Errand::Amendment(party), submit).await.unwrap_or(Ok(Err(SubmitError::Full)))
-    }
-
-    /// Checks an amendment and puts it on disk, to be spread and voted for.
-    pub async fn submit(&self, amendment: Amendment) -> Result<(), SubmitError> {
-        let (reply, outcome) = oneshot::channel();
-        self.submissions.send((Arc::new(amendment), reply)).await.or(Err(SubmitError::Full))?;
-        outcome.await.unwrap_or(Err(SubmitError::Full))
+        let router = Arc::new(Router {
+            services: services.clone(),
+            membership: membership.clone(),
+            rounds: rounds.clone(),
+            to_catch_up,
+            to_reconfiguration,
+        });
+        Ok((
+            Arc::new(Self { ingress, router, amendments, membership, services, rounds, contacts }),
+            seating,
+            tasks,
+        ))
     }
 
     /// Past intervals.
     pub fn archive(&self) -> &Archive<E> {
-        &self.archive
+        &self.services.archive
     }
 
     /// Whether an interval is too old for its reports to be kept.
     pub fn are_reports_pruned(&self, interval: Interval) -> bool {
-        interval < self.archive.held().borrow().below.saturating_sub(self.retention.reports)
+        interval < self.archive().held().borrow().below.saturating_sub(self.services.retention.reports)
     }
 
     /// Whether an interval is too old for its list to be kept.
     pub fn is_pruned(&self, interval: Interval) -> bool {
-        interval < self.archive.lists_floor(&self.retention)
+        self.services.is_pruned(interval)
     }
 
     /// Where each open round stands.
     pub fn progress(&self) -> BTreeMap<Interval, Progress> {
-        self.rounds
-            .read()
-            .iter()
-            .filter_map(|(interval, round)| Some((*interval, round.progress.lock().clone()?)))
-            .collect()
-    }
-
-    /// The neighbours that have spoken lately, in an interval's committee or the next that this worker is in.
-    pub fn contacts(&self, interval: Interval) -> Vec<(Peer, PublicKey, Contact)> {
-        let Some((committee, me)) = self.engagement(interval) else { return Vec::new() };
-        let (contacts, now) = (self.contacts.lock(), self.now());
-        let recent = |key| contacts.get(&key).filter(|contact| contact.heard_ms.abs_diff(now) < SILENCE_MS);
-        neighbours(&committee, me)
-            .filter_map(|(peer, worker)| Some((peer, worker.link_key, recent(worker.link_key)?.clone())))
-            .collect()
+        self.rounds.progress()
     }
 
     /// The time by this worker's clock.
     pub fn now(&self) -> UnixMs {
-        let now = self.context.current().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as UnixMs;
-        now.saturating_add_signed(self.clock_offset_ms())
+        self.services.now()
     }
 
     /// How far that is ahead of the machine's.
     pub(crate) fn clock_offset_ms(&self) -> i64 {
-        self.outbox.tap.clock_offset_ms()
+        self.services.outbox.tap.clock_offset_ms()
     }
 
     pub(crate) fn metrics(&self) -> &Metrics {
-        &self.outbox.metrics
-    }
-
-    /// Whether an interval is between its close and its totals.
-    pub(crate) fn is_busy(&self) -> bool {
-        let now = self.now();
-        let open: Vec<_> = self.rounds.read().keys().copied().collect();
-        open.into_iter().any(|interval| {
-            self.committee_at(interval).schedule().close(interval) <= now
-                && !self.archive.is_published(interval)
-        })
-    }
-
-    /// Routes a peer's message, waiting for room. One about an interval that is not open here is dropped.
-    ///
-    /// Peers wait for room in turn, so none can fill a queue against the others. Returns how many bytes were sent
-    /// to help the peer catch up.
-    pub(crate) async fn receive(self: &Arc<Self>, from: PublicKey, envelope: Envelope) -> usize {
-        if !self.is_peer(&from) || !self.outbox.tap.inbound(&from, &envelope) {
-            return 0;
-        }
-        // A peer has a say only in the intervals of its own epochs, and under its number there.
-        let round = |interval| {
-            let round = self.rounds.read().get(&interval).cloned()?;
-            let sender = neighbours(&round.seat.committee, round.seat.me).find(|(_, w)| w.link_key == from);
-            let (peer, _) = sender?;
-            Some((peer, round))
-        };
-        match envelope {
-            Envelope::Round(interval, message) => {
-                if let Some((peer, round)) = round(interval) {
-                    let _ = round.events.send(Event::Message(peer, message)).await;
-                }
-            }
-            Envelope::Engine(interval, channel, bytes) => {
-                if let Some((_, round)) = round(interval).filter(|_| bytes.len() <= ENGINE_MESSAGE_BYTES_MAX)
-                {
-                    let _ = round.engine.send(Command::Message(from, channel, bytes)).await;
-                }
-            }
-            Envelope::Archive(ArchiveMessage::WantTotals(interval)) => {
-                return self.serve_totals(from, interval).await;
-            }
-            Envelope::Archive(ArchiveMessage::WantList { interval, after }) => {
-                return self.serve_list(from, interval, after).await;
-            }
-            Envelope::Amendment(AmendmentMessage::Want(digest)) => {
-                return self.serve_amendment(from, digest).await;
-            }
-            Envelope::Amendment(message) => drop(self.registrar.send((from, message)).await),
-            Envelope::Archive(message) => drop(self.catch_up.send((from, message)).await),
-        }
-        0
-    }
-
-    fn disk_trouble(&self) -> Option<String> {
-        let trouble = self.trouble.lock();
-        trouble.round.as_ref().or(trouble.archive.as_ref()).cloned()
-    }
-
-    fn complain(&self, interval: Option<Interval>, error: &dyn std::fmt::Display) {
-        self.metrics().disk_errors.inc();
-        let error = error.to_string();
-        let mut trouble = self.trouble.lock();
-        let last = if interval.is_some() { &mut trouble.round } else { &mut trouble.archive };
-        if last.replace(error.clone()).is_none() {
-            tracing::error!(interval, "{error}");
-        }
+        self.services.metrics()
     }
 }

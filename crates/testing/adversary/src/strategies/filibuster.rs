@@ -2,7 +2,7 @@
 //!
 //! It tells everyone that it backs every amendment, so that leaders propose what lacks the votes, and then it
 //! never votes. It offers amendments that do not exist, claims totals that it lacks so as to be asked for what they
-//! adopt, and serves forgeries. As leader it proposes another amendment to each peer. And it crowds the registrar.
+//! adopt, and serves forgeries. As leader it proposes another amendment to each peer. And it crowds the queue of amendments.
 
 use super::{Attack, Fate};
 use crate::plot::Plot;

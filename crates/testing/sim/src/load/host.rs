@@ -61,7 +61,7 @@ impl Host {
         let port =
             Port { context: context.child("port"), operator, city: city.clone(), agenda: agenda.clone() };
         let parts = Parts {
-            post: city.seats[operator.index()].clone().into(),
+            identity: city.seats[operator.index()].clone().into(),
             transport: Arc::new(port),
             cores: Cores::inline(),
             aside: Aside::inline(),
@@ -70,9 +70,9 @@ impl Host {
             tap,
         };
         let started = Worker::start(machine.child("worker"), machine.child("outer"), parts).await;
-        let (worker, tasks) = started.expect("an empty disk is a good one");
+        let (worker, _, tasks) = started.expect("an empty disk is a good one");
         machine.child("tasks").spawn(|_| tasks);
-        let inbox = Inbox::new(machine.child("inbox"), worker.clone());
+        let inbox = Inbox::new(machine.child("inbox"), worker.router.clone());
         let link =
             Link::new(if operator == city.honest[0] { trial.narrow_mbit_s } else { trial.others_mbit_s });
         Self { operator, worker, inbox, link, machine, cores_us: 0, thread_us: 0, spent_us: BTreeMap::new() }
@@ -100,10 +100,10 @@ impl Host {
         };
         self.cores_us = self.cores_us.max(1000 * now_ms) + meters.len() as u64 * city.scale() * VERIFY_US;
         let wait = Duration::from_micros(self.cores_us - 1000 * now_ms);
-        let (worker, stamp) = (self.worker.clone(), self.worker.stamp());
+        let (worker, stamp) = (self.worker.clone(), self.worker.ingress.stamp());
         self.machine.child("upload").spawn(async move |machine| {
             machine.sleep(wait).await;
-            drop(worker.upload(0, stamp, upload).await)
+            drop(worker.ingress.upload(0, stamp, upload).await)
         });
     }
 }

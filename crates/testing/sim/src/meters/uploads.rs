@@ -128,7 +128,7 @@ impl Shipment {
         };
         let (shipment, host, mut reports) = (self.clone(), host.clone(), reports.to_vec());
         reports.retain(|pick| pick.interval == self.interval && !self.late);
-        let (arrived, stamp, health) = (host.arrived(), worker.stamp(), host.health());
+        let (arrived, stamp, health) = (host.arrived(), worker.ingress.stamp(), host.health());
         machine.spawn(async move |machine| {
             let lag = host.lag();
             if !lag.is_zero() {
@@ -137,7 +137,7 @@ impl Shipment {
             reports.retain(|pick| host.read(*pick, arrived));
             let taken = Mutex::new(health.is_some());
             let answer = async {
-                let mut reply = worker.upload(0, stamp, upload).await;
+                let mut reply = worker.ingress.upload(0, stamp, upload).await;
                 while let Some(frames) = reply.next().await {
                     let put_off =
                         |frame: &Frame| matches!(frame.body, FrameBody::Notice(n) if n.is_passing());

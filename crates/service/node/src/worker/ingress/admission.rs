@@ -3,7 +3,7 @@
 //! It never makes a sender wait, and never refuses a meter's first report: there is one for each meter, so the
 //! roster bounds them. All else is a repeat, which can be asked again, and gets what room is left.
 
-use super::pace::Pace;
+use super::pace::Throughput;
 use gridsum_aggregator::{Arrival, Phase, Progress, RequestId, Seat};
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::datagram::Credential;
@@ -24,7 +24,7 @@ const POLL_SPACING_MS: u64 = 250;
 /// Carries at most two answers for each report of one submission, which is its bound.
 pub(crate) type Answers = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
 
-pub(crate) struct Admission {
+pub(crate) struct AdmissionQueue {
     pub seat: Arc<Seat>,
     pub cutoff: UnixMs,
     /// By slot: 0 until a report has come, 1 if only late ones have, and 2 once one came on time.
@@ -34,7 +34,7 @@ pub(crate) struct Admission {
     queue: Mutex<Vec<Submission>>,
     repeats_queued: AtomicUsize,
     requests: AtomicU64,
-    pace: Mutex<Pace>,
+    pace: Mutex<Throughput>,
     backlog_ms: AtomicU64,
     has_list: AtomicBool,
 }
@@ -57,7 +57,7 @@ pub(crate) enum Novelty {
     Replay,
 }
 
-impl Admission {
+impl AdmissionQueue {
     pub fn new(seat: Arc<Seat>, interval: Interval) -> Self {
         let meters = seat.roll.meters().len();
         Self {

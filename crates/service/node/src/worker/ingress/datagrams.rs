@@ -3,13 +3,13 @@
 //! New reports are always admitted. Fresh polls are while there is room. Replays, questions about past intervals,
 //! handovers and junk each have an allowance, beyond which they get no answer.
 
+use super::Ingress;
 use super::admission::Novelty;
 use super::allowance::{Allowance, Ration};
 use super::responder::{Mail, Question, Questions, Responder};
-use super::{Admission, Route, Submission, check_ticket};
+use super::{AdmissionQueue, Route, Submission, check_ticket};
 use crate::Runtime;
 use crate::metrics::DatagramFate;
-use crate::worker::Worker;
 use gridsum_aggregator::{Arrival, Asker, RequestId, Seat};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::coap::{self, Caller};
@@ -35,10 +35,10 @@ const PIECES_PER_S: u32 = 5_000;
 
 /// Takes the datagrams of one socket. `A` is an address.
 pub struct Intake<E: Runtime, A> {
-    worker: Arc<Worker<E>>,
+    ingress: Arc<Ingress<E>>,
     responder: mpsc::Sender<Mail<A>>,
     /// What has been taken since the last flush.
-    batches: BTreeMap<Interval, Batch<A>>,
+    batches: BTreeMap<Interval, QuestionBatch<A>>,
     hints: Vec<(A, Vec<u8>)>,
     replays: Allowance,
     lookups: Ration,
@@ -47,14 +47,14 @@ pub struct Intake<E: Runtime, A> {
 }
 
 /// Requests about one interval.
-struct Batch<A> {
+struct QuestionBatch<A> {
     target: Target,
     questions: Vec<Question<A>>,
 }
 
 enum Target {
     Round {
-        admission: Arc<Admission>,
+        admission: Arc<AdmissionQueue>,
         request: RequestId,
         arrivals: Vec<Arrival>,
     },
@@ -73,10 +73,10 @@ struct Incoming {
 
 impl<E: Runtime, A: Copy> Intake<E, A> {
     /// Makes both halves of a socket's work. The responder must be run, and is best given a thread of its own.
-    pub fn new(worker: Arc<Worker<E>>) -> (Self, Responder<E, A>) {
-        let (mailbox, responder) = Responder::new(worker.clone());
+    pub fn new(ingress: Arc<Ingress<E>>) -> (Self, Responder<E, A>) {
+        let (mailbox, responder) = Responder::new(ingress.clone());
         let intake = Self {
-            worker,
+            ingress,
             responder: mailbox,
             batches: BTreeMap::new(),
             hints: Vec::new(),
@@ -100,7 +100,7 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
                 DatagramFate::Malformed
             }
         };
-        self.worker.metrics().note_datagram(fate);
+        self.ingress.services.metrics().note_datagram(fate);
     }
 
     /// Hands over all that has been taken.
@@ -127,16 +127,18 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
             Request::Relay(_) | Request::RelayPoll(_) | Request::Billing(_) => return Err(Notice::Malformed),
             Request::Handover(wanted) => {
                 if self.pieces.take(now) {
-                    self.hints.extend(caller.respond(&self.worker.piece(wanted)).map(|piece| (from, piece)));
+                    self.hints.extend(
+                        caller.respond(&self.ingress.membership.piece(wanted)).map(|piece| (from, piece)),
+                    );
                 }
                 return Ok(DatagramFate::Handover);
             }
         };
         let incoming = Incoming { credential, subject, report };
-        let Batch { target, questions } = match self.batches.entry(subject.interval) {
+        let QuestionBatch { target, questions } = match self.batches.entry(subject.interval) {
             btree_map::Entry::Occupied(batch) => batch.into_mut(),
-            btree_map::Entry::Vacant(place) => place.insert(Batch {
-                target: Target::new(&self.worker, subject.interval)?,
+            btree_map::Entry::Vacant(place) => place.insert(QuestionBatch {
+                target: Target::new(&self.ingress, subject.interval)?,
                 questions: Vec::new(),
             }),
         };
@@ -163,7 +165,7 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
                 (Some(key), fate)
             }
             Target::List { seat } => {
-                let key = incoming.check_past(&self.worker, seat.as_deref())?;
+                let key = incoming.check_past(&self.ingress, seat.as_deref())?;
                 let is_rationed = key.is_some() && self.lookups.take(subject.meter, now);
                 if !is_rationed && !self.strangers.take(now) {
                     return Ok(DatagramFate::PastShed);
@@ -182,7 +184,7 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
     }
 
     /// If the responder is too far behind, the meters hear nothing and ask again. Their reports are admitted all the same.
-    fn hand_over(&self, interval: Interval, Batch { target, questions }: Batch<A>) {
+    fn hand_over(&self, interval: Interval, QuestionBatch { target, questions }: QuestionBatch<A>) {
         if questions.is_empty() {
             return;
         }
@@ -190,7 +192,7 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
         let questions = Questions::new(interval, questions, answered);
         self.post(match target {
             Target::Round { admission, request, arrivals } => {
-                let _ = answers.send(self.worker.outbox.tap.arrivals(interval, &arrivals));
+                let _ = answers.send(self.ingress.services.outbox.tap.arrivals(interval, &arrivals));
                 admission.submit(Submission { request, arrivals, answers });
                 Mail::Open(questions, admission)
             }
@@ -213,12 +215,12 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
 }
 
 impl Target {
-    fn new<E: Runtime>(worker: &Worker<E>, interval: Interval) -> Result<Self, Notice> {
-        Ok(match worker.route(interval)? {
+    fn new<E: Runtime>(ingress: &Ingress<E>, interval: Interval) -> Result<Self, Notice> {
+        Ok(match ingress.route(interval)? {
             Route::Round(admission) => {
                 Self::Round { request: admission.next_request(), admission, arrivals: Vec::new() }
             }
-            Route::List => Self::List { seat: worker.seat(interval) },
+            Route::List => Self::List { seat: ingress.membership.seat(interval) },
         })
     }
 }
@@ -236,10 +238,10 @@ impl Incoming {
     /// Old keys are erased, and a meter that asks late is then answered as a stranger would be.
     fn check_past<E: Runtime>(
         &self,
-        worker: &Worker<E>,
+        ingress: &Ingress<E>,
         seat: Option<&Seat>,
     ) -> Result<Option<TicketKey>, Notice> {
-        let epoch = || worker.committee_at(self.subject.interval).terms().epoch;
+        let epoch = || ingress.membership.committee_at(self.subject.interval).terms().epoch;
         match (seat, &self.report) {
             (Some(seat), _) => Ok(Some(self.check(seat)?.1)),
             (None, Some(report)) if report.header().epoch != epoch() => Err(Notice::WrongEpoch),

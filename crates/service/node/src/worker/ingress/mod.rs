@@ -2,26 +2,30 @@
 //!
 //! Whichever thread reads a report checks its ticket and hands it to the interval's `admission` queue, at once and
 //! without waiting for anything. A `watermark` tells the round when all that arrived by the cutoff is in that queue.
-//! `datagrams` are answered by a `responder`, and uploads by their own reply.
+//! `datagrams` are answered by a `responder`, and `uploads` by their own `reply`.
 
 mod admission;
 mod allowance;
 mod datagrams;
 mod pace;
+mod reply;
 mod responder;
 #[cfg(test)]
 mod tests;
+mod uploads;
 mod watermark;
 
-pub(super) use admission::{Admission, Answers, Submission, check_ticket};
+use admission::check_ticket;
+pub(super) use admission::{AdmissionQueue, Answers, Submission};
 pub use datagrams::Intake;
+pub use reply::Reply;
 pub use responder::Responder;
 pub use watermark::Stamp;
 pub(super) use watermark::Watermark;
 
-use super::Worker;
+use super::{Membership, Rounds, Services};
 use crate::Runtime;
-use crate::aside::Errand;
+use crate::aside::SideWork;
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::{Answer, Notice, Verdict};
 use gridsum_protocol::datagram::Subject;
@@ -30,26 +34,45 @@ use std::sync::Arc;
 /// How many reports are looked up in a list in one turn.
 const TURN_REPORTS: usize = 64;
 
+/// A worker's way in for reports.
+pub struct Ingress<E: Runtime> {
+    services: Arc<Services<E>>,
+    membership: Membership,
+    rounds: Rounds,
+    watermark: Watermark,
+}
+
 /// Who can answer for an interval.
-pub(super) enum Route {
-    Round(Arc<Admission>),
+enum Route {
+    Round(Arc<AdmissionQueue>),
     List,
 }
 
-impl<E: Runtime> Worker<E> {
+impl<E: Runtime> Ingress<E> {
+    pub(super) fn new(services: Arc<Services<E>>, membership: Membership, rounds: Rounds) -> Self {
+        Self { services, membership, rounds, watermark: Watermark::default() }
+    }
+
+    pub(super) fn watermark(&self) -> Watermark {
+        self.watermark.clone()
+    }
+
     /// Notes that something has arrived, or may from now on. Admission cannot end at a later time while the stamp lasts.
     pub fn stamp(&self) -> Stamp {
-        self.watermark.stamp(|| self.now())
+        self.watermark.stamp(|| self.services.now())
     }
 
     /// A round answers from memory. But if peers have published without it, it may never have the list.
-    pub(super) fn route(&self, interval: Interval) -> Result<Route, Notice> {
-        let admission = self.rounds.read().get(&interval).map(|round| round.admission.clone());
+    fn route(&self, interval: Interval) -> Result<Route, Notice> {
+        let admission = self.rounds.get(interval).map(|round| round.admission.clone());
         match admission {
             Some(admission) if admission.has_list() => Ok(Route::Round(admission)),
-            None if self.archive.has_list(interval) => Ok(Route::List),
+            None if self.services.archive.has_list(interval) => Ok(Route::List),
             None => Err(self.excuse(interval)),
-            Some(_) if self.archive.is_published(interval) && self.archive.has_list(interval) => {
+            Some(_)
+                if self.services.archive.is_published(interval)
+                    && self.services.archive.has_list(interval) =>
+            {
                 Ok(Route::List)
             }
             Some(admission) => Ok(Route::Round(admission)),
@@ -57,24 +80,24 @@ impl<E: Runtime> Worker<E> {
     }
 
     /// Answers questions about past intervals, each with its position, on threads that no open interval needs.
-    pub(super) async fn answer_from_lists(
+    async fn answer_from_lists(
         self: &Arc<Self>,
-        errand: Errand,
+        kind: SideWork,
         questions: Vec<(u16, Subject)>,
         answers: &Answers,
     ) {
         let mut is_busy = false;
         for turn in questions.chunks(TURN_REPORTS).take_while(|_| !answers.is_closed()) {
-            let (worker, asked) = (self.clone(), turn.to_vec());
+            let (ingress, asked) = (self.clone(), turn.to_vec());
             let look_up = async move {
                 let mut found = Vec::new();
                 for (position, subject) in asked {
-                    let verdict = worker.verdict_from_list(subject).await;
+                    let verdict = ingress.verdict_from_list(subject).await;
                     found.push((position, verdict.map_or_else(Answer::Notice, Answer::Verdict)));
                 }
                 found
             };
-            let found = if is_busy { None } else { self.aside.run(errand, look_up).await };
+            let found = if is_busy { None } else { self.services.aside.run(kind, look_up).await };
             is_busy = found.is_none();
             let busy =
                 || turn.iter().map(|(position, _)| (*position, Answer::Notice(Notice::Busy))).collect();
@@ -85,11 +108,11 @@ impl<E: Runtime> Worker<E> {
     /// The list is public, so what it says of a report is true whoever asks, and needs no roster and no key.
     async fn verdict_from_list(&self, subject: Subject) -> Result<Verdict, Notice> {
         let Subject { interval, meter, id } = subject;
-        let slice = self.committee_at(interval).slice_of(meter);
-        if slice != self.slice() {
+        let slice = self.membership.committee_at(interval).slice_of(meter);
+        if slice != self.membership.slice() {
             return Err(Notice::WrongWorker(slice));
         }
-        match self.archive.lists().listed(interval, meter).await.or(Err(Notice::Busy))? {
+        match self.services.archive.lists().listed(interval, meter).await.or(Err(Notice::Busy))? {
             Some(listed) if listed == id => Ok(Verdict::Saved),
             Some(_) => Ok(Verdict::Conflict),
             None => Ok(Verdict::Late),
@@ -98,12 +121,12 @@ impl<E: Runtime> Worker<E> {
 
     /// Why there is neither a round nor a list for an interval.
     fn excuse(&self, interval: Interval) -> Notice {
-        if self.tenure.opening(interval) > self.now() {
+        if self.membership.opening(interval) > self.services.now() {
             Notice::Future
-        } else if self.is_pruned(interval) {
+        } else if self.services.is_pruned(interval) {
             Notice::Unknown
-        } else if interval < self.standing().horizon()
-            && self.place_in(&self.committee_at(interval)).is_none()
+        } else if interval < self.membership.configuration().horizon()
+            && self.membership.place_in(&self.membership.committee_at(interval)).is_none()
         {
             Notice::WrongEpoch
         } else {

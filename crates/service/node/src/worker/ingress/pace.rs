@@ -14,14 +14,14 @@ const BUSY_REPORTS: u64 = 2_000;
 const SLOWDOWN_MAX: u64 = 32;
 
 #[derive(Default)]
-pub(super) struct Pace {
+pub(super) struct Throughput {
     /// When the current sample began, and how many reports were judged by then.
     since: Option<(UnixMs, u64)>,
     /// Reports judged a second in the last sample, if the node is still busy.
     measured: Option<u64>,
 }
 
-impl Pace {
+impl Throughput {
     /// Takes the reports that have come so far, and how many of them wait to be judged.
     pub fn note(&mut self, now: UnixMs, arrived: u64, backlog: u64) {
         let judged = arrived.saturating_sub(backlog);
@@ -50,7 +50,7 @@ mod tests {
 
     #[test]
     fn a_node_that_judges_slowly_says_so_until_its_backlog_is_gone() {
-        let mut pace = Pace::default();
+        let mut pace = Throughput::default();
         let mut after = |now, arrived, backlog| {
             pace.note(now, arrived, backlog);
             pace.time_ms(100_000, 8)

@@ -4,10 +4,10 @@
 //! whose verdict is not ready in time is told so, and the verdict follows unasked. It polls only if that is lost:
 //! a poll from every meter would double what comes in, just when the link is fullest.
 
-use super::{Admission, Answers};
+use super::Ingress;
+use super::{AdmissionQueue, Answers};
 use crate::Runtime;
-use crate::aside::Errand;
-use crate::worker::Worker;
+use crate::aside::SideWork;
 use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice, Verdict};
 use gridsum_protocol::coap::Caller;
 use gridsum_protocol::datagram::{GroupVerdict, HOLD_MS, Response, Subject};
@@ -33,14 +33,14 @@ const WAIT_MS_MIN: u64 = 500;
 
 /// Answers what one [`super::Intake`] takes.
 pub struct Responder<E: Runtime, A> {
-    worker: Arc<Worker<E>>,
+    ingress: Arc<Ingress<E>>,
     mailbox: mpsc::Receiver<Mail<A>>,
-    held: Vec<Held<A>>,
+    held: Vec<Outstanding<A>>,
 }
 
 pub(super) enum Mail<A> {
     /// Their round has been asked.
-    Open(Questions<A>, Arc<Admission>),
+    Open(Questions<A>, Arc<AdmissionQueue>),
     /// The list is to be asked.
     Past(Questions<A>, Answers),
     Hints(Vec<(A, Vec<u8>)>),
@@ -63,9 +63,9 @@ pub(super) struct Question<A> {
     pub counter: u32,
 }
 
-struct Held<A> {
+struct Outstanding<A> {
     questions: Questions<A>,
-    admission: Option<Arc<Admission>>,
+    admission: Option<Arc<AdmissionQueue>>,
     since: std::time::SystemTime,
     /// Whether the questions that are still open have had their notice.
     is_pending: bool,
@@ -74,14 +74,14 @@ struct Held<A> {
 type Lookup = (Vec<Subject>, Answers);
 
 impl<E: Runtime, A: Copy> Responder<E, A> {
-    pub(super) fn new(worker: Arc<Worker<E>>) -> (mpsc::Sender<Mail<A>>, Self) {
+    pub(super) fn new(ingress: Arc<Ingress<E>>) -> (mpsc::Sender<Mail<A>>, Self) {
         let (sender, mailbox) = mpsc::channel(MAIL_MAX);
-        (sender, Self { worker, mailbox, held: Vec::new() })
+        (sender, Self { ingress, mailbox, held: Vec::new() })
     }
 
     /// Gives `send` the responses as they come, until the intake is dropped.
     pub async fn run(mut self, mut send: impl FnMut(Vec<(A, Vec<u8>)>)) {
-        let (worker, (lookups, wanted)) = (self.worker.clone(), mpsc::channel(LOOKUPS_MAX));
+        let (ingress, (lookups, wanted)) = (self.ingress.clone(), mpsc::channel(LOOKUPS_MAX));
         let respond = async move {
             loop {
                 let mut responses = Vec::new();
@@ -89,7 +89,7 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
                     let Some(mail) = self.mailbox.recv().await else { return };
                     self.receive(mail, &lookups, &mut responses);
                 }
-                self.worker.context.sleep(PERIOD).await;
+                self.ingress.services.context.sleep(PERIOD).await;
                 for _ in 0..self.mailbox.len() {
                     let Ok(mail) = self.mailbox.try_recv() else { break };
                     self.receive(mail, &lookups, &mut responses);
@@ -98,7 +98,7 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
                 send(responses);
             }
         };
-        futures::join!(respond, look_up(&worker, wanted));
+        futures::join!(respond, look_up(&ingress, wanted));
     }
 
     fn receive(&mut self, mail: Mail<A>, lookups: &mpsc::Sender<Lookup>, responses: &mut Vec<(A, Vec<u8>)>) {
@@ -110,23 +110,23 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
                 (questions, None)
             }
         };
-        self.held.push(Held {
+        self.held.push(Outstanding {
             questions,
             admission,
-            since: self.worker.context.current(),
+            since: self.ingress.services.context.current(),
             is_pending: false,
         });
     }
 
     fn answer(&mut self, responses: &mut Vec<(A, Vec<u8>)>) {
-        let (worker, now) = (&self.worker, self.worker.context.current());
+        let (ingress, now) = (&self.ingress, self.ingress.services.context.current());
         let mut verdicts = BTreeMap::<(Interval, Verdict), Vec<_>>::new();
-        self.held.retain_mut(|Held { questions, admission, since, is_pending }| {
+        self.held.retain_mut(|Outstanding { questions, admission, since, is_pending }| {
             let (interval, backlog_ms) =
                 (questions.interval, admission.as_ref().map_or(0, |it| it.backlog_ms()));
             let wait_ms = |notice| wait_ms(notice, backlog_ms);
             let may_hear_more = questions.take_answers(&mut |mut question, answer| {
-                worker.metrics().note_answers(answer, 1);
+                ingress.services.metrics().note_answers(answer, 1);
                 match answer {
                     Answer::Verdict(verdict) => {
                         verdicts.entry((interval, verdict)).or_default().push(question)
@@ -141,17 +141,17 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
                 let notice = if admission.is_some() { Notice::Pending } else { Notice::Busy };
                 // A poll should come well after the verdict is expected.
                 let wait_ms = wait_ms(notice).saturating_mul(2).saturating_add(FOLLOW_UP_MS_MIN);
-                worker.metrics().note_answers(Answer::Notice(notice), questions.open.len() as u32);
+                ingress.services.metrics().note_answers(Answer::Notice(notice), questions.open.len() as u32);
                 responses.extend(questions.open.values_mut().filter_map(|it| it.notice(notice, wait_ms)));
             }
             may_hear_more && !questions.open.is_empty() && age < FOLLOW_UP
         });
         for ((interval, verdict), questions) in verdicts {
-            let committee = worker.committee_at(interval).fingerprint();
+            let committee = ingress.membership.committee_at(interval).fingerprint();
             for group in questions.chunks(GROUP_REPORTS) {
                 let leaves: Vec<_> = group.iter().map(|it| Group::leaf(it.meter, &it.id)).collect();
                 let signed = GroupVerdict::sign(&committee, interval, verdict, &leaves, |digest| {
-                    worker.tenure.key.sign(digest)
+                    ingress.membership.key().sign(digest)
                 });
                 responses.extend(
                     group.iter().zip(signed).filter_map(|(it, signed)| it.respond(Response::Verdict(signed))),
@@ -167,9 +167,11 @@ fn wait_ms(notice: Notice, backlog_ms: u64) -> u16 {
     if notice == Notice::Missing { 0 } else { backlog_ms.max(WAIT_MS_MIN).try_into().unwrap_or(u16::MAX) }
 }
 
-async fn look_up<E: Runtime>(worker: &Arc<Worker<E>>, mut wanted: mpsc::Receiver<Lookup>) {
+async fn look_up<E: Runtime>(ingress: &Arc<Ingress<E>>, mut wanted: mpsc::Receiver<Lookup>) {
     while let Some((subjects, answers)) = wanted.recv().await {
-        worker.answer_from_lists(Errand::Datagrams, (0..=u16::MAX).zip(subjects).collect(), &answers).await;
+        ingress
+            .answer_from_lists(SideWork::Datagrams, (0..=u16::MAX).zip(subjects).collect(), &answers)
+            .await;
     }
 }
 

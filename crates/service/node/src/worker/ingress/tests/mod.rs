@@ -3,18 +3,14 @@
 mod datagrams;
 mod uploads;
 
-use super::{Admission, Intake};
-use crate::net::Transport;
-use crate::worker::driver::RoundHandle;
-use crate::worker::{Parts, Worker};
-use crate::{Aside, Cores, NoTap, Retention};
-use bytes::Bytes;
+use super::{AdmissionQueue, Intake};
+use crate::worker::round::{RoundHandle, Rounds};
+use crate::worker::{Ingress, Seating, Worker, tests::start};
 use commonware_runtime::deterministic::{Config, Context, Runner};
 use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor};
-use gridsum_aggregator::{Arrival, List, Seat, Tuning};
+use gridsum_aggregator::{Arrival, List, Seat};
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::datagram::{Credential, Request, Response};
-use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::Report;
@@ -24,7 +20,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 const METERS: usize = 8;
 /// Interval 0 has its list, which holds meter 0's report. Interval 1 is open.
@@ -34,7 +30,9 @@ const OPEN: Interval = 1;
 struct Rig {
     context: Context,
     worker: Arc<Worker<Context>>,
-    admission: Arc<Admission>,
+    seating: Seating,
+    ingress: Arc<Ingress<Context>>,
+    admission: Arc<AdmissionQueue>,
     /// An address is the number that the test gives a datagram.
     intake: Intake<Context, usize>,
     responses: Arc<Mutex<Vec<Sent>>>,
@@ -42,12 +40,6 @@ struct Rig {
 }
 
 type Sent = (usize, Vec<u8>);
-
-struct NoLinks;
-
-impl Transport for NoLinks {
-    fn send(&self, _: &[PublicKey], _: Bytes, _: bool) {}
-}
 
 fn play(test: impl AsyncFnOnce(Rig)) {
     let config = Config::new().with_cycle(Duration::from_micros(20));
@@ -68,32 +60,24 @@ impl Rig {
         let seat = Arc::new(Seat::new(committee, &roster, rehearsal.operators[0].clone(), 0).unwrap());
         (0..METERS as u32 - 1).for_each(|slot| seat.warm(slot));
 
-        let parts = Parts {
-            post: seat.clone().into(),
-            transport: Arc::new(NoLinks),
-            cores: Cores::inline(),
-            aside: Aside::inline(),
-            tuning: Tuning::default(),
-            retention: Retention::default(),
-            tap: Arc::new(NoTap),
-        };
-        let (worker, tasks) =
-            Worker::start(context.child("worker"), context.child("outer"), parts).await.unwrap();
+        let (worker, seating, tasks) = start(&context, seat.clone()).await;
         tasks.abort();
         context.sleep(Duration::from_millis(seat.committee.schedule().close(OPEN))).await;
         let mut list = List::default();
         list.push(vec![Listed { meter: 0, report: meters[0].report(PAST, 1).unwrap().id() }]);
-        worker.archive.add_list(PAST, Arc::new(list));
-        let admission = Arc::new(Admission::new(seat.clone(), OPEN));
+        worker.archive().add_list(PAST, Arc::new(list));
+        let admission = Arc::new(AdmissionQueue::new(seat.clone(), OPEN));
         let (events, engine) = (mpsc::channel(1).0, mpsc::channel(1).0);
-        let round =
-            RoundHandle { seat, events, admission: admission.clone(), engine, progress: Arc::default() };
-        *worker.rounds.write() = [(OPEN, round)].into();
+        let progress = watch::channel(None).1;
+        let round = RoundHandle { seat, events, admission: admission.clone(), engine, progress };
+        let rounds = Rounds(watch::channel([(OPEN, Arc::new(round))].into()).1);
+        let ingress = Arc::new(Ingress::new(worker.services.clone(), worker.membership.clone(), rounds));
 
-        let ((intake, responder), responses) = (Intake::new(worker.clone()), Arc::<Mutex<Vec<_>>>::default());
+        let ((intake, responder), responses) =
+            (Intake::new(ingress.clone()), Arc::<Mutex<Vec<_>>>::default());
         let sent = responses.clone();
         context.child("responder").spawn(|_| responder.run(move |responses| sent.lock().extend(responses)));
-        Self { context, worker, admission, intake, responses, meters }
+        Self { context, worker, seating, ingress, admission, intake, responses, meters }
     }
 
     fn report(&self, meter: usize, interval: Interval) -> Report {

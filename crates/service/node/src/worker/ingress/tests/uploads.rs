@@ -16,7 +16,7 @@ impl Rig {
     async fn replay_without_end(&self, report: &Report, late: bool) {
         for _ in 0..=REPEATS_QUEUED_MAX / UPLOAD_REPORTS_MAX {
             let replays = Upload { late, ..self.upload(&vec![report.clone(); UPLOAD_REPORTS_MAX]) };
-            self.worker.upload(0, self.worker.stamp(), replays).await;
+            self.ingress.upload(0, self.worker.ingress.stamp(), replays).await;
         }
     }
 }
@@ -31,7 +31,8 @@ fn readings_among_forgeries_are_all_admitted_and_nothing_else_is() {
             let mut upload = rig.upload(&[&forgeries, sent, &forgeries].concat());
             upload.tickets[..2_000].fill(Ticket::default());
             upload.tickets[2_000 + sent.len()..].fill(rig.credential(&readings[0], 0).ticket);
-            let frames = rig.worker.upload(0, rig.worker.stamp(), upload).await.next().await.unwrap();
+            let frames =
+                rig.ingress.upload(0, rig.worker.ingress.stamp(), upload).await.next().await.unwrap();
             assert!(frames.iter().all(|frame| frame.body == FrameBody::Notice(Notice::BadTicket)));
         }
         let arrivals = rig.arrivals();
@@ -43,7 +44,7 @@ fn readings_among_forgeries_are_all_admitted_and_nothing_else_is() {
 fn only_a_meters_first_report_earns_its_bearer_credit() {
     play(async |rig| {
         let readings: Vec<_> = (0..4).map(|meter| rig.report(meter, OPEN)).collect();
-        let firsts = async |upload| rig.worker.upload(0, rig.worker.stamp(), upload).await.firsts;
+        let firsts = async |upload| rig.ingress.upload(0, rig.worker.ingress.stamp(), upload).await.firsts;
         assert_eq!(firsts(Upload { tickets: vec![Ticket::default(); 4], ..rig.upload(&readings) }).await, 0);
         assert_eq!(firsts(Upload { late: true, ..rig.upload(&readings) }).await, 0);
         assert_eq!(firsts(rig.upload(&readings[..3])).await, 3);
@@ -57,9 +58,9 @@ fn a_manifest_has_its_tickets_checked_and_takes_no_place() {
         let report = rig.report(0, OPEN);
         let good = Item { meter: 0, id: report.id(), ticket: rig.credential(&report, 0).ticket };
         let items = vec![good, Item { meter: 1, ..good }, Item { meter: 99, ..good }];
-        let objections = rig.worker.vet(&Manifest { interval: OPEN, items });
+        let objections = rig.ingress.vet(&Manifest { interval: OPEN, items });
         assert_eq!(objections, [None, Some(Notice::BadTicket), Some(Notice::UnknownMeter)]);
-        assert_eq!(rig.worker.upload(0, rig.worker.stamp(), rig.upload(&[report])).await.firsts, 1);
+        assert_eq!(rig.ingress.upload(0, rig.worker.ingress.stamp(), rig.upload(&[report])).await.firsts, 1);
     });
 }
 
@@ -68,7 +69,7 @@ fn whoever_says_that_a_report_is_late_does_not_take_its_place() {
     play(async |rig| {
         let report = rig.report(0, OPEN);
         rig.replay_without_end(&report, true).await;
-        rig.worker.upload(0, rig.worker.stamp(), rig.upload(&[report])).await;
+        rig.ingress.upload(0, rig.worker.ingress.stamp(), rig.upload(&[report])).await;
         let arrivals = rig.arrivals();
         assert_eq!(arrivals.len(), REPEATS_QUEUED_MAX + 2);
         assert_eq!(arrivals.iter().filter(|arrival| arrival.report.is_some()).count(), 1);
@@ -79,12 +80,12 @@ fn whoever_says_that_a_report_is_late_does_not_take_its_place() {
 fn an_upload_is_on_time_by_its_stamp_though_late_replays_are_handled_first() {
     play(async |rig| {
         let (report, cutoff) = (rig.report(0, OPEN), rig.admission.cutoff);
-        let arrived = rig.worker.stamp();
+        let arrived = rig.ingress.stamp();
         rig.wait(cutoff + 1 - rig.worker.now()).await;
         rig.replay_without_end(&report, false).await;
-        assert!(rig.worker.watermark.read(|| rig.worker.now()) <= cutoff);
-        rig.worker.upload(0, arrived, rig.upload(&[report])).await;
-        assert!(rig.worker.watermark.read(|| rig.worker.now()) > cutoff);
+        assert!(rig.ingress.watermark.read(|| rig.worker.now()) <= cutoff);
+        rig.ingress.upload(0, arrived, rig.upload(&[report])).await;
+        assert!(rig.ingress.watermark.read(|| rig.worker.now()) > cutoff);
         assert_eq!(rig.arrivals().iter().filter(|arrival| arrival.on_time).count(), 1);
     });
 }

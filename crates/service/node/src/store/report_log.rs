@@ -1,6 +1,6 @@
 //! An interval's reports: written once, and read by many jobs at a time.
 
-use super::{Folder, SECTION, StoreError, is_damage};
+use super::{RoundFolder, SECTION, StoreError, is_damage};
 use crate::Runtime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use tokio::sync::RwLock;
 
 const READS_AT_ONCE: usize = 24;
 
-pub(crate) struct Spool<E: Runtime> {
+pub(crate) struct ReportLog<E: Runtime> {
     /// `None` once a write has failed.
     glob: RwLock<Option<Glob<E, Bytes>>>,
     chunks: Mutex<BTreeMap<ChunkId, Whereabouts>>,
@@ -27,17 +27,17 @@ enum Whereabouts {
     Disk(Extent),
 }
 
-/// Where in the spool's file a chunk is.
+/// Where in the report log's file a chunk is.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Extent {
     offset: u64,
     size: u32,
 }
 
-impl<E: Runtime> Spool<E> {
+impl<E: Runtime> ReportLog<E> {
     pub async fn open(context: E, interval: Interval) -> Result<Self, StoreError> {
         let config = Config {
-            partition: Folder::Spool.name(interval),
+            partition: RoundFolder::Reports.name(interval),
             compression: None,
             codec_config: (..=1 << 20).into(),
             write_buffer: NZUsize!(1 << 20),
@@ -46,8 +46,8 @@ impl<E: Runtime> Spool<E> {
             Ok(glob) => glob,
             Err(error) if !is_damage(&error) => return Err(error.into()),
             Err(error) => {
-                tracing::warn!(interval, %error, "the spool is damaged; its reports will be fetched from peers");
-                Folder::Spool.remove(&context, interval).await?;
+                tracing::warn!(interval, %error, "the report log is damaged; its reports will be fetched from peers");
+                RoundFolder::Reports.remove(&context, interval).await?;
                 Glob::init(context.child("fresh"), config).await?
             }
         };
@@ -122,5 +122,5 @@ impl<E: Runtime> Spool<E> {
 }
 
 fn broken() -> StoreError {
-    StoreError::Failed("an earlier write to the spool failed".into())
+    StoreError::Failed("an earlier write to the report log failed".into())
 }

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 #[derive(Default)]
-pub(super) struct Docket(BTreeMap<Hash, Arc<Amendment>>);
+pub(super) struct PendingChanges(BTreeMap<Hash, Arc<Amendment>>);
 
-impl Docket {
+impl PendingChanges {
     pub fn get(&self, digest: &Hash) -> Option<&Arc<Amendment>> {
         self.0.get(digest)
     }
@@ -45,7 +45,7 @@ impl Docket {
     }
 
     /// All that continue the chain from `next`, each after the one that it follows. Consents come first, and committees
-    /// before their rivals, since a peer whose docket is full fetches only the first that it lacks.
+    /// before their rivals, since a peer that has no room for more fetches only the first that it lacks.
     pub fn following(&self, next: Place) -> Vec<Arc<Amendment>> {
         let mut sorted: Vec<_> = self.0.values().cloned().collect();
         sorted.sort_by_key(|a| {
@@ -95,17 +95,17 @@ mod tests {
         let start = Place { sequence: 0, previous: Hash::default() };
         let (first, rival) = (removal(start, 1), removal(start, 2));
         let (second, rivals_second) = (removal(first.next_place(), 3), removal(rival.next_place(), 4));
-        let mut docket = Docket::default();
-        docket.insert(second.clone());
+        let mut pending = PendingChanges::default();
+        pending.insert(second.clone());
         assert!(
-            docket.following(start).is_empty()
-                && !docket.has_room_for(&removal(second.next_place(), 5), start)
+            pending.following(start).is_empty()
+                && !pending.has_room_for(&removal(second.next_place(), 5), start)
         );
-        assert_eq!(docket.run(start, second.digest()), Err(first.digest()));
+        assert_eq!(pending.run(start, second.digest()), Err(first.digest()));
 
-        [first.clone(), rival, rivals_second].into_iter().for_each(|amendment| docket.insert(amendment));
-        assert_eq!(docket.run(start, second.digest()), Ok(vec![first.clone(), second.clone()]));
-        docket.prune(first.next_place());
-        assert_eq!((docket.changes(), docket.following(first.next_place())), (1, vec![second]));
+        [first.clone(), rival, rivals_second].into_iter().for_each(|amendment| pending.insert(amendment));
+        assert_eq!(pending.run(start, second.digest()), Ok(vec![first.clone(), second.clone()]));
+        pending.prune(first.next_place());
+        assert_eq!((pending.changes(), pending.following(first.next_place())), (1, vec![second]));
     }
 }

@@ -1,7 +1,5 @@
 //! Which committee and roster hold for an interval, and what that makes of this worker.
 
-use super::Worker;
-use crate::Runtime;
 use gridsum_aggregator::{Peer, Seat};
 use gridsum_protocol::committee::{self, Committee};
 use gridsum_protocol::datagram::{Response, Wanted};
@@ -9,25 +7,23 @@ use gridsum_protocol::history::History;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Hash, Interval, Slice, UnixMs};
-use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::watch;
 
 /// Who a worker is, in every epoch.
-pub struct Post {
+pub struct WorkerIdentity {
     /// The committee of epoch 0, which the worker need not be in.
     pub first: Arc<Committee>,
     /// Its operator's key.
     pub key: SigningKey,
     /// Its number among its operator's workers.
     pub slice: Slice,
-    /// Its seat under the first roster. Other seats come through [`Worker::take_seat`].
+    /// Its seat under the first roster. Other seats come through [`super::Seating::take_seat`].
     pub seat: Option<Arc<Seat>>,
 }
 
-impl From<Arc<Seat>> for Post {
+impl From<Arc<Seat>> for WorkerIdentity {
     fn from(seat: Arc<Seat>) -> Self {
         let (first, key) = (Arc::new(seat.committee.clone()), seat.secrets.signing.clone());
         Self { first, key, slice: seat.me.slice, seat: Some(seat) }
@@ -36,52 +32,78 @@ impl From<Arc<Seat>> for Post {
 
 /// The history, and how far it is known to be complete.
 #[derive(Clone, Debug)]
-pub struct Standing {
+pub struct Configuration {
     /// Every adoption before `settled`.
     pub history: Arc<History>,
     /// The first interval whose totals have yet to be looked at.
     pub settled: Interval,
 }
 
-impl Standing {
+impl Configuration {
     /// The first interval whose terms an unseen decision could still change.
     pub fn horizon(&self) -> Interval {
         self.settled.saturating_add(self.history.charter().trusted().terms().notice_intervals)
     }
 }
 
-/// The part of a worker that amendments change.
-pub(super) struct Tenure {
-    pub key: Arc<SigningKey>,
-    pub slice: Slice,
-    /// The first committee's. Only its closes hold in every epoch: see [`Worker::cutoff`].
+/// A worker's committees, seats and peers, for reading. Each changes only through its one owner.
+#[derive(Clone)]
+pub struct Membership {
+    key: Arc<SigningKey>,
+    slice: Slice,
+    /// The first committee's. Only its closes hold in every epoch: see [`Self::cutoff`].
     schedule: Schedule,
-    /// The fingerprint of the first committee file, which is the same at every worker of every epoch.
-    pub first: Hash,
-    pub standing: RwLock<Standing>,
-    /// The first interval that is unsettled, or that still has a round.
-    pub oldest_live: AtomicU64,
-    /// Committees yet to be adopted that the operator has agreed to.
-    pub approved: RwLock<Vec<Arc<Committee>>>,
-    /// By term.
-    seats: RwLock<BTreeMap<Interval, Arc<Seat>>>,
-    /// The address of each worker that this one talks to.
-    peers: watch::Sender<BTreeMap<PublicKey, String>>,
+    first_fingerprint: Hash,
+    configuration: watch::Receiver<Configuration>,
+    peers: watch::Receiver<Peers>,
+    oldest_live: watch::Receiver<Interval>,
+    seats: watch::Receiver<BTreeMap<Interval, Arc<Seat>>>,
+    approved: watch::Receiver<Vec<Arc<Committee>>>,
 }
 
-impl Tenure {
-    pub fn new(Post { first, key, slice, seat }: Post) -> Self {
-        Self {
-            key: Arc::new(key),
-            slice,
+/// The address of each worker that this one talks to.
+pub(super) type Peers = BTreeMap<PublicKey, String>;
+
+/// The means to change a [`Membership`], to be shared out.
+pub(super) struct Owners {
+    /// These two are for `reconfiguration`.
+    pub configuration: watch::Sender<Configuration>,
+    pub peers: watch::Sender<Peers>,
+    /// For the `supervisor`.
+    pub oldest_live: watch::Sender<Interval>,
+    /// These two are for [`super::Seating`].
+    pub seats: watch::Sender<BTreeMap<Interval, Arc<Seat>>>,
+    pub approved: watch::Sender<Vec<Arc<Committee>>>,
+}
+
+impl Membership {
+    pub(super) fn new(WorkerIdentity { first, key, slice, .. }: &WorkerIdentity) -> (Self, Owners) {
+        let history = Arc::new(History::new(first.clone()));
+        let configuration = watch::Sender::new(Configuration { history, settled: 0 });
+        let (peers, oldest_live, seats, approved) = Default::default();
+        let owners = Owners { configuration, peers, oldest_live, seats, approved };
+        let membership = Self {
+            key: Arc::new(key.clone()),
+            slice: *slice,
             schedule: *first.schedule(),
-            first: first.fingerprint(),
-            standing: RwLock::new(Standing { history: Arc::new(History::new(first)), settled: 0 }),
-            oldest_live: AtomicU64::new(0),
-            approved: RwLock::default(),
-            seats: RwLock::new(seat.map(|seat| (0, seat)).into_iter().collect()),
-            peers: watch::Sender::default(),
-        }
+            first_fingerprint: first.fingerprint(),
+            configuration: owners.configuration.subscribe(),
+            peers: owners.peers.subscribe(),
+            oldest_live: owners.oldest_live.subscribe(),
+            seats: owners.seats.subscribe(),
+            approved: owners.approved.subscribe(),
+        };
+        (membership, owners)
+    }
+
+    /// Its operator's key.
+    pub(super) fn key(&self) -> &Arc<SigningKey> {
+        &self.key
+    }
+
+    /// The fingerprint of the first committee file, which is the same at every worker of every epoch.
+    pub(super) fn first_fingerprint(&self) -> Hash {
+        self.first_fingerprint
     }
 
     /// When operators start to take an interval's reports.
@@ -93,95 +115,81 @@ impl Tenure {
     pub fn last_opened(&self, now: UnixMs) -> Option<Interval> {
         self.schedule.last_opened(now)
     }
-}
 
-impl<E: Runtime> Worker<E> {
     /// The history as this worker knows it.
-    pub fn standing(&self) -> Standing {
-        self.tenure.standing.read().clone()
+    pub fn configuration(&self) -> Configuration {
+        self.configuration.borrow().clone()
     }
 
     /// The committee in charge of an interval, as far as this worker knows.
     pub fn committee_at(&self, interval: Interval) -> Arc<Committee> {
-        self.tenure.standing.read().history.charter().committee_at(interval).clone()
+        self.configuration.borrow().history.charter().committee_at(interval).clone()
     }
 
     /// A piece of a handover, for a meter that has only datagrams.
     pub(crate) fn piece(&self, wanted: Wanted) -> Response {
-        self.tenure.standing.read().history.charter().piece(wanted)
+        self.configuration.borrow().history.charter().piece(wanted)
     }
 
     /// An interval's cutoff, which its own committee sets.
     pub fn cutoff(&self, interval: Interval) -> UnixMs {
-        self.tenure.standing.read().history.charter().cutoff(interval)
+        self.configuration.borrow().history.charter().cutoff(interval)
     }
 
     /// This worker's number among its operator's.
     pub fn slice(&self) -> Slice {
-        self.tenure.slice
+        self.slice
     }
 
     /// This worker's place in a committee, if it has one.
     pub fn place_in(&self, committee: &Committee) -> Option<Peer> {
-        let operator = committee.operator_of(&self.tenure.key.public())?;
+        let operator = committee.operator_of(&self.key.public())?;
         (self.slice() < committee.slices()).then_some(Peer { operator, slice: self.slice() })
     }
 
     /// The seat from which this worker serves an interval, if its terms are certain and the seat is at hand.
     pub fn seat(&self, interval: Interval) -> Option<Arc<Seat>> {
-        let standing = self.standing();
-        let term = (interval < standing.horizon()).then(|| standing.history.term_of(interval))?;
-        self.tenure.seats.read().get(&term).cloned()
+        let configuration = self.configuration();
+        let term = (interval < configuration.horizon()).then(|| configuration.history.term_of(interval))?;
+        self.seats.borrow().get(&term).cloned()
     }
 
     /// The terms that need a seat: those of live intervals, of the next one, and the first of a coming epoch,
     /// whose pads take long to derive. The set changes when an interval is published, so in the lull.
-    pub fn terms_needed(&self) -> BTreeSet<Interval> {
-        let standing = self.standing();
-        let (history, oldest) = (&standing.history, self.oldest_live());
-        let opened = self.tenure.last_opened(self.now()).unwrap_or(0).min(standing.horizon());
+    pub fn terms_needed(&self, now: UnixMs) -> BTreeSet<Interval> {
+        let configuration = self.configuration();
+        let (history, oldest) = (&configuration.history, self.oldest_live());
+        let opened = self.last_opened(now).unwrap_or(0).min(configuration.horizon());
         let starts = history.adoptions().iter().rev().map(|adoption| history.holds_from(adoption));
-        let live =
-            starts.take_while(|from| *from > oldest).filter(|from| *from <= opened.max(standing.settled + 1));
+        let live = starts
+            .take_while(|from| *from > oldest)
+            .filter(|from| *from <= opened.max(configuration.settled + 1));
         let epochs = history.charter().epochs().map(|(from, _)| from).filter(|from| *from > oldest);
         let terms = live.chain(epochs).chain([history.term_of(oldest)]);
         terms.filter(|term| self.place_in(history.charter().committee_at(*term)).is_some()).collect()
     }
 
-    /// Supplies the seat for a term.
-    pub fn take_seat(&self, term: Interval, seat: Arc<Seat>) {
-        self.outbox.tap.attach(term, &seat, self.outbox.transport.clone());
-        self.tenure.seats.write().insert(term, seat);
+    /// Committees yet to be adopted that the operator has agreed to, now and as that changes.
+    pub(super) fn approved(&self) -> watch::Receiver<Vec<Arc<Committee>>> {
+        self.approved.clone()
     }
 
-    /// Lets go of the seat for a term.
-    pub fn leave_seat(&self, term: Interval) {
-        self.tenure.seats.write().remove(&term);
-    }
-
-    /// Says which coming committees this worker may vote for. The utility's signature is not enough: whoever
-    /// stole its key could otherwise hand every later reading to a committee of its own.
-    pub fn approve(&self, committees: Vec<Arc<Committee>>) {
-        *self.tenure.approved.write() = committees;
-        self.relink();
-    }
-
-    /// No interval before this one needs a secret any more.
+    /// The first interval that is unsettled, or that still has a round. None before it needs a secret any more.
     pub fn oldest_live(&self) -> Interval {
-        self.tenure.oldest_live.load(Ordering::Relaxed)
+        *self.oldest_live.borrow()
     }
 
     /// The workers to keep links with, now and as that changes. No other is heard.
     pub fn peers(&self) -> watch::Receiver<BTreeMap<PublicKey, String>> {
-        self.tenure.peers.subscribe()
+        self.peers.clone()
     }
 
     pub(super) fn is_peer(&self, key: &PublicKey) -> bool {
-        self.tenure.peers.borrow().contains_key(key)
+        self.peers.borrow().contains_key(key)
     }
 
     pub(super) fn peer_keys(&self) -> Vec<PublicKey> {
-        self.tenure.peers.borrow().keys().copied().collect()
+        self.peers.borrow().keys().copied().collect()
     }
 
     /// The committee that this worker serves in at an interval, or else the next that it will.
@@ -191,9 +199,9 @@ impl<E: Runtime> Worker<E> {
 
     /// Links span epochs, so that a newcomer can learn the history from those it is about to join. A
     /// retired worker keeps them too, as it may be the only one with the totals that its successors start from.
-    pub(super) fn relink(&self) {
+    pub(super) fn peers_wanted(&self) -> Peers {
         let (oldest, mut peers) = (self.oldest_live(), BTreeMap::new());
-        let (key, slice) = (self.tenure.key.public(), self.slice());
+        let (key, slice) = (self.key.public(), self.slice());
         let committees = self.committees_from(oldest);
         for member in committees.iter().flat_map(|committee| &committee.terms().members) {
             for (worker, theirs) in member.workers.iter().zip(0..) {
@@ -202,17 +210,16 @@ impl<E: Runtime> Worker<E> {
                 }
             }
         }
-        self.contacts.lock().retain(|key, _| peers.contains_key(key));
-        self.tenure.peers.send_if_modified(|old| std::mem::replace(old, peers) != *old);
+        peers
     }
 
     /// The committee of an interval, those adopted after it, and those approved after them.
     fn committees_from(&self, interval: Interval) -> Vec<Arc<Committee>> {
-        let history = self.standing().history;
+        let history = self.configuration().history;
         let (charter, epoch) = (history.charter(), |committee: &Committee| committee.terms().epoch);
         let adopted = charter.epochs().map(|(_, committee)| committee);
         let adopted = adopted.filter(|committee| epoch(committee) >= epoch(charter.committee_at(interval)));
-        let approved = self.tenure.approved.read();
+        let approved = self.approved.borrow();
         adopted.chain(approved.iter().filter(|next| epoch(next) > epoch(charter.newest()))).cloned().collect()
     }
 }

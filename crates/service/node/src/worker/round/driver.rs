@@ -1,86 +1,92 @@
 //! The task that owns one round: it feeds it events, and hands its jobs to the cores.
 
-use super::Worker;
-use super::ingress::{Admission, Submission};
+use super::RoundHandle;
 use super::jobs::Jobs;
-use super::writer::{Step, Writer};
+use super::writer::{ActionWriter, WriterStep};
 use crate::Runtime;
-use crate::engine::{Command, Engine};
+use crate::engine::ConsensusEngine;
 use crate::metrics::Stopwatch;
-use crate::store::{Ledger, Line, Spool, votes};
+use crate::store::{ReportLog, WalEntry, WriteAheadLog, votes};
+use crate::worker::Services;
+use crate::worker::ingress::{AdmissionQueue, Submission, Watermark};
 use commonware_runtime::Handle;
 use gridsum_aggregator::{Action, Event, Progress, Round, Seat};
 use gridsum_protocol::Interval;
-use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 /// How many events are taken in before the round's actions and jobs are seen to.
 const TURN_EVENTS: usize = 32;
 /// Turns that may wait for the disk. When they are used up the round waits too, and arrivals stay in their queue.
 const TURNS_UNWRITTEN_MAX: usize = 4096;
 
-/// The ways in to an open round.
-#[derive(Clone)]
-pub(super) struct RoundHandle {
-    pub seat: Arc<Seat>,
-    pub events: mpsc::Sender<Event>,
-    pub admission: Arc<Admission>,
-    pub engine: mpsc::Sender<Command>,
-    pub progress: Arc<Mutex<Option<Progress>>>,
-}
-
 /// Starts a round. Its task ends only if it cannot write.
-pub(super) fn spawn<E: Runtime>(
+pub(in crate::worker) fn spawn<E: Runtime>(
     context: E,
-    worker: Arc<Worker<E>>,
+    services: Arc<Services<E>>,
+    watermark: Watermark,
     seat: Arc<Seat>,
     interval: Interval,
     restarted: bool,
-) -> (RoundHandle, Handle<anyhow::Result<()>>) {
+) -> (Arc<RoundHandle>, Handle<anyhow::Result<()>>) {
     let (events, incoming) = mpsc::channel(256);
-    let admission = Arc::new(Admission::new(seat.clone(), interval));
+    let admission = Arc::new(AdmissionQueue::new(seat.clone(), interval));
     let (engine, commands) = mpsc::channel(256);
-    let handle = RoundHandle { seat: seat.clone(), events, admission, engine, progress: Arc::default() };
+    let progress = watch::Sender::default();
+    let handle = Arc::new(RoundHandle {
+        seat: seat.clone(),
+        events,
+        admission,
+        engine,
+        progress: progress.subscribe(),
+    });
     let own = handle.clone();
     let task = context.dedicated().spawn(async move |mut context| {
-        let restarted = worker.archive.begin(interval).await? || restarted;
-        let mut round = Round::new(seat.clone(), interval, restarted, worker.tuning, &mut context);
+        let restarted = services.archive.begin(interval).await? || restarted;
+        let mut round = Round::new(seat.clone(), interval, restarted, services.tuning, &mut context);
         if restarted {
             votes::check(context.child("votes"), interval).await?;
         }
-        let began_ms = worker.now();
-        let spool = worker.archive.spool(interval).await?;
-        let mut jobs = Jobs::new(context.child("jobs"), worker.cores.clone(), spool.clone());
-        let ledger = Ledger::open(context.child("ledger"), interval, |line| match line {
+        let began_ms = services.now();
+        let report_log = services.archive.report_log(interval).await?;
+        let mut jobs = Jobs::new(context.child("jobs"), services.cores.clone(), report_log.clone());
+        let wal = WriteAheadLog::open(context.child("wal"), interval, |entry| match entry {
             // Replaying takes one thread, so meanwhile the others rebuild the sums.
-            Line::Record(record) => {
+            WalEntry::Record(record) => {
                 round.replay(record);
                 std::iter::from_fn(|| jobs.try_next()).for_each(|done| round.replay_done(done));
                 jobs.start(|| round.replay_job());
             }
-            Line::Chunk(chunk, extent) => spool.locate(chunk, extent),
+            WalEntry::Chunk(chunk, extent) => report_log.locate(chunk, extent),
         })
         .await?;
         if restarted {
-            tracing::info!(interval, took_ms = worker.now().saturating_sub(began_ms), "replayed");
+            tracing::info!(interval, took_ms = services.now().saturating_sub(began_ms), "replayed");
         }
 
         let (turns, unwritten) = mpsc::channel(TURNS_UNWRITTEN_MAX);
-        let writer = Writer::new(worker.clone(), seat.clone(), interval, spool.clone(), own.engine.clone());
-        let writer = context.child("writer").spawn(|_| writer.run(ledger, unwritten));
-        let (outbox, events) = (worker.outbox.clone(), own.events.clone());
+        let writer = ActionWriter::new(
+            services.clone(),
+            seat.clone(),
+            interval,
+            report_log.clone(),
+            own.engine.clone(),
+        );
+        let writer = context.child("writer").spawn(|_| writer.run(wal, unwritten));
+        let (outbox, events) = (services.outbox.clone(), own.events.clone());
         let engine = context.child("engine").spawn(async move |context| {
-            Engine::new(context, &seat, seat.scope(interval), outbox).run(commands, events).await
+            ConsensusEngine::new(context, &seat, seat.scope(interval), outbox).run(commands, events).await
         });
         let driver = Driver {
             context,
-            worker,
+            services,
+            watermark,
             interval,
             round,
-            spool,
-            handle: own,
+            report_log,
+            admission: own.admission.clone(),
+            progress,
             steps: Vec::new(),
             jobs,
             stopwatch: Stopwatch::default(),
@@ -97,13 +103,15 @@ pub(super) fn spawn<E: Runtime>(
 
 struct Driver<E: Runtime> {
     context: E,
-    worker: Arc<Worker<E>>,
+    services: Arc<Services<E>>,
+    watermark: Watermark,
     interval: Interval,
     round: Round,
-    spool: Arc<Spool<E>>,
-    handle: RoundHandle,
+    report_log: Arc<ReportLog<E>>,
+    admission: Arc<AdmissionQueue>,
+    progress: watch::Sender<Option<Progress>>,
     /// What this turn has for the writer.
-    steps: Vec<Step>,
+    steps: Vec<WriterStep>,
     jobs: Jobs<E>,
     stopwatch: Stopwatch,
 }
@@ -112,9 +120,9 @@ impl<E: Runtime> Driver<E> {
     async fn run(
         mut self,
         mut events: mpsc::Receiver<Event>,
-        turns: mpsc::Sender<Vec<Step>>,
+        turns: mpsc::Sender<Vec<WriterStep>>,
     ) -> anyhow::Result<()> {
-        let period = Duration::from_millis(self.worker.tuning.tick_ms);
+        let period = Duration::from_millis(self.services.tuning.tick_ms);
         let mut tick = Box::pin(self.context.sleep(Duration::ZERO));
         loop {
             let ticked = tokio::select! {
@@ -135,7 +143,7 @@ impl<E: Runtime> Driver<E> {
                 self.handle(Event::Tick);
             }
             self.collect_actions();
-            self.jobs.start(|| self.round.poll_job(self.worker.now()));
+            self.jobs.start(|| self.round.poll_job(self.services.now()));
             self.report_progress();
             if !self.steps.is_empty() {
                 // If the writer has gone, its own error is the one to report.
@@ -145,15 +153,15 @@ impl<E: Runtime> Driver<E> {
     }
 
     fn handle(&mut self, event: Event) {
-        self.round.handle(self.worker.now(), event);
+        self.round.handle(self.services.now(), event);
     }
 
     /// The watermark is read first, so all that it covers is in the queue.
     fn take_arrivals(&mut self) {
-        let until = self.worker.watermark.read(|| self.worker.now());
+        let until = self.watermark.read(|| self.services.now());
         let mut all = Vec::new();
-        for Submission { request, arrivals, answers } in self.handle.admission.take() {
-            self.steps.push(Step::Expect { request, answers, reports: arrivals.len() });
+        for Submission { request, arrivals, answers } in self.admission.take() {
+            self.steps.push(WriterStep::Expect { request, answers, reports: arrivals.len() });
             all.extend(arrivals);
         }
         self.handle(Event::Arrived(all, until));
@@ -162,22 +170,22 @@ impl<E: Runtime> Driver<E> {
     fn collect_actions(&mut self) {
         while let Some(action) = self.round.poll_action() {
             if let Action::Spool(id, chunk) = &action {
-                self.spool.stage(*id, chunk.clone());
+                self.report_log.stage(*id, chunk.clone());
             }
-            self.steps.push(Step::Act(action));
+            self.steps.push(WriterStep::Act(action));
         }
     }
 
     fn report_progress(&mut self) {
         let progress = self.round.progress();
-        self.handle.admission.note_progress(&progress, self.worker.now(), self.worker.cores.count());
+        self.admission.note_progress(&progress, self.services.now(), self.services.cores.count());
         let (phase, counters) = (progress.phase, progress.counters);
-        let before = self.handle.progress.lock().replace(progress);
-        let metrics = self.worker.metrics();
+        let before = self.progress.send_replace(Some(progress));
+        let metrics = self.services.metrics();
         metrics.note_counters(&before.as_ref().map(|before| before.counters).unwrap_or_default(), &counters);
         if before.is_none_or(|before| before.phase != phase) {
-            let cutoff = self.worker.cutoff(self.interval);
-            let after_cutoff_ms = self.worker.now() as i64 - cutoff as i64;
+            let cutoff = self.admission.cutoff;
+            let after_cutoff_ms = self.services.now() as i64 - cutoff as i64;
             self.stopwatch.enter(phase, after_cutoff_ms, metrics);
             tracing::info!(
                 interval = self.interval,

@@ -3,18 +3,18 @@
 //! This is the part that needs the operator's own files. It has a thread of its own and works an interval
 //! ahead, so no round waits for it.
 
-use crate::pads::{self, Cache};
+use crate::pads::{self, PadCache};
 use crate::rosters::Rosters;
-use crate::worker::{Post, Worker};
+use crate::worker::{Seating, Worker, WorkerIdentity};
 use crate::{Config, cores};
 use anyhow::{Context as _, ensure};
 use commonware_runtime::tokio::Context;
 use gridsum_aggregator::Seat;
 use gridsum_ceremony::KeyFolder;
-use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
 use gridsum_protocol::roster::Roster;
+use gridsum_protocol::{Interval, Slice};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -27,7 +27,7 @@ const PERIOD: Duration = Duration::from_millis(200);
 /// How often the key folder is looked at.
 const KEYS_PERIOD: Duration = Duration::from_secs(1);
 
-pub(crate) struct Usher {
+pub(crate) struct Epochs {
     keys: KeyFolder,
     rosters: Rosters,
     /// The first roster, from when it is checked until the first seat is made of it.
@@ -35,7 +35,7 @@ pub(crate) struct Usher {
     data_dir: PathBuf,
     derivers: Arc<rayon::ThreadPool>,
     /// By term.
-    seats: BTreeMap<Interval, Prepared>,
+    seats: BTreeMap<Interval, PreparedSeat>,
     /// Whether the pads that the worker needs first are all at hand.
     pub pads_ready: Arc<AtomicBool>,
     next_look: Instant,
@@ -50,15 +50,15 @@ pub(crate) struct Usher {
     complaint: Option<String>,
 }
 
-struct Prepared {
+struct PreparedSeat {
     seat: Arc<Seat>,
     /// The thread that derives and caches its pads, if the cache lacked any.
     deriving: Option<JoinHandle<()>>,
 }
 
-impl Usher {
+impl Epochs {
     /// Checks the operator's files as far as that can be done without the history.
-    pub fn new(config: &Config, threads: NonZeroUsize) -> anyhow::Result<(Self, Post)> {
+    pub fn new(config: &Config, threads: NonZeroUsize) -> anyhow::Result<(Self, WorkerIdentity)> {
         let first = gridsum_ceremony::files::read_committee(&config.committee)?;
         ensure!(
             first.terms().epoch == 0,
@@ -74,7 +74,7 @@ impl Usher {
         let keys = KeyFolder::around(&config.key_file);
         let key = keys.check(&first, config.worker)?;
         let rosters = Rosters::new(config, &first);
-        let usher = Self {
+        let epochs = Self {
             keys,
             first_roster: Some(rosters.first()?),
             rosters,
@@ -89,43 +89,44 @@ impl Usher {
             leaving: Vec::new(),
             complaint: None,
         };
-        Ok((usher, Post { first: Arc::new(first), key, slice: config.worker, seat: None }))
+        Ok((epochs, WorkerIdentity { first: Arc::new(first), key, slice: config.worker, seat: None }))
     }
 
     /// Seats the worker now, and then keeps it seated for as long as it lasts.
-    pub fn start(mut self, worker: &Arc<Worker<Context>>) -> std::io::Result<()> {
-        self.step(worker);
+    pub fn start(mut self, worker: &Arc<Worker<Context>>, seating: Seating) -> std::io::Result<()> {
+        self.step(worker, &seating);
         self.first_roster = None;
         let worker = Arc::downgrade(worker);
         let work = move || {
             while let Some(worker) = worker.upgrade() {
-                self.step(&worker);
+                self.step(&worker, &seating);
                 drop(worker);
                 std::thread::sleep(PERIOD);
             }
         };
-        std::thread::Builder::new().name("usher".into()).spawn(work).map(drop)
+        std::thread::Builder::new().name("epochs".into()).spawn(work).map(drop)
     }
 
-    fn step(&mut self, worker: &Worker<Context>) {
+    fn step(&mut self, worker: &Worker<Context>, seating: &Seating) {
         // This is read first, so that an epoch that it shows to be over has no seat left when it is swept.
-        let oldest_live = worker.oldest_live();
-        let (needed, standing) = (worker.terms_needed(), worker.standing());
-        let history = &standing.history;
+        let oldest_live = worker.membership.oldest_live();
+        let (needed, configuration) =
+            (worker.membership.terms_needed(worker.now()), worker.membership.configuration());
+        let history = &configuration.history;
         if Instant::now() >= self.next_look {
             self.next_look = Instant::now() + KEYS_PERIOD;
             let approved = self.keys.approved(history.charter().newest().terms().epoch + 1);
-            worker.approve(approved.into_iter().map(Arc::new).collect());
+            seating.approve(approved.into_iter().map(Arc::new).collect());
         }
         // New seats come first, as they take their pads from the old.
         let mut outcome = Ok(());
         for &term in &needed {
             if !self.seats.contains_key(&term) {
-                outcome = outcome.and(self.seat(worker, history, term));
+                outcome = outcome.and(self.seat(seating, worker.membership.slice(), history, term));
             }
         }
         for (term, prepared) in self.seats.extract_if(.., |term, _| !needed.contains(term)) {
-            worker.leave_seat(term);
+            seating.leave_seat(term);
             self.leaving.extend(prepared.deriving);
             self.unswept = true;
         }
@@ -147,28 +148,34 @@ impl Usher {
         self.complaint = complaint;
     }
 
-    fn seat(&mut self, worker: &Worker<Context>, history: &History, term: Interval) -> anyhow::Result<()> {
+    fn seat(
+        &mut self,
+        seating: &Seating,
+        slice: Slice,
+        history: &History,
+        term: Interval,
+    ) -> anyhow::Result<()> {
         let committee = Committee::clone(history.charter().committee_at(term));
         let (epoch, began) = (committee.terms().epoch, Instant::now());
         let secrets = self.keys.secrets(&committee).with_context(|| format!("cannot serve epoch {epoch}"))?;
         let first = self.first_roster.take().map_or_else(|| self.rosters.first(), Ok)?;
         let roster = history.roster_at(first, term);
-        let seat = Arc::new(Seat::new(committee, &roster, secrets, worker.slice())?);
-        let (cache, meters) = (Cache::of(&seat), seat.roll.meters().len());
+        let seat = Arc::new(Seat::new(committee, &roster, secrets, slice)?);
+        let (cache, meters) = (PadCache::of(&seat), seat.roll.meters().len());
         let carry_over = || self.seats.values().map(|old| pads::carry_over(&old.seat, &seat)).max();
         let carried = if cache.path(&self.data_dir).exists() { 0 } else { carry_over().unwrap_or(0) };
         // A round replays its log without pads, so after a restart the two are read side by side.
-        worker.take_seat(term, seat.clone());
+        seating.take_seat(term, seat.clone());
         let is_cached = cache.load(&self.data_dir, &seat);
         let deriving = if is_cached { None } else { Some(self.derive(cache, &seat, carried)?) };
         let took_ms = began.elapsed().as_millis();
         tracing::info!(from = term, epoch, operator = %seat.me.operator, meters, took_ms, "seated");
-        self.seats.insert(term, Prepared { seat, deriving });
+        self.seats.insert(term, PreparedSeat { seat, deriving });
         self.rosters.keep(term, &roster)
     }
 
     /// Until that is done reports are judged all the same, only more slowly.
-    fn derive(&self, cache: Cache, seat: &Arc<Seat>, carried: usize) -> std::io::Result<JoinHandle<()>> {
+    fn derive(&self, cache: PadCache, seat: &Arc<Seat>, carried: usize) -> std::io::Result<JoinHandle<()>> {
         tracing::info!(meters = seat.roll.meters().len(), carried, "deriving the meters' pads");
         let (seat, data_dir, pool) = (Arc::downgrade(seat), self.data_dir.clone(), self.derivers.clone());
         std::thread::Builder::new().spawn(move || match cache.rebuild(&data_dir, &seat, &pool) {
@@ -185,7 +192,7 @@ impl Usher {
         self.leaving.retain(|deriving| !deriving.is_finished());
         let is_quiet = is_seated && self.leaving.is_empty() && self.pads_ready.load(Ordering::Relaxed);
         if self.sweep_now || (self.unswept && is_quiet) {
-            let in_use: Vec<_> = self.seats.values().map(|prepared| Cache::of(&prepared.seat)).collect();
+            let in_use: Vec<_> = self.seats.values().map(|prepared| PadCache::of(&prepared.seat)).collect();
             pads::erase_except(&self.data_dir, &in_use)?;
             self.sweep_now &= !self.leaving.is_empty();
             self.unswept = !is_quiet;

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tokio::sync::Mutex;
 
 /// Each file starts with the hash of the rest, so one that is torn or damaged reads as absent.
-pub(crate) struct Shelf<E> {
+pub(crate) struct IntervalStore<E> {
     /// Locked while a file is open, since the runtime allows one handle to each.
     storage: Mutex<E>,
     name: &'static str,
@@ -20,22 +20,22 @@ pub(crate) struct Shelf<E> {
     foreign: parking_lot::Mutex<BTreeMap<Interval, u8>>,
 }
 
-impl<E: Runtime> Shelf<E> {
+impl<E: Runtime> IntervalStore<E> {
     /// Checks the newest file, which is the one that a crash would tear, and that a newer program would write.
     pub async fn open(storage: E, name: &'static str) -> Result<Self, StoreError> {
         let intervals = files::scan(&storage, name).await?;
         let newest = intervals.last().copied();
-        let shelf = Self {
+        let store = Self {
             storage: Mutex::new(storage),
             name,
             intervals: intervals.into(),
             foreign: Default::default(),
         };
         if let Some(newest) = newest {
-            shelf.read(newest, |_| Ok(())).await;
-            shelf.refuse_foreign(newest)?;
+            store.read(newest, |_| Ok(())).await;
+            store.refuse_foreign(newest)?;
         }
-        Ok(shelf)
+        Ok(store)
     }
 
     pub fn has(&self, interval: Interval) -> bool {
@@ -89,7 +89,7 @@ impl<E: Runtime> Shelf<E> {
             if let Some(DecodeError::Version(version)) = error.downcast_ref() {
                 self.foreign.lock().insert(interval, *version);
             } else {
-                tracing::warn!(shelf = self.name, interval, %error, "a file cannot be read, and is treated as missing");
+                tracing::warn!(store = self.name, interval, %error, "a file cannot be read, and is treated as missing");
             }
             self.intervals.lock().remove(&interval);
         };

@@ -1,12 +1,12 @@
 //! Carries out a round's actions, in order, and none before the writes that precede it are synced.
 
-use super::Worker;
-use super::ingress::Answers;
 use super::requests::Requests;
 use crate::Runtime;
-use crate::engine::Command;
+use crate::engine::EngineCommand;
 use crate::net::Envelope;
-use crate::store::{Ledger, Line, Spool, StoreError};
+use crate::store::{ReportLog, StoreError, WalEntry, WriteAheadLog};
+use crate::worker::Services;
+use crate::worker::ingress::Answers;
 use gridsum_aggregator::{Action, Peer, RequestId, Seat};
 use gridsum_protocol::Interval;
 use gridsum_protocol::evidence::Culprit;
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use tokio::sync::mpsc;
 
 #[expect(clippy::large_enum_variant, reason = "most steps are actions")]
-pub(super) enum Step {
+pub(super) enum WriterStep {
     /// A request has been handed to the round.
     Expect {
         request: RequestId,
@@ -25,61 +25,61 @@ pub(super) enum Step {
     Act(Action),
 }
 
-pub(super) struct Writer<E: Runtime> {
-    worker: Arc<Worker<E>>,
+pub(super) struct ActionWriter<E: Runtime> {
+    services: Arc<Services<E>>,
     seat: Arc<Seat>,
     interval: Interval,
-    spool: Arc<Spool<E>>,
-    engine: mpsc::Sender<Command>,
+    report_log: Arc<ReportLog<E>>,
+    engine: mpsc::Sender<EngineCommand>,
     requests: Requests,
 }
 
-impl<E: Runtime> Writer<E> {
+impl<E: Runtime> ActionWriter<E> {
     pub fn new(
-        worker: Arc<Worker<E>>,
+        services: Arc<Services<E>>,
         seat: Arc<Seat>,
         interval: Interval,
-        spool: Arc<Spool<E>>,
-        engine: mpsc::Sender<Command>,
+        report_log: Arc<ReportLog<E>>,
+        engine: mpsc::Sender<EngineCommand>,
     ) -> Self {
-        Self { seat, worker, interval, spool, engine, requests: Requests::default() }
+        Self { seat, services, interval, report_log, engine, requests: Requests::default() }
     }
 
     /// Takes all the turns that are waiting at once, so that a slow disk makes syncs larger and not later.
     pub async fn run(
         mut self,
-        mut ledger: Ledger<E>,
-        mut turns: mpsc::Receiver<Vec<Step>>,
+        mut wal: WriteAheadLog<E>,
+        mut turns: mpsc::Receiver<Vec<WriterStep>>,
     ) -> Result<(), StoreError> {
         let mut waiting = Vec::new();
         while turns.recv_many(&mut waiting, turns.max_capacity()).await > 0 {
-            let (mut spooled, mut lines, mut held_back) = (false, Vec::new(), Vec::new());
+            let (mut has_reports, mut entries, mut held_back) = (false, Vec::new(), Vec::new());
             for step in waiting.drain(..).flatten() {
                 match step {
-                    Step::Expect { request, answers, reports } => {
+                    WriterStep::Expect { request, answers, reports } => {
                         self.requests.expect(request, answers, reports)
                     }
-                    Step::Act(Action::Spool(id, chunk)) => {
-                        lines.push(Line::Chunk(id, self.spool.append(id, &chunk).await?));
-                        spooled = true;
+                    WriterStep::Act(Action::Spool(id, chunk)) => {
+                        entries.push(WalEntry::Chunk(id, self.report_log.append(id, &chunk).await?));
+                        has_reports = true;
                     }
-                    Step::Act(Action::Record(record)) => lines.push(Line::Record(record)),
-                    Step::Act(action) if lines.is_empty() => self.perform(action).await,
-                    Step::Act(action) => held_back.push(action),
+                    WriterStep::Act(Action::Record(record)) => entries.push(WalEntry::Record(record)),
+                    WriterStep::Act(action) if entries.is_empty() => self.perform(action).await,
+                    WriterStep::Act(action) => held_back.push(action),
                 }
             }
-            if !lines.is_empty() {
-                let _timer = self.worker.metrics().sync_seconds.start_timer();
-                // A power cut may keep a write that was never synced. So the ledger is not even written to until
-                // the spool is safe, or a pass could outlive its report and leave this lane unsettled for ever.
-                if spooled {
-                    self.spool.sync().await?;
+            if !entries.is_empty() {
+                let _timer = self.services.metrics().sync_seconds.start_timer();
+                // A power cut may keep a write that was never synced. So no record is even written until the
+                // reports are safe, or a pass could outlive its report and leave this lane unsettled for ever.
+                if has_reports {
+                    self.report_log.sync().await?;
                 }
-                for line in &lines {
-                    ledger = ledger.append(line).await?;
+                for entry in &entries {
+                    wal = wal.append(entry).await?;
                 }
-                ledger = ledger.sync().await?;
-                self.worker.trouble.lock().round = None;
+                wal = wal.sync().await?;
+                self.services.round_alarm.clear();
             }
             for action in held_back {
                 self.perform(action).await;
@@ -89,28 +89,28 @@ impl<E: Runtime> Writer<E> {
     }
 
     async fn perform(&mut self, action: Action) {
-        let (archive, outbox) = (&self.worker.archive, &self.worker.outbox);
+        let (archive, outbox) = (&self.services.archive, &self.services.outbox);
         match action {
             Action::Send(to, message) => outbox.send(self.keys(to), &Envelope::Round(self.interval, message)),
             Action::Announce(to, batch) => outbox.announce(self.keys(to), self.interval, batch),
             Action::Answer(request, answers) => self.requests.answer(request, answers),
-            Action::StartEngine => self.command(Command::Start).await,
-            Action::Propose(digest) => self.command(Command::Propose(digest)).await,
-            Action::Approve(digest) => self.command(Command::Approve(digest)).await,
+            Action::StartEngine => self.command(EngineCommand::Start).await,
+            Action::Propose(digest) => self.command(EngineCommand::Propose(digest)).await,
+            Action::Approve(digest) => self.command(EngineCommand::Approve(digest)).await,
             Action::Depose(peer) => {
                 if let Some(key) = self.key(peer) {
-                    self.command(Command::Depose(key)).await
+                    self.command(EngineCommand::Depose(key)).await
                 }
             }
             Action::CheckCertificate(certificate) => {
-                self.command(Command::CheckCertificate(certificate)).await
+                self.command(EngineCommand::CheckCertificate(certificate)).await
             }
-            Action::StopEngine => self.command(Command::Stop).await,
-            Action::Counted(counted) => archive.add_counted(self.interval, counted, &self.spool),
+            Action::StopEngine => self.command(EngineCommand::Stop).await,
+            Action::Counted(counted) => archive.add_counted(self.interval, counted, &self.report_log),
             Action::Publish(totals) => archive.add_totals(totals),
             Action::Accuse(evidence) => {
                 if let Culprit::Operator(operator) = evidence.accused() {
-                    self.worker.metrics().note_accusations(operator, 1);
+                    self.services.metrics().note_accusations(operator, 1);
                     tracing::warn!(interval = self.interval, %operator, kind = evidence.kind(), "an operator broke the protocol");
                 }
                 archive.add_evidence(evidence);
@@ -128,7 +128,7 @@ impl<E: Runtime> Writer<E> {
     }
 
     /// The engine never waits for the round, so this cannot wait for ever. It fails once the engine has stopped.
-    async fn command(&self, command: Command) {
+    async fn command(&self, command: EngineCommand) {
         let _ = self.engine.send(command).await;
     }
 }

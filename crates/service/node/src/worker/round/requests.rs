@@ -1,6 +1,6 @@
 //! Where a round's answers go.
 
-use super::ingress::Answers;
+use crate::worker::ingress::Answers;
 use gridsum_aggregator::RequestId;
 use gridsum_protocol::answer::Answer;
 use std::collections::BTreeMap;

@@ -1,9 +1,8 @@
 //! Where an upload goes: to its interval's round, to the list if that is drawn up, or back with a notice.
 
-use super::ingress::{Admission, Answers, Route, Submission, check_ticket};
-use super::{Reply, Stamp, Worker};
+use super::{AdmissionQueue, Answers, Ingress, Reply, Route, Stamp, Submission, check_ticket};
 use crate::Runtime;
-use crate::aside::Errand;
+use crate::aside::SideWork;
 use bytes::Bytes;
 use gridsum_aggregator::{Arrival, Asker};
 use gridsum_protocol::Interval;
@@ -15,15 +14,15 @@ use gridsum_protocol::report::Report;
 use gridsum_protocol::upload::Upload;
 use std::sync::Arc;
 
-impl<E: Runtime> Worker<E> {
+impl<E: Runtime> Ingress<E> {
     /// Takes an upload whose last byte came at `arrived`. One for an open interval waits for nothing.
     /// One for a past interval waits for its turn among the other parties.
     pub async fn upload(self: &Arc<Self>, party: u64, arrived: Stamp, upload: Upload) -> Reply<E> {
         let (answers, mut reply) = Reply::new(
-            self.context.clone(),
-            self.committee_at(upload.interval).fingerprint(),
-            self.tenure.key.clone(),
-            self.outbox.metrics.clone(),
+            self.services.context.clone(),
+            self.membership.committee_at(upload.interval).fingerprint(),
+            self.membership.key().clone(),
+            self.services.outbox.metrics.clone(),
             &upload,
         );
         match self.route(upload.interval) {
@@ -31,7 +30,7 @@ impl<E: Runtime> Worker<E> {
             Ok(Route::List) => {
                 drop(arrived);
                 let questions = self.questions(upload, &answers);
-                self.answer_from_lists(Errand::Upload(party), questions, &answers).await;
+                self.answer_from_lists(SideWork::Upload(party), questions, &answers).await;
             }
             Err(notice) => {
                 let positions = 0..upload.reports.len() as u16;
@@ -43,7 +42,7 @@ impl<E: Runtime> Worker<E> {
 
     /// Checks tickets, and changes nothing.
     pub fn vet(&self, manifest: &Manifest) -> Objections {
-        let seat = self.seat(manifest.interval);
+        let seat = self.membership.seat(manifest.interval);
         let check = |&Item { meter, id, ticket }| {
             let seat = seat.as_deref().ok_or(Notice::Busy)?;
             check_ticket(seat, &Entry { slot: seat.find(meter)?, id }, Credential { counter: 0, ticket })
@@ -52,7 +51,7 @@ impl<E: Runtime> Worker<E> {
     }
 
     /// Returns how many reports were their meters' first on time.
-    fn admit(&self, admission: &Admission, arrived: &Stamp, upload: Upload, answers: Answers) -> usize {
+    fn admit(&self, admission: &AdmissionQueue, arrived: &Stamp, upload: Upload, answers: Answers) -> usize {
         let Upload { interval, late, reports, tickets } = upload;
         let (request, on_time) = (admission.next_request(), arrived.time() <= admission.cutoff);
         let mut firsts = 0;
@@ -77,7 +76,7 @@ impl<E: Runtime> Worker<E> {
                 Err(notice) => at_once.push((position, Answer::Notice(notice))),
             }
         }
-        at_once.extend(self.outbox.tap.arrivals(interval, &arrivals));
+        at_once.extend(self.services.outbox.tap.arrivals(interval, &arrivals));
         let _ = answers.send(at_once);
         admission.submit(Submission { request, arrivals, answers });
         firsts
@@ -99,10 +98,10 @@ impl<E: Runtime> Worker<E> {
     fn past_subject(&self, interval: Interval, report: Option<Report>) -> Result<Subject, Notice> {
         let report = report.ok_or(Notice::Malformed)?;
         let header = report.header();
-        match self.seat(interval) {
+        match self.membership.seat(interval) {
             Some(seat) => drop(seat.screen(interval, header)?),
             None if header.interval != interval => return Err(Notice::WrongInterval),
-            None if header.epoch != self.committee_at(interval).terms().epoch => {
+            None if header.epoch != self.membership.committee_at(interval).terms().epoch => {
                 return Err(Notice::WrongEpoch);
             }
             None => {}

@@ -1,7 +1,7 @@
 //! Amendments on disk: those that wait, and those that were adopted.
 
 use super::StoreError;
-use super::shelf::Shelf;
+use super::interval_store::IntervalStore;
 use crate::Runtime;
 use gridsum_protocol::amendment::Amendment;
 use gridsum_protocol::history::{Adoption, History};
@@ -10,22 +10,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Everything that was adopted is kept for good, since the roster is made from it.
-pub(crate) struct Register<E> {
-    adoptions: Shelf<E>,
+pub(crate) struct AmendmentStore<E> {
+    adoptions: IntervalStore<E>,
     /// In order of arrival.
-    waiting: Shelf<E>,
+    waiting: IntervalStore<E>,
     files: BTreeMap<Hash, u64>,
     /// One file, which spares a start from reading all totals since the last adoption.
-    bookmark: Shelf<E>,
+    bookmark: IntervalStore<E>,
 }
 
-impl<E: Runtime> Register<E> {
+impl<E: Runtime> AmendmentStore<E> {
     pub async fn open(context: E) -> Result<Self, StoreError> {
-        let shelf = |name| Shelf::open(context.child(name), name);
+        let store = |name| IntervalStore::open(context.child(name), name);
         Ok(Self {
-            adoptions: shelf("adoptions").await?,
-            waiting: shelf("amendments").await?,
-            bookmark: shelf("bookmark").await?,
+            adoptions: store("adoptions").await?,
+            waiting: store("amendments").await?,
+            bookmark: store("bookmark").await?,
             files: BTreeMap::new(),
         })
     }

@@ -1,6 +1,6 @@
 //! A round's jobs, from the report log to the cores and back.
 
-use crate::store::Spool;
+use crate::store::ReportLog;
 use crate::{Cores, Runtime};
 use gridsum_aggregator::{Done, Job};
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 pub(super) struct Jobs<E: Runtime> {
     context: E,
     cores: Arc<Cores>,
-    spool: Arc<Spool<E>>,
+    report_log: Arc<ReportLog<E>>,
     /// How many have been started, and not yet taken back.
     out: usize,
     finish: mpsc::Sender<Done>,
@@ -17,10 +17,10 @@ pub(super) struct Jobs<E: Runtime> {
 }
 
 impl<E: Runtime> Jobs<E> {
-    pub fn new(context: E, cores: Arc<Cores>, spool: Arc<Spool<E>>) -> Self {
+    pub fn new(context: E, cores: Arc<Cores>, report_log: Arc<ReportLog<E>>) -> Self {
         // A few more than there are cores, so that none idles while its next job is being read.
         let (finish, finished) = mpsc::channel(cores.count() * 3 / 2 + 1);
-        Self { context, cores, spool, out: 0, finish, finished }
+        Self { context, cores, report_log, out: 0, finish, finished }
     }
 
     /// Starts as many as there is room for.
@@ -29,9 +29,10 @@ impl<E: Runtime> Jobs<E> {
             && let Some(job) = next()
         {
             self.out += 1;
-            let (cores, spool, finish) = (self.cores.clone(), self.spool.clone(), self.finish.clone());
+            let (cores, report_log, finish) =
+                (self.cores.clone(), self.report_log.clone(), self.finish.clone());
             self.context.child("job").spawn(async move |_| {
-                let chunks = spool.read(job.chunks()).await;
+                let chunks = report_log.read(job.chunks()).await;
                 let _ = finish.send(cores.run(move || job.run(&chunks)).await).await;
             });
         }

@@ -27,11 +27,11 @@ pub(super) async fn upload(
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let received = caller.receive(body, UPLOAD_BYTES_MAX).await?;
-    let arrived = node.worker.stamp();
+    let arrived = node.worker.ingress.stamp();
     let upload = Upload::decode(&received.bytes);
     let upload = upload.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
     drop(received);
-    let reply = node.worker.upload(caller.party(), arrived, upload).await;
+    let reply = node.worker.ingress.upload(caller.party(), arrived, upload).await;
     caller.credit(reply.firsts);
     let frames = futures::stream::unfold(reply, async |mut reply| {
         let mut bytes = Vec::new();
@@ -56,5 +56,5 @@ pub(super) async fn vet(
 ) -> Result<Vec<u8>, Problem> {
     let manifest = wire::decode_versioned(&caller.receive(body, MANIFEST_BYTES_MAX).await?.bytes);
     let manifest = manifest.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
-    Ok(wire::encode_versioned(&node.worker.vet(&manifest)))
+    Ok(wire::encode_versioned(&node.worker.ingress.vet(&manifest)))
 }

@@ -1,7 +1,7 @@
-//! An interval's ledger: the records of its round, in order.
+//! An interval's write-ahead log: the records of its round, in order.
 
-use super::spool::Extent;
-use super::{Folder, SECTION, StoreError, is_damage};
+use super::report_log::Extent;
+use super::{RoundFolder, SECTION, StoreError, is_damage};
 use crate::Runtime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -15,25 +15,25 @@ use gridsum_aggregator::{ChunkId, Record};
 use gridsum_protocol::wire::DecodeError;
 use gridsum_protocol::{Interval, wire};
 
-/// A write that fails takes the ledger with it: only opening it again says what reached the disk.
-pub(crate) struct Ledger<E: Runtime>(Journal<E, Bytes>);
+/// A write that fails takes the write-ahead log with it: only opening it again says what reached the disk.
+pub(crate) struct WriteAheadLog<E: Runtime>(Journal<E, Bytes>);
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Line {
+pub(crate) enum WalEntry {
     Record(Record),
-    /// Where in the spool a chunk is.
+    /// Where in the report log a chunk is.
     Chunk(ChunkId, Extent),
 }
 
-impl<E: Runtime> Ledger<E> {
-    /// Opens the ledger and reads it out. It is cut off at the first damage, which makes it an old disk.
+impl<E: Runtime> WriteAheadLog<E> {
+    /// Opens the write-ahead log and reads it out. It is cut off at the first damage, which makes it an old disk.
     pub async fn open(
         context: E,
         interval: Interval,
-        mut read: impl FnMut(Line),
+        mut read: impl FnMut(WalEntry),
     ) -> Result<Self, StoreError> {
         let config = Config {
-            partition: Folder::Ledger.name(interval),
+            partition: RoundFolder::Wal.name(interval),
             compression: None,
             codec_config: (..=MESSAGE_BYTES_MAX).into(),
             page_cache: CacheRef::new(NZU16!(16_372), NZUsize!(2)),
@@ -45,14 +45,14 @@ impl<E: Runtime> Ledger<E> {
             Ok(Err(version)) => return Err(StoreError::Foreign(config.partition, version)),
             Err(error) if !is_damage(&error) => return Err(error.into()),
             Err(error) => {
-                tracing::warn!(interval, %error, "the ledger is damaged; the rest will be fetched from peers");
+                tracing::warn!(interval, %error, "the write-ahead log is damaged; the rest will be fetched from peers");
                 if sound == 0 {
-                    Folder::Ledger.remove(&context, interval).await?;
+                    RoundFolder::Wal.remove(&context, interval).await?;
                 }
                 let repaired = Journal::init_at_most(context.child("repaired"), config, SECTION, sound).await;
                 // What was read out is then no longer on disk, so the round must not go on from it.
                 if repaired.as_ref().is_err_and(is_damage) {
-                    Folder::Ledger.remove(&context, interval).await?;
+                    RoundFolder::Wal.remove(&context, interval).await?;
                 }
                 repaired?
             }
@@ -61,8 +61,8 @@ impl<E: Runtime> Ledger<E> {
         Ok(Self(journal.sync_all().await?))
     }
 
-    pub async fn append(self, line: &Line) -> Result<Self, StoreError> {
-        Ok(Self(self.0.append(SECTION, &wire::encode_versioned(line).into()).await?.0))
+    pub async fn append(self, entry: &WalEntry) -> Result<Self, StoreError> {
+        Ok(Self(self.0.append(SECTION, &wire::encode_versioned(entry).into()).await?.0))
     }
 
     pub async fn sync(self) -> Result<Self, StoreError> {
@@ -73,29 +73,29 @@ impl<E: Runtime> Ledger<E> {
 /// Reads the records of an interval that no worker has open.
 pub async fn records<E: Runtime>(context: E, interval: Interval) -> Result<Vec<Record>, StoreError> {
     let mut records = Vec::new();
-    let keep = |line| records.extend(if let Line::Record(record) = line { Some(record) } else { None });
-    Ledger::open(context, interval, keep).await?;
+    let keep = |entry| records.extend(if let WalEntry::Record(record) = entry { Some(record) } else { None });
+    WriteAheadLog::open(context, interval, keep).await?;
     Ok(records)
 }
 
-/// Keeps `sound` at the end of the last line that was read. The inner error is a line of another version.
+/// Keeps `sound` at the end of the last entry that was read. The inner error is an entry of another version.
 async fn replay<E: Runtime>(
     context: E,
     config: Config<<Bytes as commonware_codec::Read>::Cfg>,
-    read: &mut impl FnMut(Line),
+    read: &mut impl FnMut(WalEntry),
     sound: &mut u64,
 ) -> Result<Result<Journal<E, Bytes>, DecodeError>, Error> {
     let journal = Journal::<E, Bytes>::init(context, config).await?;
-    let mut lines = journal.replay(SECTION, 0, NZUsize!(1 << 20), ReadOptions::default()).await?;
-    while let Some(line) = lines.next().await {
-        let (_, offset, size, bytes) = line?;
+    let mut entries = journal.replay(SECTION, 0, NZUsize!(1 << 20), ReadOptions::default()).await?;
+    while let Some(entry) = entries.next().await {
+        let (_, offset, size, bytes) = entry?;
         match wire::decode_versioned(&bytes) {
-            Ok(line) => read(line),
+            Ok(entry) => read(entry),
             Err(error @ DecodeError::Version(_)) => return Ok(Err(error)),
             Err(error) => return Err(Error::Corruption(error.to_string())),
         }
         let framed = commonware_codec::EncodeSize::encode_size(&commonware_codec::varint::UInt(size)) as u64;
         *sound = offset + framed + u64::from(size);
     }
-    lines.finish().map(Ok)
+    entries.finish().map(Ok)
 }

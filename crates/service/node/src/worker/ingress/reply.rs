@@ -1,6 +1,6 @@
 //! Turning the answers to one upload into signed frames.
 
-use super::ingress::Answers;
+use super::Answers;
 use crate::Runtime;
 use crate::metrics::Metrics;
 use gridsum_protocol::Hash;
@@ -21,7 +21,6 @@ const LINGER: Duration = Duration::from_millis(60);
 pub struct Reply<E> {
     /// How many of the upload's reports were their meters' first on time.
     pub(crate) firsts: usize,
-    /// Shared, since making a child of a context takes time in proportion to the children that it has.
     context: Arc<E>,
     /// The fingerprint of the interval's committee.
     committee: Hash,

@@ -1,0 +1,49 @@
+//! One open interval. A `driver` feeds the state machine its events and starts its `jobs`, and a `writer` carries
+//! out its actions behind the disk and answers its `requests`.
+
+mod driver;
+mod jobs;
+mod requests;
+mod writer;
+
+pub(super) use driver::spawn;
+
+use super::ingress::AdmissionQueue;
+use crate::engine::EngineCommand;
+use gridsum_aggregator::{Event, Progress, Seat};
+use gridsum_protocol::Interval;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tokio::sync::{mpsc, watch};
+
+/// The open rounds. Only the supervisor can change which they are.
+#[derive(Clone)]
+pub(super) struct Rounds(pub watch::Receiver<BTreeMap<Interval, Arc<RoundHandle>>>);
+
+/// The ways in to an open round.
+pub(super) struct RoundHandle {
+    pub seat: Arc<Seat>,
+    pub events: mpsc::Sender<Event>,
+    pub admission: Arc<AdmissionQueue>,
+    pub engine: mpsc::Sender<EngineCommand>,
+    /// `None` until its log is replayed.
+    pub progress: watch::Receiver<Option<Progress>>,
+}
+
+impl Rounds {
+    pub fn get(&self, interval: Interval) -> Option<Arc<RoundHandle>> {
+        self.0.borrow().get(&interval).cloned()
+    }
+
+    pub fn intervals(&self) -> Vec<Interval> {
+        self.0.borrow().keys().copied().collect()
+    }
+
+    pub fn progress(&self) -> BTreeMap<Interval, Progress> {
+        let rounds = self.0.borrow();
+        rounds
+            .iter()
+            .filter_map(|(interval, round)| Some((*interval, round.progress.borrow().clone()?)))
+            .collect()
+    }
+}

@@ -1,0 +1,137 @@
+//! Taking each peer's message to the part that it is for, and giving a peer what it missed.
+//!
+//! Each peer has one request under way at most, since its queue waits for the reply. Serving touches none of the tasks
+//! that fetch for this worker, so a liar's requests cannot hold up this worker's own catching up.
+
+use super::catch_up::PIECE_ENTRIES;
+use super::round::RoundHandle;
+use super::{Membership, Rounds, Services, neighbours};
+use crate::Runtime;
+use crate::aside::SideWork;
+use crate::engine::EngineCommand;
+use crate::metrics::Metrics;
+use crate::net::{AmendmentMessage, ArchiveMessage, DropReason, Envelope};
+use gridsum_aggregator::{Event, Peer};
+use gridsum_protocol::amendment::AMENDMENT_BYTES_MAX;
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::totals::Publication;
+use gridsum_protocol::{Hash, Interval};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// No honest vote or certificate is longer.
+const ENGINE_MESSAGE_BYTES_MAX: usize = 16 << 10;
+
+/// A worker's way in for peers.
+pub struct Router<E: Runtime> {
+    pub(super) services: Arc<Services<E>>,
+    pub(super) membership: Membership,
+    pub(super) rounds: Rounds,
+    pub(super) to_catch_up: mpsc::Sender<(PublicKey, ArchiveMessage)>,
+    pub(super) to_reconfiguration: mpsc::Sender<(PublicKey, AmendmentMessage)>,
+}
+
+/// How many bytes were sent in reply, to help the peer catch up.
+type Routed = Result<usize, DropReason>;
+
+impl<E: Runtime> Router<E> {
+    /// Waits for room. Peers wait in turn, so none can fill a queue against the others.
+    pub(crate) async fn receive(&self, from: PublicKey, envelope: Envelope) -> Routed {
+        if !self.membership.is_peer(&from) {
+            return Err(DropReason::Misdirected);
+        }
+        if !self.services.outbox.tap.inbound(&from, &envelope) {
+            return Ok(0);
+        }
+        let is_taken = match envelope {
+            Envelope::Round(interval, message) => {
+                let (round, peer) = self.round(interval, from)?;
+                round.events.send(Event::Message(peer, message)).await.is_ok()
+            }
+            Envelope::Engine(.., bytes) if bytes.len() > ENGINE_MESSAGE_BYTES_MAX => {
+                return Err(DropReason::OversizedVote);
+            }
+            Envelope::Engine(interval, channel, bytes) => {
+                let (round, _) = self.round(interval, from)?;
+                round.engine.send(EngineCommand::Message(from, channel, bytes)).await.is_ok()
+            }
+            Envelope::Archive(ArchiveMessage::WantTotals(interval)) => {
+                return self.serve_totals(from, interval).await;
+            }
+            Envelope::Archive(ArchiveMessage::WantList { interval, after }) => {
+                return self.serve_list(from, interval, after).await;
+            }
+            Envelope::Amendment(AmendmentMessage::Want(digest)) => {
+                return self.serve_amendment(from, digest).await;
+            }
+            Envelope::Amendment(message) => self.to_reconfiguration.send((from, message)).await.is_ok(),
+            Envelope::Archive(message) => self.to_catch_up.send((from, message)).await.is_ok(),
+        };
+        // An engine stops at its decision, and the last votes come after that.
+        if is_taken { Ok(0) } else { Err(DropReason::Unneeded) }
+    }
+
+    /// Whether an interval is between its close and its totals.
+    pub(crate) fn is_busy(&self) -> bool {
+        let now = self.services.now();
+        self.rounds.intervals().into_iter().any(|interval| {
+            self.membership.committee_at(interval).schedule().close(interval) <= now
+                && !self.services.archive.is_published(interval)
+        })
+    }
+
+    pub(crate) fn metrics(&self) -> &Metrics {
+        self.services.metrics()
+    }
+
+    /// A peer has a say only in the intervals of its own epochs, and under its number there.
+    fn round(&self, interval: Interval, from: PublicKey) -> Result<(Arc<RoundHandle>, Peer), DropReason> {
+        let round = self.rounds.get(interval).ok_or(DropReason::NoRound)?;
+        let sender = neighbours(&round.seat.committee, round.seat.me).find(|(_, it)| it.link_key == from);
+        let (peer, _) = sender.ok_or(DropReason::Misdirected)?;
+        Ok((round, peer))
+    }
+
+    async fn serve_totals(&self, to: PublicKey, interval: Interval) -> Routed {
+        let services = self.services.clone();
+        let reply = async move {
+            let totals = services.archive.totals(interval).await?;
+            Some(Envelope::Archive(ArchiveMessage::Totals(Publication::clone(&totals))))
+        };
+        self.serve(to, reply).await.ok_or(DropReason::Unanswerable)
+    }
+
+    async fn serve_list(&self, to: PublicKey, interval: Interval, after: u32) -> Routed {
+        let (services, positions) = (self.services.clone(), after as usize..after as usize + PIECE_ENTRIES);
+        let reply = async move {
+            let entries = services.archive.lists().entries(interval, positions).await.ok()?;
+            Some(Envelope::Archive(ArchiveMessage::ListPiece { interval, after, entries }))
+        };
+        self.serve(to, reply).await.ok_or(DropReason::Unanswerable)
+    }
+
+    /// Only `reconfiguration` has those that are yet to be adopted. They are billed as the longest that there can be.
+    async fn serve_amendment(&self, to: PublicKey, digest: Hash) -> Routed {
+        let history = self.membership.configuration().history;
+        let reply = async move {
+            let adopted = history.amendments().rfind(|amendment| amendment.digest() == digest)?;
+            Some(Envelope::Amendment(AmendmentMessage::Amendment(adopted.clone())))
+        };
+        if let Some(sent) = self.serve(to, reply).await {
+            return Ok(sent);
+        }
+        let _ = self.to_reconfiguration.send((to, AmendmentMessage::Want(digest))).await;
+        Ok(AMENDMENT_BYTES_MAX)
+    }
+
+    async fn serve(
+        &self,
+        to: PublicKey,
+        reply: impl Future<Output = Option<Envelope>> + Send + 'static,
+    ) -> Option<usize> {
+        let kind = SideWork::CatchUp(u64::from_le_bytes(*to.0.first_chunk()?));
+        let reply = self.services.aside.run(kind, reply).await??;
+        self.services.outbox.send([to], &reply);
+        borsh::object_length(&reply).ok()
+    }
+}

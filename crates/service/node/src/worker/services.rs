@@ -1,0 +1,71 @@
+//! What every part of a worker uses, and none owns: the clock, the threads, the way out to peers, and the disk.
+
+use crate::metrics::Metrics;
+use crate::net::Outbox;
+use crate::store::Archive;
+use crate::{Aside, Cores, Retention, Runtime};
+use gridsum_aggregator::Tuning;
+use gridsum_protocol::{Interval, UnixMs};
+use parking_lot::Mutex;
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+pub(super) struct Services<E: Runtime> {
+    /// Shared, since making a child of a context takes time in proportion to the children that it has.
+    pub context: Arc<E>,
+    pub outbox: Outbox,
+    pub cores: Arc<Cores>,
+    pub aside: Aside,
+    pub tuning: Tuning,
+    pub retention: Retention,
+    pub archive: Archive<E>,
+    /// Whether rounds, and the amendments that they adopt, can be written.
+    pub round_alarm: DiskAlarm,
+    pub archive_alarm: DiskAlarm,
+}
+
+impl<E: Runtime> Services<E> {
+    /// The time by this worker's clock.
+    pub fn now(&self) -> UnixMs {
+        let now = self.context.current().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as UnixMs;
+        now.saturating_add_signed(self.outbox.tap.clock_offset_ms())
+    }
+
+    pub fn metrics(&self) -> &Metrics {
+        &self.outbox.metrics
+    }
+
+    /// Whether an interval is too old for its list to be kept.
+    pub fn is_pruned(&self, interval: Interval) -> bool {
+        interval < self.archive.lists_floor(&self.retention)
+    }
+}
+
+/// The last failure of one kind of writing, until that works again.
+pub(super) struct DiskAlarm {
+    failure: Mutex<Option<String>>,
+    metrics: Arc<Metrics>,
+}
+
+impl DiskAlarm {
+    pub fn new(metrics: Arc<Metrics>) -> Self {
+        Self { failure: Mutex::default(), metrics }
+    }
+
+    /// Of a run of failures, only the first is logged.
+    pub fn raise(&self, interval: Option<Interval>, error: &dyn Display) {
+        self.metrics.disk_errors.inc();
+        if self.failure.lock().replace(error.to_string()).is_none() {
+            tracing::error!(interval, "{error}");
+        }
+    }
+
+    pub fn clear(&self) {
+        *self.failure.lock() = None;
+    }
+
+    pub fn failure(&self) -> Option<String> {
+        self.failure.lock().clone()
+    }
+}

@@ -1,0 +1,170 @@
+//! The task that opens and retires rounds.
+
+use super::ingress::Watermark;
+use super::round::{self, RoundHandle};
+use super::{Contacts, Membership, Services};
+use crate::Runtime;
+use commonware_runtime::Handle;
+use futures::FutureExt;
+use gridsum_protocol::{Interval, UnixMs};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+
+const PERIOD: Duration = Duration::from_millis(200);
+/// A round outlives its totals by this long, so that slower peers can finish counting and keep the reports.
+const LINGER_MS: u64 = 10_000;
+/// How long a round that failed waits before it is opened again.
+const REOPEN_MS: u64 = 1_000;
+
+pub(super) struct RoundSupervisor<E: Runtime> {
+    services: Arc<Services<E>>,
+    membership: Membership,
+    contacts: Contacts,
+    watermark: Watermark,
+    rounds: watch::Sender<BTreeMap<Interval, Arc<RoundHandle>>>,
+    oldest_live: watch::Sender<Interval>,
+    /// An earlier run, or an earlier round, may have taken part in any interval up to this one.
+    doubtful: Option<Interval>,
+    open: BTreeMap<Interval, OpenRound>,
+    /// Intervals that have a write-ahead log and no round, and when to open them.
+    unfinished: BTreeMap<Interval, UnixMs>,
+}
+
+struct OpenRound {
+    task: Handle<anyhow::Result<()>>,
+    published_ms: Option<UnixMs>,
+}
+
+impl<E: Runtime> RoundSupervisor<E> {
+    /// Finds the intervals that an earlier run left unfinished.
+    pub async fn open(
+        services: Arc<Services<E>>,
+        watermark: Watermark,
+        (membership, contacts): (Membership, Contacts),
+        (rounds, oldest_live): (watch::Sender<BTreeMap<Interval, Arc<RoundHandle>>>, watch::Sender<Interval>),
+    ) -> Self {
+        let unfinished =
+            services.archive.unfinished().await.into_iter().map(|interval| (interval, 0)).collect();
+        let (doubtful, open) = (membership.last_opened(services.now()), BTreeMap::new());
+        let supervisor = Self {
+            services,
+            membership,
+            contacts,
+            watermark,
+            rounds,
+            oldest_live,
+            doubtful,
+            open,
+            unfinished,
+        };
+        supervisor.note_oldest();
+        supervisor
+    }
+
+    pub async fn run(mut self, context: E) {
+        loop {
+            self.reap();
+            self.close_finished().await;
+            self.open_due(&context);
+            self.retire().await;
+            self.note_oldest();
+            context.sleep(PERIOD).await;
+        }
+    }
+
+    /// A round that could not write is dropped and opened again from its disk, exactly as after a crash.
+    fn reap(&mut self) {
+        self.open.retain(|&interval, open| {
+            let Some(ended) = (&mut open.task).now_or_never() else { return true };
+            let error = ended.unwrap_or_else(|error| Err(error.into())).err();
+            let error = error.unwrap_or_else(|| anyhow::anyhow!("the round stopped"));
+            self.services.round_alarm.raise(Some(interval), &error);
+            self.rounds.send_modify(|rounds| drop(rounds.remove(&interval)));
+            self.unfinished.insert(interval, self.services.now() + REOPEN_MS);
+            false
+        });
+    }
+
+    /// An interval that was published while its round was down needs no round. Without this, a long spell on a
+    /// full disk would have every interval in it opened again each second.
+    async fn close_finished(&mut self) {
+        let (services, now) = (&self.services, self.services.now());
+        let due = self.unfinished.iter().filter(|(_, due)| **due <= now).map(|(interval, _)| *interval);
+        for interval in due.filter(|interval| services.archive.is_published(*interval)).collect::<Vec<_>>() {
+            let needless = services.is_pruned(interval) || services.archive.is_saved(interval);
+            if needless && services.archive.finish(interval).await.is_ok() {
+                self.unfinished.remove(&interval);
+                services.round_alarm.clear();
+            } else if services.archive_alarm.failure().is_some() {
+                self.unfinished.insert(interval, now + REOPEN_MS);
+            }
+        }
+    }
+
+    fn open_due(&mut self, context: &E) {
+        let (services, membership, now) = (&self.services, &self.membership, self.services.now());
+        let held = services.archive.held().borrow().clone();
+        // What an honest peer has published needs no round, only fetching.
+        let is_over = |interval| {
+            let claims = self
+                .contacts
+                .recent(interval, now)
+                .iter()
+                .filter(|(.., contact)| contact.held.contains(interval))
+                .count();
+            held.contains(interval) || claims >= membership.committee_at(interval).threshold().witnesses()
+        };
+        let end = membership.last_opened(now).map_or(0, |last| last + 1);
+        let window = held.below..end.min(membership.configuration().horizon());
+        self.unfinished.retain(|interval, _| !is_of_ended_epoch(membership, *interval));
+        let fresh = window.filter(|interval| !is_over(*interval) && !self.unfinished.contains_key(interval));
+        let resumed = self.unfinished.iter().filter(|(_, due)| **due <= now).map(|(interval, _)| *interval);
+        for interval in
+            fresh.chain(resumed).filter(|interval| !self.open.contains_key(interval)).collect::<BTreeSet<_>>()
+        {
+            let Some(seat) = membership.seat(interval) else { continue };
+            let restarted = self.unfinished.remove(&interval).is_some() || Some(interval) <= self.doubtful;
+            let context = context.child("round").with_attribute("interval", interval);
+            let (round, task) =
+                round::spawn(context, services.clone(), self.watermark.clone(), seat, interval, restarted);
+            self.rounds.send_modify(|rounds| drop(rounds.insert(interval, round)));
+            self.open.insert(interval, OpenRound { task, published_ms: None });
+        }
+    }
+
+    fn note_oldest(&self) {
+        let oldest = self.open.keys().chain(self.unfinished.keys()).copied();
+        let oldest = oldest.fold(self.membership.configuration().settled, Interval::min);
+        self.oldest_live.send_replace(oldest);
+    }
+
+    async fn retire(&mut self) {
+        let (services, now) = (&self.services, self.services.now());
+        let finished = self.open.extract_if(.., |&interval, open| {
+            let lingered = services.archive.is_published(interval)
+                && now.abs_diff(*open.published_ms.get_or_insert(now)) >= LINGER_MS;
+            // A list that is slow to come does not keep an old epoch's secrets alive.
+            let needless =
+                services.archive.is_saved(interval) || is_of_ended_epoch(&self.membership, interval);
+            services.is_pruned(interval) || (lingered && needless)
+        });
+        for (interval, open) in finished.collect::<Vec<_>>() {
+            self.rounds.send_modify(|rounds| drop(rounds.remove(&interval)));
+            // Should its totals rot on disk, a second round for it must not take itself for the first.
+            self.doubtful = self.doubtful.max(Some(interval));
+            open.task.abort();
+            let _ = open.task.await;
+            if let Err(error) = services.archive.finish(interval).await {
+                services.round_alarm.raise(Some(interval), &error);
+            }
+        }
+    }
+}
+
+/// Whether every interval of this one's epoch is published.
+fn is_of_ended_epoch(membership: &Membership, interval: Interval) -> bool {
+    membership.committee_at(interval).terms().epoch
+        < membership.committee_at(membership.configuration().settled).terms().epoch
+}

@@ -1,0 +1,151 @@
+//! A worker without sockets, and each reason for which it drops a peer's message.
+
+use super::{Parts, Seating, Worker, neighbours};
+use crate::net::{AmendmentMessage, ArchiveMessage, DropReason, EngineChannel, Envelope, Inbox, Transport};
+use crate::{Aside, Cores, NoTap, Retention};
+use bytes::Bytes;
+use commonware_runtime::deterministic::{Context, Runner};
+use commonware_runtime::{Clock, Handle, Runner as _, Supervisor};
+use gridsum_aggregator::message::Message;
+use gridsum_aggregator::{Seat, Tuning};
+use gridsum_protocol::amendment::{Amendment, Change, RosterChange};
+use gridsum_protocol::keys::{PublicKey, SigningKey};
+use gridsum_protocol::list::{Listed, Part};
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::roster::Roster;
+use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
+use gridsum_protocol::{Hash, Threshold};
+use rand::SeedableRng;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Starts a worker whose messages go nowhere.
+pub(super) async fn start(context: &Context, seat: Arc<Seat>) -> (Arc<Worker<Context>>, Seating, Handle<()>) {
+    let parts = Parts {
+        identity: seat.into(),
+        transport: Arc::new(NoLinks),
+        cores: Cores::inline(),
+        aside: Aside::inline(),
+        tuning: Tuning::default(),
+        retention: Retention::default(),
+        tap: Arc::new(NoTap),
+    };
+    Worker::start(context.child("worker"), context.child("outer"), parts).await.unwrap()
+}
+
+struct NoLinks;
+
+impl Transport for NoLinks {
+    fn send(&self, _: &[PublicKey], _: Bytes, _: bool) {}
+}
+
+/// The match is exhaustive, so a new reason does not compile without its case.
+#[test]
+fn each_reason_for_dropping_a_message_is_counted_alone() {
+    for (reason, _) in DropReason::ALL {
+        Runner::default().start(async |context| {
+            let mut peer = Prober::new(context).await;
+            let vote = |bytes| Envelope::Engine(0, EngineChannel::Votes, vec![0; bytes].into());
+            match reason {
+                DropReason::Overflow => (0..33).for_each(|_| peer.send(vote(1))),
+                DropReason::Unneeded => peer.send(list_piece(1)),
+                DropReason::Unanswerable => peer.send(Envelope::Archive(ArchiveMessage::WantTotals(0))),
+                DropReason::NoRound => peer.send(Envelope::Round(9, Message::WantProposal(Hash::default()))),
+                DropReason::Misdirected => peer.inbox.deliver(PublicKey([7; 32]), vote(1).encode()),
+                DropReason::Undecodable => peer.inbox.deliver(peer.key, Bytes::from_static(b"junk")),
+                DropReason::OversizedVote => peer.send(vote(17 << 10)),
+                DropReason::ForgedCertificate => {
+                    peer.send(Envelope::Round(0, Message::Certificate(Bytes::new())))
+                }
+                DropReason::ForgedTotals => {
+                    peer.send(Envelope::Archive(ArchiveMessage::Totals(unsigned_totals())))
+                }
+                DropReason::WrongList => peer.serve_a_wrong_list().await,
+                DropReason::RefusedAmendment => peer.offer_a_forged_amendment().await,
+            }
+            peer.wait(100).await;
+            let counts = DropReason::ALL.map(|(other, _)| peer.worker.metrics().drops(other));
+            assert_eq!(counts, DropReason::ALL.map(|(other, _)| u64::from(other == reason)), "{reason:?}");
+        });
+    }
+}
+
+/// Plays one peer of a worker whose interval 0 is open.
+struct Prober {
+    context: Context,
+    worker: Arc<Worker<Context>>,
+    inbox: Inbox<Context>,
+    key: PublicKey,
+}
+
+impl Prober {
+    async fn new(context: Context) -> Self {
+        let (roster, mut rng) = (Roster::new([]).unwrap(), rand::rngs::StdRng::seed_from_u64(1));
+        let mut all = Rehearsal::new(
+            Threshold::new(4).unwrap(),
+            1,
+            roster.digest(),
+            |_, _| Default::default(),
+            &mut rng,
+        );
+        all.terms.schedule.first_close_ms = 0;
+        let seat = Arc::new(Seat::new(all.sign().unwrap(), &roster, all.operators[0].clone(), 0).unwrap());
+        let key = neighbours(&seat.committee, seat.me).next().unwrap().1.link_key;
+        let (worker, ..) = start(&context, seat).await;
+        let inbox = Inbox::new(context.child("inbox"), worker.router.clone());
+        let prober = Self { context, worker, inbox, key };
+        prober.wait(500).await;
+        prober
+    }
+
+    fn send(&mut self, envelope: Envelope) {
+        self.inbox.deliver(self.key, envelope.encode());
+    }
+
+    async fn wait(&self, ms: u64) {
+        self.context.sleep(Duration::from_millis(ms)).await;
+    }
+
+    /// The worker gives its own round three seconds to make the list, and then asks.
+    async fn serve_a_wrong_list(&mut self) {
+        self.worker.archive().add_totals(unsigned_totals());
+        for _ in 0..4 {
+            let (now_ms, committee) = (self.worker.now(), Hash::default());
+            self.send(Envelope::Archive(ArchiveMessage::Holdings {
+                below: 1,
+                others: Vec::new(),
+                now_ms,
+                committee,
+            }));
+            self.wait(1_000).await;
+        }
+        self.send(list_piece(2));
+    }
+
+    async fn offer_a_forged_amendment(&mut self) {
+        let place = self.worker.membership.configuration().history.next_place();
+        let change = Change::Roster(RosterChange { remove: vec![1], enrol: Vec::new() });
+        let forged = Arc::new(Amendment::sign(place, change, &SigningKey::from_seed(&[1; 32])));
+        let amendments = vec![(forged.digest(), true)];
+        self.send(Envelope::Amendment(AmendmentMessage::Waiting { after: place.previous, amendments }));
+        self.wait(100).await;
+        self.send(Envelope::Amendment(AmendmentMessage::Amendment(forged)));
+    }
+}
+
+fn list_piece(meter: u64) -> Envelope {
+    let entries = vec![Listed { meter, report: Hash::default() }];
+    Envelope::Archive(ArchiveMessage::ListPiece { interval: 0, after: 0, entries })
+}
+
+/// Interval 0's, whose list is meter 1.
+fn unsigned_totals() -> Publication {
+    let list = vec![Part::of(&[Listed { meter: 1, report: Hash::default() }])];
+    let outcome = Outcome::Refused { reason: Refusal::TooFewMeters };
+    let district =
+        Statement { district: Some("A".into()), outcome, counted: 1, enrolled: 1, vouched: 1, size: 1, list };
+    let statements = vec![district.clone(), Statement { district: None, list: Vec::new(), ..district }];
+    let (committee, roster, root) = (Hash::default(), Hash::default(), Statement::root(&statements));
+    let summary = Summary { committee, epoch: 0, interval: 0, roster, amendment: None, statements: 2, root };
+    Publication { signed: SignedSummary { summary, signatures: Vec::new() }, statements }
+}
