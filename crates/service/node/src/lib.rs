@@ -14,6 +14,7 @@ mod cores;
 mod data_dir;
 mod engine;
 mod epochs;
+mod fault_hook;
 mod http;
 mod metrics;
 pub mod net;
@@ -21,7 +22,6 @@ pub mod pads;
 mod rosters;
 mod serve;
 pub mod store;
-mod tap;
 mod udp;
 pub mod worker;
 
@@ -29,8 +29,8 @@ pub use aside::Aside;
 pub use config::{Config, Retention};
 pub use cores::Cores;
 pub use engine::{LEADER_TIMEOUT, voting_scheme};
+pub use fault_hook::{FaultHook, NoFaults};
 pub use serve::serve;
-pub use tap::{NoTap, Tap};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 

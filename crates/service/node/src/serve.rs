@@ -5,7 +5,7 @@ use crate::epochs::Epochs;
 use crate::net::Inbox;
 use crate::net::links::Links;
 use crate::worker::{Parts, Worker};
-use crate::{Aside, Config, Cores, Tap, data_dir, http, udp};
+use crate::{Aside, Config, Cores, FaultHook, data_dir, http, udp};
 use anyhow::{Context as _, bail};
 use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
 use gridsum_aggregator::Tuning;
@@ -15,7 +15,7 @@ use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs a node until it is told to stop, with SIGTERM or SIGINT.
-pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
+pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
     let _lock = data_dir::claim(&config.data_dir)?;
     let threads = config.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);
     let (epochs, identity) = Epochs::new(config, threads)?;
@@ -36,7 +36,7 @@ pub fn serve(config: &Config, tap: Arc<dyn Tap>) -> anyhow::Result<()> {
         let mut links = Links::open(context.child("links"), &identity.key.link_key(identity.slice), config.peer_listen)?;
         let (transport, cores) = (links.transport.clone(), Cores::threads(threads)?);
         let (aside, tuning) = (Aside::threads(&outer.handle)?, Tuning::default());
-        let parts = Parts { identity, transport, cores, aside, tuning, retention: config.retention, tap };
+        let parts = Parts { identity, transport, cores, aside, tuning, retention: config.retention, hook };
         let (worker, seating, tasks) = Worker::start(context.child("worker"), archive.child("archive"), parts).await?;
         let node = http::Node::new(worker.clone(), config, epochs.pads_ready.clone(), &listeners);
         // What reaches the sockets while the pads are read is on time, though its round may open before it is read.

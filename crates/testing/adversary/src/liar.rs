@@ -1,4 +1,4 @@
-//! The tap: it hands each message to the strategy in force, and keeps the liar's story straight.
+//! The fault hook: it hands each message to the strategy in force, and keeps the liar's story straight.
 
 use crate::Strategy;
 use crate::plot::Plot;
@@ -7,7 +7,7 @@ use crate::strategies::{Attack, Fate};
 use gridsum_aggregator::Arrival;
 use gridsum_aggregator::Seat;
 use gridsum_aggregator::message::Message;
-use gridsum_node::Tap;
+use gridsum_node::FaultHook;
 use gridsum_node::net::{Envelope, Transport};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
@@ -137,7 +137,7 @@ impl Term {
     }
 }
 
-impl Tap for Liar {
+impl FaultHook for Liar {
     fn attach(&self, from: Interval, seat: &Arc<Seat>, transport: Arc<dyn Transport>) {
         let terms = &mut self.state.lock().terms;
         terms.insert(from, Term { seat: seat.clone(), transport, active: None });

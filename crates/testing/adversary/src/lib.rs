@@ -1,6 +1,6 @@
 //! Colluding operators, for tests.
 //!
-//! A [`Liar`] is a [`gridsum_node::Tap`] around an ordinary worker. The worker inside does the honest work,
+//! A [`Liar`] is a [`gridsum_node::FaultHook`] around an ordinary worker. The worker inside does the honest work,
 //! and the liar rewrites, holds back or invents what the world hears of it, with the real keys of every
 //! colluder. Each [`Strategy`] has a file in `strategies/`. They share the means to keep a separate lane for
 //! each peer (`branch.rs`) and to forge the engine's votes (`votes.rs`).

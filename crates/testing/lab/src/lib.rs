@@ -3,7 +3,7 @@
 //! A [`scenario`] says what meters do and which faults strike; [`generate`] makes one. From one seed come all
 //! the [`keys`], and from those the nodes' [`provisions`] and the reports of a [`fleet`], which
 //! sends them by some [`transport`], perhaps through [`gateways`]. A [`testbed`] runs the
-//! nodes, each in its [`folder`], and strikes them; those that skew or lie are [`tapped`]. An [`observer`]
+//! nodes, each in its [`folder`], and strikes them; those that skew or lie are [`hooked`]. An [`observer`]
 //! fetches the totals, and what happened goes in a [`record`].
 //!
 //! [`run`] does all this on one machine, [`remote`] on many, and the [`demo`] for show.
@@ -18,6 +18,7 @@ pub mod gateways;
 pub mod gather;
 mod gauge;
 pub mod generate;
+pub mod hooked;
 pub mod keys;
 pub mod observer;
 pub mod provisions;
@@ -26,6 +27,5 @@ pub mod remote;
 pub mod run;
 pub mod scenario;
 pub mod siege;
-pub mod tapped;
 pub mod testbed;
 pub mod transport;

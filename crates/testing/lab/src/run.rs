@@ -78,7 +78,7 @@ impl Run {
             folder: scratch.path().to_owned(),
             logs: out.join("logs"),
             threads: self.threads,
-            tapped: OperatorSet::default(),
+            hooked: OperatorSet::default(),
             gateways: self.transport.gateway_count(),
         };
         let mut testbed = Testbed::start(&setting, &provisions, &script).await?;

@@ -218,7 +218,7 @@ impl Host {
             aside: Aside::inline(),
             tuning: self.plan.tuning,
             retention: Retention { reports: self.plan.reports_kept, ..Retention::default() },
-            tap: liar::tap(&machine, &self.plan, &self.stock, peer.operator),
+            hook: liar::hook(&machine, &self.plan, &self.stock, peer.operator),
         };
         liar::fish(&machine, &self.plan, &self.stock, &self.network, self.index);
         let host = self.clone();

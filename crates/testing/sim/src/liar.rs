@@ -10,7 +10,7 @@ use commonware_runtime::{Clock, Spawner, Supervisor};
 use gridsum_adversary::{Liar, Orders, Strategy};
 use gridsum_aggregator::message::Message;
 use gridsum_node::net::Envelope;
-use gridsum_node::{NoTap, Tap};
+use gridsum_node::{FaultHook, NoFaults};
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::Entry;
 use std::sync::Arc;
@@ -18,15 +18,15 @@ use std::time::Duration;
 
 const FISHING_PERIOD: Duration = Duration::from_millis(400);
 
-/// What an operator's worker is to be tapped with. A liar is kept going by a task on its machine.
-pub(crate) fn tap(machine: &Machine, plan: &Plan, stock: &Stock, operator: Operator) -> Arc<dyn Tap> {
-    let Role::Liar(strategy) = plan.role(operator) else { return Arc::new(NoTap) };
+/// The fault hook for an operator's worker. A liar is kept going by a task on its machine.
+pub(crate) fn hook(machine: &Machine, plan: &Plan, stock: &Stock, operator: Operator) -> Arc<dyn FaultHook> {
+    let Role::Liar(strategy) = plan.role(operator) else { return Arc::new(NoFaults) };
     let liars = plan.operators(|role| matches!(role, Role::Liar(_)));
     let keys = liars.iter().map(|liar| (liar, stock.secrets[liar.index()].signing.clone())).collect();
     let liar = Arc::new(Liar::new(plan.seed));
-    let tap = liar.clone();
+    let hook = liar.clone();
     machine.child("liar").spawn(move |machine| lie(machine, liar, Orders { strategy, keys }));
-    tap
+    hook
 }
 
 /// Has a liar ask its peers, again and again, for the junk that hacked meters may have left with them.

@@ -18,6 +18,6 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
-    gridsum_lab::tapped::serve(&args.config, &args.accomplice)?;
+    gridsum_lab::hooked::serve(&args.config, &args.accomplice)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -141,7 +141,7 @@ impl Running {
             folder: folder.path().to_owned(),
             logs: folder.path().join("logs"),
             threads: Some(2),
-            tapped: OperatorSet::default(),
+            hooked: OperatorSet::default(),
             gateways: 0,
         };
         let runtime = Runtime::new().unwrap();

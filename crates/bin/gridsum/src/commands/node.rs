@@ -1,7 +1,7 @@
 //! `gridsum node`.
 
 use gridsum_cli::Log;
-use gridsum_node::{Config, NoTap};
+use gridsum_node::{Config, NoFaults};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -17,6 +17,6 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
-    gridsum_node::serve(&Config::load(&args.config)?, Arc::new(NoTap))?;
+    gridsum_node::serve(&Config::load(&args.config)?, Arc::new(NoFaults))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -9,7 +9,7 @@ pub(crate) use drops::DropReason;
 pub use inbox::Inbox;
 pub(crate) use screen::HANDSHAKES_MAX;
 
-use crate::Tap;
+use crate::FaultHook;
 use crate::metrics::Metrics;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -142,7 +142,7 @@ pub enum AmendmentMessage {
 #[derive(Clone)]
 pub(crate) struct Outbox {
     pub transport: Arc<dyn Transport>,
-    pub tap: Arc<dyn Tap>,
+    pub hook: Arc<dyn FaultHook>,
     pub metrics: Arc<Metrics>,
 }
 
@@ -151,14 +151,14 @@ impl Outbox {
         self.send_as(to, envelope, envelope);
     }
 
-    /// The tap is shown the whole batch, since it could do nothing with the short form.
+    /// The fault hook is shown the whole batch, since it could do nothing with the short form.
     pub fn announce(&self, to: impl IntoIterator<Item = PublicKey>, interval: Interval, batch: Batch) {
         let short = Envelope::Round(interval, Message::announcing(&batch));
         self.send_as(to, &Envelope::Round(interval, Message::Batches(vec![batch])), &short);
     }
 
     fn send_as(&self, to: impl IntoIterator<Item = PublicKey>, meaning: &Envelope, envelope: &Envelope) {
-        let to: Vec<_> = to.into_iter().filter(|peer| self.tap.outbound(peer, meaning)).collect();
+        let to: Vec<_> = to.into_iter().filter(|peer| self.hook.outbound(peer, meaning)).collect();
         if to.is_empty() {
             return;
         }

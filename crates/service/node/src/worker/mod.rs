@@ -38,7 +38,7 @@ pub use seating::Seating;
 use crate::metrics::Metrics;
 use crate::net::{Outbox, Transport};
 use crate::store::{Archive, StoreError};
-use crate::{Aside, Cores, Retention, Runtime, Tap};
+use crate::{Aside, Cores, FaultHook, Retention, Runtime};
 use catch_up::CatchUp;
 use commonware_runtime::Handle;
 use contacts::Contacts;
@@ -66,8 +66,8 @@ pub struct Parts {
     pub tuning: Tuning,
     /// How long it keeps data.
     pub retention: Retention,
-    /// [`crate::NoTap`], outside tests.
-    pub tap: Arc<dyn Tap>,
+    /// [`crate::NoFaults`], outside tests.
+    pub hook: Arc<dyn FaultHook>,
 }
 
 /// A running worker as its sockets see it: the ways in, and what can be read. Its own tasks never hold one.
@@ -94,8 +94,8 @@ impl<E: Runtime> Worker<E> {
         outer: E,
         parts: Parts,
     ) -> Result<(Arc<Self>, Seating, Handle<()>), StoreError> {
-        let Parts { identity, transport, cores, aside, tuning, retention, tap } = parts;
-        let outbox = Outbox { transport, tap, metrics: Arc::new(Metrics::new()) };
+        let Parts { identity, transport, cores, aside, tuning, retention, hook } = parts;
+        let outbox = Outbox { transport, hook, metrics: Arc::new(Metrics::new()) };
         let (membership, owners) = Membership::new(&identity);
         let seating = Seating { seats: owners.seats, approved: owners.approved, outbox: outbox.clone() };
         identity.seat.into_iter().for_each(|seat| seating.take_seat(0, seat));
@@ -180,7 +180,7 @@ impl<E: Runtime> Worker<E> {
 
     /// How far that is ahead of the machine's.
     pub(crate) fn clock_offset_ms(&self) -> i64 {
-        self.services.outbox.tap.clock_offset_ms()
+        self.services.outbox.hook.clock_offset_ms()
     }
 
     pub(crate) fn metrics(&self) -> &Metrics {

@@ -40,7 +40,7 @@ impl<E: Runtime> Router<E> {
         if !self.membership.is_peer(&from) {
             return Err(DropReason::Misdirected);
         }
-        if !self.services.outbox.tap.inbound(&from, &envelope) {
+        if !self.services.outbox.hook.inbound(&from, &envelope) {
             return Ok(0);
         }
         let is_taken = match envelope {

@@ -20,7 +20,7 @@ pub struct Seating {
 impl Seating {
     /// Supplies the seat for a term.
     pub fn take_seat(&self, term: Interval, seat: Arc<Seat>) {
-        self.outbox.tap.attach(term, &seat, self.outbox.transport.clone());
+        self.outbox.hook.attach(term, &seat, self.outbox.transport.clone());
         self.seats.send_modify(|seats| drop(seats.insert(term, seat)));
     }
 

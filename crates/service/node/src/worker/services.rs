@@ -29,7 +29,7 @@ impl<E: Runtime> Services<E> {
     /// The time by this worker's clock.
     pub fn now(&self) -> UnixMs {
         let now = self.context.current().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as UnixMs;
-        now.saturating_add_signed(self.outbox.tap.clock_offset_ms())
+        now.saturating_add_signed(self.outbox.hook.clock_offset_ms())
     }
 
     pub fn metrics(&self) -> &Metrics {

@@ -2,7 +2,7 @@
 
 use super::{Parts, Seating, Worker, neighbours};
 use crate::net::{AmendmentMessage, ArchiveMessage, DropReason, EngineChannel, Envelope, Inbox, Transport};
-use crate::{Aside, Cores, NoTap, Retention};
+use crate::{Aside, Cores, NoFaults, Retention};
 use bytes::Bytes;
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Clock, Handle, Runner as _, Supervisor};
@@ -28,7 +28,7 @@ pub(super) async fn start(context: &Context, seat: Arc<Seat>) -> (Arc<Worker<Con
         aside: Aside::inline(),
         tuning: Tuning::default(),
         retention: Retention::default(),
-        tap: Arc::new(NoTap),
+        hook: Arc::new(NoFaults),
     };
     Worker::start(context.child("worker"), context.child("outer"), parts).await.unwrap()
 }

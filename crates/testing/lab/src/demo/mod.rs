@@ -70,7 +70,7 @@ impl Demo {
             spawn_blocking(move || Provisions::prepare(&scenario, keys, 1, None, &cache)).await??;
         let (path, logs) = (folder.path().to_owned(), folder.path().join("logs"));
         let setting =
-            Setting { program, folder: path, logs, threads: Some(2), tapped: Self::VICTIMS, gateways: 0 };
+            Setting { program, folder: path, logs, threads: Some(2), hooked: Self::VICTIMS, gateways: 0 };
         let testbed = Testbed::start(&setting, &provisions, &script).await?;
         let reader = Reader::new(testbed.committee().clone(), &Access::default())?;
         let visitor = Visitor::welcome(folder.path(), &setting.program, &town, testbed.committee())?;

@@ -84,7 +84,7 @@ impl FaultKind {
     }
 
     /// Whether it happens inside the process, which must then be a lab node.
-    pub fn needs_tap(self) -> bool {
+    pub fn needs_hook(self) -> bool {
         matches!(self, Self::Skew(_) | Self::Lie(_))
     }
 }

@@ -69,7 +69,7 @@ pub struct Setting {
     /// For each worker, if not the node's own default.
     pub threads: Option<usize>,
     /// Operators that may be made to skew or lie by a fault that is not in the script.
-    pub tapped: OperatorSet,
+    pub hooked: OperatorSet,
     /// How many gateways to start beside the nodes.
     pub gateways: usize,
 }
@@ -132,7 +132,7 @@ impl Testbed {
         }
     }
 
-    /// Schedules more faults. Only the links and nodes that were prepared at the start can be cut or tapped.
+    /// Schedules more faults. Only the links and nodes that were prepared at the start can be cut or hooked.
     pub fn strike(&self, faults: Vec<Fault>) {
         // If the supervisor is gone, `failed` says why.
         let _ = self.orders.as_ref().map(|orders| orders.send(faults));
@@ -195,11 +195,11 @@ impl Testbed {
             let addresses =
                 Addresses { listen: site.http.address(), peer_listen: site.peer.address(), detours };
             site.folder.fill(provisions, &committee, worker, addresses, setting.threads)?;
-            let taps = |fault: &Fault| fault.kind.needs_tap() && fault.hits(worker.0, worker.1, slices);
-            let tapped = setting.tapped.contains(worker.0) || script.faults.iter().any(taps);
+            let hooks = |fault: &Fault| fault.kind.needs_hook() && fault.hits(worker.0, worker.1, slices);
+            let hooked = setting.hooked.contains(worker.0) || script.faults.iter().any(hooks);
             let log = log_path(&setting.logs, worker);
             fs::write(&log, "")?;
-            processes.push(Process::new(worker, site.folder.clone(), setting.program.clone(), tapped, log));
+            processes.push(Process::new(worker, site.folder.clone(), setting.program.clone(), hooked, log));
         }
         let file = setting.folder.join("committee.toml");
         fs::write(&file, committee.to_toml())?;

@@ -25,7 +25,7 @@ pub(super) struct Process {
     pub switch: Arc<Switch>,
     program: PathBuf,
     /// Whether it runs as a lab node, which can skew and lie.
-    tapped: bool,
+    hooked: bool,
     log: PathBuf,
     life: Option<Life>,
     usage: Usage,
@@ -45,7 +45,7 @@ impl Process {
         worker: (Operator, Slice),
         folder: NodeFolder,
         program: PathBuf,
-        tapped: bool,
+        hooked: bool,
         log: PathBuf,
     ) -> Self {
         let (operator, slice) = worker;
@@ -55,7 +55,7 @@ impl Process {
             folder,
             switch: Arc::default(),
             program,
-            tapped,
+            hooked,
             log,
             life: None,
             usage: Usage::default(),
@@ -71,7 +71,7 @@ impl Process {
         }
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = tethered(&self.program);
-        command.arg(if self.tapped { "lab-node" } else { "node" }).arg("--config").arg(self.folder.config());
+        command.arg(if self.hooked { "lab-node" } else { "node" }).arg("--config").arg(self.folder.config());
         let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
         let child = child.with_context(|| format!("cannot start {}", self.program.display()))?;
         let life = self.life.insert(Life { gauge: Gauge::new(child.id()), child });

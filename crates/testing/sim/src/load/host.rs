@@ -12,7 +12,7 @@ use gridsum_adversary::{Liar, Orders};
 use gridsum_aggregator::Tuning;
 use gridsum_node::net::{Inbox, Transport};
 use gridsum_node::worker::{Parts, Worker};
-use gridsum_node::{Aside, Cores, NoTap, Retention, Tap};
+use gridsum_node::{Aside, Cores, FaultHook, NoFaults, Retention};
 use gridsum_protocol::Operator;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::report::Report;
@@ -51,11 +51,11 @@ impl Host {
         let process = Arc::new(Process::new(operator.index(), Arc::default()));
         let machine = Machine::new(context.child("host").with_attribute("host", operator), process);
         machine.disk().lock().sync_ms = SYNC_MS;
-        let mut tap: Arc<dyn Tap> = Arc::new(NoTap);
+        let mut hook: Arc<dyn FaultHook> = Arc::new(NoFaults);
         if let Some(strategy) = trial.liars.filter(|_| city.suspects.contains(&operator)) {
             let keys = city.suspects.map(|liar| (liar, city.secrets[liar.index()].signing.clone())).into();
             let liar = Arc::new(Liar::new(0));
-            tap = liar.clone();
+            hook = liar.clone();
             machine.child("liar").spawn(move |machine| liar::lie(machine, liar, Orders { strategy, keys }));
         }
         let port =
@@ -67,7 +67,7 @@ impl Host {
             aside: Aside::inline(),
             tuning: miniature(city.scale()),
             retention: Retention::default(),
-            tap,
+            hook,
         };
         let started = Worker::start(machine.child("worker"), machine.child("outer"), parts).await;
         let (worker, _, tasks) = started.expect("an empty disk is a good one");

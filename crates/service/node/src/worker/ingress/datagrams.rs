@@ -192,7 +192,7 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
         let questions = Questions::new(interval, questions, answered);
         self.post(match target {
             Target::Round { admission, request, arrivals } => {
-                let _ = answers.send(self.ingress.services.outbox.tap.arrivals(interval, &arrivals));
+                let _ = answers.send(self.ingress.services.outbox.hook.arrivals(interval, &arrivals));
                 admission.submit(Submission { request, arrivals, answers });
                 Mail::Open(questions, admission)
             }

@@ -76,7 +76,7 @@ impl<E: Runtime> Ingress<E> {
                 Err(notice) => at_once.push((position, Answer::Notice(notice))),
             }
         }
-        at_once.extend(self.services.outbox.tap.arrivals(interval, &arrivals));
+        at_once.extend(self.services.outbox.hook.arrivals(interval, &arrivals));
         let _ = answers.send(at_once);
         admission.submit(Submission { request, arrivals, answers });
         firsts

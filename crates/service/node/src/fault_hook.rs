@@ -8,7 +8,7 @@ use gridsum_protocol::keys::PublicKey;
 use std::sync::Arc;
 
 /// Sees everything that crosses the boundary. By default it changes nothing.
-pub trait Tap: Send + Sync + 'static {
+pub trait FaultHook: Send + Sync + 'static {
     /// Called with each seat that the worker takes, the first interval that it is for, and the means to send peers
     /// anything at any time.
     fn attach(&self, _from: Interval, _seat: &Arc<Seat>, _transport: Arc<dyn crate::net::Transport>) {}
@@ -35,6 +35,6 @@ pub trait Tap: Send + Sync + 'static {
 }
 
 /// What every real node has.
-pub struct NoTap;
+pub struct NoFaults;
 
-impl Tap for NoTap {}
+impl FaultHook for NoFaults {}

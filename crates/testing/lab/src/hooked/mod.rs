@@ -1,4 +1,4 @@
-//! Lab nodes: the ordinary node, with a [`Tap`] at its boundary that acts out `skew` and `lie` faults.
+//! Lab nodes: the ordinary node, with a [`FaultHook`] at its boundary that acts out `skew` and `lie` faults.
 
 mod cues;
 
@@ -13,7 +13,7 @@ use gridsum_aggregator::Seat;
 use gridsum_ceremony::files::{read_committee, read_secrets};
 use gridsum_client::now_ms;
 use gridsum_node::net::{Envelope, Transport};
-use gridsum_node::{Config, Tap};
+use gridsum_node::{Config, FaultHook};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::keys::{OperatorSecrets, PublicKey};
 use gridsum_protocol::{Interval, Operator};
@@ -71,7 +71,7 @@ impl Actor {
     }
 }
 
-impl Tap for Actor {
+impl FaultHook for Actor {
     fn attach(&self, from: Interval, seat: &Arc<Seat>, transport: Arc<dyn Transport>) {
         self.liar.attach(from, seat, transport);
     }
