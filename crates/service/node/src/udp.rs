@@ -62,11 +62,12 @@ impl Sockets {
 }
 
 fn send(sender: &mut Sender, responses: Vec<(Peer, Vec<u8>)>) {
-    let slice = responses.len().div_ceil(SPREAD_MS_MAX).max(RESPONSES_PER_MS);
+    let (began, slice) = (Instant::now(), responses.len().div_ceil(SPREAD_MS_MAX).max(RESPONSES_PER_MS));
     for (sent, (to, bytes)) in responses.into_iter().enumerate() {
-        if sent > 0 && sent.is_multiple_of(slice) {
+        if sent.is_multiple_of(slice) {
             sender.flush();
-            std::thread::sleep(Duration::from_millis(1));
+            // By the clock, since a sleep may take several times as long as was asked.
+            std::thread::sleep(Duration::from_millis((sent / slice) as u64).saturating_sub(began.elapsed()));
         }
         sender.push(to, bytes);
     }

@@ -26,7 +26,8 @@ const BACKLOG_SHORT: usize = 16;
 const MISSED_MAX: usize = 16;
 /// Separate devices never stall together. If this thread does, making up for it at once would overflow the machine's
 /// own queue, which holds some 20 ms of sends. So it makes up for this much of a stall gradually.
-const ARREARS_MS_MAX: u64 = 100;
+const ARREARS_MS_MAX: u64 = 200;
+const TURN_MS_MAX: u64 = 6;
 
 pub(super) struct Shard {
     fates: Arc<Fates>,
@@ -38,6 +39,10 @@ pub(super) struct Shard {
     timers: BinaryHeap<Reverse<(UnixMs, usize)>>,
     wire: Wire,
     verifiers: Verifiers,
+    /// When the last turn began.
+    turned: UnixMs,
+    /// Every send that was due by this time may start.
+    released: UnixMs,
 }
 
 enum Slot {
@@ -51,7 +56,7 @@ enum Slot {
 impl Shard {
     pub fn new(fates: Arc<Fates>, sends: Vec<Send>, wire: Wire, verifiers: Verifiers) -> Self {
         let (slots, timers) = (Vec::with_capacity(sends.len()), BinaryHeap::new());
-        Self { fates, sends, slots, timers, wire, verifiers }
+        Self { fates, sends, slots, timers, wire, verifiers, turned: 0, released: now_ms() }
     }
 
     /// Runs until the sortie is stopped.
@@ -77,11 +82,12 @@ impl Shard {
 
     fn start_due(&mut self) -> usize {
         let (before, now) = (self.slots.len(), now_ms());
-        // This releases two milliseconds of sends, and a turn takes a little over one.
-        let released = (self.next_send().unwrap_or(now) + 1).clamp(now - ARREARS_MS_MAX, now);
+        // Sends are released at up to twice the speed of the clock, and a stall counts as one long turn.
+        let step_ms = 2 * now.saturating_sub(std::mem::replace(&mut self.turned, now)).min(TURN_MS_MAX);
+        self.released = (self.released + step_ms).clamp(now - ARREARS_MS_MAX, now);
         while let Some(&send) = self.sends.get(self.slots.len())
             && self.slots.len() - before < WAVE_METERS
-            && send.at_ms <= self.fates.clock.at(released)
+            && send.at_ms <= self.fates.clock.at(self.released)
         {
             let now = now_ms();
             let flight = Flight::start(&self.fates, send, self.slots.len(), &mut self.wire, now);
@@ -181,17 +187,14 @@ impl Shard {
         self.verifiers.give(flight);
     }
 
-    fn next_send(&self) -> Option<UnixMs> {
-        self.sends.get(self.slots.len()).map(|send| self.fates.clock.zero.saturating_add_signed(send.at_ms))
-    }
-
     fn idle_time(&self) -> Duration {
+        let send = self
+            .sends
+            .get(self.slots.len())
+            .map(|send| self.fates.clock.zero.saturating_add_signed(send.at_ms));
         let timer = self.timers.peek().map(|Reverse((due, _))| *due);
         let now = now_ms();
-        let due = [self.next_send(), timer, self.wire.next_due()]
-            .into_iter()
-            .flatten()
-            .fold(now + IDLE_MS, UnixMs::min);
+        let due = [send, timer, self.wire.next_due()].into_iter().flatten().fold(now + IDLE_MS, UnixMs::min);
         Duration::from_millis(due.saturating_sub(now))
     }
 
