@@ -16,6 +16,12 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Statements](statements.md): bills that the meter adds up itself, and what building them changed in the design.
 - [Breaking up the round](breaking-up-the-round.md): one owner for each piece of state, and how we knew that nothing changed.
 
+## Getting in
+
+- [Tickets](tickets.md): admission that needs no reputation.
+- [Datagrams](datagrams.md): polling collapsed, so verdicts come unasked.
+- [The cutoff](the-cutoff.md): exact, or with a drain.
+
 ## Speed
 
 - [The baseline](baseline.md), and what was gained on it.

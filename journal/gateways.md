@@ -13,7 +13,7 @@ burst begins, and lag behind a growing backlog. Queue length over rate can be in
 
 A hint and a receipt together are shorter than the parcel. So the gateway says "pending", and later sends the receipt unasked, which amplifies
 nothing. Polls are only for when that is lost, and can be rare: after 5, 20, 50 and 80 s. The price is that a lost receipt
-is then made up for slowly, as the last row of [the results](#results) shows. A node cannot do the same, since it keeps no address for a meter.
+is then made up for slowly, as the last row of [the results](#results) shows. Nodes [came to do the same](datagrams.md).
 
 ## Room is made, and not refused
 

@@ -77,7 +77,7 @@ The attacks that had worked on `a3596da` were ported to the present formats:
 |---|---|---|---|
 | move a home in with 49 invented meters | its reading | the district is refused | `the_utility_alone_cannot_read_a_home` |
 | jam the door with questions about past intervals | 9,950 of 10,000 late | none late | `questions_about_past_intervals…` |
-| the same with a liar and 49 meters | a home's reading | It needs the jam, and a quarter of the district. Only its test was run. | `whoever_controls_delivery…` |
+| the same with a liar and 49 meters | a home's reading | It needs the jam, and a quarter of the district. It was not played again; the test holds it. | `whoever_controls_delivery…` |
 | 65,000 responses that are never taken | 13 GB | 145 MB more at most, and cut off | `responses_that_are_never_taken…` |
 | jam six, and have the seventh serve old totals | "Verified" | the true latest; with the six stopped, exit code 3 | `one_liar_cannot_pass_off_an_old_interval…` |
 
