@@ -37,4 +37,4 @@ the round's own. Their test matches on the reason, so a new one does not compile
 | registrar, docket, register | reconfiguration, pending changes, amendment store |
 | ledger, spool, shelf | write-ahead log, report log, interval store |
 | post, tenure, standing | identity, membership, configuration |
-| tap, door | fault hook, ingress |
+| tap, door, roll | fault hook, ingress, slice roster |

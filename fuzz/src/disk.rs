@@ -1,4 +1,4 @@
-//! What a node reads back: the records of a ledger, chunks of the spool, and the pad cache.
+//! What a node reads back: the records of a write-ahead log, chunks of the report log, and the pad cache.
 //!
 //! On disk all of these sit behind checksums. Here they do not, as if damage had slipped past one.
 
@@ -22,7 +22,7 @@ pub fn run(input: &[u8]) {
         0 => {
             let Ok(ledger) = wire::decode::<Vec<Record>>(bytes) else { return };
             // Chunks are numbered as they are written, and a round sizes a list by the highest number.
-            if ledger.iter().any(|record| matches!(record, Record::Spooled { chunk: 1_000_000.., .. })) {
+            if ledger.iter().any(|record| matches!(record, Record::Stored { chunk: 1_000_000.., .. })) {
                 return;
             }
             let mut stage = Stage::new(&FOUR);

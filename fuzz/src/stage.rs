@@ -83,7 +83,7 @@ impl Stage {
         self.tell(to, Event::Message(Peer { operator: from, slice: 0 }, message));
     }
 
-    /// Starts an operator again from its ledger.
+    /// Starts an operator again from its write-ahead log.
     pub fn restart(&mut self, operator: Operator) {
         let node = &mut self.nodes[operator.index()];
         node.round = round(self.world.seat(operator), true);
@@ -140,7 +140,7 @@ impl Stage {
         loop {
             while let Some(action) = node.round.poll_action() {
                 match action {
-                    Action::Spool(id, chunk) => drop(node.spool.insert(id, chunk)),
+                    Action::Store(id, chunk) => drop(node.spool.insert(id, chunk)),
                     Action::Record(record) => node.ledger.push(record),
                     Action::Send(peers, message) => {
                         let decided = node.ledger.iter().any(|record| matches!(record, Record::Decided(_)));

@@ -79,12 +79,12 @@ impl Asker {
 
 /// Something to do.
 ///
-/// **No action may take effect until every [`Action::Spool`] and [`Action::Record`] before it is synced.**
+/// **No action may take effect until every [`Action::Store`] and [`Action::Record`] before it is synced.**
 /// That one rule is why nothing is acked, passed, sealed, voted for or opened before it is on disk.
 #[derive(Debug)]
 pub enum Action {
     /// Store reports, for jobs to read back.
-    Spool(ChunkId, Chunk),
+    Store(ChunkId, Chunk),
     /// Append to the write-ahead log, which is replayed after a restart.
     Record(Record),
     /// Send a message, which may be lost.
@@ -117,7 +117,7 @@ pub enum Action {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
     /// What a chunk holds.
-    Spooled {
+    Stored {
         /// The chunk.
         chunk: ChunkId,
         /// Where its reports came from.

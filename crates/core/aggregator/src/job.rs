@@ -82,7 +82,7 @@ impl Job {
             Task::Weigh(_) => Outcome::Weighed(weigh(&seat, &loaded)),
             Task::Recount(_, mut accumulator) => {
                 let add = |((key, sum), (located, _)): ((Key, Option<Sum>), &Loaded)| {
-                    accumulator[seat.roll.district_of(located.entry.slot)] += &sum?;
+                    accumulator[seat.roster.district_of(located.entry.slot)] += &sum?;
                     Some(key)
                 };
                 let summed = weigh(&seat, &loaded).into_iter().zip(&loaded).filter_map(add).collect();

@@ -46,7 +46,7 @@ impl Keyring {
 
     pub(crate) fn pads(&self, seat: &Seat, slot: Slot) -> Option<&[Pad]> {
         let MeterKeys { pads, .. } = self.0.get(slot as usize)?.get_or_init(|| {
-            let (meter, keyset) = (seat.roll.meter(slot), seat.committee.keyset());
+            let (meter, keyset) = (seat.roster.meter(slot), seat.committee.keyset());
             let pads = operator_pads(&keyset, meter.meter, &meter.exchange_key, &seat.secrets.coalitions);
             pads.unwrap_or_default().into_boxed_slice().into()
         });

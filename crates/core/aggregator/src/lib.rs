@@ -58,7 +58,7 @@ pub use params::Tuning;
 pub use progress::{Counters, Phase, Progress};
 pub use reports::{Chunk, ChunkId};
 pub use round::Round;
-pub use seat::{Roll, Seat};
+pub use seat::{Seat, SliceRoster};
 pub use totals::List;
 
 // What nearly every part is handed.

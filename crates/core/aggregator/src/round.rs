@@ -7,7 +7,7 @@ use crate::agreement::Agreement;
 use crate::job::{Outcome, Task};
 use crate::lanes::{Lane, Lanes, News};
 use crate::params::JOBS_PER_SERVICE;
-use crate::reports::{Key, Located, Place, ReportLog, Table};
+use crate::reports::{Key, Located, Place, ReportIndex, Table};
 use crate::sync::{Local, Synchronizer};
 use crate::totals::Totals;
 use crate::verify::Verifier;
@@ -32,7 +32,7 @@ pub struct Round {
 
     admission: Admission,
     table: Table,
-    log: ReportLog,
+    log: ReportIndex,
     verifier: Verifier,
     lanes: Lanes,
     sync: Synchronizer,
@@ -52,7 +52,7 @@ impl Round {
         tuning: Tuning,
         rng: &mut impl CryptoRng,
     ) -> Self {
-        let (schedule, meters) = (seat.committee.schedule(), seat.roll.len());
+        let (schedule, meters) = (seat.committee.schedule(), seat.roster.len());
         let clock = Clock::new(schedule.opening(interval), schedule.cutoff(interval));
         let cx = Context::new(seat.scope(interval), seat.me.operator, seat.threshold(), tuning, clock);
         Self {
@@ -61,7 +61,7 @@ impl Round {
             turn: 0,
             admission: Admission::default(),
             table: Table::new(meters),
-            log: ReportLog::default(),
+            log: ReportIndex::default(),
             verifier: Verifier::new(&cx),
             lanes: Lanes::new(meters, &cx),
             sync: Synchronizer::new(restarted, &cx),
@@ -78,7 +78,7 @@ impl Round {
         self.stage = Stage::Recovering;
         self.sync.doubt_disk();
         match record {
-            Record::Spooled { chunk, origin, due, reports } => {
+            Record::Stored { chunk, origin, due, reports } => {
                 for (key, place) in self.log.replay(chunk, &reports, &mut self.table) {
                     self.shelve(key, place, origin, due);
                 }
@@ -159,7 +159,7 @@ impl Round {
     pub fn progress(&self) -> Progress {
         let (phase, done) = self.phase();
         // After the cutoff, any meter may be waiting to hear that it is late.
-        let asking = if self.admission.is_open() { self.table.stored() } else { self.seat.roll.len() };
+        let asking = if self.admission.is_open() { self.table.stored() } else { self.seat.roster.len() };
         Progress {
             phase,
             waiting_for: self.cx.threshold.operators().filter(|&operator| !done.contains(operator)).collect(),

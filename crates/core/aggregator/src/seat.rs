@@ -24,7 +24,7 @@ pub struct Seat {
     /// Its operator's secrets.
     pub secrets: OperatorSecrets,
     /// The meters of its slice.
-    pub roll: Arc<Roll>,
+    pub roster: Arc<SliceRoster>,
     /// The pads that it shares with them.
     pub keyring: Keyring,
     share_key: ShareKey,
@@ -42,10 +42,10 @@ impl Seat {
         if slice >= committee.slices() {
             return Err(CommitteeError::Rule("the committee file lists no worker with this number"));
         }
-        let roll = Arc::new(Roll::new(roster, |meter| committee.slice_of(meter) == slice));
-        let keyring = Keyring::new(roll.len());
+        let roster = Arc::new(SliceRoster::new(roster, |meter| committee.slice_of(meter) == slice));
+        let keyring = Keyring::new(roster.len());
         let share_key = ShareKey::new(committee.threshold(), operator);
-        Ok(Self { committee, me: Peer { operator, slice }, secrets, roll, keyring, share_key })
+        Ok(Self { committee, me: Peer { operator, slice }, secrets, roster, keyring, share_key })
     }
 
     /// `n` and `f`.
@@ -63,7 +63,7 @@ impl Seat {
     /// Names this worker's lanes for an interval.
     pub fn scope(&self, interval: Interval) -> Scope {
         let committee = self.committee.fingerprint();
-        Scope { committee, roster: self.roll.roster, interval, slice: self.me.slice }
+        Scope { committee, roster: self.roster.digest, interval, slice: self.me.slice }
     }
 
     /// Finds the meter of a report that belongs here, by the checks that need no cryptography.
@@ -75,12 +75,12 @@ impl Seat {
             return Err(Notice::WrongEpoch);
         }
         let slot = self.find(header.meter)?;
-        if self.roll.meter(slot).class == header.class { Ok(slot) } else { Err(Notice::WrongClass) }
+        if self.roster.meter(slot).class == header.class { Ok(slot) } else { Err(Notice::WrongClass) }
     }
 
     /// Finds a meter that this worker serves.
     pub fn find(&self, meter: MeterId) -> Result<Slot, Notice> {
-        self.roll.slot(meter).ok_or_else(|| match self.committee.slice_of(meter) {
+        self.roster.slot(meter).ok_or_else(|| match self.committee.slice_of(meter) {
             slice if slice == self.me.slice => Notice::UnknownMeter,
             slice => Notice::WrongWorker(slice),
         })
@@ -102,14 +102,14 @@ impl Seat {
 }
 
 /// The meters of one slice, in roster order, so that each district is one range of slots.
-pub struct Roll {
-    roster: Hash,
+pub struct SliceRoster {
+    digest: Hash,
     meters: Vec<Enrolment>,
     slots: HashMap<MeterId, Slot, FixedState>,
-    districts: Vec<RollDistrict>,
+    districts: Vec<SliceDistrict>,
 }
 
-pub(crate) struct RollDistrict {
+pub(crate) struct SliceDistrict {
     pub name: String,
     /// Its enrolled meters and its size, in all slices together.
     pub count: Count,
@@ -117,7 +117,7 @@ pub(crate) struct RollDistrict {
     pub slots: Range<Slot>,
 }
 
-impl Roll {
+impl SliceRoster {
     /// Takes from the roster the meters that `serves` accepts.
     pub fn new(roster: &Roster, serves: impl Fn(MeterId) -> bool) -> Self {
         let (mut meters, mut districts) = (Vec::new(), Vec::new());
@@ -126,16 +126,16 @@ impl Roll {
             meters.extend(district.meters.iter().filter(|enrolment| serves(enrolment.meter)));
             let (name, unvouched, count) =
                 (district.name.clone(), district.unvouched.clone(), district.count());
-            districts.push(RollDistrict { name, count, unvouched, slots: start..meters.len() as Slot });
+            districts.push(SliceDistrict { name, count, unvouched, slots: start..meters.len() as Slot });
         }
         meters.shrink_to_fit();
         let slots = meters.iter().map(|it: &Enrolment| it.meter).zip(0..).collect();
-        Self { roster: roster.digest(), meters, slots, districts }
+        Self { digest: roster.digest(), meters, slots, districts }
     }
 
     /// The digest of the whole roster.
-    pub fn roster(&self) -> Hash {
-        self.roster
+    pub fn digest(&self) -> Hash {
+        self.digest
     }
 
     /// The meters, by slot.
@@ -161,7 +161,7 @@ impl Roll {
         &self.meters[slot as usize]
     }
 
-    pub(crate) fn districts(&self) -> &[RollDistrict] {
+    pub(crate) fn districts(&self) -> &[SliceDistrict] {
         &self.districts
     }
 }

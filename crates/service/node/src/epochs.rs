@@ -161,7 +161,7 @@ impl Epochs {
         let first = self.first_roster.take().map_or_else(|| self.rosters.first(), Ok)?;
         let roster = history.roster_at(first, term);
         let seat = Arc::new(Seat::new(committee, &roster, secrets, slice)?);
-        let (cache, meters) = (PadCache::of(&seat), seat.roll.meters().len());
+        let (cache, meters) = (PadCache::of(&seat), seat.roster.meters().len());
         let carry_over = || self.seats.values().map(|old| pads::carry_over(&old.seat, &seat)).max();
         let carried = if cache.path(&self.data_dir).exists() { 0 } else { carry_over().unwrap_or(0) };
         // A round replays its log without pads, so after a restart the two are read side by side.
@@ -176,7 +176,7 @@ impl Epochs {
 
     /// Until that is done reports are judged all the same, only more slowly.
     fn derive(&self, cache: PadCache, seat: &Arc<Seat>, carried: usize) -> std::io::Result<JoinHandle<()>> {
-        tracing::info!(meters = seat.roll.meters().len(), carried, "deriving the meters' pads");
+        tracing::info!(meters = seat.roster.meters().len(), carried, "deriving the meters' pads");
         let (seat, data_dir, pool) = (Arc::downgrade(seat), self.data_dir.clone(), self.derivers.clone());
         std::thread::Builder::new().spawn(move || match cache.rebuild(&data_dir, &seat, &pool) {
             Ok(true) => tracing::info!("the pads are ready"),

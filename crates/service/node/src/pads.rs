@@ -46,7 +46,13 @@ impl PadCache {
     /// The cache for a seat.
     pub fn of(seat: &Seat) -> Self {
         let (keyset, slices) = (seat.committee.keyset(), seat.committee.slices());
-        Self { keyset, roster: seat.roll.roster(), operator: seat.me.operator, slice: seat.me.slice, slices }
+        Self {
+            keyset,
+            roster: seat.roster.digest(),
+            operator: seat.me.operator,
+            slice: seat.me.slice,
+            slices,
+        }
     }
 
     /// Where it is in a data folder.
@@ -86,7 +92,7 @@ impl PadCache {
     /// A restart waits for this, so several threads take turns at the file, and each checks the blocks that it read.
     pub fn load(&self, data_dir: &Path, seat: &Seat) -> bool {
         let Ok(mut file) = File::open(self.path(data_dir)).map(BufReader::new) else { return false };
-        let meters = seat.roll.meters().len();
+        let meters = seat.roster.meters().len();
         let blocks = meters.div_ceil(BLOCK_METERS);
         let unread = (0..blocks as u32).map_while(|index| Some((index, read_block(&mut file)?)));
         let (unread, restored) = (Mutex::new(unread.fuse()), AtomicUsize::new(0));
@@ -113,7 +119,7 @@ impl PadCache {
     /// Derives every pad that the seat lacks, and writes the cache. Gives up, and returns `false`, if the seat
     /// is left meanwhile. The pool gets a block at a time, so a short job never waits behind a whole epoch's.
     pub(crate) fn rebuild(&self, data_dir: &Path, seat: &Weak<Seat>, pool: &ThreadPool) -> io::Result<bool> {
-        let meters = seat.upgrade().map_or(0, |seat| seat.roll.meters().len());
+        let meters = seat.upgrade().map_or(0, |seat| seat.roster.meters().len());
         for start in (0..meters).step_by(BLOCK_METERS) {
             let Some(seat) = seat.upgrade() else { break };
             let block = start..meters.min(start + BLOCK_METERS);
@@ -148,12 +154,12 @@ pub(crate) fn carry_over(old: &Seat, new: &Seat) -> usize {
         return 0;
     }
     let carry = |(meter, slot): (&Enrolment, Slot)| {
-        let was = old.roll.slot(meter.meter)?;
+        let was = old.roster.slot(meter.meter)?;
         let pads = old.keyring.get(was)?;
-        (old.roll.meters()[was as usize].exchange_key == meter.exchange_key)
+        (old.roster.meters()[was as usize].exchange_key == meter.exchange_key)
             .then(|| new.keyring.restore(slot, pads.into()))
     };
-    new.roll.meters().iter().zip(0..).filter_map(carry).count()
+    new.roster.meters().iter().zip(0..).filter_map(carry).count()
 }
 
 /// Erases every other cache in a data folder, and every other draft. One that fails spares no other.

@@ -71,7 +71,7 @@ impl Plot {
     }
 
     pub fn meters(&self) -> usize {
-        self.seat.roll.meters().len()
+        self.seat.roster.meters().len()
     }
 
     pub fn is_liar(&self, operator: Operator) -> bool {

@@ -86,7 +86,7 @@ impl Disk {
     pub fn corrupt(&mut self, rng: &mut Rng) {
         let files =
             self.folders.iter().flat_map(|(folder, files)| files.values().map(move |file| (folder, file)));
-        // Large files are the likelier victims, though not in proportion, or little but spools would ever rot.
+        // Large files are the likelier victims, though not in proportion, or little but report logs would ever rot.
         let files: Vec<_> = files.collect();
         let Ok((folder, file)) = files.choose_weighted(rng, |(_, file)| file.lock().durable.len().isqrt())
         else {

@@ -260,7 +260,7 @@ impl Host {
             machine.sleep(DERIVING).await;
             let seat = deriver.membership.seat(deriver.membership.oldest_live());
             seat.iter()
-                .for_each(|seat| (0..seat.roll.meters().len() as u32).for_each(|slot| seat.warm(slot)));
+                .for_each(|seat| (0..seat.roster.meters().len() as u32).for_each(|slot| seat.warm(slot)));
         });
         let (judge, archive) = (&self.network.judge, worker.archive());
         let (mut served, mut audited, mut rounds) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());

@@ -34,7 +34,7 @@ pub(crate) fn fish(machine: &Machine, plan: &Plan, stock: &Stock, network: &Arc<
     let (peer, network) = (plan.hosts[host], network.clone());
     let seat = stock.seat(peer, Term::First);
     let request = |pick: &Pick| {
-        let entry = Entry { slot: seat.roll.slot(pick.meter)?, id: stock.report(*pick).report.id() };
+        let entry = Entry { slot: seat.roster.slot(pick.meter)?, id: stock.report(*pick).report.id() };
         Some(Envelope::Round(pick.interval, Message::Fetch { request: 0, entries: vec![entry] }).encode())
     };
     let junk =

@@ -144,7 +144,7 @@ impl Stock {
     pub fn seat(&self, peer: Peer, term: Term) -> Arc<Seat> {
         self.seats.get((peer, term), || {
             let seat = self.cold_seat(peer, term);
-            (0..seat.roll.meters().len() as u32).for_each(|slot| seat.warm(slot));
+            (0..seat.roster.meters().len() as u32).for_each(|slot| seat.warm(slot));
             seat
         })
     }
@@ -208,7 +208,7 @@ impl Stock {
         let header = report.header();
         let term = if header.meter == NEWCOMER { Term::Amended } else { Term::First };
         let seat = self.seat(Peer { operator, slice: self.committee.slice_of(header.meter) }, term);
-        let pads = seat.roll.slot(header.meter).and_then(|slot| seat.keyring.get(slot)).unwrap_or_default();
+        let pads = seat.roster.slot(header.meter).and_then(|slot| seat.keyring.get(slot)).unwrap_or_default();
         let offset = Scalar::from_bytes_mod_order(header.offset);
         ShareKey::new(seat.threshold(), operator).share(pads, header.interval, &header.nonce, offset)
     }

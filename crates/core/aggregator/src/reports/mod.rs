@@ -14,11 +14,11 @@ use gridsum_protocol::lane::Entry;
 
 /// Gives each report its place on disk.
 #[derive(Default)]
-pub(crate) struct ReportLog {
+pub(crate) struct ReportIndex {
     chunks: ChunkId,
 }
 
-impl ReportLog {
+impl ReportIndex {
     /// Has reports written in new chunks, and says where each will be.
     pub fn append(
         &mut self,
@@ -32,9 +32,9 @@ impl ReportLog {
         for reports in reports.chunks(CHUNK_REPORTS) {
             let chunk = self.chunks;
             self.chunks += 1;
-            cx.act(Action::Spool(chunk, Chunk::new(reports.iter().map(|(_, report)| &report[..]))));
+            cx.act(Action::Store(chunk, Chunk::new(reports.iter().map(|(_, report)| &report[..]))));
             let entries = reports.iter().map(|(key, _)| table[*key].entry()).collect();
-            cx.record(Record::Spooled { chunk, origin, due, reports: entries });
+            cx.record(Record::Stored { chunk, origin, due, reports: entries });
             places.extend(reports.iter().zip(0..).map(|(report, at)| (report.0, Place::new(chunk, at))));
         }
         places

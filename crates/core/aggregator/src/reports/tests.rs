@@ -5,11 +5,11 @@ use crate::testing::{METERS, actions, context, entry, operators, store};
 fn a_replayed_log_gives_every_report_its_old_place_and_uses_no_chunk_twice() {
     let (mut table, mut cx) = (Table::new(METERS), context());
     let reports: Vec<_> = (0..40).map(|slot| (table.intern(&entry(slot, 1)), Bytes::new())).collect();
-    let written = ReportLog::default().append(&reports, Origin::Meter, true, &table, &mut cx);
+    let written = ReportIndex::default().append(&reports, Origin::Meter, true, &table, &mut cx);
 
-    let (mut log, mut table, mut replayed) = (ReportLog::default(), Table::new(METERS), Vec::new());
+    let (mut log, mut table, mut replayed) = (ReportIndex::default(), Table::new(METERS), Vec::new());
     for action in actions(&mut cx) {
-        if let Action::Record(Record::Spooled { chunk, reports, .. }) = action {
+        if let Action::Record(Record::Stored { chunk, reports, .. }) = action {
             replayed.extend(log.replay(chunk, &reports, &mut table));
         }
     }
@@ -19,7 +19,7 @@ fn a_replayed_log_gives_every_report_its_old_place_and_uses_no_chunk_twice() {
 
 #[test]
 fn auditors_get_every_listed_report_or_none() {
-    let (mut log, mut table) = (ReportLog::default(), Table::new(METERS));
+    let (mut log, mut table) = (ReportIndex::default(), Table::new(METERS));
     for (key, place) in log.replay(0, &[entry(0, 1), entry(1, 1), entry(2, 1)], &mut table) {
         table.store(key, place, Origin::Meter);
         table.marks_mut(key).listed = key != Key(1);

@@ -5,14 +5,14 @@
 //! and each district that differs is drawn again.
 
 use crate::params::DRAFT_STEP_METERS;
-use crate::{Key, List, Roll, Table};
+use crate::{Key, List, SliceRoster, Table};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::list::{Listed, Part};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub(crate) struct Draft {
-    roll: Arc<Roll>,
+    roster: Arc<SliceRoster>,
     districts: Vec<District>,
     /// Districts that have had new certificates since they were drawn.
     stale: BTreeSet<usize>,
@@ -27,13 +27,17 @@ struct District {
 }
 
 impl Draft {
-    pub fn new(roll: Arc<Roll>) -> Self {
-        Self { districts: vec![District::default(); roll.districts().len()], roll, stale: BTreeSet::new() }
+    pub fn new(roster: Arc<SliceRoster>) -> Self {
+        Self {
+            districts: vec![District::default(); roster.districts().len()],
+            roster,
+            stale: BTreeSet::new(),
+        }
     }
 
     /// Hears that a meter's report has been certified.
     pub fn touch(&mut self, slot: Slot) {
-        self.stale.insert(self.roll.district_of(slot));
+        self.stale.insert(self.roster.district_of(slot));
     }
 
     /// Brings some of the draft up to date.
@@ -43,14 +47,14 @@ impl Draft {
             && let Some(index) = self.stale.pop_last()
         {
             self.draw(index, table, &certified);
-            meters += self.roll.districts()[index].slots.len();
+            meters += self.roster.districts()[index].slots.len();
         }
     }
 
     /// The list of exactly the `certified` reports, and each district's sum of class shifts.
     pub fn finish(&mut self, table: &mut Table, certified: impl Fn(Key) -> bool) -> (List, Vec<i64>) {
         let wrong = table.keys().filter(|&key| table.marks(key).listed != certified(key));
-        for index in wrong.map(|key| self.roll.district_of(table[key].slot)).collect::<BTreeSet<_>>() {
+        for index in wrong.map(|key| self.roster.district_of(table[key].slot)).collect::<BTreeSet<_>>() {
             self.draw(index, table, |_, key| certified(key));
         }
         let (districts, shifts) = self.districts.drain(..).map(|d| ((d.part, d.entries), d.shift)).unzip();
@@ -58,8 +62,8 @@ impl Draft {
     }
 
     fn draw(&mut self, index: usize, table: &mut Table, certified: impl Fn(&Table, Key) -> bool) {
-        let (roll, district) = (&self.roll, &mut self.districts[index]);
-        let slots = roll.districts()[index].slots.clone();
+        let (roster, district) = (&self.roster, &mut self.districts[index]);
+        let slots = roster.districts()[index].slots.clone();
         district.entries.clear();
         district.entries.reserve_exact(slots.len());
         district.shift = 0;
@@ -73,8 +77,8 @@ impl Draft {
                 next = table.after(key);
             }
             if let Some(key) = winner {
-                district.entries.push(Listed { meter: roll.meter(slot).meter, report: table[key].id });
-                district.shift += roll.meter(slot).class.shift();
+                district.entries.push(Listed { meter: roster.meter(slot).meter, report: table[key].id });
+                district.shift += roster.meter(slot).class.shift();
             }
         }
         district.part = Part::of(&district.entries);

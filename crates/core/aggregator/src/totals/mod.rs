@@ -17,8 +17,8 @@ pub(crate) use opening::Opening;
 use crate::lanes::{Lanes, sealed_heads};
 use crate::message::{Message, Tally};
 use crate::params::DRAFT_LEAD_MS;
-use crate::reports::{Key, ReportLog, Table};
-use crate::{Action, Context, Counted, Misbehaviour, Peer, Phase, Roll, Seat, Task, Uptime};
+use crate::reports::{Key, ReportIndex, Table};
+use crate::{Action, Context, Counted, Misbehaviour, Peer, Phase, Seat, SliceRoster, Task, Uptime};
 use accumulator::Accumulators;
 use draft::Draft;
 use gridsum_protocol::lane::Proposal;
@@ -31,7 +31,7 @@ use std::sync::Arc;
 pub(crate) struct Totals {
     pub accumulators: Accumulators,
     recount: Recount,
-    roll: Arc<Roll>,
+    roster: Arc<SliceRoster>,
     pub draft: Draft,
     /// From the decision on.
     reconciliation: Option<Reconciliation>,
@@ -45,10 +45,10 @@ pub(crate) struct Totals {
 impl Totals {
     pub fn new(seat: &Arc<Seat>) -> Self {
         Self {
-            accumulators: Accumulators::new(seat.roll.districts().len()),
+            accumulators: Accumulators::new(seat.roster.districts().len()),
             recount: Recount::default(),
-            roll: seat.roll.clone(),
-            draft: Draft::new(seat.roll.clone()),
+            roster: seat.roster.clone(),
+            draft: Draft::new(seat.roster.clone()),
             reconciliation: None,
             amendment: None,
             tally: None,
@@ -130,18 +130,18 @@ impl Totals {
     /// Takes the result of such a task.
     pub fn correct(&mut self, weights: Vec<(Key, Option<Sum>)>, table: &mut Table, cx: &mut Context) {
         if let Some(reconciliation) = &mut self.reconciliation {
-            cx.counters.corrections += reconciliation.correct(weights, &self.roll, table);
+            cx.counters.corrections += reconciliation.correct(weights, &self.roster, table);
         }
     }
 
     /// Takes every step that has become possible.
-    pub fn advance(&mut self, table: &Table, log: &ReportLog, rng: &mut ChaCha20Rng, cx: &mut Context) {
+    pub fn advance(&mut self, table: &Table, log: &ReportIndex, rng: &mut ChaCha20Rng, cx: &mut Context) {
         if self.tally.is_none()
             && let Some(reconciled) = self.reconciliation.as_ref().filter(|it| it.is_complete())
         {
             // The list is filed first, so whoever sees the totals can at once fetch it from any honest signer.
             cx.act(Action::Counted(Counted { list: reconciled.list(), listed: log.listed(table) }));
-            let tally = reconciled.tally(&self.roll, cx.threshold);
+            let tally = reconciled.tally(&self.roster, cx.threshold);
             self.opening.iter_mut().for_each(|opening| opening.add_own_tally(tally.clone(), self.amendment));
             self.tally = Some((tally, cx.now()));
         }

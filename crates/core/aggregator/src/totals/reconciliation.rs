@@ -4,7 +4,7 @@ use super::{Accumulator, List, Sum};
 use crate::message::{DistrictTally, Tally};
 use crate::params::JOB_REPORTS;
 use crate::reports::{Key, Marks, Table};
-use crate::{Roll, Task};
+use crate::{SliceRoster, Task};
 use gridsum_protocol::Threshold;
 use gridsum_protocol::roster::vouched_among;
 use std::sync::Arc;
@@ -49,12 +49,17 @@ impl Reconciliation {
     /// Adds reports to the sums or takes them out, and returns how many.
     ///
     /// A listed report has `f + 1` honest passers, so every operator's share fits and needs no check here.
-    pub fn correct(&mut self, weights: Vec<(Key, Option<Sum>)>, roll: &Roll, table: &mut Table) -> u64 {
+    pub fn correct(
+        &mut self,
+        weights: Vec<(Key, Option<Sum>)>,
+        roster: &SliceRoster,
+        table: &mut Table,
+    ) -> u64 {
         let before = self.mismatched;
         for (key, weight) in weights {
             let (slot, marks) = (table[key].slot, table.marks_mut(key));
             let Some(weight) = weight.filter(|_| marks.disagree()) else { continue };
-            let sum = &mut self.sums[roll.district_of(slot)];
+            let sum = &mut self.sums[roster.district_of(slot)];
             if marks.listed {
                 *sum += &weight;
             } else {
@@ -75,9 +80,10 @@ impl Reconciliation {
         }
     }
 
-    pub fn tally(&self, roll: &Roll, threshold: Threshold) -> Tally {
+    pub fn tally(&self, roster: &SliceRoster, threshold: Threshold) -> Tally {
         assert!(self.is_complete(), "sums over any other set than the list must never be opened");
-        let districts = self.list.districts().iter().zip(&self.shifts).zip(&self.sums).zip(roll.districts());
+        let districts =
+            self.list.districts().iter().zip(&self.shifts).zip(&self.sums).zip(roster.districts());
         let districts = districts.map(|((((part, listed), shift), sum), district)| DistrictTally {
             part: *part,
             vouched: vouched_among(listed, &district.unvouched),

@@ -5,13 +5,13 @@ use gridsum_crypto::{Point, Scalar, Share};
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
 
 /// Meters 0 to 34 are in one district, and the rest in another.
-fn roll() -> Arc<Roll> {
+fn roster() -> Arc<SliceRoster> {
     let enrol = |meter| {
         let key = Point([meter as u8 + 1; 32]);
         let enrolment = Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
         (if meter < 35 { "east" } else { "west" }, enrolment)
     };
-    Roll::new(&Roster::new((0..METERS as u64).map(enrol)).unwrap(), |_| true).into()
+    SliceRoster::new(&Roster::new((0..METERS as u64).map(enrol)).unwrap(), |_| true).into()
 }
 
 fn sum(value: u64) -> Sum {
@@ -20,21 +20,21 @@ fn sum(value: u64) -> Sum {
 
 /// Meter `i` has a share of `10^i`. Meters 0 and 1 are in the running sums, and meters 1 and 2 on the list.
 fn reconciled_sum(lost: Option<Key>) -> [[u8; 32]; 2] {
-    let (roll, mut table) = (roll(), Table::new(METERS));
+    let (roster, mut table) = (roster(), Table::new(METERS));
     for slot in 0..3 {
         let key = store(&mut table, entry(slot, 1), Origin::Meter);
         table.marks_mut(key).summed = slot < 2;
     }
-    let (list, shifts) = Draft::new(roll.clone()).finish(&mut table, |key| matches!(key.0, 1 | 2));
+    let (list, shifts) = Draft::new(roster.clone()).finish(&mut table, |key| matches!(key.0, 1 | 2));
     lost.into_iter().for_each(|key| table[key].place = None);
     let mut reconciliation = Reconciliation::new(list, shifts, vec![sum(11), sum(0)], &mut table);
     assert!(!reconciliation.is_complete());
     while let Some(Task::Weigh(reports)) = reconciliation.next_task(&table) {
         let weights: Vec<_> = reports.iter().map(|it| (it.key, Some(sum(10u64.pow(it.key.0))))).collect();
         // A report that was fetched again can be weighed twice.
-        reconciliation.correct([weights.clone(), weights].concat(), &roll, &mut table);
+        reconciliation.correct([weights.clone(), weights].concat(), &roster, &mut table);
     }
-    reconciliation.tally(&roll, context().threshold).0[0].share
+    reconciliation.tally(&roster, context().threshold).0[0].share
 }
 
 #[test]
@@ -50,9 +50,9 @@ fn the_sums_start_afresh_if_a_report_that_must_come_out_is_lost() {
 #[test]
 fn the_list_is_the_decided_one_whatever_was_drafted() {
     let list = |drafted: fn(&Table, Key) -> bool| {
-        let (roll, mut table) = (roll(), Table::new(METERS));
+        let (roster, mut table) = (roster(), Table::new(METERS));
         (0..METERS as u32).for_each(|slot| _ = table.intern(&entry(slot, 1)));
-        let mut draft = Draft::new(roll);
+        let mut draft = Draft::new(roster);
         [0, 35].into_iter().for_each(|slot| draft.touch(slot));
         draft.step(&mut table, drafted);
         draft.finish(&mut table, |key| key.0 < 40)

@@ -48,7 +48,7 @@ impl Checks {
         let mut findings: Vec<_> = forged.iter().map(|(located, _)| (located.key, Finding::Forged)).collect();
         for ((key, sum), (located, _)) in self.good_sums(seat, &signed, rng).iter().zip(&signed) {
             findings.push((*key, if sum.is_some() { Finding::Good } else { Finding::Bad }));
-            sum.iter().for_each(|sum| accumulator[seat.roll.district_of(located.entry.slot)] += sum);
+            sum.iter().for_each(|sum| accumulator[seat.roster.district_of(located.entry.slot)] += sum);
         }
         findings
     }
@@ -85,7 +85,7 @@ pub(crate) fn authenticate<'a>(
     rng: &mut ChaCha20Rng,
 ) -> Vec<bool> {
     let claims: Vec<_> =
-        reports.map(|(slot, report)| report.claim(seat.roll.meter(slot).signing_key)).collect();
+        reports.map(|(slot, report)| report.claim(seat.roster.meter(slot).signing_key)).collect();
     schnorr::verify_all(&seat.committee.keyset(), &claims, rng)
 }
 

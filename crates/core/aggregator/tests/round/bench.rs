@@ -246,7 +246,7 @@ impl Bench {
                     other => other,
                 };
                 match action {
-                    Action::Spool(id, chunk) => drop(node.spool.insert(id, chunk)),
+                    Action::Store(id, chunk) => drop(node.spool.insert(id, chunk)),
                     Action::Record(record) => node.ledger.push(record),
                     Action::Send(peers, message) => {
                         let signs = matches!(message, Message::Endorsed(..));

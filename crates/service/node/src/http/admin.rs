@@ -34,7 +34,7 @@ impl Snapshot {
     fn add_rounds(&self, node: &Node, status: &Status) {
         let (committee, seat) =
             (node.worker.membership.committee_at(status.next), node.worker.membership.seat(status.next));
-        let meters = seat.map_or(0, |seat| seat.roll.meters().len());
+        let meters = seat.map_or(0, |seat| seat.roster.meters().len());
         let overdue_ms = status.now_ms.saturating_sub(committee.schedule().cutoff(status.next));
         let backlog: usize = node.worker.progress().values().map(|progress| progress.backlog).sum();
         let undecided = status.intervals.iter().filter(|open| !open.published).count();

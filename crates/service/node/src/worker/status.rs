@@ -76,7 +76,7 @@ impl<E: Runtime> Worker<E> {
 
     /// Exact counts would let anyone who polls time single reports, and so tie an address to a meter.
     fn describe(&self, interval: Interval, progress: &Progress) -> OpenInterval {
-        let meters = self.membership.seat(interval).map_or(0, |seat| seat.roll.meters().len());
+        let meters = self.membership.seat(interval).map_or(0, |seat| seat.roster.meters().len());
         let percent = |count: u64| (count * 100 / meters.max(1) as u64).min(100) as u8;
         OpenInterval {
             interval,

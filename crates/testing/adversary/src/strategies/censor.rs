@@ -57,5 +57,5 @@ fn is_victim(slot: Slot) -> bool {
 }
 
 fn is_victims(plot: &Plot, report: Option<&Report>) -> bool {
-    report.and_then(|report| plot.seat.roll.slot(report.header().meter)).is_some_and(is_victim)
+    report.and_then(|report| plot.seat.roster.slot(report.header().meter)).is_some_and(is_victim)
 }

@@ -133,7 +133,7 @@ fn oversigned(plot: &Plot, interval: Interval, signatures: usize) -> Publication
         committee: plot.seat.committee.fingerprint(),
         epoch: plot.seat.committee.terms().epoch,
         interval: interval + 1,
-        roster: plot.seat.roll.roster(),
+        roster: plot.seat.roster.digest(),
         amendment: None,
         statements: 0,
         root: Statement::root(&[]),

@@ -99,7 +99,7 @@ impl Judge {
         }
     }
 
-    /// Reads the ledger that a power cut would leave at this very moment.
+    /// Reads the write-ahead log that a power cut would leave at this very moment.
     fn require_decision(&self, context: &Context, host: usize, interval: Interval) {
         let corrupt = self
             .plan

@@ -43,7 +43,7 @@ impl Draft {
         }
     }
 
-    /// Files rot in a full interval. Only a ledger of several pages can be damaged elsewhere than at its end.
+    /// Files rot in a full interval. Only a log of several pages can be damaged elsewhere than at its end.
     fn rot(&mut self) {
         self.plan.intervals = 1;
         let reports = (0..METERS).map(|meter| Pick { interval: 0, meter, kind: Kind::Honest }).collect();

@@ -68,7 +68,7 @@ impl Opening {
     /// Takes the tally of another of this operator's workers.
     pub fn receive_tally(&mut self, slice: Slice, tally: Tally) -> Handled {
         ensure((1..self.seat.committee.slices()).contains(&slice), Misbehaviour::Misdirected)?;
-        ensure(tally.0.len() == self.seat.roll.districts().len(), Misbehaviour::MalformedTally)?;
+        ensure(tally.0.len() == self.seat.roster.districts().len(), Misbehaviour::MalformedTally)?;
         ensure(!self.tallies.contains_key(&slice), Misbehaviour::Unneeded)?;
         self.tallies.insert(slice, tally);
         Ok(())
@@ -77,7 +77,7 @@ impl Opening {
     pub fn receive_sums(&mut self, from: Operator, sums: PartialSums) -> Handled {
         ensure(!self.heard.contains(from), Misbehaviour::Unneeded)?;
         // Wrong sums are kept as evidence, so longer ones than there can be sets would bloat it.
-        ensure(sums.shares.len() <= self.seat.roll.districts().len() + 1, Misbehaviour::MalformedSums)?;
+        ensure(sums.shares.len() <= self.seat.roster.districts().len() + 1, Misbehaviour::MalformedSums)?;
         let is_signed = || self.seat.committee.signed_by(from, &sums.digest(), &sums.signature);
         ensure(sums.operator == from && is_signed(), Misbehaviour::ForgedSums)?;
         self.heard.insert(from);
@@ -185,7 +185,7 @@ impl Opening {
             committee: cx.scope.committee,
             epoch: seat.committee.terms().epoch,
             interval: cx.scope.interval,
-            roster: seat.roll.roster(),
+            roster: seat.roster.digest(),
             amendment: self.amendment,
             statements: statements.len() as u32,
             root: Statement::root(&statements),

@@ -20,7 +20,7 @@ impl Opening {
     /// Adds up the slices of each district that the rule lets into a total. A statement that is to have a total
     /// says that it is refused until [`Self::statements`] has opened it.
     pub(super) fn group(&self) -> Option<(Vec<Statement>, Vec<Set>)> {
-        let districts = self.seat.roll.districts();
+        let districts = self.seat.roster.districts();
         let slices = |index: usize| self.tallies.values().map(move |tally| &tally.0[index]);
         let count = |index: usize| Count {
             counted: slices(index).map(|slice| u64::from(slice.part.count)).sum(),

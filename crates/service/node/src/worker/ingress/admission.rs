@@ -59,7 +59,7 @@ pub(crate) enum Novelty {
 
 impl AdmissionQueue {
     pub fn new(seat: Arc<Seat>, interval: Interval) -> Self {
-        let meters = seat.roll.meters().len();
+        let meters = seat.roster.meters().len();
         Self {
             cutoff: seat.committee.schedule().cutoff(interval),
             seat,

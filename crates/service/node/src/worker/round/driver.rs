@@ -169,7 +169,7 @@ impl<E: Runtime> Driver<E> {
 
     fn collect_actions(&mut self) {
         while let Some(action) = self.round.poll_action() {
-            if let Action::Spool(id, chunk) = &action {
+            if let Action::Store(id, chunk) = &action {
                 self.report_log.stage(*id, chunk.clone());
             }
             self.steps.push(WriterStep::Act(action));

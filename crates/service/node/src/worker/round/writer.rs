@@ -59,7 +59,7 @@ impl<E: Runtime> ActionWriter<E> {
                     WriterStep::Expect { request, answers, reports } => {
                         self.requests.expect(request, answers, reports)
                     }
-                    WriterStep::Act(Action::Spool(id, chunk)) => {
+                    WriterStep::Act(Action::Store(id, chunk)) => {
                         entries.push(WalEntry::Chunk(id, self.report_log.append(id, &chunk).await?));
                         has_reports = true;
                     }
@@ -115,7 +115,7 @@ impl<E: Runtime> ActionWriter<E> {
                 }
                 archive.add_evidence(evidence);
             }
-            Action::Spool(..) | Action::Record(_) => {}
+            Action::Store(..) | Action::Record(_) => {}
         }
     }
 
