@@ -29,6 +29,17 @@ within the call. A former peer's last words are forgotten up to half a second la
 **Dropped messages** were bare returns, and only a full queue was counted. There are now eleven reasons outside the round, in one metric with
 the round's own. Their test matches on the reason, so a new one does not compile without its case.
 
+**Overflow** now panics in release builds, in all our crates but `curve`. Runs one after the other differed by 40% on a busy machine, so three
+builds played the same 64,000 readings at the same time on the same cores, four times. The processor had AVX-512 IFMA.
+
+| checks | CPU of seven nodes, mean | range |
+|---|--:|--:|
+| none | 33.3 s | 32.6 to 34.2 |
+| all our crates | 33.6 s | 32.5 to 34.5 |
+| **all but `curve`** | 33.2 s | 32.3 to 34.2 |
+
+The differences are within the noise. `curve` is left out all the same: its bounds do not depend on input, and its other engines were not measured.
+
 **Names.** Older entries of this journal use the words on the left. The folders `ledger-K` and `spool-K` keep theirs, as part of the disk's format.
 
 | was | is |
