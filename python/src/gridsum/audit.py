@@ -10,6 +10,7 @@ from .committee import Committee
 from .errors import Invalid, require
 from .history import History
 from .lists import Listed
+from .meters import meter_id
 from .receipt import Receipt
 from .roster import District, Enrolment, Roster
 from .stub import Stub
@@ -105,7 +106,7 @@ class Auditor:
 
     def check_receipts(self, receipts: Iterable[Receipt]) -> None:
         for receipt in receipts:
-            with self._at(f"the receipt of meter {receipt.meter}"):
+            with self._at(f"the receipt of meter {meter_id(receipt.meter)}"):
                 require(receipt.interval == self._interval, f"it is for interval {receipt.interval}")
                 listed = Listed(receipt.meter, receipt.report) in self._listed
                 if receipt.verify(self._committee) == "saved":
@@ -123,7 +124,7 @@ class Auditor:
         for slice_index, part in enumerate(parts):
             require(all(a.meter < b.meter for a, b in pairwise(part)), "its list is out of order, or repeats a meter")
             for entry in part:
-                with self._at(f"meter {entry.meter}"):
+                with self._at(f"meter {meter_id(entry.meter)}"):
                     require(entry.meter in district.meters, f'it is not enrolled in "{district.name}"')
                     require(self._committee.slice_of(entry.meter) == slice_index, "it is listed by the wrong worker")
                     require(entry.report in stubs, "the listed report does not exist")

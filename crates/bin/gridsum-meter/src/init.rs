@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use gridsum_meter::{Identity, MeterSecret};
-use gridsum_protocol::MeterId;
+use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX};
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
@@ -12,9 +12,9 @@ use std::process::ExitCode;
 pub struct Args {
     #[command(flatten)]
     folder: crate::Folder,
-    /// The meter's number, from the utility
-    #[arg(long, value_name = "NUMBER")]
-    meter: MeterId,
+    /// The utility's id for the meter: a number, or one like E0043007052870318. It will be public
+    #[arg(long, value_name = "ID")]
+    meter: Label,
     /// The district that the meter is in
     #[arg(long, value_name = "NAME")]
     district: String,
@@ -36,17 +36,19 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         "--district must be 1 to {DISTRICT_NAME_MAX} bytes long"
     );
     let secret = MeterSecret::random(&mut rand::rng());
-    let identity = Identity { meter, district, class, secret }.establish(&folder.dir)?;
+    let identity = Identity { meter: meter.0, district, class, secret }.establish(&folder.dir)?;
     let keys = identity.enrolment();
     let row = RosterRow {
-        meter: meter.to_string(),
+        meter,
         district: identity.district,
         class,
         signing_key: hex::encode(keys.signing_key.0),
         exchange_key: hex::encode(keys.exchange_key.0),
     };
     if json {
-        println!("{}", serde_json::to_string(&row)?);
+        let mut row = serde_json::to_value(row)?;
+        row["number"] = meter.0.to_string().into();
+        println!("{row}");
     } else {
         let mut csv = csv::WriterBuilder::new().has_headers(header).from_writer(std::io::stdout());
         csv.serialize(row)?;
@@ -57,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 #[derive(serde::Serialize)]
 struct RosterRow {
-    meter: String,
+    meter: Label,
     district: String,
     class: Class,
     signing_key: String,

@@ -13,6 +13,7 @@ use gridsum_meter::Config;
 use gridsum_meter::home::Home;
 use gridsum_meter_daemon::{Outcome, Station};
 use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::label::Label;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -127,7 +128,7 @@ impl Reporting {
         } else {
             let keepsake =
                 receipt.map_or("It stays in the outbox.".into(), |path| format!("Receipt: {path}"));
-            println!("meter {meter}, interval {interval}: {outcome} ({meaning}). {keepsake}");
+            println!("meter {}, interval {interval}: {outcome} ({meaning}). {keepsake}", Label(*meter));
         }
         code
     }

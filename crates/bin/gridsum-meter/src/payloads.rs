@@ -9,6 +9,7 @@ use gridsum_meter::home::Home;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{Credential, Request, Response, Subject};
+use gridsum_protocol::label::Label;
 use gridsum_protocol::receipt::{Placement, Receipt};
 use gridsum_protocol::{Interval, Operator, wire};
 use std::path::{Path, PathBuf};
@@ -98,13 +99,14 @@ pub fn response(ResponseArgs { reading, files }: ResponseArgs) -> anyhow::Result
     let receipt = Receipt { epoch: committee.terms().epoch, meter, interval, report, placements };
     let Ok(verdict) = receipt.verify(&committee) else {
         println!(
-            "meter {meter}, interval {interval}: none (too few verdicts so far). It stays in the outbox."
+            "meter {}, interval {interval}: none (too few verdicts so far). It stays in the outbox.",
+            Label(meter)
         );
         return Ok(3.into());
     };
     home.keep(now_ms(), &receipt)?;
     let path = home.receipt_path(interval);
-    println!("meter {meter}, interval {interval}: {}. Receipt: {}", name(verdict), path.display());
+    println!("meter {}, interval {interval}: {}. Receipt: {}", Label(meter), name(verdict), path.display());
     Ok(u8::from(verdict != Verdict::Saved).into())
 }
 

@@ -6,6 +6,7 @@ use gridsum_billing::invoice::{Flow, Invoice, band_names};
 use gridsum_meter::billing::Answer;
 use gridsum_meter::home::statements;
 use gridsum_protocol::billing::{Calendar, Figure};
+use gridsum_protocol::label::Label;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -87,7 +88,7 @@ fn print(Answer { statement, receipt, .. }: &Answer, calendar: &Calendar, json: 
         println!("{line}");
         return Ok(());
     }
-    println!("Meter {}, {first_day} to {last_day} ({}):", statement.meter, calendar.time_zone);
+    println!("Meter {}, {first_day} to {last_day} ({}):", Label(statement.meter), calendar.time_zone);
     for (flow, figures) in [(Flow::Import, &statement.import), (Flow::Export, &statement.export)] {
         for figure in figures {
             println!("  {flow} {:>8} kWh  {}", figure.kwh, band_names(*figure, calendar).join(" + "));

@@ -4,6 +4,7 @@ use anstream::println;
 use gridsum_audit::flapping::{Attendance, Flapping};
 use gridsum_client::reader::{NoTotals, Reader};
 use gridsum_protocol::Interval;
+use gridsum_protocol::label::Label;
 use serde_json::json;
 use std::ops::RangeInclusive;
 
@@ -44,6 +45,7 @@ impl Watched {
         let (districts, intervals) = (self.attendance.flapping(self.lapses_min), self.attendance.intervals());
         for (district, meters) in &districts {
             for Flapping { meter, lapses, counted } in meters.iter().take(METERS_SHOWN) {
+                let meter = Label(*meter);
                 println!(
                     "Flapping: meter {meter} of district {district:?} dropped out and came back {lapses} times, \
                      and is in {counted} of {intervals} lists."

@@ -1,33 +1,36 @@
 //! Rosters and changes to them as CSV: `meter,district,class,signing_key,exchange_key`.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
+use csv::StringRecord;
 use gridsum_crypto::Point;
 use gridsum_protocol::MeterId;
+use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, District, Enrolment, Roster};
 use rayon::prelude::*;
+use serde::Deserialize;
+use serde::de::IntoDeserializer;
+use serde::de::value::Error;
 use std::io::ErrorKind;
 use std::path::Path;
 
 const COLUMNS: [&str; 5] = ["meter", "district", "class", "signing_key", "exchange_key"];
+/// Keys are slow to check, so lines are parsed on all cores, this many at a time.
+const BATCH_LINES: usize = 50_000;
 
 /// One line. In a change, an empty field keeps what the roster has.
-#[derive(serde::Deserialize)]
 pub struct Row {
     pub meter: MeterId,
-    #[serde(default)]
     district: Option<String>,
-    #[serde(default)]
     class: Option<Class>,
-    #[serde(default)]
     signing_key: Option<Point>,
-    #[serde(default)]
     exchange_key: Option<Point>,
 }
 
 impl Row {
     /// The meter's district and enrolment, given what they have been so far.
     pub fn resolve<'a>(&'a self, old: Option<(&'a str, &Enrolment)>) -> anyhow::Result<(&'a str, Enrolment)> {
-        let missing = |column| format!("meter {} is not enrolled yet, so it needs a {column}", self.meter);
+        let missing =
+            |column| format!("meter {} is not enrolled yet, so it needs a {column}", Label(self.meter));
         let (district, old) = old.unzip();
         let key = |new: Option<Point>, old, column| new.or(old).with_context(|| missing(column));
         let enrolment = Enrolment {
@@ -43,15 +46,48 @@ impl Row {
         self.district.is_some() && self.signing_key.is_some() && self.exchange_key.is_some()
     }
 
-    fn check(&self) -> anyhow::Result<()> {
-        let (meter, mut keys) = (self.meter, self.signing_key.iter().chain(&self.exchange_key));
-        ensure!(keys.all(Point::is_usable), "a key of meter {meter} is unusable; was the row copied whole?");
-        let name = self.district.as_deref().unwrap_or_default();
-        ensure!(
-            name.len() <= DISTRICT_NAME_MAX,
-            "meter {meter}'s district is over {DISTRICT_NAME_MAX} bytes"
-        );
-        Ok(())
+    fn parse(record: &StringRecord, columns: &[&str]) -> anyhow::Result<Self> {
+        let line = Line { record, columns };
+        let district = |name: &str| {
+            ensure!(name.len() <= DISTRICT_NAME_MAX, "a name has at most {DISTRICT_NAME_MAX} bytes");
+            Ok(name.to_owned())
+        };
+        let key = |hex: &str| {
+            let key = Point::deserialize(IntoDeserializer::<Error>::into_deserializer(hex));
+            let key = key.map_err(|_| anyhow!("expected 64 hex digits; was the row copied whole?"))?;
+            ensure!(key.is_usable(), "the key is unusable; was the row copied whole?");
+            Ok(key)
+        };
+        let class = |name: &str| {
+            let class = Class::deserialize(IntoDeserializer::<Error>::into_deserializer(name));
+            class.map_err(|_| anyhow!("expected household or industrial, not {name:?}"))
+        };
+        let meter = line.cell("meter", |id| Ok(id.parse::<Label>()?.0))?;
+        Ok(Self {
+            meter: meter.with_context(|| format!("{} is empty", line.place("meter")))?,
+            district: line.cell("district", district)?,
+            class: line.cell("class", class)?,
+            signing_key: line.cell("signing_key", key)?,
+            exchange_key: line.cell("exchange_key", key)?,
+        })
+    }
+}
+
+struct Line<'a> {
+    record: &'a StringRecord,
+    columns: &'a [&'a str],
+}
+
+impl Line<'_> {
+    /// None if the cell is empty or absent.
+    fn cell<T>(&self, column: &str, parse: impl Fn(&str) -> anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+        let text =
+            self.columns.iter().zip(self.record).find(|(name, text)| **name == column && !text.is_empty());
+        text.map(|(_, text)| parse(text).with_context(|| self.place(column))).transpose()
+    }
+
+    fn place(&self, column: &str) -> String {
+        format!("line {}, column `{column}`", self.record.position().map_or(0, csv::Position::line))
     }
 }
 
@@ -65,29 +101,42 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
     roster().with_context(|| format!("cannot use {}", path.display()))
 }
 
-/// A first line that names columns is optional. With one, any but `meter` may be left out.
+/// A first line that names columns is optional. With one, they may come in any order, and only `meter` must.
 pub fn read_rows(path: &Path) -> anyhow::Result<Vec<Row>> {
     let read = || {
         let mut format = csv::ReaderBuilder::new();
         let mut csv = format.has_headers(false).flexible(true).trim(csv::Trim::All).from_path(path)?;
-        let (mut header, mut rows) = (None, Vec::new());
-        for record in csv.records() {
-            let record = record?;
-            if rows.is_empty() && record.get(0) == Some("meter") {
-                ensure!(
-                    record.iter().all(|name| COLUMNS.contains(&name)),
-                    "the columns are {}",
-                    COLUMNS.join(",")
-                );
-                header = Some(record);
-            } else {
-                rows.push(record.deserialize::<Row>(header.as_ref())?);
-            }
+        let mut records = csv.records().peekable();
+        let header = records.next_if(|first| first.as_ref().is_ok_and(is_header)).transpose()?;
+        let columns = header.as_ref().map_or(Ok(COLUMNS.into()), columns)?;
+        let mut rows = Vec::new();
+        while records.peek().is_some() {
+            let batch: Vec<_> = records.by_ref().take(BATCH_LINES).collect::<Result<_, _>>()?;
+            let parsed: Vec<_> = batch.par_iter().map(|record| Row::parse(record, &columns)).collect();
+            // Only now, so that the error is always the first line's.
+            rows.extend(parsed.into_iter().collect::<anyhow::Result<Vec<_>>>()?);
         }
-        rows.par_iter().try_for_each(Row::check)?;
-        Ok(rows)
+        anyhow::Ok(rows)
     };
     read().with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Every meter's id has a digit.
+fn is_header(record: &StringRecord) -> bool {
+    record.get(0).is_some_and(|first| !first.is_empty() && !first.contains(|c: char| c.is_ascii_digit()))
+}
+
+fn columns(header: &StringRecord) -> anyhow::Result<Vec<&'static str>> {
+    let mut columns = Vec::new();
+    for name in header {
+        let Some(column) = COLUMNS.into_iter().find(|column| column.eq_ignore_ascii_case(name)) else {
+            bail!("there is no column {name:?}; the columns are {}, between commas", COLUMNS.join(","));
+        };
+        ensure!(!columns.contains(&column), "column `{column}` is there twice");
+        columns.push(column);
+    }
+    ensure!(columns.contains(&"meter"), "column `meter` is missing");
+    Ok(columns)
 }
 
 /// Prints a roster in the form that [`read_roster`] reads.
@@ -96,7 +145,7 @@ pub fn print(roster: &Roster) -> anyhow::Result<()> {
     let mut write = || {
         csv.write_record(COLUMNS)?;
         for (district, e) in roster.districts().iter().flat_map(District::enrolments) {
-            csv.serialize((e.meter, district, e.class, e.signing_key, e.exchange_key))?;
+            csv.serialize((Label(e.meter), district, e.class, e.signing_key, e.exchange_key))?;
         }
         csv::Result::Ok(csv.flush()?)
     };

@@ -6,6 +6,7 @@
 use crate::committee::{Committee, CommitteeError, CommitteeFile};
 use crate::consent::Consent;
 use crate::keys::{Endorsement, Signature, SigningKey};
+use crate::label::Label;
 use crate::roster::{DISTRICT_NAME_MAX, Enrolment};
 use crate::totals::TotalsError;
 use crate::{Hash, MeterId, wire};
@@ -261,7 +262,7 @@ pub enum AmendmentError {
     #[error("a district's name must be 1 to {DISTRICT_NAME_MAX} bytes long")]
     DistrictName,
     /// Not a group element, or the identity.
-    #[error("a key of meter {0} is unusable")]
+    #[error("a key of meter {} is unusable", Label(*.0))]
     UnusableKey(MeterId),
     /// Not a committee that can come next.
     #[error("the next committee file cannot be used: {0}")]

@@ -61,7 +61,7 @@ impl Rule {
         self.coverage_min(size).max(self.meters_min.into()).saturating_sub(1)
     }
 
-    fn alone(self, district: Count) -> Result<(), Refusal> {
+    pub(crate) fn alone(self, district: Count) -> Result<(), Refusal> {
         if !self.is_enough(district) {
             return Err(Refusal::TooFewMeters);
         }

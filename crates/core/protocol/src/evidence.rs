@@ -2,6 +2,7 @@
 
 use crate::committee::Committee;
 use crate::keys::Endorsement;
+use crate::label::Label;
 use crate::lane::Link;
 use crate::report::Stub;
 use crate::roster::Roster;
@@ -175,7 +176,7 @@ impl fmt::Display for Culprit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Operator(operator) => write!(f, "operator {operator}"),
-            Self::Meter(meter) => write!(f, "meter {meter}"),
+            Self::Meter(meter) => write!(f, "meter {}", Label(*meter)),
         }
     }
 }

@@ -31,11 +31,14 @@ pub mod evidence;
 #[cfg(feature = "std")]
 pub mod history;
 pub mod keys;
+pub mod label;
 #[cfg(feature = "std")]
 pub mod lane;
 pub mod list;
 #[cfg(feature = "std")]
 pub mod manifest;
+#[cfg(feature = "std")]
+pub mod outage;
 pub mod parcel;
 pub mod receipt;
 #[cfg(feature = "std")]
@@ -61,7 +64,7 @@ pub mod wire;
 pub use gridsum_crypto::{Hash, Operator, OperatorSet, Threshold};
 pub use shared::{Bytes, Shared};
 
-/// A meter's number, chosen by the utility.
+/// A meter's number, chosen by the utility. People type and read it as a [`label::Label`].
 pub type MeterId = u64;
 /// The number of an interval, counted from the schedule's first.
 pub type Interval = u64;

@@ -1,6 +1,7 @@
 //! The roster: which meters there are, their keys, and where they belong.
 
 use crate::cover::Count;
+use crate::label::Label;
 use crate::list::Listed;
 use crate::wire::{self, DecodeError};
 use crate::{Hash, MeterId};
@@ -215,9 +216,9 @@ pub enum RosterError {
     #[error("district name {0:?} must be 1 to {DISTRICT_NAME_MAX} bytes long")]
     Name(String),
     /// A repeated meter.
-    #[error("meter {0} is enrolled twice")]
+    #[error("meter {} is enrolled twice", Label(*.0))]
     Twice(MeterId),
     /// A key whose secret everyone knows.
-    #[error("a key of meter {0} is all zeros; enrol the keys that the meter made")]
+    #[error("a key of meter {} is all zeros; enrol the keys that the meter made", Label(*.0))]
     IdentityKey(MeterId),
 }

@@ -2,6 +2,7 @@
 
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::evidence::Culprit;
+use gridsum_protocol::label::Label;
 use gridsum_protocol::receipt::ReceiptError;
 use gridsum_protocol::totals::{Refusal, Statement, TotalsError};
 use gridsum_protocol::{Hash, Interval, MeterId, Slice};
@@ -25,24 +26,24 @@ pub enum Finding {
     #[error("{0}: {1}")]
     Statement(Subject, Flaw),
 
-    #[error("meter {meter} is listed more than once")]
+    #[error("meter {id} is listed more than once", id = Label(*.meter))]
     ListedTwice { meter: MeterId },
-    #[error("meter {meter}: the listed report is for epoch {epoch}, interval {interval}")]
+    #[error("meter {id}: the listed report is for epoch {epoch}, interval {interval}", id = Label(*.meter))]
     OtherInterval { meter: MeterId, epoch: u32, interval: Interval },
-    #[error("meter {meter}: the listed report is of another class than the meter is enrolled in")]
+    #[error("meter {id}: the listed report is of another class than the meter is enrolled in", id = Label(*.meter))]
     OtherClass { meter: MeterId },
-    #[error("meter {meter}: the listed report's commitment is not a group element")]
+    #[error("meter {id}: the listed report's commitment is not a group element", id = Label(*.meter))]
     Commitment { meter: MeterId },
-    #[error("meter {meter}: the listed report was not signed by the meter")]
+    #[error("meter {id}: the listed report was not signed by the meter", id = Label(*.meter))]
     Forged { meter: MeterId },
 
-    #[error("the receipt of meter {meter} proves nothing: {error}")]
+    #[error("the receipt of meter {id} proves nothing: {error}", id = Label(*.meter))]
     Receipt { meter: MeterId, error: ReceiptError },
-    #[error("the receipt of meter {meter} is for interval {interval}; audit that one")]
+    #[error("the receipt of meter {id} is for interval {interval}; audit that one", id = Label(*.meter))]
     ReceiptInterval { meter: MeterId, interval: Interval },
-    #[error("meter {meter} holds a receipt for a saved report, but that report is not on the list")]
+    #[error("meter {id} holds a receipt for a saved report, but that report is not on the list", id = Label(*.meter))]
     SavedNotListed { meter: MeterId },
-    #[error("meter {meter} holds a rejection ({verdict:?}) of a report, but that report is on the list")]
+    #[error("meter {id} holds a rejection ({verdict:?}) of a report, but that report is on the list", id = Label(*.meter))]
     RejectedListed { meter: MeterId, verdict: Verdict },
     #[error("the evidence ({kind}) against {accused} does not hold")]
     FalseAccusation { kind: &'static str, accused: Culprit },
@@ -71,14 +72,14 @@ pub enum Flaw {
 
     #[error("the list of slice {slice} is not the one that was signed")]
     ListRoot { slice: Slice },
-    #[error("the list of slice {slice} is out of order at meter {meter}")]
+    #[error("the list of slice {slice} is out of order at meter {id}", id = Label(*.meter))]
     Unsorted { slice: Slice, meter: MeterId },
-    #[error("meter {meter} is listed, but is not enrolled in this district")]
+    #[error("meter {id} is listed, but is not enrolled in this district", id = Label(*.meter))]
     Stranger { meter: MeterId },
-    #[error("meter {meter} is listed in slice {slice}, which does not serve it")]
+    #[error("meter {id} is listed in slice {slice}, which does not serve it", id = Label(*.meter))]
     OtherSlice { slice: Slice, meter: MeterId },
     #[error(
-        "no report with the listed id was shown for {count} of its meters, such as meter {meter}, so its total is unchecked"
+        "no report with the listed id was shown for {count} of its meters, such as meter {id}, so its total is unchecked", id = Label(*.meter)
     )]
     Unshown { count: u64, meter: MeterId },
 

@@ -1,7 +1,7 @@
 //! An invoice, in a form that a home can check against its meter's own statement.
 
 use gridsum_protocol::billing::{Calendar, Figure, Statement, Stay};
-use gridsum_protocol::{Hash, MeterId, wire};
+use gridsum_protocol::{Hash, MeterId, label};
 use jiff::civil::Date;
 use rust_decimal::{Decimal, RoundingStrategy};
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invoice {
     /// Whose it is.
-    #[serde(with = "wire::decimal")]
+    #[serde(with = "label")]
     pub meter: MeterId,
     /// The digest of the calendar.
     pub calendar: Hash,

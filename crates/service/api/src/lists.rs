@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::{Path, Query};
 use axum::response::Response;
 use gridsum_crypto::merkle;
+use gridsum_protocol::label::Label;
 use gridsum_protocol::list::{PAGE_ENTRIES, Page};
 use gridsum_protocol::schedule::Which;
 use gridsum_protocol::totals::{Publication, SignedTotal};
@@ -54,18 +55,18 @@ pub struct PageQuery {
 /// A 404 proves nothing. That a meter was not counted shows in the pages on either side of its place.
 #[utoipa::path(
     get, path = "/v1/intervals/{interval}/meters/{meter}", tag = "audit",
-    params(At, ("meter" = String, Path, pattern = "^[0-9]{1,20}$", description = "The meter's number.")),
+    params(At, ("meter" = String, Path, pattern = "^[0-9A-Za-z]{1,20}$", description = "The meter's id, or its number.")),
     responses((status = OK, description = "The meter is on the list.", body = Inclusion)),
 )]
 pub async fn inclusion(
     service: Service,
-    Path((interval, meter)): Path<(Which, MeterId)>,
+    Path((interval, meter)): Path<(Which, Label)>,
 ) -> Result<Json<Inclusion>, Problem> {
     let committee = match interval {
         Which::Interval(interval) => service.archive.history().charter().committee_at(interval).clone(),
         Which::Latest => service.archive.committee(),
     };
-    let slice = committee.slice_of(meter);
+    let slice = committee.slice_of(meter.0);
     if slice != service.archive.slice() {
         return Err(Problem::not_found(format!(
             "meter {meter} is served by each operator's worker {slice}; ask there"
@@ -74,7 +75,7 @@ pub async fn inclusion(
     let prove = move |archive: &dyn Archive| {
         let lists = Lists::open(archive, At { interval })?;
         let unlisted = || format!("meter {meter} is on no list of interval {}", lists.publication.interval());
-        lists.prove(meter)?.ok_or_else(|| Problem::not_found(unlisted()))
+        lists.prove(meter.0)?.ok_or_else(|| Problem::not_found(unlisted()))
     };
     service.read(prove).await.map(Json)
 }

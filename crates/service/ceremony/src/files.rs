@@ -21,7 +21,13 @@ pub fn read_committee(path: &Path) -> anyhow::Result<Committee> {
 /// Reads a first roster. Whether it is the right one is for the caller to check.
 pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
     let read = || {
-        let roster = Roster::decode(&fs::read(path)?)?;
+        let bytes = fs::read(path)?;
+        // A roster's first bytes are its version and a count, which always has a zero byte.
+        ensure!(
+            bytes.iter().take(5).any(|&byte| byte == 0),
+            "it is not a roster file; if it is the CSV of meters, give the roster.bin that `gridsum ceremony plan` made of it"
+        );
+        let roster = Roster::decode(&bytes)?;
         // A size below the truth would lower the coverage that its district needs.
         anyhow::ensure!(
             roster.is_all_vouched(),

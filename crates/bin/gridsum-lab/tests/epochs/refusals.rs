@@ -44,7 +44,7 @@ fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
     }
     it.write("bad.csv", format!("9,,,{0},{0}\n", "00".repeat(32)));
     assert!(
-        it.run(3, "roster change --utility-key utility.key --enrol bad.csv").contains("meter 9 is unusable")
+        it.run(3, "roster change --utility-key utility.key --enrol bad.csv").contains("the key is unusable")
     );
 
     // Whoever steals the utility's key can hold a ceremony of its own, but no operator votes for the result.

@@ -9,6 +9,7 @@ use gridsum_audit::{Conclusion, bundle};
 use gridsum_client::reader::ReadError;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::evidence::Accusation;
+use gridsum_protocol::label::Label;
 use gridsum_protocol::receipt::Receipt;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -94,6 +95,7 @@ pub fn print(
 fn print_text(conclusion: &Conclusion) {
     let Conclusion { publication, signers, reports, .. } = conclusion;
     for (meter, verdict) in &conclusion.receipts {
+        let meter = Label(*meter);
         match verdict {
             Verdict::Saved => println!("Receipt: meter {meter}'s report was saved, and is on the list."),
             _ => println!(

@@ -9,6 +9,8 @@ mod datagrams;
 mod decoders;
 mod evidence;
 mod history;
+mod labels;
+mod outages;
 mod privacy;
 mod receipts;
 mod totals;

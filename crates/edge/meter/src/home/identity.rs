@@ -3,6 +3,7 @@
 use super::store::{self, StoreError};
 use crate::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::MeterId;
+use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::{Class, Enrolment};
 use serde::{Deserialize, Serialize};
 use std::os::unix::fs::PermissionsExt;
@@ -68,7 +69,7 @@ pub enum IdentityError {
     #[error("{0} holds no meter's key; make one with `gridsum-meter init`")]
     Missing(PathBuf),
     /// Another meter's key file.
-    #[error("{0} already holds the key of meter {1}, with other details; choose another folder")]
+    #[error("{0} already holds the key of meter {id}, with other details; choose another folder", id = Label(*.1))]
     Taken(PathBuf, MeterId),
     /// Readable by others.
     #[error("other users can open {0}, and it opens every reading of this meter; run `chmod 600` on it")]

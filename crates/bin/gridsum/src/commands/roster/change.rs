@@ -5,6 +5,7 @@ use crate::roster_csv::{self, Row};
 use anyhow::{bail, ensure};
 use gridsum_protocol::amendment::{Change, RosterChange};
 use gridsum_protocol::cover::{Count, Fate, Rule};
+use gridsum_protocol::label::Label;
 use gridsum_protocol::registry::Registry;
 use gridsum_protocol::roster::{District, Roster, RosterError};
 use std::collections::{BTreeSet, HashSet};
@@ -60,7 +61,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn changes(registry: &Registry, enrol: &[Row], remove: &[Row]) -> anyhow::Result<(Vec<Change>, Tally)> {
     let mut named = HashSet::new();
     if let Some(row) = enrol.iter().chain(remove).find(|row| !named.insert(row.meter)) {
-        bail!("meter {} is named twice", row.meter);
+        bail!("meter {} is named twice", Label(row.meter));
     }
     let (mut tally, mut removals, mut enrolments) = (Tally::default(), Vec::new(), Vec::new());
     for (row, old) in remove.iter().filter_map(|row| Some((row, registry.find(row.meter)?))) {

@@ -11,6 +11,7 @@ use gridsum_protocol::amendment::Change;
 use gridsum_protocol::consent::{CONSENT_ROWS_MAX, Consent};
 use gridsum_protocol::cover::Rule;
 use gridsum_protocol::history::History;
+use gridsum_protocol::label::Label;
 use gridsum_protocol::registry::{Kind, Waiting};
 use gridsum_protocol::roster::Roster;
 use serde_json::json;
@@ -231,5 +232,5 @@ fn describe(waiting: &Waiting, finding: Option<Finding>) -> String {
     let key = row
         .map(|row| format!(", {:?}, key {}", row.class, hex::encode(&row.signing_key.0[..8])).to_lowercase());
     let finding = finding.map(|finding| format!(": {finding}"));
-    format!("meter {meter} {what}{}{}", key.unwrap_or_default(), finding.unwrap_or_default())
+    format!("meter {} {what}{}{}", Label(*meter), key.unwrap_or_default(), finding.unwrap_or_default())
 }
