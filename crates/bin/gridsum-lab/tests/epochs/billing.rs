@@ -1,4 +1,4 @@
-//! From a calendar file to a checked invoice, with the public commands and a stand-in for the office.
+//! From a calendar file to a checked invoice, with the public commands.
 
 use crate::deployment::{Deployment, METERS, eventually, own_keys, reports, row, secret};
 use crate::support::Guarded;
@@ -12,12 +12,9 @@ use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::billing::*;
 use gridsum_protocol::committee::{Committee, CommitteeFile};
 use gridsum_protocol::roster::Class;
-use gridsum_protocol::{MeterId, Operator, coap, datagram, wire};
-use parking_lot::Mutex;
-use serde_json::json;
+use gridsum_protocol::{MeterId, Operator, wire};
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
-use std::sync::Arc;
 
 const SEVEN: [usize; 7] = [1, 2, 3, 4, 5, 6, 7];
 /// Monday to Sunday, on which the clocks go forward: 668 intervals.
@@ -51,7 +48,7 @@ fn five_operators_publish_a_calendar_that_still_holds_after_a_handover() {
     assert!(consent(&it, 1, "rival", "week", 1).contains("another fingerprint"));
     (1..=4).for_each(|operator| drop(consent(&it, 0, "week", "week", operator)));
     assert_eq!(it.run(0, "calendar list"), "");
-    assert_eq!(hand_in(&it, "week", &[1, 2, 3, 4, 4]), 422);
+    assert_eq!(hand_in(&it, 1, "week", &[1, 2, 3, 4, 4]), 422);
 
     // Two operators are down for the fifth signature. One that has the calendar then restarts.
     [6, 7].into_iter().for_each(|operator| it.kill_node((operator, 0)));
@@ -62,7 +59,7 @@ fn five_operators_publish_a_calendar_that_still_holds_after_a_handover() {
     eventually("the nodes", || SEVEN.iter().all(|&operator| it.is_ready((operator, 0))));
     assert_eq!(it.json("calendar list --operator 1")["last_interval"], 667);
     assert!(it.run(1, "calendar review --exchange rival").contains("overlaps"));
-    assert_eq!([hand_in(&it, "rival", &SEVEN), hand_in(&it, "week", &SEVEN)], [409, 204]);
+    assert_eq!([hand_in(&it, 1, "rival", &SEVEN), hand_in(&it, 1, "week", &SEVEN)], [409, 204]);
 
     it.ceremony("epoch1", &SEVEN, 1, "--after epoch0");
     it.amend("epoch propose epoch1/committee.toml");
@@ -74,17 +71,18 @@ fn five_operators_publish_a_calendar_that_still_holds_after_a_handover() {
 #[test]
 fn statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice() {
     let meters = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
-    let it = Deployment::found(&[1, 2, 3, 4], meters, "--interval 2s --cutoff 2s");
+    let mut it = Deployment::found(&[1, 2, 3, 4], meters, "--interval 2s --cutoff 2s");
     backdate(&it, 700);
-    let (committee, calendar) = (it.committee("epoch0"), it.path("week.toml"));
+    // Their keys are for the terms as they were, so these nodes serve the roster and the calendar, and make no totals.
+    (1..=4).for_each(|operator| it.start_node((operator, 0)));
+    eventually("the nodes", || (1..=4).all(|operator| it.ask((operator, 0), "/healthz", None).is_some()));
     it.write("week.toml", CALENDAR.into());
-    let secret = OfficeSecret::from_seed(&[9; 32]);
-    let calendar = gridsum_billing::file::compile(&calendar, &committee, secret.public()).unwrap().calendar;
-    let signed = sign(&it, SignedCalendar::propose(calendar, &key(&it, "utility.key")), &[1, 2, 3]);
-    let office = Arc::new(Office { secret, signed, statements: Mutex::default() });
-    let url = office.clone().serve(&it);
+    it.run(0, &format!("{PROPOSE} week.toml --exchange week"));
+    (1..=4).for_each(|operator| assert_eq!(hand_in(&it, operator, "week", &[1, 2, 3]), 204));
+    let (_office, url) = listening(&it, "office run --office-key office.key --call-after 0");
+    eventually("the calendar", || it.run(0, "office status").contains("0 of 55"));
     let ((_relaying, gateway), (_useless, no_office)) =
-        (start_gateway(&it, &format!("--office {url}")), start_gateway(&it, ""));
+        (listening(&it, &format!("gateway --office {url}")), listening(&it, "gateway"));
 
     let ways = [
         format!("--billing --gateway {gateway} --transport udp"),
@@ -103,8 +101,7 @@ fn statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice() {
         assert!(run(meter, way).contains("signed for every statement"), "{way}");
         assert!(!run(meter, way).contains("statement"));
     }
-    let statements = office.statements.lock().clone();
-    assert_eq!(Vec::from_iter(statements.iter().map(|it| it.meter)), [1, 2, 3, 4]);
+    assert_eq!(it.json("office status")["stating_meters"], 4);
 
     let printed = it.run(0, "meter statement --dir home1");
     for line in [
@@ -116,18 +113,27 @@ fn statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice() {
     ] {
         assert!(printed.contains(line), "{printed}");
     }
-    let check = |code, day_kwh: u64| {
-        let line = |band, kwh: u64| json!({ "flow": "import", "bands": [band], "kwh": kwh, "price": "2", "amount": (2 * kwh).to_string() });
-        let invoice = json!({
-            "meter": "1", "calendar": statements[0].calendar, "stay": statements[0].stay, "estimated": false,
-            "first_day": "2027-03-22", "last_day": "2027-03-28", "currency": "EUR",
-            "lines": [line("night", 62), line("day", day_kwh)], "total": (2 * (62 + day_kwh)).to_string(),
-        });
+    it.write(
+        "tariff.toml",
+        "currency = 'EUR'\nimport = { night = 0.185, day = 0.302 }\nexport = { '*' = 0 }".into(),
+    );
+    let mut invoice = it.json("office invoices --tariff tariff.toml --meter 1");
+    let check = |code, invoice: &serde_json::Value| {
         it.write("invoice.json", invoice.to_string());
         it.run(code, "meter statement --dir home1 --invoice invoice.json")
     };
-    assert!(check(0, 105).contains("adds up to 334 EUR"));
-    assert!(check(1, 106).contains("line 2 bills 106 kWh, and the meter stated 105"));
+    assert!(check(0, &invoice).contains("adds up to 43.18 EUR"));
+    invoice["lines"][1]["kwh"] = 106.into();
+    assert!(check(1, &invoice).contains("line 2 bills 106 kWh, and the meter stated 105"));
+
+    let all = it.run(0, "office invoices --tariff tariff.toml");
+    assert!(all.contains("55,Harbour,2027-03-22,2027-03-28,true,peers,total,,,,43.18,EUR"), "{all}");
+    assert!(all.contains("55 invoice(s), of which 51 estimated"), "{all}");
+    let balances = it.run(1, "office reconcile --csv");
+    assert!(
+        balances.contains("Harbour,,55,51,668000,8517000,,") && balances.contains("unknown"),
+        "{balances}"
+    );
 }
 
 /// Two of the traps in `docs/billing.md`: a gateway makes meter 55 look dead, and its reading comes late.
@@ -165,7 +171,10 @@ fn backdate(it: &Deployment, intervals: u64) {
     terms.schedule.first_close_ms -= intervals * terms.schedule.interval_ms;
     let sign = |operator| key(it, &format!("op{operator}/keys/operator.key")).sign(&terms.fingerprint());
     let file = CommitteeFile { signatures: (1..=terms.members.len()).map(sign).collect(), terms };
-    it.write("epoch0/committee.toml", Committee::new(file).unwrap().to_toml());
+    let text = Committee::new(file).unwrap().to_toml();
+    for folder in ["epoch0", "op1", "op2", "op3", "op4"] {
+        it.write(&format!("{folder}/committee.toml"), text.clone());
+    }
 }
 
 fn sign(it: &Deployment, proposal: SignedCalendar, operators: &[usize]) -> SignedCalendar {
@@ -174,21 +183,22 @@ fn sign(it: &Deployment, proposal: SignedCalendar, operators: &[usize]) -> Signe
     SignedCalendar { approvals: operators.iter().map(approve).collect(), ..proposal }
 }
 
-/// Signs a proposal without the checks that the command makes, and returns the status of operator 1's answer.
-fn hand_in(it: &Deployment, exchange: &str, operators: &[usize]) -> u16 {
+/// Signs a proposal without the checks that the command makes, and returns the status of one operator's answer.
+fn hand_in(it: &Deployment, to: usize, exchange: &str, operators: &[usize]) -> u16 {
     let proposal =
         wire::decode_versioned(&std::fs::read(it.path(exchange).join("calendar.bin")).unwrap()).unwrap();
-    it.ask((1, 0), "/v1/calendars", Some(wire::encode_versioned(&sign(it, proposal, operators)))).unwrap().0
+    it.ask((to, 0), "/v1/calendars", Some(wire::encode_versioned(&sign(it, proposal, operators)))).unwrap().0
 }
 
-fn start_gateway(it: &Deployment, arguments: &str) -> (Guarded, String) {
-    let mut command = it.command(&format!("gateway --listen 127.0.0.1:0 {arguments}"));
+/// Starts a server, and returns it with its URL.
+pub fn listening(it: &Deployment, arguments: &str) -> (Guarded, String) {
+    let mut command = it.command(&format!("{arguments} --listen 127.0.0.1:0"));
     let mut child = Guarded(command.stdout(Stdio::piped()).spawn().unwrap());
     let line = BufReader::new(child.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
     (child, line.replace("listening on ", ""))
 }
 
-/// 250 Wh in each interval. No operator is up, so each reading is taken as settled.
+/// 250 Wh in each interval. Their cutoffs are long past, so each reading is taken as settled.
 fn live_a_week(it: &Deployment, meter: MeterId) {
     let (folder, committee) = (it.path(&format!("home{meter}")), it.committee("epoch0"));
     Identity { meter, district: "Harbour".into(), class: Class::Household, secret: secret(meter) }
@@ -208,67 +218,5 @@ fn live_a_week(it: &Deployment, meter: MeterId) {
             meter.sample(now_ms(), sample).and_then(|_| meter.settle(now_ms(), interval.saturating_sub(1)))
         })
         .unwrap();
-    }
-}
-
-struct Office {
-    secret: OfficeSecret,
-    signed: SignedCalendar,
-    statements: Mutex<Vec<Statement>>,
-}
-
-impl Office {
-    /// Returns its URL.
-    fn serve(self: Arc<Self>, it: &Deployment) -> String {
-        let bind = |_| {
-            let listener = it.runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).ok()?;
-            Some((
-                it.runtime.block_on(tokio::net::UdpSocket::bind(listener.local_addr().ok()?)).ok()?,
-                listener,
-            ))
-        };
-        let ((socket, listener), office) = ((0..8).find_map(bind).unwrap(), self.clone());
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let post = async move |body: axum::body::Bytes| {
-            batch::encode(&Vec::from_iter(
-                batch::decode_requests(&body).unwrap().iter().map(|it| office.answer(it)),
-            ))
-        };
-        it.runtime.spawn(
-            axum::serve(listener, axum::Router::new().route(batch::PATH, axum::routing::post(post)))
-                .into_future(),
-        );
-        it.runtime.spawn(async move {
-            let mut buffer = [0; 2048];
-            while let Ok((length, from)) = socket.recv_from(&mut buffer).await {
-                if let Ok((caller, datagram::Request::Billing(request))) =
-                    coap::read_request(&buffer[..length])
-                {
-                    let response = caller.respond(&datagram::Response::Billing(self.answer(&request)));
-                    socket.send_to(&response.unwrap(), from).await.unwrap();
-                }
-            }
-        });
-        url
-    }
-
-    fn answer(&self, request: &Request) -> Response {
-        let keys = |meter| secret(meter).enrolment(meter, Class::Household);
-        match request {
-            Request::Enquiry(enquiry) if enquiry.from >= self.signed.calendar.period().end => Response::Wait,
-            Request::Enquiry(enquiry) => {
-                let call = Call { calendar: self.signed.calendar.digest(), moves: Vec::new() };
-                Response::Call(self.secret.call(enquiry, call, &keys(enquiry.meter).exchange_key).unwrap())
-            }
-            Request::Piece { index, .. } => Response::piece(&wire::encode_versioned(&self.signed), *index),
-            Request::Statement(sealed) => {
-                let (signed, mut statements) = (self.secret.open(sealed).unwrap(), self.statements.lock());
-                assert!(signed.verify(keys(signed.statement.meter).signing_key));
-                if !statements.contains(&signed.statement) {
-                    statements.push(signed.statement);
-                }
-                Response::Receipt(self.secret.receipt(sealed))
-            }
-        }
     }
 }

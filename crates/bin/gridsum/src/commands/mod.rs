@@ -9,6 +9,7 @@ mod export;
 mod gateway;
 mod history;
 mod node;
+mod office;
 mod page;
 mod roster;
 mod status;
@@ -51,6 +52,8 @@ pub enum Command {
     Epoch(epoch::Args),
     /// Propose, review or consent to the bands in which a period is billed.
     Calendar(calendar::Args),
+    /// Collect totals and statements, write invoices, and reconcile them.
+    Office(office::Args),
 }
 
 impl Command {
@@ -71,6 +74,7 @@ impl Command {
             Self::Roster(args) => roster::run(args),
             Self::Epoch(args) => epoch::run(args),
             Self::Calendar(args) => calendar::run(args),
+            Self::Office(args) => office::run(args),
         }
     }
 }

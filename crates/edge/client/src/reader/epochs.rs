@@ -44,6 +44,11 @@ impl Reader {
         Self { charter, may_lack_epochs: denials < needed, ..self.clone() }.in_charge_now()
     }
 
+    /// A reader that verifies against this charter. That of the whole history lets it read totals of any age.
+    pub fn with_charter(&self, charter: Charter) -> Self {
+        Self { charter: Arc::new(charter), ..self.clone() }.in_charge_now()
+    }
+
     fn in_charge_now(&self) -> Self {
         self.at(self.committee.schedule().last_closed(now_ms()).unwrap_or(0))
     }
@@ -61,8 +66,7 @@ impl Reader {
         loop {
             let errors = asked.grow(&mut history).await;
             // Operators that have handed over hear of no later adoption, and truthfully say so.
-            let current =
-                Self { charter: Arc::new(history.charter().clone()), ..self.clone() }.in_charge_now();
+            let current = self.with_charter(history.charter().clone());
             if current.committee.terms().epoch > asked.committee.terms().epoch {
                 asked = current;
                 continue;

@@ -1,0 +1,77 @@
+//! `gridsum office invoices`.
+
+use super::Which;
+use anyhow::ensure;
+use futures::TryStreamExt;
+use gridsum_office::settlement::{Bill, Tariff};
+use gridsum_protocol::label::Label;
+use rayon::prelude::*;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+/// Each core writes so many invoices at a time.
+const CHUNK_BILLS: usize = 256;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The prices, as docs/office.md describes them
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_TARIFF")]
+    tariff: PathBuf,
+    #[command(flatten)]
+    period: Which,
+    /// Only this meter's
+    #[arg(long, value_name = "ID")]
+    meter: Option<Label>,
+    /// Print one line of JSON for each invoice, which its home can check
+    #[arg(long)]
+    json: bool,
+    /// Print a row for each line, charge and total (the default)
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+}
+
+pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
+    let settlement = args.period.open(database).await?;
+    let period = settlement.period();
+    let tariff = Tariff::read(&args.tariff, &period.calendar)?;
+    let (mut count, mut estimates) = (0, 0);
+    let mut print = |bills: Vec<Bill>| {
+        let render = |(chunk, bills)| render(bills, args.json, count == 0 && chunk == 0);
+        for text in
+            bills.par_chunks(CHUNK_BILLS).enumerate().map(render).collect::<anyhow::Result<Vec<_>>>()?
+        {
+            io::stdout().write_all(&text)?;
+        }
+        count += bills.len();
+        estimates += bills.iter().filter(|bill| bill.invoice.estimated).count();
+        anyhow::Ok(())
+    };
+    match args.meter {
+        Some(meter) => {
+            let bills = settlement.invoices_of(meter.0, &tariff).await?;
+            ensure!(!bills.is_empty(), "meter {meter} was not enrolled during this period");
+            print(bills)?;
+        }
+        None => settlement.invoices(&tariff).try_for_each(|bills| std::future::ready(print(bills))).await?,
+    }
+    eprintln!(
+        "{} to {}: {count} invoice(s), of which {estimates} estimated.",
+        period.first_day, period.last_day
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn render(bills: &[Bill], json: bool, is_first: bool) -> anyhow::Result<Vec<u8>> {
+    let mut text = Vec::new();
+    if json {
+        for bill in bills {
+            serde_json::to_writer(&mut text, bill)?;
+            text.push(b'\n');
+        }
+        return Ok(text);
+    }
+    let mut csv = csv::WriterBuilder::new().has_headers(is_first).from_writer(text);
+    bills.iter().flat_map(Bill::csv_rows).try_for_each(|row| csv.serialize(row))?;
+    Ok(csv.into_inner()?)
+}

@@ -1,0 +1,116 @@
+//! `gridsum office`.
+
+mod invoices;
+mod run;
+mod table;
+
+use anstream::println;
+use gridsum_office::settlement::{ALLOWANCE_DEFAULT, Verdict};
+use gridsum_office::{BadRow, Settlement, Store};
+use jiff::civil::Date;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use table::Format;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// An SQLite file, or a URL like postgres://user@host/gridsum. Give a password in PGPASSWORD or ~/.pgpass
+    #[arg(long, global = true, value_name = "FILE|URL", default_value = "office.sqlite")]
+    #[arg(env = "GRIDSUM_DATABASE", hide_env_values = true)]
+    database: String,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Follow the committee, take meters' statements, and keep both in the database.
+    Run(Box<run::Args>),
+    /// List the periods, with how many totals and statements are in.
+    Status(Format),
+    /// Record the days on which homes changed hands.
+    Moves {
+        /// CSV with the columns meter and day, which is the new household's first
+        file: PathBuf,
+        /// Forget these moves, which were recorded by mistake
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Price a period's statements, and estimate the silent meters.
+    Invoices(invoices::Args),
+    /// Compare statements with signed totals, by district and band. Exits with 1 unless all close.
+    Reconcile {
+        #[command(flatten)]
+        period: Which,
+        /// How many times a typical reading a missed one may be, and how many times its estimate a silent meter
+        #[arg(long, value_name = "FACTOR", default_value_t = ALLOWANCE_DEFAULT, value_parser = factor)]
+        allowance: f64,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Compare what feeders delivered to each district with what is billed there.
+    Losses {
+        /// CSV with the columns district, feeder, start, end and kwh
+        feeders: PathBuf,
+        #[command(flatten)]
+        period: Which,
+        #[command(flatten)]
+        format: Format,
+    },
+}
+
+#[derive(clap::Args)]
+struct Which {
+    /// Any day of the period [default: the latest period with a statement]
+    #[arg(long, value_name = "DATE")]
+    period: Option<Date>,
+}
+
+impl Which {
+    async fn open(&self, database: &str) -> anyhow::Result<Settlement> {
+        Settlement::open(&Store::open(database).await?, self.period).await
+    }
+}
+
+pub fn run(Args { command, database }: Args) -> anyhow::Result<ExitCode> {
+    tokio::runtime::Runtime::new()?.block_on(async {
+        match command {
+            Command::Run(args) => run::run(*args, &database).await,
+            Command::Invoices(args) => invoices::run(args, &database).await,
+            Command::Status(format) => {
+                format.print(&Store::open(&database).await?.progress().await?, table::progress)?;
+                Ok(ExitCode::SUCCESS)
+            }
+            Command::Moves { file, undo } => {
+                let (good, bad) =
+                    gridsum_office::record_moves(&Store::open(&database).await?, &file, undo).await?;
+                println!("{} {good} move(s).", if undo { "Forgot" } else { "Recorded" });
+                Ok(report(&bad))
+            }
+            Command::Reconcile { period, allowance, format } => {
+                let balances = period.open(&database).await?.reconcile(allowance).await?;
+                format.print(&balances, table::balance)?;
+                Ok(u8::from(balances.iter().any(|balance| balance.verdict != Verdict::Closes)).into())
+            }
+            Command::Losses { feeders, period, format } => {
+                let settlement = period.open(&database).await?;
+                let (losses, bad) =
+                    settlement.losses(&settlement.reconcile(ALLOWANCE_DEFAULT).await?, &feeders)?;
+                format.print(&losses, table::loss)?;
+                Ok(report(&bad))
+            }
+        }
+    })
+}
+
+fn report(bad: &[BadRow]) -> ExitCode {
+    bad.iter().for_each(|row| eprintln!("left out: {row}"));
+    u8::from(!bad.is_empty()).into()
+}
+
+fn factor(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|factor| (1.0..=1000.0).contains(factor))
+        .ok_or("expected a number from 1 to 1000")
+}

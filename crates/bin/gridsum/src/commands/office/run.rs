@@ -1,0 +1,65 @@
+//! `gridsum office run`.
+
+use crate::remote::Connection;
+use anyhow::Context;
+use gridsum_ceremony::files::read_secrets;
+use gridsum_cli::Log;
+use gridsum_http::Settings;
+use gridsum_office::{Intake, Listener, Store};
+use gridsum_protocol::billing::OfficeSecret;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    connection: Connection,
+    /// The office's key, from `gridsum calendar propose`
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_OFFICE_KEY")]
+    office_key: PathBuf,
+    /// Where meters and gateways reach the office, by CoAP over UDP and by HTTP
+    #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "0.0.0.0:7400")]
+    listen: SocketAddr,
+    /// Call for statements so many intervals after their period. Record its moves by then
+    #[arg(long, value_name = "INTERVALS", env = "GRIDSUM_CALL_AFTER", default_value_t = 96)]
+    call_after: u32,
+    /// The IANA time zone of the views' hours and days [default: the first calendar's, or else UTC]
+    #[arg(long, value_name = "NAME", env = "GRIDSUM_TIME_ZONE")]
+    time_zone: Option<String>,
+    /// TOML with [tls], [access] and [limits], as a node has them. GRIDSUM_OFFICE_HTTP_LIMITS__IDLE_S sets `limits.idle_s`
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_CONFIG")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    log: Log,
+}
+
+pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
+    args.log.start()?;
+    if let Some(zone) = &args.time_zone {
+        jiff::tz::TimeZone::get(zone).context("--time-zone must be an IANA name, like Europe/Brussels")?;
+    }
+    let (reader, secret) =
+        (args.connection.reader()?, OfficeSecret::new(read_secrets(&args.office_key)?.signing));
+    let mut settings: Settings = gridsum_http::load(args.config.as_deref(), "GRIDSUM_OFFICE_HTTP_")?;
+    let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
+    settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
+
+    let store = Store::create(database).await?;
+    store.claim(reader.committee().terms().first_roster).await?;
+    let intake = Intake {
+        store: store.clone(),
+        secret: Arc::new(secret),
+        schedule: *reader.committee().schedule(),
+        call_after_intervals: args.call_after.into(),
+    };
+    let (listener, stop) = (Listener::bind(args.listen, &settings)?, gridsum_http::stop_signal()?);
+    println!("listening on {}", listener.url()?);
+    let serving = tokio::spawn(gridsum_office::serve(listener, intake, stop));
+    tokio::select! {
+        served = serving => served??,
+        never = gridsum_office::follow(store, reader, args.time_zone) => match never {},
+    }
+    Ok(ExitCode::SUCCESS)
+}

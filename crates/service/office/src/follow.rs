@@ -1,0 +1,142 @@
+//! Copies what the committee has signed into the store. Where to go on is always read from the store, so a start after
+//! a crash, an outage of either side and the very first start are all the same thing.
+
+use crate::store::{Clock, Store};
+use anyhow::{Context, bail};
+use futures::StreamExt;
+use gridsum_client::now_ms;
+use gridsum_client::reader::{NoTotals, Reader, Which};
+use gridsum_protocol::history::History;
+use gridsum_protocol::roster::Roster;
+use gridsum_protocol::wire;
+use std::convert::Infallible;
+use std::time::Duration;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How long a request for totals waits for them. Calendars and amendments are looked for at least this often.
+const TOTALS_WAIT: Duration = Duration::from_secs(20);
+const FETCHES_AT_ONCE: usize = 8;
+const INTERVALS_PER_COMMIT: u64 = 96;
+
+/// Follows the committee for ever. `zone` is for the views' local times, and by default is the first calendar's.
+pub async fn follow(store: Store, reader: Reader, zone: Option<String>) -> Infallible {
+    let mut follower = Follower { store, reader, zone, history: None, first_roster: None };
+    let mut troubles = [None, None, None];
+    loop {
+        // None of the three holds up the others by failing.
+        let outcomes = [
+            follower.meters().await.context("cannot bring the meters up to date"),
+            follower.calendars().await.context("cannot bring the calendars up to date"),
+            follower.totals().await.context("cannot bring the totals up to date"),
+        ];
+        let is_stuck = outcomes[2].is_err();
+        for (outcome, before) in outcomes.into_iter().zip(&mut troubles) {
+            match (outcome, before.take()) {
+                (Ok(()), Some(what)) => tracing::info!(what, "the trouble is over"),
+                (Ok(()), None) => {}
+                (Err(error), known) => {
+                    if known.is_none() {
+                        tracing::warn!("{error:#}; trying again");
+                    }
+                    *before = Some(error.to_string());
+                }
+            }
+        }
+        if is_stuck {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+struct Follower {
+    store: Store,
+    reader: Reader,
+    zone: Option<String>,
+    history: Option<History>,
+    /// Fetched only when there is an amendment to apply to it.
+    first_roster: Option<Roster>,
+}
+
+impl Follower {
+    async fn meters(&mut self) -> anyhow::Result<()> {
+        self.reader = self.reader.follow().await;
+        let history = match &mut self.history {
+            Some(history) => history,
+            none => none.insert(History::new(self.reader.first_committee().await?)),
+        };
+        self.reader.grow(history).await;
+        // The committee file may be of a later epoch than the oldest totals.
+        let newest = |charter: &gridsum_protocol::charter::Charter| charter.newest().terms().epoch;
+        if self.reader.charter().trusted().terms().epoch > 0
+            && newest(history.charter()) >= newest(self.reader.charter())
+        {
+            self.reader = self.reader.with_charter(history.charter().clone());
+        }
+        if self.store.adoptions().await? >= Some(history.adoptions().len()) {
+            return Ok(());
+        }
+        let first = match &mut self.first_roster {
+            Some(roster) => roster,
+            none => none.insert(self.reader.first_roster().await?),
+        };
+        self.store.add_meters(first, history).await?;
+        tracing::info!(adoptions = history.adoptions().len(), "stored the meters");
+        Ok(())
+    }
+
+    async fn calendars(&self) -> anyhow::Result<()> {
+        let known = self.store.periods().await?;
+        let holds = |bytes: &[u8]| {
+            let signed = wire::decode_versioned::<gridsum_protocol::billing::SignedCalendar>(bytes);
+            signed.is_ok_and(|signed| signed.verify(self.reader.charter().newest()).is_ok())
+        };
+        for signed in self.reader.calendars(0).await? {
+            // After a handover, a calendar may have been signed again, and meters need the new signatures.
+            let is_news = match known.iter().find(|period| period.calendar == signed.calendar) {
+                Some(period) => !holds(&period.encoded) && holds(&wire::encode_versioned(&signed)),
+                None => !known.iter().any(|period| period.calendar.rivals(&signed.calendar)),
+            };
+            if is_news {
+                let first_interval = signed.calendar.first;
+                self.store.add_calendar(signed).await?;
+                tracing::info!(first_interval, "stored a calendar");
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores the totals that are due, or waits a while for the next.
+    async fn totals(&self) -> anyhow::Result<()> {
+        let (schedule, next) = (self.reader.committee().schedule(), self.store.next_interval().await?);
+        let last = schedule.last_closed(now_ms()).unwrap_or(0).clamp(next, next + INTERVALS_PER_COMMIT - 1);
+        let fetch = |interval| {
+            let wait = if interval == next { TOTALS_WAIT } else { Duration::ZERO };
+            self.reader.publication(Which::Interval(interval), wait)
+        };
+        let mut fetches = futures::stream::iter(next..=last).map(fetch).buffered(FETCHES_AT_ONCE);
+        let mut publications = Vec::new();
+        while let Some(fetched) = fetches.next().await {
+            match fetched {
+                Ok(publication) => publications.push(publication),
+                Err(_) if !publications.is_empty() => break,
+                Err(NoTotals::Unanswered(why)) if why.is_absent() && self.may_wait_for(next) => {
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                    break;
+                }
+                Err(why) => bail!("interval {next}: {why}"),
+            }
+        }
+        let periods = self.store.periods().await?;
+        let clock = Clock::new(schedule, periods.first().map(|it| &it.calendar), self.zone.as_deref());
+        self.store.add_totals(&publications, &clock).await?;
+        if let Some(last) = publications.last() {
+            tracing::info!(from = next, to = last.interval(), "stored verified totals");
+        }
+        Ok(())
+    }
+
+    /// Whether an interval's totals are not yet overdue.
+    fn may_wait_for(&self, interval: u64) -> bool {
+        now_ms() <= *self.reader.charter().freshness(interval.saturating_sub(1)).end()
+    }
+}

@@ -1,0 +1,161 @@
+//! Answers meters. Requests that wait together share one look-up of keys, one batch verification and one commit.
+
+use crate::moves::Moves;
+use crate::store::{Period, Store};
+use gridsum_crypto::schnorr;
+use gridsum_protocol::billing::{Call, Enquiry, OfficeSecret, Refusal, Request, Response, SignedStatement};
+use gridsum_protocol::label::Label;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Interval, UnixMs};
+use rayon::prelude::*;
+use std::sync::Arc;
+use tokio::task::spawn_blocking;
+
+/// Signatures that are verified as one. Larger batches save no more.
+const CLAIMS_PER_BATCH: usize = 256;
+/// Anyone can send bad statements, so the log names only so many of a batch's.
+const REFUSALS_LOGGED_MAX: usize = 8;
+
+/// The part of the office that meters talk to.
+#[derive(Clone)]
+pub struct Intake {
+    /// Where statements go.
+    pub store: Store,
+    /// Opens statements, and signs calls and receipts.
+    pub secret: Arc<OfficeSecret>,
+    /// The committee's timetable.
+    pub schedule: Schedule,
+    /// Statements are called for so many intervals after their period, which leaves time to record its last moves.
+    pub call_after_intervals: u64,
+}
+
+impl Intake {
+    /// A response to each request, in order. A receipt means that its statement is on disk.
+    ///
+    /// After an error, nothing is known of what was stored, and meters must ask again.
+    pub async fn answer(&self, requests: Vec<Request>, now: UnixMs) -> anyhow::Result<Vec<Response>> {
+        let (requests, periods) = (Arc::new(requests), self.store.periods().await?);
+        let mut calls = self.calls(&requests, &periods, now).await?.into_iter();
+        let mut receipts = self.receipts(&requests, &periods).await?.into_iter();
+        let respond = |request: &Request| match request {
+            Request::Enquiry(_) => calls.next().unwrap_or(Response::Wait),
+            Request::Statement(_) => receipts.next().unwrap_or(Response::Wait),
+            Request::Piece { calendar, index } => match periods.iter().find(|it| it.digest == *calendar) {
+                Some(period) => Response::piece(&period.encoded, *index),
+                None => Response::Refused(Refusal::UnknownCalendar),
+            },
+        };
+        Ok(requests.iter().map(respond).collect())
+    }
+
+    /// The response to each enquiry.
+    async fn calls(
+        &self,
+        requests: &[Request],
+        periods: &[Period],
+        now: UnixMs,
+    ) -> anyhow::Result<Vec<Response>> {
+        let enquiries =
+            requests.iter().filter_map(|it| if let Request::Enquiry(it) = it { Some(*it) } else { None });
+        let due = Vec::from_iter(enquiries.map(|it: Enquiry| (it, self.due(periods, it.from, now))));
+        let meters = Vec::from_iter(due.iter().filter_map(|(enquiry, period)| period.map(|_| enquiry.meter)));
+        if meters.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (keys, moves) = (self.store.keys(&meters).await?, Moves::of(&self.store, &meters).await?);
+        let calls = Vec::from_iter(due.into_iter().map(|(enquiry, period)| {
+            (enquiry, period.map(|it| Call { calendar: it.digest, moves: moves.to_call(enquiry.meter, it) }))
+        }));
+        let secret = self.secret.clone();
+        let sign = move |(enquiry, call): (Enquiry, Option<Call>)| {
+            let Some(call) = call else { return Response::Wait };
+            let sealed =
+                keys.get(&enquiry.meter).and_then(|keys| secret.call(&enquiry, call, &keys.exchange));
+            sealed.map_or(Response::Refused(Refusal::UnknownMeter), Response::Call)
+        };
+        Ok(spawn_blocking(|| calls.into_par_iter().map(sign).collect()).await?)
+    }
+
+    /// The period that a meter is to answer for next, if its time has come.
+    fn due<'a>(&self, periods: &'a [Period], from: Interval, now: UnixMs) -> Option<&'a Period> {
+        let period = periods.iter().find(|period| period.calendar.period().end > from)?;
+        let from = period.calendar.period().end.saturating_add(self.call_after_intervals);
+        (period.calendar.office == self.secret.public() && now >= self.schedule.start(from)).then_some(period)
+    }
+
+    /// The response to each statement.
+    async fn receipts(
+        &self,
+        requests: &Arc<Vec<Request>>,
+        periods: &[Period],
+    ) -> anyhow::Result<Vec<Response>> {
+        let (secret, all) = (self.secret.clone(), requests.clone());
+        let open = move |request: &Request| match request {
+            Request::Statement(sealed) => Some(secret.open(sealed).map(|it| (it, secret.receipt(sealed)))),
+            _ => None,
+        };
+        // A receipt is signed early, while the cores are at it, and leaves only after the commit.
+        let opened: Vec<_> = spawn_blocking(move || all.par_iter().filter_map(open).collect()).await?;
+        let refusal = |it: &Result<_, Refusal>| *it.as_ref().err().unwrap_or(&Refusal::UnknownCalendar);
+        let mut outcomes = Vec::from_iter(opened.iter().map(|it| Err(refusal(it))));
+        for period in periods {
+            let (positions, statements): (Vec<_>, Vec<_>) = (opened.iter().enumerate())
+                .filter_map(|(position, it)| Some((position, &it.as_ref().ok()?.0)))
+                .filter(|(_, signed)| signed.statement.calendar == period.digest)
+                .unzip();
+            for (position, outcome) in positions.into_iter().zip(self.take(period, &statements).await?) {
+                outcomes[position] = outcome;
+            }
+        }
+
+        let refused = opened
+            .iter()
+            .zip(&outcomes)
+            .filter_map(|(it, outcome)| Some((it.as_ref().ok()?, outcome.err()?)));
+        for ((SignedStatement { statement, .. }, _), why) in refused.take(REFUSALS_LOGGED_MAX) {
+            tracing::warn!(meter = %Label(statement.meter), calendar = %statement.calendar, "refused a statement: {why}");
+        }
+        let respond = |(opened, outcome): (Result<_, _>, Result<(), _>)| match outcome.and(opened) {
+            Ok((_, receipt)) => Response::Receipt(receipt),
+            Err(why) => Response::Refused(why),
+        };
+        Ok(opened.into_iter().zip(outcomes).map(respond).collect())
+    }
+
+    /// Verifies and stores the statements of one period.
+    async fn take(
+        &self,
+        period: &Period,
+        statements: &[&SignedStatement],
+    ) -> anyhow::Result<Vec<Result<(), Refusal>>> {
+        if statements.is_empty() {
+            return Ok(Vec::new());
+        }
+        let keys = self.store.keys(&Vec::from_iter(statements.iter().map(|it| it.statement.meter))).await?;
+        let key = |signed: &SignedStatement| keys.get(&signed.statement.meter).map(|keys| keys.signing);
+        let claims = Vec::from_iter(statements.iter().filter_map(|signed| Some(signed.claim(key(signed)?))));
+        let digest = period.digest;
+        let verify = move |claims: &[_]| schnorr::verify_all(&digest, claims, &mut rand::rng());
+        let holds: Vec<_> =
+            spawn_blocking(move || claims.par_chunks(CLAIMS_PER_BATCH).flat_map_iter(verify).collect())
+                .await?;
+
+        let mut holds = holds.into_iter();
+        let check = |signed: &&SignedStatement| {
+            key(signed).ok_or(Refusal::UnknownMeter)?;
+            (holds.next() == Some(true)).then_some(()).ok_or(Refusal::Signature)?;
+            signed.statement.fits(&period.calendar).then_some(()).ok_or(Refusal::Shape)
+        };
+        let checks = Vec::from_iter(statements.iter().map(check));
+        let good =
+            Vec::from_iter(statements.iter().zip(&checks).filter_map(|(it, check)| check.ok().map(|()| *it)));
+        let mut stored = match good.is_empty() {
+            true => Vec::new().into_iter(),
+            false => self.store.add_statements(period, &good).await?.into_iter(),
+        };
+        Ok(checks
+            .into_iter()
+            .map(|check| check.and_then(|()| stored.next().unwrap_or(Err(Refusal::Conflict))))
+            .collect())
+    }
+}

@@ -1,0 +1,23 @@
+//! The utility's side of billing. `docs/office.md` describes it for those who run it.
+//!
+//! A running office does two things, which share only the [`Store`]. It [`follow`]s the committee, for verified totals,
+//! calendars and meters' keys. And it [`serve`]s meters: it calls for their statements, and signs for each once it is on disk.
+//!
+//! Everything else is computed from the store on demand, by any process: a [`Settlement`] gives one period's invoices,
+//! reconciliation and losses.
+
+mod follow;
+mod intake;
+mod moves;
+mod rows;
+mod serve;
+pub mod settlement;
+pub mod store;
+
+pub use follow::follow;
+pub use intake::Intake;
+pub use moves::record_moves;
+pub use rows::BadRow;
+pub use serve::{Listener, serve};
+pub use settlement::Settlement;
+pub use store::{Period, Store};

@@ -1,0 +1,132 @@
+//! All that the store knows of each meter in one period.
+
+use super::Settlement;
+use super::estimate::LOOK_BACK;
+use crate::moves::Moves;
+use crate::store::signed;
+use anyhow::Context;
+use futures::{Stream, StreamExt, TryStreamExt};
+use gridsum_protocol::billing::{SignedStatement, Statement, Stay};
+use gridsum_protocol::{Interval, MeterId, wire};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+const PAGE_METERS: i64 = 4096;
+const PAGES_AT_ONCE: usize = 4;
+
+/// One meter in one period.
+#[derive(Default)]
+pub(super) struct Account {
+    pub meter: MeterId,
+    /// Where it stood last in the period.
+    pub district: String,
+    pub is_industrial: bool,
+    /// The intervals of the period in which it was enrolled, in order, each with its district.
+    pub enrolled: Vec<(String, Range<Interval>)>,
+    /// In order, and without the blank ones.
+    pub statements: Vec<Statement>,
+    pub moves: Vec<u8>,
+    /// Its mean import and export, in kWh an interval, in each of the periods before.
+    pub past: [Option<[f64; 2]>; LOOK_BACK],
+}
+
+impl Account {
+    /// Cuts a stay at each move inside it.
+    pub fn households(&self, stay: Stay) -> Vec<Stay> {
+        let inside =
+            self.moves.iter().copied().filter(|day| (stay.from_day + 1..stay.until_day).contains(day));
+        let mut from_day = stay.from_day;
+        let cut = |until_day| Stay { from_day: std::mem::replace(&mut from_day, until_day), until_day };
+        inside.chain([stay.until_day]).map(cut).collect()
+    }
+}
+
+impl Settlement {
+    /// The runs of days on which a meter was enrolled, and that no statement covers.
+    pub(super) fn silences(&self, account: &Account) -> Vec<Stay> {
+        let (calendar, mut silences) = (&self.period.calendar, Vec::<Stay>::new());
+        for day in 0..self.whole().until_day {
+            if account.statements.iter().any(|it| (it.stay.from_day..it.stay.until_day).contains(&day)) {
+                continue;
+            }
+            let today = Stay { from_day: day, until_day: day + 1 };
+            let Range { start, end } = calendar.intervals(today);
+            if account.enrolled.iter().any(|(_, enrolled)| enrolled.start < end && start < enrolled.end) {
+                match silences.last_mut() {
+                    Some(last) if last.until_day == day => last.until_day += 1,
+                    _ => silences.push(today),
+                }
+            }
+        }
+        silences
+    }
+
+    /// Every account, a page at a time in order of meter.
+    pub(super) fn accounts(&self) -> impl Stream<Item = anyhow::Result<Vec<Account>>> + Send + use<> {
+        let next_page = async |(this, first): (Self, Option<i64>)| {
+            let Some(first) = first else { return Ok(None) };
+            let sql = "SELECT meter FROM enrolments WHERE meter >= $1 ORDER BY meter LIMIT 1 OFFSET $2";
+            let query = sqlx::query_scalar(sql).bind(first).bind(PAGE_METERS - 1);
+            let last = query.fetch_optional(this.store.pool()).await?.unwrap_or(i64::MAX);
+            anyhow::Ok(Some(((this.clone(), first, last), (this, last.checked_add(1)))))
+        };
+        let read = |(this, first, last): (Self, _, _)| async move {
+            tokio::spawn(async move { this.page(first, last).await }).await?
+        };
+        futures::stream::try_unfold((self.clone(), Some(i64::MIN)), next_page)
+            .map_ok(read)
+            .try_buffered(PAGES_AT_ONCE)
+            .boxed()
+    }
+
+    pub(super) async fn account(&self, meter: MeterId) -> anyhow::Result<Option<Account>> {
+        Ok(self.page(signed(meter), signed(meter)).await?.pop())
+    }
+
+    async fn page(&self, first: i64, last: i64) -> anyhow::Result<Vec<Account>> {
+        let (pool, period) = (self.store.pool(), self.period.calendar.period());
+        let mut accounts = BTreeMap::<i64, Account>::new();
+
+        let sql = "SELECT meter, from_interval, COALESCE(until_interval, $3), district, class
+                   FROM enrolments WHERE meter BETWEEN $1 AND $2 ORDER BY meter, from_interval";
+        let query =
+            sqlx::query_as::<_, (i64, i64, i64, String, String)>(sql).bind(first).bind(last).bind(i64::MAX);
+        for (meter, from, until, district, class) in query.fetch_all(pool).await? {
+            let account = accounts.entry(meter).or_default();
+            let during = period.start.max(from as u64)..period.end.min(until as u64);
+            if !during.is_empty() {
+                account.enrolled.push((district.clone(), during.clone()));
+            }
+            if !during.is_empty() || account.enrolled.is_empty() {
+                account.meter = meter.cast_unsigned();
+                (account.district, account.is_industrial) = (district, class == "industrial");
+            }
+        }
+
+        let sql = "SELECT meter, statement FROM statements
+                   WHERE period = $1 AND meter BETWEEN $2 AND $3 AND metered_intervals > 0 ORDER BY meter, from_day";
+        let query = sqlx::query_as::<_, (i64, Vec<u8>)>(sql).bind(self.period.key()).bind(first).bind(last);
+        for (meter, bytes) in query.fetch_all(pool).await? {
+            let decoded = wire::decode_versioned::<SignedStatement>(&bytes).ok();
+            let signed = decoded.filter(|it| it.statement.fits(&self.period.calendar));
+            let signed =
+                signed.with_context(|| format!("the stored statement of meter {meter} is damaged"))?;
+            accounts.entry(meter).and_modify(|account| account.statements.push(signed.statement));
+        }
+
+        // Of a period with a move, the last stay is the one that is left: it tells most about who lives there now.
+        let sql = "SELECT meter, metered_intervals, import_kwh, export_kwh FROM statements
+                   WHERE period = $1 AND meter BETWEEN $2 AND $3 AND metered_intervals > 0 ORDER BY meter, from_day";
+        for (age, &earlier) in self.earlier.iter().enumerate() {
+            let query = sqlx::query_as::<_, (i64, i64, i64, i64)>(sql).bind(earlier).bind(first).bind(last);
+            for (meter, intervals, import, export) in query.fetch_all(pool).await? {
+                let rates = [import, export].map(|kwh| kwh as f64 / intervals as f64);
+                accounts.entry(meter).and_modify(|account| account.past[age] = Some(rates));
+            }
+        }
+
+        let moves = Moves::between(&self.store, first, last).await?;
+        accounts.values_mut().for_each(|it| it.moves.extend(moves.within(it.meter, &self.period)));
+        Ok(accounts.into_values().filter(|it| !it.enrolled.is_empty() || !it.statements.is_empty()).collect())
+    }
+}

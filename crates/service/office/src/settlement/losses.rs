@@ -1,0 +1,103 @@
+//! What the feeders delivered to each district, less what its meters account for: the lines' losses, and theft.
+
+use super::{Balance, Settlement};
+use crate::rows::{self, BadRow};
+use gridsum_billing::Decimal;
+use jiff::Timestamp;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::path::Path;
+
+/// One district's losses in the period. Energy is net, in Wh.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Loss {
+    /// The district.
+    pub district: String,
+    /// What its feeder meters measured. `None` unless it has some, and each has rows for the whole period.
+    pub fed_wh: Option<i64>,
+    /// Its statements and estimates. They include the energy that missed its cutoff, which totals do not.
+    pub billed_wh: i64,
+    /// The part of that which is estimated.
+    pub estimated_wh: i64,
+    /// Fed less billed.
+    pub loss_wh: Option<i64>,
+    /// As a share of what was fed, if that is positive.
+    pub loss_percent: Option<Decimal>,
+    /// Why there is no figure, if there is none.
+    pub lacking: Option<String>,
+}
+
+/// One feeder meter's rows, by their start: each one's end, and its Wh.
+type Feeder = BTreeMap<Timestamp, (Timestamp, i64)>;
+
+impl Settlement {
+    /// Compares a reconciliation with a CSV file that has the columns `district`, `feeder`, `start`, `end` and `kwh`.
+    /// Rows outside the period are passed over, and bad ones are returned.
+    pub fn losses(&self, balances: &[Balance], path: &Path) -> anyhow::Result<(Vec<Loss>, Vec<BadRow>)> {
+        let calendar = &self.period.calendar;
+        let at = |interval| gridsum_billing::civil::start(calendar, interval).map(|start| start.timestamp());
+        let (from, until) = (at(calendar.first)?, at(calendar.period().end)?);
+        let wholes = || balances.iter().filter(|balance| balance.band.is_none());
+        let mut districts =
+            BTreeMap::from_iter(wholes().map(|it| (&*it.district, BTreeMap::<String, Feeder>::new())));
+
+        let columns = ["district", "feeder", "start", "end", "kwh"];
+        let bad = rows::read(path, columns, |_, [district, feeder, start, end, kwh]| {
+            // The feeder is noted first, so that one whose only row is bad leaves its district without a figure.
+            let rows = districts.get_mut(district).map(|feeders| feeders.entry(feeder.into()).or_default());
+            let time = |text| rows::parse::<Timestamp>(text, "a time like 2027-03-01T00:00+01:00");
+            let (start, end) = (time(start)?, time(end)?);
+            if end <= start {
+                return Err("the row must end after it starts".into());
+            }
+            if end <= from || until <= start {
+                return Ok(());
+            }
+            let rows = rows.ok_or_else(|| format!("the period has no district {district:?}"))?;
+            if start < from || until < end {
+                return Err("the row lies partly outside the period".into());
+            }
+            if rows.range(..end).next_back().is_some_and(|(_, (other_end, _))| *other_end > start) {
+                return Err(format!("feeder {feeder:?} has another row for some of this time"));
+            }
+            let wh = rows::parse::<Decimal>(kwh, "a number of kWh")?.checked_mul(1000.into());
+            rows.insert(
+                start,
+                (end, wh.and_then(|wh| wh.round().try_into().ok()).ok_or("the energy is too large")?),
+            );
+            Ok(())
+        })?;
+
+        let loss = |balance: &Balance| {
+            let fed = fed_wh(&districts[&*balance.district], from, until);
+            let (fed_wh, billed_wh) =
+                (fed.clone().ok(), balance.stated_wh.saturating_add(balance.estimated_wh));
+            let loss_wh = fed_wh.map(|fed| fed.saturating_sub(billed_wh));
+            let percent =
+                |(loss, fed)| (Decimal::from(loss) * Decimal::ONE_HUNDRED / Decimal::from(fed)).round_dp(2);
+            Loss {
+                district: balance.district.clone(),
+                fed_wh,
+                billed_wh,
+                estimated_wh: balance.estimated_wh,
+                loss_wh,
+                loss_percent: loss_wh.zip(fed_wh.filter(|&fed| fed > 0)).map(percent),
+                lacking: fed.err(),
+            }
+        };
+        Ok((wholes().map(loss).collect(), bad))
+    }
+}
+
+fn fed_wh(feeders: &BTreeMap<String, Feeder>, from: Timestamp, until: Timestamp) -> Result<i64, String> {
+    let mut sum = (!feeders.is_empty()).then_some(0i64).ok_or("it has no feeder meter")?;
+    for (name, rows) in feeders {
+        let mut reached = from;
+        while reached < until {
+            let (end, wh) =
+                rows.get(&reached).ok_or_else(|| format!("feeder {name:?} has no row from {reached}"))?;
+            (reached, sum) = (*end, sum.saturating_add(*wh));
+        }
+    }
+    Ok(sum)
+}

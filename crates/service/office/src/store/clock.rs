@@ -1,0 +1,74 @@
+//! Intervals as local hours and days.
+
+use super::writer::Writer;
+use gridsum_protocol::Interval;
+use gridsum_protocol::billing::Calendar;
+use gridsum_protocol::row::utc;
+use gridsum_protocol::schedule::Schedule;
+use jiff::ZonedDateTime;
+use std::ops::Range;
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// When each interval starts, and in which time zone it is shown.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Clock {
+    zone: String,
+    /// When interval 0 starts.
+    start_ms: u64,
+    interval_ms: u64,
+}
+
+impl Clock {
+    /// Goes by the deployment's first calendar, which in a time lapse also says what times the intervals stand for.
+    /// With neither a zone nor a calendar, local time is UTC.
+    pub fn new(schedule: &Schedule, calendar: Option<&Calendar>, zone: Option<&str>) -> Self {
+        let (start_ms, interval_ms) = calendar.map_or((schedule.start(0), schedule.interval_ms), |it| {
+            (it.start_ms.saturating_sub(it.first.saturating_mul(it.interval_ms)), it.interval_ms)
+        });
+        let zone = zone.or(calendar.map(|calendar| calendar.time_zone.as_str())).unwrap_or("UTC");
+        Self { zone: zone.into(), start_ms, interval_ms }
+    }
+
+    fn label(&self, interval: Interval) -> Result<Label, jiff::Error> {
+        let start = utc(self.start_ms + interval * self.interval_ms).in_tz(&self.zone)?;
+        let day_ms = start.start_of_day()?.duration_until(&start.tomorrow()?.start_of_day()?).as_millis();
+        let count = |ms: u64| (ms / self.interval_ms).max(1) as i64;
+        Ok(Label { interval, start, hour_intervals: count(HOUR_MS), day_intervals: count(day_ms as u64) })
+    }
+}
+
+struct Label {
+    interval: Interval,
+    start: ZonedDateTime,
+    hour_intervals: i64,
+    day_intervals: i64,
+}
+
+impl Writer {
+    /// Gives new intervals their local times. If the clock is not the last one used, all earlier ones get theirs afresh.
+    pub(super) async fn label(&mut self, mut new: Range<Interval>, clock: &Clock) -> anyhow::Result<()> {
+        let name = format!("{} from {} by {}", clock.zone, clock.start_ms, clock.interval_ms);
+        if self.get("clock").await?.as_ref() != Some(&name) {
+            sqlx::query("DELETE FROM intervals").execute(self.sql()).await?;
+            self.set("clock", &name).await?;
+            new.start = 0;
+        }
+        let labels = new.map(|interval| clock.label(interval)).collect::<Result<Vec<_>, _>>()?;
+        let columns =
+            "interval_number, start_utc, start_local, local_hour, local_day, hour_intervals, day_intervals";
+        self.insert("intervals", columns, &labels, |query, label| {
+            let local = |format| label.start.strftime(format).to_string();
+            query
+                .bind(label.interval as i64)
+                .bind(label.start.timestamp().strftime("%FT%TZ").to_string())
+                .bind(local("%FT%T%:z"))
+                // The offset tells apart the two hours that have one name when the clocks go back.
+                .bind(local("%FT%H:00%:z"))
+                .bind(local("%F"))
+                .bind(label.hour_intervals)
+                .bind(label.day_intervals)
+        })
+        .await
+    }
+}

@@ -1,0 +1,182 @@
+//! The office's database: SQLite or PostgreSQL, with the same SQL for both.
+//!
+//! Each write is one transaction, under a lock that all processes share, and looks at what is stored before it adds
+//! anything. So any write may be cut short, repeated, or raced by a second office.
+
+mod clock;
+mod meters;
+mod periods;
+mod statements;
+mod totals;
+mod writer;
+
+pub use clock::Clock;
+pub use periods::{Period, Progress};
+
+use anyhow::{Context, ensure};
+use gridsum_protocol::{Hash, MeterId};
+use sqlx::any::AnyPoolOptions;
+use sqlx::{AnyPool, AssertSqlSafe, Executor};
+use std::os::unix::{ffi::OsStrExt, fs::OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+const SCHEMA_VERSION: &str = "1";
+const CONNECTIONS_MAX: u32 = 8;
+
+/// A handle to the database. Clones share their connections.
+#[derive(Clone)]
+pub struct Store {
+    pool: AnyPool,
+    engine: Engine,
+    /// Writers of this process queue here, and not in SQLite's lock, which they would have to poll.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Store {
+    /// Opens a `postgres://` URL or an SQLite file, and makes the file and the tables if there are none.
+    pub async fn create(location: &str) -> anyhow::Result<Self> {
+        if Engine::of(location) == Engine::Sqlite {
+            // Statements are personal data. SQLite gives its other files the mode of this one.
+            match std::fs::File::options().write(true).create_new(true).mode(0o600).open(location) {
+                Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => {}
+                made => drop(made.with_context(|| format!("cannot create the database {location}"))?),
+            }
+        }
+        let store = Self::connect(location).await?;
+        let mut writer = store.writer().await?;
+        if sqlx::query(store.engine.find_settings()).fetch_optional(writer.sql()).await?.is_none() {
+            let schema = include_str!("schema.sql").replace("BYTEA", store.engine.blob());
+            writer.sql().execute(AssertSqlSafe(schema)).await.context("cannot create the office's tables")?;
+            writer.set("schema", SCHEMA_VERSION).await?;
+        }
+        writer.commit().await?;
+        store.checked().await
+    }
+
+    /// Opens a database that an office has made.
+    pub async fn open(location: &str) -> anyhow::Result<Self> {
+        Self::connect(location).await?.checked().await
+    }
+
+    /// Ties the database to one deployment, so that a wrong URL cannot mix the meters of two.
+    pub async fn claim(&self, deployment: Hash) -> anyhow::Result<()> {
+        let (mut writer, deployment) = (self.writer().await?, deployment.to_string());
+        let claimed = writer.get("deployment").await?;
+        ensure!(
+            claimed.is_none_or(|claimed| claimed == deployment),
+            "the database belongs to another deployment; check --database and --committee"
+        );
+        writer.set("deployment", &deployment).await?;
+        writer.commit().await
+    }
+
+    /// For queries of the views.
+    pub fn pool(&self) -> &AnyPool {
+        &self.pool
+    }
+
+    async fn connect(location: &str) -> anyhow::Result<Self> {
+        sqlx::any::install_default_drivers();
+        let engine = Engine::of(location);
+        let (url, name) = match engine {
+            // A URL may hold a password, so errors never quote it.
+            Engine::Postgres => (location.into(), "on PostgreSQL"),
+            Engine::Sqlite => (sqlite_url(Path::new(location))?, location),
+        };
+        let options = AnyPoolOptions::new().max_connections(CONNECTIONS_MAX);
+        let options = options.acquire_timeout(Duration::from_secs(20)).after_connect(move |connection, _| {
+            Box::pin(async move { connection.execute(engine.session()).await.map(drop) })
+        });
+        let pool = options.connect(&url).await;
+        let pool = pool.with_context(|| format!("cannot open the database {name}; check --database"))?;
+        Ok(Self { pool, engine, turn: Arc::default() })
+    }
+
+    async fn checked(self) -> anyhow::Result<Self> {
+        let version = self.setting("schema").await.context("no office has run on this database")?;
+        ensure!(version.as_deref() == Some(SCHEMA_VERSION), "another version of gridsum made this database");
+        Ok(self)
+    }
+
+    async fn setting(&self, name: &str) -> anyhow::Result<Option<String>> {
+        let query = sqlx::query_scalar("SELECT value FROM settings WHERE name = $1");
+        Ok(query.bind(name).fetch_optional(&self.pool).await?)
+    }
+}
+
+/// All that differs between the two.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Engine {
+    Sqlite,
+    Postgres,
+}
+
+impl Engine {
+    fn of(location: &str) -> Self {
+        let is_url = location.starts_with("postgres://") || location.starts_with("postgresql://");
+        if is_url { Self::Postgres } else { Self::Sqlite }
+    }
+
+    /// A receipt follows a commit, so a commit must wait for the disk whatever the defaults are.
+    fn session(self) -> &'static str {
+        match self {
+            Self::Sqlite => {
+                "PRAGMA busy_timeout = 120000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+                 PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 65536"
+            }
+            Self::Postgres => {
+                "SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off';
+                 SET idle_in_transaction_session_timeout = '2min'"
+            }
+        }
+    }
+
+    /// Starts a transaction that has the one lock for writing.
+    fn begin(self) -> &'static str {
+        match self {
+            Self::Sqlite => "BEGIN IMMEDIATE",
+            Self::Postgres => "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(7400)",
+        }
+    }
+
+    fn find_settings(self) -> &'static str {
+        match self {
+            Self::Sqlite => "SELECT 1 FROM sqlite_schema WHERE name = 'settings'",
+            Self::Postgres => "SELECT 1 WHERE to_regclass('settings') IS NOT NULL",
+        }
+    }
+
+    fn blob(self) -> &'static str {
+        if self == Self::Sqlite { "BLOB" } else { "BYTEA" }
+    }
+
+    /// SQLite takes `$1` too, but finds each such name by a linear search.
+    fn placeholder(self, number: usize) -> String {
+        if self == Self::Sqlite { "?".into() } else { format!("${number}") }
+    }
+}
+
+fn sqlite_url(path: &Path) -> anyhow::Result<String> {
+    ensure!(!path.to_string_lossy().contains("://"), "--database must be a file, or start with postgres://");
+    let path = path.canonicalize().with_context(|| format!("there is no database {}", path.display()))?;
+    let escape = |&byte: &u8| if byte == b'/' { "/".into() } else { format!("%{byte:02x}") };
+    Ok(format!("sqlite://{}", path.as_os_str().as_bytes().iter().map(escape).collect::<String>()))
+}
+
+/// SQL has no unsigned numbers. A meter's number of 2^63 or more is stored with the same bits, and so is negative.
+pub(crate) fn signed(meter: MeterId) -> i64 {
+    meter.cast_signed()
+}
+
+/// For `IN (...)`. Numbers are safe to write into SQL, and neither engine limits how many.
+pub(crate) fn list(numbers: impl IntoIterator<Item = u64>) -> String {
+    let numbers = Vec::from_iter(numbers.into_iter().map(|number| signed(number).to_string()));
+    if numbers.is_empty() { "NULL".into() } else { numbers.join(",") }
+}
+
+/// A district's name may hold any character, and PostgreSQL's text any but one.
+fn storable(name: &str) -> String {
+    name.replace('\0', "\u{fffd}")
+}

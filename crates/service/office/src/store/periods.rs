@@ -1,0 +1,122 @@
+//! The calendars that the committee has published.
+
+use super::Store;
+use anyhow::Context;
+use gridsum_billing::civil;
+use gridsum_protocol::billing::{Calendar, SignedCalendar, Statement};
+use gridsum_protocol::{Hash, wire};
+use jiff::civil::Date;
+use serde::Serialize;
+use std::ops::Range;
+
+/// A billing period.
+#[derive(Clone, Debug)]
+pub struct Period {
+    /// Its days and bands.
+    pub calendar: Calendar,
+    /// The calendar's digest.
+    pub digest: Hash,
+    /// Its first day.
+    pub first_day: Date,
+    /// Its last day.
+    pub last_day: Date,
+    /// The signed calendar, as meters fetch it.
+    pub(crate) encoded: Vec<u8>,
+}
+
+impl Period {
+    fn new(signed: SignedCalendar) -> anyhow::Result<Self> {
+        let (encoded, calendar) = (wire::encode_versioned(&signed), signed.calendar);
+        let (first_day, last_day) = civil::dates(&calendar, civil::whole(&calendar))?.into_inner();
+        Ok(Self { digest: calendar.digest(), calendar, first_day, last_day, encoded })
+    }
+
+    /// The number of one of its days, counted from 0.
+    pub fn day(&self, date: Date) -> Option<u8> {
+        let number = self.first_day.duration_until(date).as_hours() / 24;
+        (self.first_day..=self.last_day).contains(&date).then_some(number as u8)
+    }
+
+    /// How many intervals a statement's figures cover.
+    pub(crate) fn metered_intervals(&self, statement: &Statement) -> u64 {
+        let stay = self.calendar.intervals(statement.stay);
+        if statement.is_blank() {
+            0
+        } else {
+            (stay.end - stay.start).saturating_sub(statement.unmetered.into())
+        }
+    }
+
+    /// What names it in the tables.
+    pub(crate) fn key(&self) -> i64 {
+        self.calendar.first as i64
+    }
+}
+
+/// How much of a period is in the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Progress {
+    /// Its first day.
+    pub first_day: Date,
+    /// Its last day.
+    pub last_day: Date,
+    /// The names of its bands, with a space between.
+    pub bands: String,
+    /// How many intervals it has.
+    pub intervals: u64,
+    /// How many of those have their totals.
+    pub stored_intervals: u64,
+    /// How many meters were enrolled during it.
+    pub meters: u64,
+    /// How many meters have sent a statement.
+    pub stating_meters: u64,
+}
+
+impl Store {
+    /// How far each period has come, in order.
+    pub async fn progress(&self) -> anyhow::Result<Vec<Progress>> {
+        let sql = "SELECT (SELECT COUNT(DISTINCT meter) FROM statements WHERE period = $1),
+                          (SELECT COUNT(DISTINCT meter) FROM enrolments
+                           WHERE from_interval < $2 AND COALESCE(until_interval, $2) > $1)";
+        let (next, mut all) = (self.next_interval().await?, Vec::new());
+        for Period { calendar, first_day, last_day, .. } in self.periods().await? {
+            let Range { start, end } = calendar.period();
+            let query = sqlx::query_as::<_, (i64, i64)>(sql).bind(start as i64).bind(end as i64);
+            let (stating_meters, meters) = query.fetch_one(&self.pool).await?;
+            all.push(Progress {
+                first_day,
+                last_day,
+                bands: calendar.names.join(" "),
+                intervals: end - start,
+                stored_intervals: next.clamp(start, end) - start,
+                meters: meters as u64,
+                stating_meters: stating_meters as u64,
+            });
+        }
+        Ok(all)
+    }
+
+    /// Every period, in order.
+    pub async fn periods(&self) -> anyhow::Result<Vec<Period>> {
+        let query = sqlx::query_scalar::<_, Vec<u8>>("SELECT calendar FROM periods ORDER BY period");
+        let decode = |bytes: &Vec<u8>| Period::new(wire::decode_versioned(bytes)?);
+        let periods: anyhow::Result<_> = query.fetch_all(&self.pool).await?.iter().map(decode).collect();
+        periods.context("a calendar in the database is damaged")
+    }
+
+    /// Stores a calendar that the caller has verified. A second copy replaces the first one's signatures.
+    pub async fn add_calendar(&self, signed: SignedCalendar) -> anyhow::Result<()> {
+        let (period, mut writer) = (Period::new(signed)?, self.writer().await?);
+        let sql = "INSERT INTO periods VALUES ($1, $2, $3, $4, $5)
+                   ON CONFLICT (period) DO UPDATE SET calendar = excluded.calendar WHERE periods.digest = excluded.digest";
+        sqlx::query(sql)
+            .bind(period.key())
+            .bind(period.first_day.to_string())
+            .bind(period.last_day.to_string())
+            .bind(period.digest.to_string())
+            .bind(period.encoded)
+            .execute(writer.sql())
+            .await?;
+        writer.commit().await
+    }
+}

@@ -1,0 +1,65 @@
+//! Meters' statements.
+
+use super::{Period, Store, list, signed};
+use gridsum_protocol::billing::{Figure, Refusal, SignedStatement};
+use gridsum_protocol::wire;
+use sqlx::AssertSqlSafe;
+use std::collections::HashMap;
+
+impl Store {
+    /// Stores statements that the caller has verified. Each that is `Ok` is on disk when this returns, and only once.
+    pub(crate) async fn add_statements(
+        &self,
+        period: &Period,
+        statements: &[&SignedStatement],
+    ) -> anyhow::Result<Vec<Result<(), Refusal>>> {
+        let sql = format!(
+            "SELECT meter, from_day, until_day, statement FROM statements WHERE period = {} AND meter IN ({})",
+            period.key(),
+            list(statements.iter().map(|it| it.statement.meter))
+        );
+        let encoded = Vec::from_iter(statements.iter().map(wire::encode_versioned));
+        let query = sqlx::query_as::<_, (i64, i64, i64, Vec<u8>)>(AssertSqlSafe(sql)).persistent(false);
+        let (mut writer, mut held) = (self.writer().await?, HashMap::<_, Vec<_>>::new());
+        for (meter, from_day, until_day, bytes) in query.fetch_all(writer.sql()).await? {
+            held.entry(meter).or_default().push((from_day..until_day, bytes));
+        }
+
+        let (mut new, mut outcomes) = (Vec::new(), Vec::new());
+        for (SignedStatement { statement, .. }, bytes) in statements.iter().copied().zip(&encoded) {
+            let days = i64::from(statement.stay.from_day)..i64::from(statement.stay.until_day);
+            let held = held.entry(signed(statement.meter)).or_default();
+            outcomes.push(
+                match held.iter().find(|(other, _)| other.start < days.end && days.start < other.end) {
+                    Some((_, other)) if other == bytes => Ok(()),
+                    Some(_) => Err(Refusal::Conflict),
+                    None => {
+                        held.push((days, bytes.clone()));
+                        new.push((statement, bytes));
+                        Ok(())
+                    }
+                },
+            );
+        }
+
+        new.sort_unstable_by_key(|(statement, _)| statement.meter);
+        let columns =
+            "period, meter, from_day, until_day, metered_intervals, import_kwh, export_kwh, statement";
+        writer
+            .insert("statements", columns, &new, |query, (statement, bytes)| {
+                let kwh = |figures: &[Figure]| figures.iter().map(|figure| figure.kwh as i64).sum::<i64>();
+                query
+                    .bind(period.key())
+                    .bind(signed(statement.meter))
+                    .bind(i64::from(statement.stay.from_day))
+                    .bind(i64::from(statement.stay.until_day))
+                    .bind(period.metered_intervals(statement) as i64)
+                    .bind(kwh(&statement.import))
+                    .bind(kwh(&statement.export))
+                    .bind(&bytes[..])
+            })
+            .await?;
+        writer.commit().await?;
+        Ok(outcomes)
+    }
+}

@@ -1,0 +1,73 @@
+//! A transaction that writes.
+
+use super::{Engine, Store};
+use sqlx::any::AnyArguments;
+use sqlx::query::Query;
+use sqlx::{Any, AnyConnection, AssertSqlSafe, Transaction};
+use tokio::sync::OwnedMutexGuard;
+
+/// One statement inserts so many rows. Each statement costs a round trip, to a server or to SQLite's thread.
+const ROWS_PER_INSERT: usize = 512;
+
+pub(crate) type Insert<'a> = Query<'a, Any, AnyArguments>;
+
+/// While it lives, nobody else writes. If it is dropped before [`Self::commit`], nothing was written.
+pub(crate) struct Writer {
+    transaction: Transaction<'static, Any>,
+    engine: Engine,
+    _turn: OwnedMutexGuard<()>,
+}
+
+impl Store {
+    pub(crate) async fn writer(&self) -> anyhow::Result<Writer> {
+        let _turn = self.turn.clone().lock_owned().await;
+        Ok(Writer {
+            transaction: self.pool.begin_with(self.engine.begin()).await?,
+            engine: self.engine,
+            _turn,
+        })
+    }
+}
+
+impl Writer {
+    pub fn sql(&mut self) -> &mut AnyConnection {
+        &mut self.transaction
+    }
+
+    /// Adds rows to a table, but for those whose key is taken. `bind` gives a value for each of `columns`, in order.
+    pub async fn insert<T>(
+        &mut self,
+        table: &'static str,
+        columns: &'static str,
+        rows: &[T],
+        bind: impl for<'a> Fn(Insert<'a>, &T) -> Insert<'a>,
+    ) -> anyhow::Result<()> {
+        let (width, engine) = (columns.split(',').count(), self.engine);
+        let tuple =
+            |row| Vec::from_iter((1..=width).map(|at| engine.placeholder(row * width + at))).join(",");
+        for rows in rows.chunks(ROWS_PER_INSERT) {
+            let values = Vec::from_iter((0..rows.len()).map(tuple)).join("),(");
+            let sql = format!("INSERT INTO {table} ({columns}) VALUES ({values}) ON CONFLICT DO NOTHING");
+            let query = sqlx::query(AssertSqlSafe(sql)).persistent(rows.len() == ROWS_PER_INSERT);
+            rows.iter().fold(query, &bind).execute(&mut *self.transaction).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn get(&mut self, setting: &str) -> anyhow::Result<Option<String>> {
+        let query = sqlx::query_scalar("SELECT value FROM settings WHERE name = $1");
+        Ok(query.bind(setting).fetch_optional(self.sql()).await?)
+    }
+
+    pub async fn set(&mut self, setting: &str, value: &str) -> anyhow::Result<()> {
+        let sql =
+            "INSERT INTO settings VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = excluded.value";
+        sqlx::query(sql).bind(setting).bind(value).execute(self.sql()).await?;
+        Ok(())
+    }
+
+    /// Returns once the writes are on disk.
+    pub async fn commit(self) -> anyhow::Result<()> {
+        Ok(self.transaction.commit().await?)
+    }
+}
