@@ -8,14 +8,11 @@ use crate::params::{PATIENCE_MS_MAX, WINDOW_GROWTH_MAX};
 use crate::{Context, Key, Message, Uptime};
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::Head;
-use std::collections::VecDeque;
-
-/// How many lost requests are remembered. Their replies show how slow a link is that seemed dead.
-const LOST_MAX: usize = 256;
 
 pub(super) struct Scheduler {
     open: Vec<Request>,
-    lost: VecDeque<(u32, Uptime)>,
+    /// When the lately lost ones were sent. Their replies show how slow a link is that seemed dead.
+    lost: Vec<(u32, Uptime)>,
     /// The other operators, the one asked longest ago first.
     sources: Vec<Source>,
     patience_ms: u64,
@@ -49,13 +46,15 @@ struct Source {
     earned: usize,
     /// How long its last reply took, even if that came too late.
     reply_ms: u64,
+    /// The same, fading while it is idle. Or a reply that was slow in the burst would buy liars time at the close.
+    recent_ms: u64,
 }
 
 impl Scheduler {
     pub fn new(cx: &Context) -> Self {
-        let sources = cx.others().map(|peer| Source { peer, earned: 0, reply_ms: 0 }).collect();
+        let sources = cx.others().map(|peer| Source { peer, earned: 0, reply_ms: 0, recent_ms: 0 }).collect();
         let patience_ms = cx.tuning.retry_ms / 2;
-        Self { open: Vec::new(), lost: VecDeque::new(), sources, patience_ms, last_number: 0 }
+        Self { open: Vec::new(), lost: Vec::new(), sources, patience_ms, last_number: 0 }
     }
 
     /// How long a peer has before another may be asked for the same thing. No `f` peers can stretch it.
@@ -86,17 +85,19 @@ impl Scheduler {
         peer.filter(|_| self.awaited(now, |other| other == ask) == 0)
     }
 
-    /// How many bytes such a request may be for: all of the window that is free, and never less than the floor.
+    /// How many bytes such a request may be for: the floor, and all that is earned and not in use.
     pub fn spare(&self, cx: &Context) -> usize {
-        let earned: usize = self.sources.iter().map(|source| source.earned).sum();
-        widen(earned.saturating_sub(self.open.iter().map(|request| request.bytes).sum()), cx)
+        widen(self.sources.iter().map(|it| it.earned.saturating_sub(self.used(it.peer))).sum(), cx)
     }
 
     /// How much is free of one peer's own part of the window, for what all peers are asked at once.
     pub fn room(&self, peer: Operator, cx: &Context) -> usize {
         let earned = self.sources.iter().filter(|source| source.peer == peer).map(|source| source.earned);
-        let used = self.open.iter().filter(|request| request.peer == peer).map(|request| request.bytes);
-        widen(earned.sum(), cx).saturating_sub(used.sum())
+        widen(earned.sum(), cx).saturating_sub(self.used(peer))
+    }
+
+    fn used(&self, peer: Operator) -> usize {
+        self.open.iter().filter(|request| request.peer == peer).map(|request| request.bytes).sum()
     }
 
     /// Sends a request, which is worded once it has its number.
@@ -127,11 +128,11 @@ impl Scheduler {
     ) -> Option<&Ask> {
         let source = self.sources.iter_mut().find(|source| source.peer == peer)?;
         if let Some(&(_, sent)) = self.lost.iter().find(|lost| lost.0 == number) {
-            source.reply_ms = now - sent;
+            [source.reply_ms, source.recent_ms] = [now - sent; 2];
         }
         let request = self.open.iter_mut().find(|it| (it.peer, it.number) == (peer, number));
         let request = request.filter(|it| it.bytes > 0 && fits(&it.ask))?;
-        source.reply_ms = now - request.sent;
+        [source.reply_ms, source.recent_ms] = [now - request.sent; 2];
         source.earned += bytes.min(std::mem::take(&mut request.bytes));
         Some(&request.ask)
     }
@@ -142,11 +143,14 @@ impl Scheduler {
 
     /// Lets a tick pass, and gives up the requests that are now lost.
     pub fn tick(&mut self, cx: &Context) -> Vec<Request> {
+        let fade = |it: u64| it.saturating_sub((it * cx.tuning.tick_ms).div_ceil(cx.tuning.retry_ms));
         for source in &mut self.sources {
-            let faded = (source.earned * cx.tuning.tick_ms as usize).div_ceil(cx.tuning.retry_ms as usize);
-            source.earned = source.earned.saturating_sub(faded);
+            source.earned = fade(source.earned as u64) as usize;
+            if self.open.iter().all(|request| request.peer != source.peer) {
+                source.recent_ms = fade(source.recent_ms);
+            }
         }
-        let mut reply_ms: Vec<_> = self.sources.iter().map(|source| source.reply_ms).collect();
+        let mut reply_ms: Vec<_> = self.sources.iter().map(|source| source.recent_ms).collect();
         reply_ms.sort_unstable();
         let honest_ms = reply_ms.into_iter().nth_back(cx.threshold.faults()).unwrap_or(0);
         self.patience_ms = (2 * honest_ms).min(PATIENCE_MS_MAX).max(cx.tuning.retry_ms / 2);
@@ -161,8 +165,8 @@ impl Scheduler {
             cx.now() >= request.sent + lost_ms && !(is_reports && request.bytes == 0)
         };
         let lost: Vec<_> = self.open.extract_if(.., is_lost).collect();
-        lost.iter().for_each(|request| self.lost.push_front((request.number, request.sent)));
-        self.lost.truncate(LOST_MAX);
+        self.lost.retain(|&(_, sent)| cx.now() < sent + 2 * turns * PATIENCE_MS_MAX);
+        self.lost.extend(lost.iter().map(|request| (request.number, request.sent)));
         lost
     }
 }
@@ -198,7 +202,11 @@ mod tests {
         exchange(&mut scheduler, 2, floor, 0, &mut cx);
         send(&mut scheduler, 3, floor, &mut cx);
         assert_eq!([2, 3, 4].map(|peer| scheduler.room(Operator(peer), &cx)), [2 * floor, 0, floor]);
-        assert_eq!(scheduler.spare(&cx), floor);
+        assert_eq!(
+            scheduler.spare(&cx),
+            2 * floor,
+            "a peer that sits on a request takes nothing from the others"
+        );
         (0..400).for_each(|_| drop(scheduler.tick(&cx)));
         assert_eq!(scheduler.room(Operator(2), &cx), floor);
     }
@@ -219,7 +227,7 @@ mod tests {
     }
 
     #[test]
-    fn two_slow_peers_cannot_stretch_the_patience_and_three_can() {
+    fn two_slow_peers_cannot_stretch_the_patience_and_three_only_for_a_while() {
         let mut cx = context();
         let mut scheduler = Scheduler::new(&cx);
         let patience_ms = [2, 3, 4].map(|peer| {
@@ -227,7 +235,9 @@ mod tests {
             scheduler.tick(&cx);
             scheduler.patience_ms()
         });
-        assert_eq!(patience_ms, [250, 250, 2_000]);
+        assert!(matches!(patience_ms, [250, 250, 1_700..2_000]), "{patience_ms:?}");
+        (0..100).for_each(|_| drop(scheduler.tick(&cx)));
+        assert_eq!(scheduler.patience_ms(), 250);
     }
 
     #[test]

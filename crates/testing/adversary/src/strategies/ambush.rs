@@ -2,15 +2,16 @@
 //!
 //! The lane stays empty until the last seconds, so that the shunned operator has no time to get it from its peers.
 //! Then it passes every report, as fast as it is followed. It fails none, which would give it away. In the vote it stalls.
+//! And it claims to have more of every lane, so that requests are spent on it, and followers lead as far as they may.
 
 use super::shun::{Shun, lane, show};
 use super::{Attack, Fate};
 use crate::plot::Plot;
 use gridsum_aggregator::Arrival;
-use gridsum_aggregator::message::Message;
+use gridsum_aggregator::message::{Message, Status};
 use gridsum_node::net::Envelope;
 use gridsum_protocol::answer::Answer;
-use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Slot};
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Head, Slot};
 use gridsum_protocol::{Hash, Interval, Operator};
 use std::collections::BTreeMap;
 
@@ -65,6 +66,12 @@ impl Attack for Ambush {
         match envelope {
             // Followers that lack a report would stop at it.
             Envelope::Round(_, Message::Reports { .. }) => Fate::Pass,
+            &Envelope::Round(interval, Message::Status(ref status)) => {
+                self.shun.outbound(plot, to, envelope);
+                let boast = Head { batches: u32::MAX, entries: u32::MAX, ..Head::default() };
+                let status = Status { heads: vec![boast; status.heads.len()], ..status.clone() };
+                Fate::Swap(Envelope::Round(interval, Message::Status(status)))
+            }
             _ => self.shun.outbound(plot, to, envelope),
         }
     }
