@@ -76,7 +76,8 @@ impl World {
         let mut stage = Stage::new(self);
         for operator in stage.honest() {
             stage.upload(operator, &self.crowd);
-            stage.upload(operator, &self.choices[..2]);
+            // An operator admits one report of a meter, so a conflict takes two operators.
+            stage.upload(operator, &self.choices[operator.index() % 2..][..1]);
         }
         stage.upload(Operator(1), &self.choices[5..6]);
         stage.upload(Operator(1), &self.choices[12..13]);

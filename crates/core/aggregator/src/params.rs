@@ -28,7 +28,7 @@ pub(crate) const WAITING_BYTES_MAX: usize = 16 << 20;
 /// A part of the window grows to this many times its floor, which by default is the longest run.
 pub(crate) const WINDOW_GROWTH_MAX: usize = 8;
 /// One part in this many of the floor is too little to matter to any link.
-pub(crate) const TRICKLE_SHARE: usize = 8;
+const TRICKLE_SHARE: usize = 8;
 /// Overtaken reports that come at one part in this many of the best rate seen show a full link.
 pub(crate) const BEHIND_SHARE: usize = 3;
 /// The longest that one peer is waited for. Slower replies say more about a pause than about a link.
@@ -61,6 +61,10 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    pub(crate) fn trickle_bytes(&self) -> usize {
+        self.window_floor_bytes / TRICKLE_SHARE
+    }
+
     /// How many batches of a lane are followed, this long after its interval opened: a quarter more than one for
     /// each tick, and some for the close.
     pub fn batches_max(&self, age_ms: u64) -> u32 {

@@ -43,7 +43,9 @@ impl Synchronizer {
             let has_more = |peer| claim(peer).is_some_and(|it| head(it).batches > mine.batches);
             let peer = self.scheduler.choose(local.cx.now(), &ask, has_more);
             let Some(peer) = peer.filter(|_| self.may_follow(author, local)) else { continue };
-            let theirs = self.peers[peer.index()].status().map_or(mine, head);
+            // A lane that waits for ids most likely lacks them in a peer's copy too, so one batch is tried first.
+            let is_promising = is_missing || self.peers[author.index()].was_helped;
+            let theirs = self.peers[peer.index()].status().filter(|_| is_promising).map_or(mine, head);
             let (order, after) = (self.order(author, mine, theirs, local), mine.batches);
             let word = |request| Message::Pull { author, after, order: Order { request, ..order } };
             local.cx.counters.pulls += 1;
@@ -80,6 +82,7 @@ impl Synchronizer {
             Some(Ask::Branch(_, head)) => (local.lanes.get(&head).is_some(), has_gaps),
             _ => (mine != before[author.index()] || (from == author && is_waiting), has_gaps && !is_waiting),
         };
+        peer.was_helped = has_helped;
         if has_helped || wants_whole {
             peer.wants_whole = wants_whole;
             self.scheduler.close(request);

@@ -4,7 +4,6 @@ use super::scheduler::{Ask, Request};
 use super::{Local, Synchronizer};
 use crate::lanes::Kept;
 use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, Message};
-use crate::params::TRICKLE_SHARE;
 use crate::{Context, Handled, Key, Misbehaviour, Stage, Table, Task, Uptime, Verification};
 use bytes::Bytes;
 use gridsum_protocol::lane::{Entry, Slot};
@@ -29,8 +28,8 @@ impl Synchronizer {
 
     /// Each peer is asked for as many as its part of the window holds. On a link that is behind, all share a trickle.
     pub(super) fn request_reports(&mut self, local: &mut Local) {
-        let (now, tuning, is_reports) =
-            (local.cx.now(), local.cx.tuning, |ask: &Ask| matches!(ask, Ask::Reports(_)));
+        let (now, tuning) = (local.cx.now(), local.cx.tuning);
+        let is_reports = |ask: &Ask| matches!(ask, Ask::Reports(_));
         let delay_ms = if local.is_admitting { tuning.fetch_delay_ms } else { 0 };
         for peer in self.scheduler.peers() {
             let (fetcher, scheduler) = (&mut self.peers[peer.index()].fetcher, &mut self.scheduler);
@@ -41,11 +40,10 @@ impl Synchronizer {
             while !fetcher.is_distrusted
                 && scheduler.asked_of(peer).filter(|ask| is_reports(ask)).count() < requests_max
             {
-                let mut room = scheduler.room(peer, local.cx);
-                if self.inflow.is_behind(local) {
-                    room = (tuning.window_floor_bytes / TRICKLE_SHARE)
-                        .saturating_sub(scheduler.awaited(now, is_reports));
-                }
+                let room = match self.inflow.is_behind(local) {
+                    true => tuning.trickle_bytes().saturating_sub(scheduler.awaited(now, is_reports)),
+                    false => scheduler.room(peer, local.cx),
+                };
                 let count = room.div_ceil(REPORT_BYTES_MAX).min(FETCH_REPORTS_MAX);
                 let keys =
                     fetcher.take(now, scheduler.patience_ms(), count, local.table, |key| local.needs(key));
@@ -53,12 +51,9 @@ impl Synchronizer {
                     break;
                 }
                 keys.iter().for_each(|&key| local.table[key].asked = true);
-                let entries: Vec<_> = keys.iter().map(|&key| local.table[key].entry()).collect();
-                let bytes = entries.len() * REPORT_BYTES_MAX;
-                scheduler.send(peer, Ask::Reports(keys), bytes, local.cx, |request| Message::Fetch {
-                    request,
-                    entries,
-                });
+                let entries = keys.iter().map(|&key| local.table[key].entry()).collect();
+                let (bytes, ask) = (keys.len() * REPORT_BYTES_MAX, Ask::Reports(keys));
+                scheduler.send(peer, ask, bytes, local.cx, |request| Message::Fetch { request, entries });
             }
         }
     }
@@ -161,11 +156,7 @@ impl Local<'_> {
     /// Whether a report is still worth fetching. After the decision, only the listed ones are.
     pub(super) fn needs(&self, key: Key) -> bool {
         let (table, is_listed) = (&*self.table, self.stage == Stage::Listed);
-        table[key].is_lacking()
-            && if is_listed {
-                table.marks(key).listed
-            } else {
-                !table.has_enough(table[key].slot, self.cx.me)
-            }
+        let is_of_use = || !table.has_enough(table[key].slot, self.cx.me);
+        table[key].is_lacking() && if is_listed { table.marks(key).listed } else { is_of_use() }
     }
 }

@@ -76,6 +76,8 @@ struct Counterpart {
     wary: bool,
     /// Its lane's next batches are to be asked for with their ids.
     wants_whole: bool,
+    /// The last run that was asked for of its lane was of use.
+    was_helped: bool,
     /// The last proposal that it sent, in case the engine asks about it.
     proposal: Option<(Hash, Proposal)>,
     /// The first status that it sent to this run: what a restarted worker has to catch up with.

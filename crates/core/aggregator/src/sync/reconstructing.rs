@@ -6,7 +6,6 @@ use super::scheduler::Ask;
 use super::{Local, Synchronizer};
 use crate::lanes::{Form, Reconstruction};
 use crate::message::{RUN_BATCHES_MAX, RUN_BYTES_MAX};
-use crate::params::TRICKLE_SHARE;
 use crate::{Handled, Message, Misbehaviour, ensure};
 use gridsum_protocol::{Hash, Operator};
 
@@ -37,7 +36,8 @@ impl Synchronizer {
             let Some(form) = peer.waiting.get(followed).filter(is_due) else { return };
             let handled = match self.reconstruct(form, local) {
                 Some(guess) if !guess.gaps.is_empty() => {
-                    return self.peers[from.index()].stalled_at = Some(followed);
+                    self.peers[from.index()].stalled_at = Some(followed);
+                    return;
                 }
                 Some(guess) => self.receive_batch(&guess.batch, local),
                 None => Err(Misbehaviour::MalformedBatch),
@@ -63,7 +63,7 @@ impl Synchronizer {
     pub(super) fn request_ids(&mut self, local: &mut Local) {
         let (is_ids, tuning) = (|ask: &Ask| matches!(ask, Ask::Ids(..)), local.cx.tuning);
         // At the close, round trips matter more than a few copies.
-        let overlap_max = if local.is_admitting { 0 } else { tuning.window_floor_bytes / TRICKLE_SHARE };
+        let overlap_max = if local.is_admitting { 0 } else { tuning.trickle_bytes() };
         for author in self.scheduler.peers() {
             let (peer, after) = (&self.peers[author.index()], local.lanes.lane(author).head().batches);
             if peer.stalled_at != Some(after)
@@ -89,11 +89,8 @@ impl Synchronizer {
             }
             local.cx.counters.ids_asked += (bytes / size_of::<Hash>()) as u64;
             let ask = Ask::Ids(after, gaps.clone());
-            self.scheduler.send(author, ask, bytes, local.cx, |request| Message::WantIds {
-                request,
-                after,
-                gaps,
-            });
+            let word = |request| Message::WantIds { request, after, gaps };
+            self.scheduler.send(author, ask, bytes, local.cx, word);
         }
     }
 
