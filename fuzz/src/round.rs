@@ -189,7 +189,7 @@ impl Play {
         Some(match lie {
             Lie::Batch { after, body } => {
                 let body = match body {
-                    Claim::Judged { passes, fails } => Body::Attested {
+                    Claim::Attested { passes, fails } => Body::Attested {
                         passes: passes.into_iter().flatten().map(entry).collect(),
                         fails: fails.into_iter().map(entry).collect(),
                     },
