@@ -13,6 +13,9 @@ use gridsum_protocol::receipt::{Placement, Receipt, Votes};
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Bytes, Operator, OperatorSet, Shared, UnixMs, coap};
 
+/// After the cutoff, polls are as far apart as the wait has been long, but no further than this.
+const CALM_MS_MAX: u64 = 8_000;
+
 /// One report on its way to all operators.
 pub struct Direct {
     committee: Shared<Committee>,
@@ -24,6 +27,9 @@ pub struct Direct {
     times: Times,
     /// By operator.
     servers: Box<[(TicketKey, Timer)]>,
+    /// No operator is polled before this. While the totals are overdue, one can say so as well as seven, and polls
+    /// to all seven could fill the links that the operators need to finish.
+    calm_until: UnixMs,
     /// The operators that are still to be asked.
     awaited: OperatorSet,
     /// Those that have shown that they have the report.
@@ -55,6 +61,7 @@ impl Direct {
             token,
             times,
             servers: keys.iter().map(|key| (*key, Timer::new(now))).collect(),
+            calm_until: 0,
             awaited: committee.threshold().operators().take(keys.len()).collect(),
             holders: OperatorSet::default(),
             lacking: OperatorSet::default(),
@@ -68,10 +75,15 @@ impl Direct {
 
     /// The next datagram that is due, and whom it is for.
     pub fn poll_transmit(&mut self, now: UnixMs) -> Option<(Operator, Vec<u8>)> {
-        let operator = self.awaited.iter().find(|operator| self.servers[operator.index()].1.due <= now)?;
+        let due = self.awaited.iter().filter(|&operator| self.due(operator) <= now);
+        let operator = due.min_by_key(|operator| self.servers[operator.index()].1.due)?;
         let needs_report = self.needs_report(operator, now);
         if needs_report && now > self.times.cutoff {
             self.lacking.remove(operator);
+        }
+        if !needs_report && now > self.times.cutoff {
+            let waited_ms = now.saturating_sub(self.times.cutoff.max(self.times.began));
+            self.calm_until = now.saturating_add(waited_ms.min(CALM_MS_MAX));
         }
         let (key, timer) = &mut self.servers[operator.index()];
         timer.sent(now, &self.times, dice(&self.subject.id, operator.index()));
@@ -87,7 +99,7 @@ impl Direct {
 
     /// When the next datagram is due, or `None` if the exchange is over.
     pub fn poll_timeout(&self) -> Option<UnixMs> {
-        self.awaited.iter().map(|operator| self.servers[operator.index()].1.due).min()
+        self.awaited.iter().map(|operator| self.due(operator)).min()
     }
 
     /// Takes a datagram from anywhere. Whatever does not verify changes nothing but [`Self::notices`].
@@ -191,6 +203,11 @@ impl Direct {
         self.holders.len() >= self.committee.threshold().quorum()
     }
 
+    fn due(&self, operator: Operator) -> UnixMs {
+        let due = self.servers[operator.index()].1.due;
+        if self.lacking.contains(operator) { due } else { due.max(self.calm_until) }
+    }
+
     /// A silent operator is only polled once the report is safe, or the cutoff has passed. If it still takes reports
     /// then, it says so.
     fn needs_report(&self, operator: Operator, now: UnixMs) -> bool {
@@ -202,6 +219,7 @@ impl Direct {
         let (verdict, placement) = (signed.verdict, signed.into_placement(operator));
         placement.verify(&self.committee, self.subject).map_err(|_| Misconduct::BadSignature)?;
         self.votes.add(operator, verdict);
+        self.calm_until = 0;
         self.placements.push(placement);
         self.notices.set(operator, None);
         self.holders.insert(operator);
