@@ -44,15 +44,14 @@ struct Source {
     peer: Operator,
     /// The bytes that it has delivered, fading with time.
     earned: usize,
-    /// How long its last reply took, even if that came too late.
+    /// How long its last reply took, even if that came too late. It fades while the peer is idle, or a reply that was
+    /// slow in the burst would buy liars time at the close.
     reply_ms: u64,
-    /// The same, fading while it is idle. Or a reply that was slow in the burst would buy liars time at the close.
-    recent_ms: u64,
 }
 
 impl Scheduler {
     pub fn new(cx: &Context) -> Self {
-        let sources = cx.others().map(|peer| Source { peer, earned: 0, reply_ms: 0, recent_ms: 0 }).collect();
+        let sources = cx.others().map(|peer| Source { peer, earned: 0, reply_ms: 0 }).collect();
         let patience_ms = cx.tuning.retry_ms / 2;
         Self { open: Vec::new(), lost: Vec::new(), sources, patience_ms, last_number: 0 }
     }
@@ -128,11 +127,11 @@ impl Scheduler {
     ) -> Option<&Ask> {
         let source = self.sources.iter_mut().find(|source| source.peer == peer)?;
         if let Some(&(_, sent)) = self.lost.iter().find(|lost| lost.0 == number) {
-            [source.reply_ms, source.recent_ms] = [now - sent; 2];
+            source.reply_ms = now - sent;
         }
         let request = self.open.iter_mut().find(|it| (it.peer, it.number) == (peer, number));
         let request = request.filter(|it| it.bytes > 0 && fits(&it.ask))?;
-        [source.reply_ms, source.recent_ms] = [now - request.sent; 2];
+        source.reply_ms = now - request.sent;
         source.earned += bytes.min(std::mem::take(&mut request.bytes));
         Some(&request.ask)
     }
@@ -143,14 +142,14 @@ impl Scheduler {
 
     /// Lets a tick pass, and gives up the requests that are now lost.
     pub fn tick(&mut self, cx: &Context) -> Vec<Request> {
-        let fade = |it: u64| it.saturating_sub((it * cx.tuning.tick_ms).div_ceil(cx.tuning.retry_ms));
+        let fade = |it: u64, over_ms| it.saturating_sub((it * cx.tuning.tick_ms).div_ceil(over_ms));
         for source in &mut self.sources {
-            source.earned = fade(source.earned as u64) as usize;
+            source.earned = fade(source.earned as u64, cx.tuning.retry_ms) as usize;
             if self.open.iter().all(|request| request.peer != source.peer) {
-                source.recent_ms = fade(source.recent_ms);
+                source.reply_ms = fade(source.reply_ms, PATIENCE_MS_MAX);
             }
         }
-        let mut reply_ms: Vec<_> = self.sources.iter().map(|source| source.recent_ms).collect();
+        let mut reply_ms: Vec<_> = self.sources.iter().map(|source| source.reply_ms).collect();
         reply_ms.sort_unstable();
         let honest_ms = reply_ms.into_iter().nth_back(cx.threshold.faults()).unwrap_or(0);
         self.patience_ms = (2 * honest_ms).min(PATIENCE_MS_MAX).max(cx.tuning.retry_ms / 2);
@@ -236,7 +235,7 @@ mod tests {
             scheduler.patience_ms()
         });
         assert!(matches!(patience_ms, [250, 250, 1_700..2_000]), "{patience_ms:?}");
-        (0..100).for_each(|_| drop(scheduler.tick(&cx)));
+        (0..500).for_each(|_| drop(scheduler.tick(&cx)));
         assert_eq!(scheduler.patience_ms(), 250);
     }
 
