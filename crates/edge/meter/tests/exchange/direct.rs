@@ -82,6 +82,15 @@ fn a_silent_operator_gets_the_report_every_six_seconds_until_the_cutoff_and_then
 }
 
 #[test]
+fn while_the_totals_are_overdue_one_operator_is_polled_at_a_time_and_each_in_turn() {
+    let (from, until) = (CUTOFF + 16_000, CUTOFF + 80_000);
+    let log = Link::GOOD.run(&mut World::new(7).direct(CLOSE), CLOSE..until, |_, _, _| None);
+    let polls = |operator| log.to(operator).filter(|sent| (from..until).contains(&sent.at)).count();
+    assert!((1..=7).all(|operator| polls(operator) >= 1));
+    assert_eq!((1..=7).map(polls).sum::<usize>(), 8);
+}
+
+#[test]
 fn spoofed_answers_change_nothing_but_the_notices() {
     let (world, stranger) = (World::new(7), World::new(10));
     let mut meter = world.direct(CLOSE);
