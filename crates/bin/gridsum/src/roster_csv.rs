@@ -53,7 +53,7 @@ impl Row {
             Ok(name.to_owned())
         };
         let key = |hex: &str| {
-            let key = Point::deserialize(IntoDeserializer::<Error>::into_deserializer(hex));
+            let key = hex::FromHex::from_hex(hex).map(Point);
             let key = key.map_err(|_| anyhow!("expected 64 hex digits; was the row copied whole?"))?;
             ensure!(key.is_usable(), "the key is unusable; was the row copied whole?");
             Ok(key)
