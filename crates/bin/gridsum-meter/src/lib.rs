@@ -1,5 +1,6 @@
 //! The commands of `gridsum-meter`. They are a library so that the demo can offer them too.
 
+mod committee;
 mod init;
 mod inspect;
 mod payloads;
@@ -35,6 +36,8 @@ pub enum Command {
     Request(payloads::RequestArgs),
     /// Verify the payloads of CoAP responses, and keep the receipt if they make one.
     Response(payloads::ResponseArgs),
+    /// Verify the committee file, and write it in the binary form that firmware is given.
+    Committee(committee::Args),
 }
 
 impl Command {
@@ -48,6 +51,7 @@ impl Command {
             Self::Inspect(args) => inspect::run(args),
             Self::Request(args) => payloads::request(args),
             Self::Response(args) => payloads::response(args),
+            Self::Committee(args) => committee::run(args),
         }
     }
 }

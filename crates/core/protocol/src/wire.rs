@@ -23,7 +23,11 @@ pub enum DecodeError {
 
 /// Encodes a value.
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
-    borsh::to_vec(value).expect("a vector accepts every write, and no list has 2^32 items")
+    // A meter measures first. A vector that grows needs up to three times the room while it does.
+    let capacity = if cfg!(feature = "std") { 1024 } else { borsh::object_length(value).unwrap_or(0) };
+    let mut bytes = Vec::with_capacity(capacity);
+    value.serialize(&mut bytes).expect("a vector accepts every write, and no list has 2^32 items");
+    bytes
 }
 
 /// Encodes values back to back, with no count before them, as a stream carries them.
@@ -89,6 +93,7 @@ pub fn read_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<
     let count = u32::deserialize_reader(reader)?;
     let mut list = Vec::with_capacity(count.min(8) as usize);
     for _ in 0..count {
+        list.try_reserve(1).or(Err(io::ErrorKind::OutOfMemory))?;
         list.push(T::deserialize_reader(reader)?);
     }
     list.shrink_to_fit();

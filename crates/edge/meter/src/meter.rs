@@ -213,7 +213,8 @@ impl<S: Storage> Meter<S> {
                 Ok(())
             })?;
         }
-        for point in ledger.take_points().into_iter().filter(|_| self.config.bills) {
+        let bills = self.bills();
+        for point in ledger.take_points().into_iter().filter(|_| bills) {
             // It must not hold up the reading. A point that is not kept is a gap, whose energy is billed all the same.
             let _ = self.profile.push(&mut self.shelf, point);
         }

@@ -53,7 +53,7 @@ impl Record {
     }
 
     /// Its position among [`Self::all`].
-    pub fn number(self) -> u8 {
+    pub const fn number(self) -> u8 {
         match self {
             Self::Book => 0,
             Self::Spent => 1,

@@ -11,6 +11,7 @@ use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::evidence::Accusation;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::wire;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use std::fs::File;
@@ -25,7 +26,7 @@ pub struct Args {
     /// Audit a file from `gridsum export`, with no network
     #[arg(long, value_name = "FILE", conflicts_with_all = ["interval", "wait", "operator"])]
     bundle: Option<PathBuf>,
-    /// Check a meter's receipt (JSON) against the list; may be repeated. Its interval is the default one
+    /// Check a meter's receipt (JSON, or binary from firmware) against the list; may be repeated. Its interval is the default one
     #[arg(long, value_name = "FILE")]
     receipt: Vec<PathBuf>,
     /// Check accusations saved from an operator's /v1/evidence
@@ -39,7 +40,7 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
-    let receipts = args.receipt.iter().map(|path| read_json(path, "a receipt"));
+    let receipts = args.receipt.iter().map(|path| read_receipt(path));
     let receipts: Vec<Receipt> = receipts.collect::<Result<_, _>>()?;
     let accusations = args.evidence.as_deref().map(|path| read_json::<Vec<Accusation>>(path, "evidence"));
     let accusations = accusations.transpose()?.unwrap_or_default();
@@ -68,6 +69,11 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         watched.ensure_complete()?;
     }
     Ok(code)
+}
+
+fn read_receipt(path: &Path) -> anyhow::Result<Receipt> {
+    let binary = std::fs::read(path).ok().and_then(|bytes| wire::decode_versioned(&bytes).ok());
+    binary.map_or_else(|| read_json(path, "a receipt"), Ok)
 }
 
 fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {

@@ -79,7 +79,7 @@ impl<S: Storage> Meter<S> {
 
     /// Whether it keeps what statements are made from: see [`crate::Config::bills`].
     pub fn bills(&self) -> bool {
-        self.config.bills
+        cfg!(feature = "billing") && self.config.bills
     }
 
     fn verify_calendar(&self, now: UnixMs, signed: &SignedCalendar) -> Result<(), CalendarError> {

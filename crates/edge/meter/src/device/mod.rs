@@ -115,7 +115,9 @@ impl<S: Storage> Device<S> {
             .as_mut()
             .and_then(|flight| flight.poll_transmit(now, &self.network, &mut self.tokens))
         {
-            None => self.errands.poll_transmit(now, &mut self.meter, &self.network, &mut self.tokens),
+            None if self.meter.bills() => {
+                self.errands.poll_transmit(now, &mut self.meter, &self.network, &mut self.tokens)
+            }
             report => Ok(report),
         }
     }
@@ -129,7 +131,7 @@ impl<S: Storage> Device<S> {
         if self.lookout.awaits(datagram) {
             return self.handle_piece(now, datagram).map(|()| true);
         }
-        if self.errands.awaits(datagram) {
+        if self.meter.bills() && self.errands.awaits(datagram) {
             return self.errands.handle(now, datagram, &mut self.meter, &mut self.tokens).map(|()| true);
         }
         let Some(flight) = &mut self.flight else { return Ok(false) };

@@ -1,0 +1,216 @@
+//! The calls on a meter.
+
+use crate::config::Settings;
+use crate::pointer::{put, required, slice};
+use crate::status::{Result, status};
+use crate::storage::Flash;
+use crate::{GridsumAddress, GridsumConfig, GridsumEvent, GridsumStatus};
+use alloc::{boxed::Box, vec::Vec};
+use core::mem::MaybeUninit;
+use gridsum_meter::{Device, Entry, Loss, Meter, Sample, Transmit};
+use gridsum_protocol::{Shared, wire};
+
+/// No datagram is longer, in either direction.
+pub const GRIDSUM_DATAGRAM_BYTES_MAX: usize = 1152;
+const _: () = assert!(GRIDSUM_DATAGRAM_BYTES_MAX == gridsum_protocol::datagram::DATAGRAM_BYTES_MAX);
+
+/// An open meter.
+pub struct GridsumMeter {
+    device: Device<Flash>,
+    /// What the last call's result points into.
+    lent: Vec<u8>,
+}
+
+/// The cumulative registers at one moment.
+#[repr(C)]
+pub struct GridsumSample {
+    /// When they were read.
+    pub at_ms: u64,
+    /// All the energy that has been taken from the grid.
+    pub import_wh: u64,
+    /// All that has been given to it.
+    pub export_wh: u64,
+    /// Any number that changes if the registers' owner is replaced.
+    pub device: u64,
+}
+
+/// Bytes that the meter lends until the next call on it.
+#[repr(C)]
+pub struct GridsumBytes {
+    /// The first.
+    pub bytes: *const u8,
+    /// How many.
+    pub length: usize,
+}
+
+/// A datagram to send. Its host, too, is lent until the next call on the meter.
+#[repr(C)]
+pub struct GridsumTransmit {
+    /// Whom it is for.
+    pub to: GridsumAddress,
+    /// The UDP payload.
+    pub datagram: GridsumBytes,
+}
+
+/// Makes blank or damaged storage usable, and keeps what can still be read.
+///
+/// The meter will sign for no interval that has closed by `now_ms`, since it may have done so already. So this is the one
+/// call whose clock must not be behind.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridsum_format(config: Option<&GridsumConfig>, now_ms: u64) -> GridsumStatus {
+    status(|| {
+        // SAFETY: the header's rules.
+        let Settings { meter, committee, mut flash, .. } = unsafe { Settings::new(required(config)?) }?;
+        Ok(Meter::format(&mut flash, &meter, committee.schedule().last_opened(now_ms))?)
+    })
+}
+
+/// Verifies the committee file and reads the storage. Only one meter may be open on it.
+///
+/// `entropy` is drawn anew at each boot. It keeps strangers from answering; no key or nonce rests on it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridsum_open(
+    config: Option<&GridsumConfig>,
+    entropy: Option<&[u8; 32]>,
+    meter: Option<&mut MaybeUninit<*mut GridsumMeter>>,
+) -> GridsumStatus {
+    let open = || {
+        let entropy = *required(entropy)?;
+        // SAFETY: the header's rules.
+        let Settings { meter, committee, network, flash } = unsafe { Settings::new(required(config)?) }?;
+        let device = Device::new(Meter::open(flash, meter, Shared::new(committee))?, network, entropy);
+        Ok(Box::into_raw(Box::new(GridsumMeter { device, lent: Vec::new() })))
+    };
+    status(|| put(meter, open))
+}
+
+/// Frees the meter. It writes nothing, so a device may as well lose power. Null is allowed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridsum_close(meter: *mut GridsumMeter) {
+    if !meter.is_null() {
+        // SAFETY: it came from `gridsum_open`, and is not used again.
+        drop(unsafe { Box::from_raw(meter) });
+    }
+}
+
+/// Takes the registers, as often as they are read, and at least once within 30 s of each interval's close.
+///
+/// It writes to storage only when an interval closes. A status about one interval does not hold up the next.
+#[unsafe(no_mangle)]
+pub extern "C" fn gridsum_sample(
+    meter: Option<&mut GridsumMeter>,
+    now_ms: u64,
+    sample: Option<&GridsumSample>,
+) -> GridsumStatus {
+    status(|| {
+        let &GridsumSample { at_ms, import_wh, export_wh, device } = required(sample)?;
+        let sample = Sample { at_ms, import_wh, export_wh, device };
+        enter(meter)?.device.meter().sample(now_ms, sample)?.into_iter().try_for_each(|entry| match entry {
+            Entry::Reading { .. } => Ok(()),
+            Entry::Refused(_, error) => Err(error.into()),
+            Entry::Lost(Loss::Gap) => Err(GridsumStatus::SampleGap),
+            Entry::Lost(Loss::Clock) => Err(GridsumStatus::SampleClock),
+            Entry::Lost(Loss::Swap) => Err(GridsumStatus::SampleSwap),
+        })
+    })
+}
+
+/// Instead of samples, takes the net energy of the interval that closes at `close_ms`. Export is negative.
+///
+/// The same reading may be posted again. A time at which no interval closes gives `GRIDSUM_STATUS_ARGUMENT`.
+#[unsafe(no_mangle)]
+pub extern "C" fn gridsum_post(
+    meter: Option<&mut GridsumMeter>,
+    now_ms: u64,
+    close_ms: u64,
+    wh: i64,
+) -> GridsumStatus {
+    status(|| {
+        let meter = enter(meter)?.device.meter();
+        let interval =
+            meter.schedule().last_closed(close_ms).filter(|&it| meter.schedule().close(it) == close_ms);
+        Ok(meter.post(now_ms, required(interval)?, wh)?)
+    })
+}
+
+/// Does what is due, and gives the next datagram to send. Call it until the status is not `GRIDSUM_STATUS_OK`.
+///
+/// This is the call that makes a report, which takes a second or so. Read the clock anew each time.
+#[unsafe(no_mangle)]
+pub extern "C" fn gridsum_poll_transmit(
+    meter: Option<&mut GridsumMeter>,
+    now_ms: u64,
+    transmit: Option<&mut MaybeUninit<GridsumTransmit>>,
+) -> GridsumStatus {
+    let next = || {
+        let GridsumMeter { device, lent } = enter(meter)?;
+        let Transmit { to, datagram } = device.poll_transmit(now_ms)?.ok_or(GridsumStatus::Nothing)?;
+        *lent = [&datagram, to.host.as_bytes(), &[0]].concat();
+        let (datagram, host) = lent.split_at(datagram.len());
+        Ok(GridsumTransmit {
+            to: GridsumAddress { host: host.as_ptr().cast(), port: to.port },
+            datagram: lend(datagram),
+        })
+    };
+    status(|| put(transmit, next))
+}
+
+/// Takes a datagram from anywhere. The meter goes by signatures, and need not be told who sent it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridsum_handle_datagram(
+    meter: Option<&mut GridsumMeter>,
+    now_ms: u64,
+    datagram: *const u8,
+    length: usize,
+) -> GridsumStatus {
+    status(|| {
+        // What was lent is kept, in case this is it.
+        let device = &mut required(meter)?.device;
+        // SAFETY: the header's rules.
+        let is_awaited = device.handle_datagram(now_ms, unsafe { slice(datagram, length) }?)?;
+        is_awaited.then_some(()).ok_or(GridsumStatus::Stray)
+    })
+}
+
+/// When to call `gridsum_poll_transmit` next, unless a datagram or a sample comes first. It may be in the past.
+#[unsafe(no_mangle)]
+pub extern "C" fn gridsum_poll_timeout(
+    meter: Option<&mut GridsumMeter>,
+    at_ms: Option<&mut MaybeUninit<u64>>,
+) -> GridsumStatus {
+    status(|| put(at_ms, || Ok(enter(meter)?.device.poll_timeout())))
+}
+
+/// Gives the oldest event that has not been fetched. Only the last four are kept.
+#[unsafe(no_mangle)]
+pub extern "C" fn gridsum_poll_event(
+    meter: Option<&mut GridsumMeter>,
+    event: Option<&mut MaybeUninit<GridsumEvent>>,
+) -> GridsumStatus {
+    status(|| put(event, || enter(meter)?.device.poll_event().map(Into::into).ok_or(GridsumStatus::Nothing)))
+}
+
+/// Gives the proof of the last final answer, for `gridsum audit --receipt`. It hides the reading, and is not stored.
+#[unsafe(no_mangle)]
+pub extern "C" fn gridsum_receipt(
+    meter: Option<&mut GridsumMeter>,
+    receipt: Option<&mut MaybeUninit<GridsumBytes>>,
+) -> GridsumStatus {
+    let last = || {
+        let GridsumMeter { device, lent } = enter(meter)?;
+        *lent = wire::encode_versioned(device.receipt().ok_or(GridsumStatus::Nothing)?);
+        Ok(lend(lent))
+    };
+    status(|| put(receipt, last))
+}
+
+/// Takes back what the last call lent.
+fn enter(meter: Option<&mut GridsumMeter>) -> Result<&mut GridsumMeter> {
+    let meter = required(meter)?;
+    meter.lent = Vec::new();
+    Ok(meter)
+}
+
+fn lend(bytes: &[u8]) -> GridsumBytes {
+    GridsumBytes { bytes: bytes.as_ptr(), length: bytes.len() }
+}

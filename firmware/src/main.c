@@ -1,0 +1,97 @@
+// A meter's whole part in gridsum: one loop, one UDP socket and no operating system.
+
+#include "board.h"
+#include "gridsum.h"
+#include "storage.h"
+
+// Enough to follow a handover to seven operators with up to four workers each.
+#define HANDOVER_BYTES_MAX 5120
+
+#define LOGGED(call, expression) (log_begin(), log_call(call, expression))
+
+static uint8_t memory[GRIDSUM_MEMORY_BASE_BYTES + GRIDSUM_MEMORY_PER_HANDOVER_BYTE * HANDOVER_BYTES_MAX +
+                      GRIDSUM_MEMORY_BILLING_BYTES * BILLING];
+
+static GridsumMeter *open_meter(const Factory *factory) {
+    GridsumAddress gateway = {factory->gateway_host, factory->gateway_port};
+    GridsumConfig config = {
+        .meter = factory->meter,
+        .meter_class = factory->meter_class,
+        .secret = &factory->secret,
+        .committee = factory->committee,
+        .committee_bytes = factory->committee_bytes,
+        .handover_bytes_max = HANDOVER_BYTES_MAX,
+        .gateways = &gateway,
+        .gateway_count = gateway.port != 0,
+        // Statements go through the gateway.
+        .bills = BILLING && gateway.port != 0,
+        .storage = storage_start(),
+    };
+    uint8_t entropy[32];
+    board_entropy(&entropy);
+    GridsumMeter *meter = NULL;
+    GridsumStatus status = LOGGED(CALL_OPEN, gridsum_open(&config, &entropy, &meter));
+    // A new meter cannot be told from one whose flash was wiped, so both give up every interval until now.
+    if (status == GRIDSUM_STATUS_BLANK || status == GRIDSUM_STATUS_DAMAGED) {
+        LOGGED(CALL_FORMAT, gridsum_format(&config, board_now_ms()));
+        LOGGED(CALL_OPEN, gridsum_open(&config, &entropy, &meter));
+    }
+    return meter;
+}
+
+static void take_sample(GridsumMeter *meter, uint64_t now_ms) {
+    GridsumSample sample = {.at_ms = now_ms};
+    board_registers(&sample.import_wh, &sample.export_wh);
+    LOGGED(CALL_SAMPLE, gridsum_sample(meter, now_ms, &sample));
+}
+
+// Returns when to come back.
+static uint64_t send_what_is_due(GridsumMeter *meter) {
+    for (;;) {
+        GridsumTransmit transmit;
+        uint64_t now_ms = board_now_ms(), due_ms = UINT64_MAX;
+        GridsumStatus status = LOGGED(CALL_TRANSMIT, gridsum_poll_transmit(meter, now_ms, &transmit));
+        if (status != GRIDSUM_STATUS_OK) {
+            // After an error the next sample is soon enough.
+            if (status == GRIDSUM_STATUS_NOTHING) gridsum_poll_timeout(meter, &due_ms);
+            return due_ms;
+        }
+        network_send(&transmit);
+    }
+}
+
+static void log_events(GridsumMeter *meter) {
+    for (GridsumEvent event; gridsum_poll_event(meter, &event) == GRIDSUM_STATUS_OK;) {
+        GridsumBytes receipt = {0};
+        if (event.kind <= GRIDSUM_EVENT_KIND_INVALID) gridsum_receipt(meter, &receipt);
+        log_event(&event, receipt);
+    }
+}
+
+static void receive(GridsumMeter *meter, uint64_t until_ms) {
+    static uint8_t datagram[GRIDSUM_DATAGRAM_BYTES_MAX];
+    size_t length = network_receive(datagram, sizeof datagram, until_ms);
+    if (length == 0) return;
+    uint64_t now_ms = board_now_ms();
+    LOGGED(CALL_DATAGRAM, gridsum_handle_datagram(meter, now_ms, datagram, length));
+}
+
+void gridsum_fatal(void) { board_reset(); }
+
+int main(void) {
+    board_start();
+    const Factory *factory = board_factory();
+    LOGGED(CALL_INIT, gridsum_init(memory, sizeof memory));
+    GridsumMeter *meter = open_meter(factory);
+    if (!meter) board_reset();
+
+    // Samples are taken at whole multiples of the period, so that one falls on each close.
+    for (uint64_t period_ms = factory->sample_period_ms, sampled = UINT64_MAX;;) {
+        uint64_t now_ms = board_now_ms(), slot = now_ms / period_ms;
+        if (slot != sampled) take_sample(meter, now_ms);
+        sampled = slot;
+        uint64_t due_ms = send_what_is_due(meter), next_sample_ms = (slot + 1) * period_ms;
+        log_events(meter);
+        receive(meter, due_ms < next_sample_ms ? due_ms : next_sample_ms);
+    }
+}

@@ -1,0 +1,101 @@
+"""The firmware's bytes, and what they cost."""
+
+import subprocess
+
+import pytest
+from world import BILLING, ENQUIRY, HANDOVER_BYTES_MAX, M0, M4, World, boot, close, in_parallel, vector
+
+KB, M = 1024, 1_000_000
+
+
+@pytest.mark.parametrize("image", [M4, M0], ids=lambda image: image.stem)
+@pytest.mark.parametrize("index", [0, 1], ids=["household", "industrial"])
+def test_a_report_has_the_bytes_of_the_test_vector(image, index):
+    """The build for a Cortex-M0 runs on this board too, whose instructions include the M0's."""
+    report, keys = vector("report")[index], vector("meter-keys")[index]
+    world = World(report["interval"] - 1, report["wh"])
+    identity = {"meter": report["meter"], "secret": bytes.fromhex(keys["seed"]), "industrial": index == 1}
+    with boot(world, image=image, **identity) as meter:
+        meter.run_through(report["interval"])
+    assert world.reports == {report["interval"]: {bytes.fromhex(report["bytes"])}}
+    assert meter.saved() == [report["interval"]]
+
+
+@pytest.mark.parametrize("image", [M4], ids=lambda image: image.stem)
+def test_the_instructions_depend_on_neither_the_reading_nor_the_key(image):
+    """Verifying acks is left out. Its count varies, with signatures that are public."""
+
+    def count(case):
+        wh, secret = case
+        with boot(World(0, wh), image=image, secret=secret) as meter:
+            meter.run_through(2)
+        # The first report's call also derives the keys and the pads.
+        reports = [call.instructions for call in meter.calls if call.name == "transmit" and call.instructions > 10**7]
+        assert len(reports) == 2
+        return *reports, *(call.instructions for call in meter.calls if call.name == "sample")
+
+    readings = [0, 1, -1, 420, 21_845, -21_846, 32_767, -32_768]
+    secrets = [bytes(32), b"\xff" * 32, bytes(range(32)), b"\x55" * 32]
+    cases = [(wh, secrets[0]) for wh in readings] + list(zip(readings, secrets[1:], strict=False))
+    counts = in_parallel(count, cases)
+    assert len(set(counts)) == 1, dict(zip(cases, counts, strict=True))
+
+
+def footprint(image):
+    """The bytes of flash, of static data, and of RAM that is set aside for the stack and the heap."""
+    sections = {words[0]: words[1] for line in run("size", "-A", image).splitlines() if len(words := line.split()) == 3}
+    symbols = {line.split()[-1]: line.split() for line in run("nm", "--print-size", image).splitlines()}
+    heap, stack = int(symbols["memory"][1], 16), int(symbols["__stack"][0], 16) - 0x2000_0000
+    code, data, _ = map(int, run("size", image).splitlines()[1].split()[:3])
+    return code + data, data + int(sections[".bss"]) - heap, stack + heap
+
+
+def run(tool, *arguments):
+    return subprocess.run([f"arm-none-eabi-{tool}", *arguments], check=True, capture_output=True, text=True).stdout
+
+
+def instructions(calls):
+    return sum(call.instructions for call in calls)
+
+
+def test_ram_flash_and_instructions(figure):
+    with boot(world := World(20)) as meter:
+        meter.run_through(21)
+        first = meter.calls[:]
+        meter.run_through(22)
+        second = meter.calls[len(first) :]
+        # The second handover takes more memory: two committees are held already.
+        for epoch, interval in [(1, 40), (2, 60)]:
+            world.hand_over(holds_from=interval)
+            world.now = close(interval - 4)
+            meter.run_through(interval)
+            assert interval in meter.saved() and world.reports[interval].pop()[1] == epoch
+        contents = bytes(meter.flash)
+    with boot(world, contents) as again:
+        again.run_through(62)
+        assert 62 in again.saved()
+    heap = max(meter.calls[-1].heap_bytes, again.calls[-1].heap_bytes)
+    stack = max(meter.calls[-1].stack_bytes, again.calls[-1].stack_bytes)
+    flash, static, set_aside = footprint(M4)
+
+    figure("RAM at the peak, through two handovers and a reboot (bytes)", static + stack + heap, 96 * KB, 32 * KB)
+    figure("flash, with littlefs and the board's code (bytes)", flash, 256 * KB, 128 * KB)
+    figure("instructions for an interval: report, receipt and storage", instructions(second), 240 * M, 100 * M)
+    figure("  of those, making the report", max(call.instructions for call in second))
+    figure("instructions from the boot to the first receipt, pads included", instructions(first))
+    figure("RAM at the peak before any handover", static + second[-1].stack_bytes + second[-1].heap_bytes)
+    figure("RAM: static data", static)
+    figure("RAM: stack at the peak", stack)
+    figure("RAM: heap at the peak", heap)
+    figure(f"RAM set aside, for handovers of up to {HANDOVER_BYTES_MAX:,} bytes", static + set_aside)
+
+
+def test_a_meter_that_bills_asks_the_office_and_still_reports(figure):
+    """Its gateway is silent, so it then goes to the operators."""
+    with boot(world := World(20), image=BILLING, gateway=("gateway", 7300)) as meter:
+        meter.run_through(26)
+    assert meter.saved() == list(range(21, 27)) and ENQUIRY in world.kinds
+    flash, static, set_aside = footprint(BILLING)
+    figure("with billing: flash", flash)
+    figure("with billing: stack at the peak", meter.calls[-1].stack_bytes)
+    figure("with billing: RAM set aside", static + set_aside)

@@ -1,0 +1,109 @@
+"""Liars and wrong clocks, with the real heap and stack. Running out of either resets the board, and fails the test."""
+
+import random
+
+import pytest
+from bridge import Reset
+from gridsum.encoding import sequence, u8, u32
+from world import FIRST, HANDOVER, HANDOVER_BYTES_MAX, World, boot, close
+
+COMMITTEE, OUT_OF_RANGE, SPENT, CLOCK, SAMPLE_CLOCK, STRAY = -6, -7, -8, -9, -11, -13
+
+
+class Noisy(World):
+    """Someone on the path, who knows the tokens, gets in before each ack."""
+
+    rng = random.Random(0)
+
+    def send(self, address, datagram):
+        super().send(address, datagram)
+        self.inbox.appendleft(self.rng.randbytes(self.rng.randrange(1, 1400)))
+
+    def respond(self, token, request):
+        honest = super().respond(token, request)
+        if request[1] == HANDOVER or not honest:
+            return honest
+        # A receipt, as from a gateway: lists that claim more than has come, and as many empty items as fit.
+        receipt = bytes([2, 3]) + bytes(52)
+        lies = [receipt + u32(2**32 - 1) + bytes(1000), receipt + sequence([bytes(10)] * 108)]
+        for _ in range(8):
+            at = self.rng.randrange(len(honest[0]))
+            lies += [honest[0][:at], honest[0][:at] + bytes([honest[0][at] ^ 1]) + honest[0][at + 1 :]]
+        return lies + honest
+
+
+def test_junk_and_forged_answers_change_nothing():
+    with boot(Noisy(20)) as meter:
+        meter.run_through(22)
+    assert [event[:2] for event in meter.events] == [("saved", 21), ("saved", 22)] and STRAY in meter.statuses()
+
+
+def bloated_handovers(honest, committee):
+    """Each is as long as the firmware takes, and made of what costs the most memory for its bytes."""
+    room, place = HANDOVER_BYTES_MAX - 600, bytes(40)
+    head = committee.terms.encode()[: 1 + 4 + 96 + 8 + 4 + 1]
+    adoption = honest[40 + len(committee.file) :][: 64 + 145]
+
+    def handover(signatures=0, keys=0, members=(), endorsements=0):
+        terms = head + sequence([bytes(32)] * keys) + bytes(32) + sequence(members)
+        return place + sequence([bytes(64)] * signatures) + terms + adoption + sequence([bytes(65)] * endorsements)
+
+    def member(name=b"", workers=()):
+        return u32(len(name)) + name + bytes(32) + sequence(workers)
+
+    worker = bytes(32) + (u32(1) + b"x") * 2
+    yield handover(signatures=room // 64)
+    yield handover(keys=room // 32)
+    yield handover(endorsements=room // 65)
+    yield handover(members=[member()] * (room // 40))
+    yield handover(members=[member(b"x" * room)])
+    yield handover(members=[member(workers=[worker] * (room // 42))])
+    yield handover(members=[member(b"x", [worker])] * (room // 83))
+    yield honest + bytes(HANDOVER_BYTES_MAX)
+
+
+def test_the_largest_handovers_fit_and_a_liars_do_no_harm(figure):
+    """The worst moment: two large committees are held, and an industrial meter's report is in flight."""
+    world = World(34)
+    for holds_from in (12, 24, 36):
+        world.hand_over(holds_from, workers=4)
+    honest = world.handovers.pop(3)
+    assert HANDOVER_BYTES_MAX - 700 < len(honest) <= HANDOVER_BYTES_MAX
+    with boot(world, industrial=True) as meter:
+        meter.run_through(35)
+        world.respond = lambda token, request: World.respond(world, token, request) * (request[1] == HANDOVER)
+        meter.run_through(36)
+        for handover in [*bloated_handovers(honest, world.committees[3]), honest]:
+            world.handovers[3] = handover
+            # Setting the clock back makes the meter ask at once, and send its report again.
+            world.now = close(36) + 40_000
+            meter.run_until(lambda: world.now > close(36) + 45_000)
+        del world.respond
+        meter.run_through(37)
+    assert [number for kind, number, _ in meter.events if kind == "handover"] == [1, 2, 3]
+    assert 37 in meter.saved() and world.reports[37].pop()[1] == 3
+    figure("RAM: heap at the peak, industrial, with the longest handovers and lies", meter.calls[-1].heap_bytes)
+
+
+def test_a_wrong_clock_gives_an_error_and_no_second_signature():
+    with boot(world := World(20)) as meter:
+        meter.run_through(22)
+        for world.now in (0, close(20), close(10**6), 2**63, close(21)):
+            world.wh += 1
+            until = world.now + 2 * (close(1) - close(0)) + 60_000
+            meter.run_until(lambda until=until: world.now > until)
+        meter.run_through(24)
+    assert {SPENT, CLOCK, SAMPLE_CLOCK} <= meter.statuses() and 24 in meter.saved()
+    assert all(len(reports) == 1 for reports in world.reports.values())
+
+
+def test_a_reading_outside_the_class_is_not_sent():
+    with boot(world := World(20, wh=32_768)) as meter:
+        meter.run_through(21)
+    assert OUT_OF_RANGE in meter.statuses() and not world.reports
+
+
+def test_a_committee_file_that_does_not_verify_is_refused():
+    with boot(World(20), committee=u8(2) + FIRST.file[:-1] + b"?") as meter, pytest.raises(Reset):
+        meter.run_through(21)
+    assert meter.calls[-1].status == COMMITTEE

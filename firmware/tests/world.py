@@ -1,0 +1,150 @@
+"""A home and a committee of seven on a clock that the tests drive. The coalition keys are the test vectors'."""
+
+import json
+import os
+import struct
+import tempfile
+from collections import defaultdict, deque
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+from bridge import Board, Factory
+from gridsum.committee import Terms
+from gridsum.encoding import sequence, u8, u32, u64
+from gridsum.group import times_base
+from gridsum.hashing import climb, digest
+from nacl.signing import SigningKey
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
+M4, BILLING, M0 = (BUILT / "firmware" / f"cortex-{name}.elf" for name in ("m4", "m4-billing", "m0"))
+REPORT, POLL, HANDOVER, ENQUIRY = 0, 1, 4, 5
+OPERATORS = [SigningKey(bytes([number]) * 32) for number in range(1, 8)]
+UTILITY = SigningKey(bytes(32))
+# Of `src/main.c`.
+HANDOVER_BYTES_MAX = 5120
+
+
+def vector(name):
+    return json.loads((ROOT / "docs" / "vectors" / f"{name}.json").read_text())
+
+
+class Committee:
+    """The vectors' terms, under keys that the tests can sign with."""
+
+    def __init__(self, previous=None, workers=1):
+        terms = vector("committee")["file"]["terms"] | {"utility": bytes(UTILITY.verify_key).hex()}
+        for member, key in zip(terms["members"], OPERATORS, strict=True):
+            links = (bytes(SigningKey(digest("link", bytes(key), u8(n))).verify_key).hex() for n in range(workers))
+            member["key"] = bytes(key.verify_key).hex()
+            member["workers"] = [member["workers"][0] | {"link_key": link} for link in links]
+        self.previous, self.epoch = previous, previous.epoch + 1 if previous else 0
+        if previous:
+            keys = [times_base(100 * self.epoch + number).hex() for number in range(21)]
+            terms |= {"epoch": self.epoch, "previous": previous.fingerprint.hex(), "coalition_keys": keys}
+        self.terms = Terms.model_validate_json(json.dumps(terms))
+        self.fingerprint = digest("committee", self.terms.encode())
+        self.file = sequence(key.sign(self.fingerprint).signature for key in OPERATORS) + self.terms.encode()
+
+    def handover(self, holds_from):
+        place = u64(self.previous.epoch) + self.previous.fingerprint
+        amendment = digest("amendment", place, u8(1), self.file)
+        adopted = u32(self.previous.epoch) + u64(holds_from - self.terms.notice_intervals)
+        summary = self.previous.fingerprint + adopted + bytes(32) + u8(1) + amendment + u32(0) + bytes(32)
+        signatures = (u8(n) + key.sign(digest("summary", summary)).signature for n, key in enumerate(OPERATORS, 1))
+        return place + self.file + UTILITY.sign(amendment).signature + summary + sequence(signatures)
+
+    def ack(self, operator, report):
+        """From a full group, which makes it as long, and as slow to verify, as an ack can be."""
+        signature_at = 71 + 32 * report[70]
+        hidden = digest("hidden part", report[22:70], report[103:signature_at], report[signature_at + 64 :])
+        name = digest("report id", digest("report", report[1:22], report[71:103], hidden), report[signature_at:][:64])
+        path = [bytes(32)] * 5
+        root = climb(digest("answer leaf", report[5:13], name), 0, 32, path)
+        signed = digest("answer", self.fingerprint, report[13:21], u8(32), root, u8(0), u32(2**32 - 1))
+        return bytes([2, 0, 0, 0, 32]) + sequence(path) + OPERATORS[operator - 1].sign(signed).signature
+
+
+FIRST = Committee()
+INTERVAL_MS = FIRST.terms.schedule.interval_ms
+
+
+def close(interval):
+    return FIRST.terms.schedule.start_ms(interval + 1)
+
+
+class World:
+    """Time passes only while the firmware waits. Every interval has the same reading, and every report is acked."""
+
+    def __init__(self, interval, wh=420):
+        self.now, self.wh, self.inbox = close(interval), wh, deque()
+        self.is_silent, self.committees, self.handovers = False, [FIRST], {}
+        # The distinct reports that have left the meter, by interval.
+        self.reports = defaultdict(set)
+        self.kinds = set()
+
+    def hand_over(self, holds_from, workers=1):
+        self.committees.append(Committee(self.committees[-1], workers))
+        self.handovers[self.committees[-1].epoch] = self.committees[-1].handover(holds_from)
+
+    def now_ms(self):
+        return self.now
+
+    def registers(self):
+        energy = abs(self.wh) * max((self.now - close(-1)) // INTERVAL_MS, 0)
+        return (energy, 0) if self.wh >= 0 else (0, energy)
+
+    def send(self, address, datagram):
+        token = datagram[4:][: datagram[0] & 15]
+        request = datagram[7 + len(token) :]
+        self.kinds.add(request[1])
+        if request[1] == REPORT:
+            self.reports[int.from_bytes(request[27:35], "little")].add(request[14:])
+        for response in [] if self.is_silent else self.respond(token, request):
+            self.inbox.append(bytes([0x60 | len(token), 0x44]) + datagram[2:4] + token + b"\xff" + response)
+
+    def respond(self, token, request):
+        if request[1] in (REPORT, POLL):
+            reports = [request[14:]] if request[1] == REPORT else self.reports[struct.unpack_from("<Q", request, 14)[0]]
+            return [self.committees[report[1]].ack(token[-1], report) for report in reports]
+        if request[1] == HANDOVER:
+            epoch, offset = struct.unpack_from("<II", request, 2)
+            whole = self.handovers.get(epoch, b"")
+            piece = whole[offset:][: len(request) - 10]
+            return [bytes([2, 4]) + u32(len(whole)) + u32(len(piece)) + piece]
+        return []
+
+    def receive(self, until_ms):
+        if self.inbox:
+            return self.inbox.popleft()
+        self.now = max(self.now + 1, until_ms)
+        return None
+
+
+class Meter(Board):
+    def run_through(self, interval):
+        """Until this interval's cutoff is past."""
+        self.run_until(lambda: self.world.now > close(interval) + 60_000)
+
+    def saved(self):
+        return [interval for kind, interval, _ in self.events if kind == "saved"]
+
+    def statuses(self):
+        return {call.status for call in self.calls}
+
+
+@contextmanager
+def boot(world, flash=None, image=M4, kind=Meter, **settings):
+    """A meter with these contents of its flash, or a new one."""
+    settings = {"meter": 1, "secret": bytes([1]) * 32, "committee": u8(2) + FIRST.file} | settings
+    factory = Factory(sample_period_ms=INTERVAL_MS, **settings)
+    with tempfile.TemporaryDirectory() as folder, kind(image, Path(folder, "memory"), factory, world) as meter:
+        if flash:
+            meter.flash[:] = flash
+        yield meter
+
+
+def in_parallel(work, cases):
+    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), 8)) as pool:
+        return list(pool.map(work, cases))
