@@ -72,5 +72,7 @@ torn. The clock is set back, too: without that, no meter would want to sign twic
 
 ## What the emulator found
 
-- On the M0, a report's count varies by a few instructions between readings, and the cause is not yet known.
+- On the M0, a report's count varied by up to four instructions in a billion between readings, and on the M4 not at all. Two guesses were wrong: the field's test for zero, and
+  `memcmp` on challenges. QEMU's trace of two readings then differed in one place. In our own reduction to bytes, the compiler had made a branch of a carry that it knew to be 0 or 1.
+  That was a real leak, if a small one, and is why the test demands equal counts and not close ones.
 - The M0 needs 767 million instructions for a report, nine times the M4's, since it has no 64-bit product. At 48 MHz that is 16 s or more, and with the pads 22 s.

@@ -21,7 +21,7 @@ def test_a_report_has_the_bytes_of_the_test_vector(image, index):
     assert meter.saved() == [report["interval"]]
 
 
-@pytest.mark.parametrize("image", [M4], ids=lambda image: image.stem)
+@pytest.mark.parametrize("image", [M4, M0], ids=lambda image: image.stem)
 def test_the_instructions_depend_on_neither_the_reading_nor_the_key(image):
     """Verifying acks is left out. Its count varies, with signatures that are public."""
 

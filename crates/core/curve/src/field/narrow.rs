@@ -37,8 +37,9 @@ impl Narrow {
     pub fn to_bytes(self) -> [u8; 32] {
         // This is below `2 p`. So it is `p` too large exactly if adding 19 reaches bit 255.
         let value = self + Self([0; 8]);
-        let mut carry = 19;
-        let mut less_p = Self(value.0.map(|word| multiply_add(0, 0, word, &mut carry)));
+        // If the compiler knew that each carry is 0 or 1, it would branch on it for a Cortex-M0.
+        let (one, mut carry) = (core::hint::black_box(1), 19);
+        let mut less_p = Self(value.0.map(|word| multiply_add(one, word, 0, &mut carry)));
         let too_large = (less_p.0[7] >> 31) as Mask;
         less_p.0[7] &= TOP_MASK;
         let words = value.select(less_p, too_large).0;
