@@ -1,6 +1,6 @@
 //! Attacks on admission: what a hacked meter can do with its good tickets, and what any sender can do with time.
 
-use super::{Draft, Effect, Hosts, Loss, Role, Start, one_of};
+use super::{Cue, Draft, Effect, Hosts, Loss, Role, Start, one_of};
 use crate::stock::{Kind, Pick, SCHEDULE};
 use crate::town::METERS;
 use gridsum_adversary::Strategy;
@@ -113,6 +113,8 @@ impl Draft {
         self.send_once(gone_ms + 300, report, rest);
         self.partition(faulty, rest, Start::At(0), None);
         self.partition(faulty.without(failer), dupe, Start::At(0), None);
+        // A status would show the dupe that there is a pass to be pulled.
+        self.strike(failer, Effect::Withhold { to: dupe, kind: Cue::Status }, Start::At(0), Some(gone_ms));
         self.strike(faulty, Effect::Kill(Loss::Memory), Start::At(gone_ms), None);
     }
 
