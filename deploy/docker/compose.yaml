@@ -1,4 +1,4 @@
-# One operator: its node, and a Prometheus with the alert rules.
+# One operator: its node, a Prometheus with the alert rules, and an Alertmanager.
 #
 # ./config holds node.toml (see ../node.toml), the committee file, the roster and tls/, readable by user 7100.
 # The key file goes in the volume, where the node can erase it when its epoch ends; see docs/operating.md.
@@ -41,6 +41,16 @@ services:
       - ../prometheus:/etc/prometheus:ro
       - series:/prometheus
 
+  alertmanager:
+    image: prom/alertmanager:v0.27.0
+    restart: unless-stopped
+    network_mode: service:node
+    command: [--config.file=/etc/prometheus/alertmanager.yml, --storage.path=/alertmanager, --cluster.listen-address=]
+    volumes:
+      - ../prometheus:/etc/prometheus:ro
+      - silences:/alertmanager
+
 volumes:
+  silences:
   state:
   series:

@@ -195,3 +195,96 @@ tests:
             exp_annotations:
               summary: "The gateway is making meters ask again: busy."
               runbook: Overload
+
+  - name: ordinary losses are quiet, a small fall that lasts is a ticket, and a large one pages at once
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_coverage_ratio{instance="a"}', values: 0.995x120 0.98x30 0.96x30 0.5}
+    alert_rule_test:
+      - {alertname: GridsumCoverageFalling, eval_time: 150m}
+      - {alertname: GridsumCoverageFalling, eval_time: 160m}
+      - alertname: GridsumCoverageFalling
+        eval_time: 180m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "3.5% of the meters have stopped reporting since yesterday."
+              runbook: Readings have stopped
+      - {alertname: GridsumReadingsLost, eval_time: 182m}
+      - alertname: GridsumReadingsLost
+        eval_time: 183m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "The last totals count only 50% of the meters."
+              runbook: Readings have stopped
+
+  - name: a dark district pages, and one that is patchy or too small is a ticket
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_district_trouble{district="Dark",trouble="silenced"}', values: _ 1x70}
+      - {series: 'gridsum_district_coverage_ratio{district="Dark"}', values: 1 0x70}
+      - {series: 'gridsum_district_coverage_ratio{district="Patchy"}', values: 0.8x70}
+      - {series: 'gridsum_district_trouble{district="Hamlet",trouble="too_small"}', values: 1x70}
+      - {series: 'gridsum_district_coverage_ratio{district="Hamlet"}', values: 1x70}
+    alert_rule_test:
+      - {alertname: GridsumDistrictOutage, eval_time: 0m}
+      - alertname: GridsumDistrictOutage
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {district: Dark, trouble: silenced, severity: page}
+            exp_annotations:
+              summary: "District Dark is silenced: its meters are not reporting."
+              runbook: Readings have stopped
+      - {alertname: GridsumDistrictCoverageLow, eval_time: 15m}
+      - alertname: GridsumDistrictCoverageLow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {district: Patchy, severity: ticket}
+            exp_annotations:
+              summary: "Only 80% of district Patchy is reporting."
+              runbook: Readings have stopped
+      - {alertname: GridsumDistrictTooSmall, eval_time: 30m}
+      - alertname: GridsumDistrictTooSmall
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {district: Hamlet, trouble: too_small, severity: ticket}
+            exp_annotations:
+              summary: "District Hamlet has too few vouched meters for a total of its own."
+              runbook: A district has no total
+
+  - name: a certificate with 22 days left is quiet, with 20 a ticket, and with 2 a page
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_certificate_expiry_timestamp_seconds{instance="a"}', values: 1900800 1728000 172800}
+    alert_rule_test:
+      - {alertname: GridsumCertificateExpiring, eval_time: 0m}
+      - alertname: GridsumCertificateExpiring
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The certificate expires within three weeks."
+              runbook: A certificate expires
+      - {alertname: GridsumCertificateExpiryImminent, eval_time: 1m}
+      - alertname: GridsumCertificateExpiryImminent
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "The certificate expires within three days, or already has."
+              runbook: A certificate expires
+
+  - name: a lost probe is quiet, and a closed port pages
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_reachable{instance="a",path="udp"}', values: 1 0 1 0x12}
+    alert_rule_test:
+      - {alertname: GridsumUnreachable, eval_time: 12m}
+      - alertname: GridsumUnreachable
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {instance: a, path: udp, severity: page}
+            exp_annotations:
+              summary: "The node cannot reach itself at its card's udp address. Run `gridsum node --check`."
+              runbook: A node cannot be reached

@@ -1,4 +1,4 @@
-# `page` means that totals are late or one more fault would make them so. `ticket` can wait for the morning.
+# `page` means that readings are lost or totals are late, or soon will be. `ticket` can wait for the morning.
 # The times suit 15-minute intervals with a cutoff of 60 s. Runbooks are sections of docs/operating.md.
 groups:
   - name: gridsum
@@ -10,6 +10,71 @@ groups:
         annotations:
           summary: "A total is past its deadline. Run `gridsum status`."
           runbook: A total is late
+
+      - alert: GridsumReadingsLost
+        # Totals come out on time whether or not any meter gets through, so nothing else would show this.
+        expr: gridsum_coverage_ratio < 0.9
+        labels: {severity: page}
+        annotations:
+          summary: "The last totals count only {{ $value | humanizePercentage }} of the meters."
+          runbook: Readings have stopped
+
+      - alert: GridsumCoverageFalling
+        # A lost gateway or one bad firmware may cost too few meters for the alert above.
+        expr: quantile_over_time(0.5, gridsum_coverage_ratio[1d]) - gridsum_coverage_ratio > 0.02
+        for: 20m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the meters have stopped reporting since yesterday."
+          runbook: Readings have stopped
+
+      - alert: GridsumDistrictOutage
+        expr: gridsum_district_trouble{trouble=~"silenced|thin"}
+        labels: {severity: page}
+        annotations:
+          summary: "District {{ $labels.district }} is {{ $labels.trouble }}: its meters are not reporting."
+          runbook: Readings have stopped
+
+      - alert: GridsumDistrictCoverageLow
+        expr: >-
+          gridsum_district_coverage_ratio < 0.9
+            unless ignoring (trouble) gridsum_district_trouble{trouble=~"silenced|thin"}
+        for: 20m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of district {{ $labels.district }} is reporting."
+          runbook: Readings have stopped
+
+      - alert: GridsumDistrictTooSmall
+        expr: gridsum_district_trouble{trouble="too_small"}
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "District {{ $labels.district }} has too few vouched meters for a total of its own."
+          runbook: A district has no total
+
+      - alert: GridsumCertificateExpiring
+        expr: gridsum_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate expires within three weeks."
+          runbook: A certificate expires
+
+      - alert: GridsumCertificateExpiryImminent
+        # Operators make their certificates on the same day, so this fault comes to all at once.
+        expr: gridsum_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "The certificate expires within three days, or already has."
+          runbook: A certificate expires
+
+      - alert: GridsumUnreachable
+        expr: gridsum_reachable == 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The node cannot reach itself at its card's {{ $labels.path }} address. Run `gridsum node --check`."
+          runbook: A node cannot be reached
 
       - alert: GridsumDown
         expr: up{job="gridsum"} == 0
@@ -101,3 +166,11 @@ groups:
         annotations:
           summary: "More than one reading in a hundred is arriving after the cutoff."
           runbook: A flood
+
+      - alert: GridsumHeartbeat
+        # It always fires, so that a service elsewhere can page when this machine, or its monitoring, falls silent.
+        expr: vector(1)
+        labels: {severity: heartbeat}
+        annotations:
+          summary: "Alerts are being delivered."
+          runbook: Alerts

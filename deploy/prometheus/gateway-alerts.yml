@@ -1,4 +1,5 @@
-# What only a gateway has. GridsumDown, GridsumOverloaded and GridsumCallersRefused in alerts.yml cover gateways too.
+# What only a gateway has. The alerts in alerts.yml for a process that is down, overload, refusals and
+# certificates cover gateways too.
 groups:
   - name: gridsum-gateway
     rules:

@@ -7,6 +7,11 @@ rule_files:
   - alerts.yml
   - gateway-alerts.yml
 
+alerting:
+  alertmanagers:
+    - static_configs:
+        - targets: ["127.0.0.1:9093"]
+
 scrape_configs:
   - job_name: gridsum
     static_configs:

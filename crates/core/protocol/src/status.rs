@@ -21,6 +21,9 @@ pub struct Status {
     pub trouble: Option<String>,
     /// What it was too busy to read.
     pub dropped: Dropped,
+    /// When its TLS certificate expires, if it has one.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<u64>))]
+    pub certificate_expires_ms: Option<Expiry>,
     /// The oldest interval whose totals it lacks.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub next: Interval,
@@ -43,6 +46,34 @@ pub struct GatewayStatus {
     pub congested: bool,
     /// What it was too busy to read.
     pub dropped: Dropped,
+    /// When its TLS certificate expires, if it has one.
+    pub certificate_expires_ms: Option<Expiry>,
+}
+
+/// When a certificate expires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Expiry(pub UnixMs);
+
+impl Expiry {
+    /// Clients of public authorities renew with 30 days left, so by now such a renewal has failed.
+    pub const WARNING_DAYS: u64 = 21;
+
+    /// Whether clients refuse the certificate.
+    pub fn has_passed(self, now: UnixMs) -> bool {
+        self.0 < now
+    }
+
+    /// What to tell its owner, if it is near or past.
+    pub fn warning(self, now: UnixMs) -> Option<String> {
+        match self.0.checked_sub(now).map(|left_ms| left_ms / 86_400_000) {
+            None => Some("its certificate has expired, so no client can connect; renew it".into()),
+            Some(0) => Some("its certificate expires within a day; renew it".into()),
+            Some(days @ ..Self::WARNING_DAYS) => {
+                Some(format!("its certificate expires within {} days; renew it", days + 1))
+            }
+            Some(_) => None,
+        }
+    }
 }
 
 /// What the kernel has dropped since a process started, because the process did not read it in time.

@@ -38,8 +38,12 @@ fn metrics(gateway: &Gateway) -> prometheus::Result<String> {
     gauge("gateway_backlog_reports", "Reports in uploads that have not finished.", backlog)?;
     gauge("gateway_unreachable_operators", "Operators whose last request failed.", status.unreachable.len())?;
     gauge("connections", "Open connections from meters and readers.", callers.connections())?;
+    if let Some(expiry) = status.certificate_expires_ms {
+        let help = "When the certificate in use expires.";
+        gauge("certificate_expiry_timestamp_seconds", help, (expiry.0 / 1000) as usize)?;
+    }
     counters("gateway_events_total", "What has happened to parcels and datagrams.", "event", &events)?;
-    counters("refusals_total", "Requests and connections turned away at the door.", "reason", &refusals)?;
+    counters("refusals_total", "Requests and connections turned away.", "reason", &refusals)?;
     counters("kernel_drops_total", "What the kernel dropped unread.", "kind", &status.dropped.by_kind())?;
     registry.register(Box::new(ProcessCollector::for_self()))?;
     TextEncoder.encode_to_string(&registry.gather())

@@ -60,6 +60,7 @@ impl Gateway {
             unreachable: courier.iter().flat_map(Courier::troubles).map(|(operator, _)| operator).collect(),
             congested: courier.as_ref().is_some_and(Courier::is_congested),
             dropped: self.callers.dropped(),
+            certificate_expires_ms: self.callers.certificate_expiry(),
         }
     }
 

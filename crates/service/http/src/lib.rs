@@ -10,6 +10,7 @@
 //! time and memory, and keeps who reports when from eavesdroppers.
 
 mod addresses;
+mod authority;
 mod caller;
 mod connection;
 mod crew;
@@ -28,6 +29,7 @@ mod tls;
 mod token;
 mod valve;
 
+pub use authority::{Authority, Issued};
 pub use caller::{Caller, Received};
 pub use crew::{Crew, Party, Priority};
 pub use problem::Problem;
@@ -35,5 +37,4 @@ pub use refusal::Refusal;
 pub use server::{Counts, Server};
 pub use settings::{Access, Client, Limits, Settings, Tls, load};
 pub use signal::stop_signal;
-pub use tls::Issued;
 pub use token::{Token, TokenHash};

@@ -10,8 +10,9 @@ use crate::tls::Identity;
 use crate::{Crew, Priority, Refusal, Settings};
 use anyhow::Context;
 use axum::Router;
-use gridsum_protocol::status::Dropped;
+use gridsum_protocol::status::{Dropped, Expiry};
 use gridsum_udp::Socket;
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
 use std::net::SocketAddr;
@@ -70,6 +71,7 @@ impl Server {
         let spared = FILES_RESERVED.saturating_add(files).min(files_max / 2);
         let places = u64::from(limits.connections.get()).min(files_max - spared);
         let counts = Arc::new(Counts::new(places.max(1) as u32));
+        *counts.expiry.lock() = identity.as_ref().map(Identity::expiry);
         let gate = Gate::new(access)?;
         let addresses = Addresses::new(limits.connections_per_address.get() as usize);
         let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -136,6 +138,7 @@ impl Server {
                     addresses.sweep();
                     counts.dropped();
                     identity.iter_mut().for_each(Identity::refresh);
+                    *counts.expiry.lock() = identity.as_ref().map(Identity::expiry);
                     continue;
                 }
             };
@@ -172,6 +175,7 @@ pub struct Counts {
     places_max: u32,
     refusals: [AtomicU64; Refusal::ALL.len()],
     drops: Drops,
+    expiry: Mutex<Option<Expiry>>,
 }
 
 impl Counts {
@@ -181,6 +185,7 @@ impl Counts {
             places_max,
             refusals: Default::default(),
             drops: Drops::default(),
+            expiry: Mutex::default(),
         }
     }
 
@@ -198,6 +203,11 @@ impl Counts {
     /// What the kernel has dropped on its sockets, as of a second ago at most.
     pub fn dropped(&self) -> Dropped {
         self.drops.totals()
+    }
+
+    /// When the certificate that it now shows expires.
+    pub fn certificate_expiry(&self) -> Option<Expiry> {
+        *self.expiry.lock()
     }
 
     pub(crate) fn note(&self, refusal: Refusal) -> Refusal {

@@ -1,12 +1,13 @@
-//! Certificates: serving one, and making one for a trial.
+//! Serving a certificate, and taking up its successor.
 
 use crate::Tls;
 use anyhow::Context;
-use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair};
+use gridsum_protocol::status::Expiry;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{SystemTime, UNIX_EPOCH};
 use tokio_rustls::TlsAcceptor;
 use zeroize::Zeroizing;
 
@@ -15,26 +16,47 @@ pub(crate) struct Identity {
     files: Tls,
     stamps: [Option<SystemTime>; 2],
     acceptor: TlsAcceptor,
+    expiry: Expiry,
+    /// The last one that was logged. It changes once a day.
+    warning: Option<String>,
 }
 
 impl Identity {
     pub fn load(files: Tls) -> anyhow::Result<Self> {
-        Ok(Self { stamps: files.stamps(), acceptor: files.acceptor()?, files })
+        let (stamps, (acceptor, expiry)) = (files.stamps(), files.read()?);
+        Ok(Self { files, stamps, acceptor, expiry, warning: None })
+    }
+
+    pub fn expiry(&self) -> Expiry {
+        self.expiry
     }
 
     pub fn acceptor(&self) -> TlsAcceptor {
         self.acceptor.clone()
     }
 
-    /// Takes up a renewed certificate. A bad one leaves the old one in use.
+    /// Takes up a renewed certificate, or says that one is due.
     pub fn refresh(&mut self) {
+        self.reload();
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let warning = self.expiry.warning(now);
+        match &warning {
+            Some(new) if warning != self.warning && self.expiry.has_passed(now) => tracing::error!("{new}"),
+            Some(new) if warning != self.warning => tracing::warn!("{new}"),
+            _ => {}
+        }
+        self.warning = warning;
+    }
+
+    /// A bad certificate leaves the old one in use.
+    fn reload(&mut self) {
         let stamps = self.files.stamps();
         if std::mem::replace(&mut self.stamps, stamps) == stamps {
             return;
         }
-        match self.files.acceptor() {
-            Ok(acceptor) => {
-                self.acceptor = acceptor;
+        match self.files.read() {
+            Ok(renewed) => {
+                (self.acceptor, self.expiry) = renewed;
                 tracing::info!("now serving the renewed certificate");
             }
             Err(error) => tracing::error!("still serving the old certificate: {error:#}"),
@@ -43,14 +65,28 @@ impl Identity {
 }
 
 impl Tls {
+    /// Where a private authority's certificate is kept: beside the server's own.
+    pub fn authority(&self) -> PathBuf {
+        self.certificate.with_file_name("ca.pem")
+    }
+
+    /// Reads both files as a server would, and says how long they will do.
+    pub fn expiry(&self) -> anyhow::Result<Expiry> {
+        Ok(self.read()?.1)
+    }
+
     fn stamps(&self) -> [Option<SystemTime>; 2] {
         [&self.certificate, &self.key].map(|file| file.metadata().and_then(|about| about.modified()).ok())
     }
 
-    fn acceptor(&self) -> anyhow::Result<TlsAcceptor> {
-        let chain = CertificateDer::pem_file_iter(&self.certificate)
+    fn read(&self) -> anyhow::Result<(TlsAcceptor, Expiry)> {
+        let chain: Vec<_> = CertificateDer::pem_file_iter(&self.certificate)
             .and_then(Iterator::collect)
             .with_context(|| format!("tls.certificate: cannot read PEM from {:?}", self.certificate))?;
+        // A chain is good only for as long as all of it is.
+        let expiry = chain.iter().map(expiry).min().flatten();
+        let expiry =
+            expiry.with_context(|| format!("tls.certificate: {:?} is not X.509", self.certificate))?;
         let key = std::fs::read(&self.key).map(Zeroizing::new);
         let key = key.with_context(|| format!("tls.key: cannot read {:?}", self.key))?;
         // The parser's errors may quote the file.
@@ -63,45 +99,12 @@ impl Tls {
             .with_single_cert(chain, key)
             .context("tls.certificate and tls.key do not make a pair")?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Arc::new(config).into())
+        Ok((Arc::new(config).into(), expiry))
     }
 }
 
-/// A server's certificate, from an authority that was made to sign it and nothing else. All three are PEM.
-///
-/// The authority's key is never stored. So a client can trust seven operators' authorities at once, and an
-/// honest operator has no key to lose that could pass as another.
-pub struct Issued {
-    /// What clients are to trust.
-    pub authority: String,
-    /// What the server shows.
-    pub certificate: String,
-    /// The server's secret.
-    pub key: Zeroizing<String>,
-}
-
-impl Issued {
-    /// For these DNS names or IP addresses, from yesterday until `days` from now.
-    pub fn new(hosts: &[String], days: u16) -> anyhow::Result<Self> {
-        let (now, day) = (SystemTime::now(), Duration::from_secs(86_400));
-        let params = |hosts: &[String], name: &str| {
-            let mut params = CertificateParams::new(hosts)?;
-            params.distinguished_name.push(DnType::CommonName, name);
-            params.not_before = (now - day).into();
-            params.not_after = (now + day * days.into()).into();
-            params.use_authority_key_identifier_extension = true;
-            anyhow::Ok(params)
-        };
-        // Some clients find an authority by its name alone, so no two may share one.
-        let mut authority = params(&[], &format!("gridsum authority {:016x}", rand::random::<u64>()))?;
-        authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        authority.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
-        let authority = rcgen::CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
-
-        let mut server = params(hosts, hosts.first().context("a certificate needs a host")?)?;
-        server.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-        let key = KeyPair::generate()?;
-        let certificate = server.signed_by(&key, &authority)?.pem();
-        Ok(Self { authority: authority.pem(), certificate, key: Zeroizing::new(key.serialize_pem()) })
-    }
+fn expiry(certificate: &CertificateDer<'_>) -> Option<Expiry> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    let seconds = u64::try_from(certificate.validity().not_after.timestamp()).unwrap_or(0);
+    Some(Expiry(seconds.saturating_mul(1000)))
 }

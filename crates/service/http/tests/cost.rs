@@ -9,7 +9,7 @@ use axum::routing::post;
 use axum::{Extension, Router};
 use futures::StreamExt;
 use gridsum_client::access::Access;
-use gridsum_http::{Caller, Issued, Server, Token};
+use gridsum_http::{Authority, Caller, Server, Token};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
@@ -20,13 +20,14 @@ const REPORT: &[u8] = &[0; 701];
 #[ignore = "a measurement"]
 fn cpu_for_each_request() {
     let (folder, token) = (tempfile::tempdir().unwrap(), Token::generate());
-    let issued = Issued::new(&["127.0.0.1".into()], 1).unwrap();
+    let authority = Authority::new(&["127.0.0.1".into()]).unwrap();
+    let issued = authority.issue(1).unwrap();
     let (certificate, key) = (folder.path().join("certificate"), folder.path().join("key"));
     std::fs::write(&certificate, &issued.certificate).unwrap();
     std::fs::write(&key, &issued.key).unwrap();
     let client = format!("[access.clients.a]\ntoken_sha256 = \"{}\"\nmay_upload = true\n", token.hash());
     let tls = format!("{client}[tls]\ncertificate = {certificate:?}\nkey = {key:?}");
-    let known = Access { ca_pem: Some(issued.authority.into()), token: Some(token.reveal().into()) };
+    let known = Access { ca_pem: Some(authority.certificate.into()), token: Some(token.reveal().into()) };
     let stranger = Access { token: None, ..known.clone() };
     for _ in 0..3 {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -1,6 +1,6 @@
 //! A node's configuration file.
 
-use gridsum_http::{Access, Limits, Tls};
+use gridsum_http::{Access, Limits, Settings, Tls};
 use gridsum_protocol::Slice;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -30,6 +30,9 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where to listen for other workers.
     pub peer_listen: SocketAddr,
+    /// Whether a proxy or a NAT leads from the card's addresses to these two, so that ports and scheme may differ.
+    #[serde(default)]
+    pub forwarded: bool,
     /// Where to serve metrics, without TLS or tokens. By default on loopback, at port 7390 plus `worker`.
     pub admin_listen: Option<SocketAddr>,
     /// How many threads check reports. By default, one for each core.
@@ -60,6 +63,11 @@ impl Config {
         }
         config.tls.iter_mut().for_each(|tls| tls.anchor(folder));
         Ok(config)
+    }
+
+    /// Those of the server on `listen`.
+    pub(crate) fn server_settings(&self) -> Settings {
+        Settings { tls: self.tls.clone(), access: self.access.clone(), limits: self.limits }
     }
 }
 

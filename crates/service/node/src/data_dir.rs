@@ -1,6 +1,7 @@
 //! The data folder as a whole: one process at a time, and one format.
 
 use anyhow::{Context, bail, ensure};
+use rustix::fs::Access;
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
@@ -25,6 +26,19 @@ pub(crate) fn claim(folder: &Path) -> anyhow::Result<File> {
     claim().with_context(|| format!("cannot use data_dir {}", folder.display()))
 }
 
+/// What [`claim`] would find, but for the lock. It changes nothing.
+pub(crate) fn inspect(folder: &Path) -> anyhow::Result<()> {
+    let inspect = || {
+        let folder = std::path::absolute(folder)?;
+        let nearest = folder.ancestors().find(|path| path.exists()).unwrap_or(&folder);
+        ensure!(nearest.is_dir(), "{} is not a folder", nearest.display());
+        rustix::fs::access(nearest, Access::WRITE_OK | Access::EXEC_OK)
+            .with_context(|| format!("this user cannot write to {}", nearest.display()))?;
+        has_format(&folder.join("FORMAT")).map(drop)
+    };
+    inspect().with_context(|| format!("cannot use data_dir {}", folder.display()))
+}
+
 /// Locks the folder itself, which takes no room on a full disk and leaves nothing behind after a crash.
 fn lock(folder: &Path) -> anyhow::Result<File> {
     let (file, start) = (File::open(folder)?, Instant::now());
@@ -40,8 +54,8 @@ fn lock(folder: &Path) -> anyhow::Result<File> {
     }
 }
 
-/// A label that is missing or garbled is written again. Each file also carries its own version.
-fn check_format(path: &Path) -> anyhow::Result<()> {
+/// Whether the label is there. One that names another format is an error.
+fn has_format(path: &Path) -> anyhow::Result<bool> {
     let label = fs::read_to_string(path).unwrap_or_default();
     if let Some(found) = label.strip_prefix(LABEL).and_then(|number| number.trim().parse::<u32>().ok()) {
         ensure!(
@@ -49,6 +63,14 @@ fn check_format(path: &Path) -> anyhow::Result<()> {
             "it is in format {found}, and this program reads format {FORMAT}; nothing was changed. \
              Upgrade gridsum, or move the folder away and let the node catch up from its peers"
         );
+        return Ok(true);
+    }
+    Ok(false)
+}
+
+/// A label that is missing or garbled is written again. Each file also carries its own version.
+fn check_format(path: &Path) -> anyhow::Result<()> {
+    if has_format(path)? {
         return Ok(());
     }
     let write = || {

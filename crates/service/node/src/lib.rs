@@ -6,9 +6,11 @@
 //! - `udp` takes meters' datagrams. `http` takes gateways' uploads, and serves readers and the `metrics`.
 //! - [`Aside`] has the threads for what no open interval waits for.
 //! - `epochs` gives the worker its keys, roster and [`pads`] for each term, and erases them afterwards.
-//! - [`serve()`] puts them together from a [`Config`].
+//! - `reach` finds out whether the worker is where its card says.
+//! - [`serve()`] puts them together from a [`Config`], and [`check()`] tries one out.
 
 mod aside;
+mod check;
 mod config;
 mod cores;
 mod data_dir;
@@ -19,6 +21,7 @@ mod http;
 mod metrics;
 pub mod net;
 pub mod pads;
+mod reach;
 mod rosters;
 mod serve;
 pub mod store;
@@ -26,6 +29,7 @@ mod udp;
 pub mod worker;
 
 pub use aside::Aside;
+pub use check::{Finding, check};
 pub use config::{Config, Retention};
 pub use cores::Cores;
 pub use engine::{LEADER_TIMEOUT, voting_scheme};

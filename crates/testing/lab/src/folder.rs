@@ -145,6 +145,7 @@ fn config(committee: &Committee, slice: Slice, addresses: &Addresses, threads: O
         worker = worker
         listen = listen
         peer_listen = peer_listen
+        forwarded = true
         peer_overrides = overrides
     };
     config.extend(threads.map(|threads| ("threads".to_owned(), (threads as i64).into())));

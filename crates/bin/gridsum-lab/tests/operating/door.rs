@@ -9,7 +9,7 @@ use std::fs;
 #[test]
 fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
     let mut site = Site::prepare("https");
-    let mut authorities = Vec::new();
+    site.certify(365);
     let reader = site.folder.path().join("reader");
     let settings = |arguments: &str, out| {
         let output = gridsum(arguments).arg("--out").arg(out).output().unwrap();
@@ -20,14 +20,13 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
     let token = |path| fs::read_to_string(path).unwrap().trim().to_owned();
     let keys: Vec<_> = site.committee.terms().members.iter().map(|member| member.key).collect();
     for (node, key) in site.nodes.iter().zip(&keys) {
-        let (tls, gateway) = (node.folder.path().join("tls"), node.folder.path().join("gateway"));
+        let gateway = node.folder.path().join("gateway");
         node.configure(&format!("[access]\nanonymous_uploads = false\nanonymous_reads = false\n{shared}"));
-        node.configure(&settings("certificate --host 127.0.0.1", tls.clone()));
         node.configure(&settings("token gateway --may-upload", gateway.clone()));
-        authorities.extend(fs::read(tls.join("ca.pem")).unwrap());
         site.client.tokens.insert(*key, token(gateway));
     }
-    let with = |token: Option<String>| Access { ca_pem: Some(authorities.clone()), token };
+    let authorities = site.client.access.ca_pem.clone();
+    let with = |token: Option<String>| Access { ca_pem: authorities.clone(), token };
     site.client.access = with(Some(token(reader)));
     site.start_all();
     let burst = site.burst();

@@ -1,7 +1,9 @@
-//! Nodes as their operators meet them: the door, the metrics, and disks that fail.
+//! Nodes as their operators meet them: tokens, certificates, alerts, and disks that fail.
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
+mod alerts;
+mod card;
 mod disk;
 mod door;
 mod needles;

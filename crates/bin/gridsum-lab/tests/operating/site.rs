@@ -103,6 +103,25 @@ impl Site {
         site
     }
 
+    /// Gives each node an authority and a certificate that lasts this long, and has the test's clients trust them.
+    pub fn certify(&mut self, days: u16) {
+        let mut authorities = Vec::new();
+        for node in &self.nodes {
+            let mut command = gridsum(&format!("certificate --host 127.0.0.1 --days {days} --out"));
+            node.configure(&String::from_utf8(command.arg(node.tls()).output().unwrap().stdout).unwrap());
+            authorities.extend(std::fs::read(node.tls().join("ca.pem")).unwrap());
+        }
+        std::fs::write(self.folder.path().join("ca.pem"), &authorities).unwrap();
+        self.client.access.ca_pem = Some(authorities);
+    }
+
+    /// `gridsum status` for this committee.
+    pub fn status(&self, options: &str) -> Command {
+        let mut command = gridsum(&format!("status --committee committee.toml {options}"));
+        command.current_dir(self.folder.path());
+        command
+    }
+
     /// A valid committee file with the same members, whose schedule begins a moment later.
     pub fn other_committee(&self) -> Committee {
         let addresses = |operator: Operator, _| {
@@ -226,6 +245,11 @@ impl Node {
             child: None,
             log: Arc::default(),
         }
+    }
+
+    /// Where [`Site::certify`] puts its files.
+    pub fn tls(&self) -> PathBuf {
+        self.folder.path().join("tls")
     }
 
     /// Adds tables to its settings.

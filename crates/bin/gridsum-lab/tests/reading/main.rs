@@ -65,10 +65,13 @@ fn totals_are_verified_and_printed_in_each_format() {
     assert!(expect(3, &mut command("totals --interval 9999")).contains("not published"));
     assert!(expect(3, &mut command("totals --operator 8")).contains("1 to 7"));
 
-    for arguments in ["totals --wait 180", "audit --interval 0", "history", "status --late-after 9999"] {
+    for arguments in ["totals --wait 180", "audit --interval 0", "history"] {
         let (_, nobody_reads) = std::io::pipe().unwrap();
         expect(0, command(arguments).stdout(nobody_reads));
     }
+    // It finds an outage as soon as an interval without readings has closed.
+    let (_, nobody_reads) = std::io::pipe().unwrap();
+    assert!(matches!(command("status").stdout(nobody_reads).status().unwrap().code(), Some(0 | 1)));
 
     // The same operators at the same addresses, but not the terms that they sign under.
     let mut terms = running.reader.committee().terms().clone();

@@ -233,6 +233,7 @@ fn status(operator: Operator, next: Interval) -> Status {
         now_ms: now_ms(),
         trouble: None,
         dropped: Default::default(),
+        certificate_expires_ms: None,
         next,
         intervals,
         peers,

@@ -1,7 +1,8 @@
 //! `gridsum node`.
 
+use anstream::println;
 use gridsum_cli::Log;
-use gridsum_node::{Config, NoFaults};
+use gridsum_node::{Config, Finding, NoFaults};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -11,12 +12,34 @@ pub struct Args {
     /// The node's settings, in TOML. Variables override them: GRIDSUM_NODE_LIMITS__IDLE_S sets `limits.idle_s`
     #[arg(long, value_name = "FILE", env = "GRIDSUM_CONFIG")]
     config: PathBuf,
+    /// Do not serve: check the settings and the files, and that the card's addresses lead here. Exits with 1 if anything fails
+    #[arg(long)]
+    check: bool,
     #[command(flatten)]
     log: Log,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
-    gridsum_node::serve(&Config::load(&args.config)?, Arc::new(NoFaults))?;
+    let config = Config::load(&args.config)?;
+    if args.check {
+        return check(&config);
+    }
+    gridsum_node::serve(&config, Arc::new(NoFaults))?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn check(config: &Config) -> anyhow::Result<ExitCode> {
+    let findings = gridsum_node::check(config)?;
+    for Finding { claim, outcome } in &findings {
+        match outcome {
+            Ok(()) => println!("ok      {claim}"),
+            Err(why) => println!("FAILED  {claim}\n        {why}"),
+        }
+    }
+    Ok(if findings.iter().all(|finding| finding.outcome.is_ok()) {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }

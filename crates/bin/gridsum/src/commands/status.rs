@@ -2,10 +2,11 @@
 
 use crate::remote::Connection;
 use anstream::{print, println};
+use anyhow::ensure;
 use gridsum_client::survey::{Gateway, Survey};
 use std::process::ExitCode;
 
-/// Exits with 1 if a total is late, and with 3 if too few operators answer to tell.
+/// Exits with 1 if a total is late or readings are being lost, and with 3 if too few operators answer to tell.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -36,10 +37,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else {
         print!("{survey}");
     }
-    anyhow::ensure!(survey.workers.iter().any(|worker| worker.status.is_some()), "no worker answered");
-    anyhow::ensure!(
-        survey.late.is_some() || !survey.stale,
-        "this may be stale: too few operators answered to show that no total is late"
+    ensure!(survey.workers.iter().any(|worker| worker.status.is_some()), "no worker answered");
+    if survey.late.is_some() || survey.readings.as_ref().is_some_and(|readings| readings.coverage.outage) {
+        return Ok(ExitCode::FAILURE);
+    }
+    ensure!(!survey.stale, "this may be stale: too few operators answered to show that no total is late");
+    ensure!(
+        survey.readings.is_some() || survey.next == 0,
+        "cannot fetch the last totals, so cannot tell whether readings arrive; `gridsum totals` says why"
     );
-    Ok(if survey.late.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    Ok(ExitCode::SUCCESS)
 }

@@ -52,6 +52,7 @@ fn faults(status: &GatewayStatus, schedule: &Schedule) -> Vec<String> {
         (!unreachable.is_empty()).then(|| format!("its requests fail at {}", list(unreachable))),
         status.congested.then(|| "reports are queueing on their way to the operators".into()),
         overload(&status.dropped, status.now_ms, schedule),
+        status.certificate_expires_ms.and_then(|expiry| expiry.warning(status.now_ms)),
     ];
     faults.into_iter().flatten().collect()
 }

@@ -1,14 +1,17 @@
-//! Asks every worker where it stands, and works out who a late total is waiting for.
+//! Asks every worker where it stands, and works out who a late total is waiting for, and whether readings arrive.
 //!
 //! A status is one operator's unsigned word. So nothing is held against a worker unless it says so itself, does
 //! not answer, or is named by more operators than can be lying.
 
 mod gateways;
+mod readings;
 
 pub use gateways::Gateway;
+pub use readings::Readings;
 
 use crate::now_ms;
 use crate::reader::Reader;
+use crate::uplink::probe;
 use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::schedule::Schedule;
@@ -35,6 +38,8 @@ pub struct Survey {
     pub late: Option<Late>,
     /// Set if so few operators answered that all may be lying. Then no `late` is no news.
     pub stale: bool,
+    /// What the interval before `next` counted, if there is one and its totals can be had.
+    pub readings: Option<Readings>,
     /// Every worker, in order.
     pub workers: Vec<Worker>,
     /// The gateways that the caller has asked about.
@@ -73,10 +78,16 @@ impl Survey {
     pub async fn take(reader: &Reader, late_after_ms: u64) -> Self {
         let committee = reader.committee();
         let ask = async |(operator, slice)| {
-            let answer = tokio::time::timeout(PATIENCE, reader.source(operator, slice).status()).await;
+            let source = reader.source(operator, slice);
+            let url = committee.worker(operator, slice).map_or("", |card| &card.url);
+            let (answer, datagram) =
+                tokio::join!(tokio::time::timeout(PATIENCE, source.status()), probe::by_datagram(url));
             let answer = answer.map_err(|_| format!("no answer within {} s", PATIENCE.as_secs()));
             let answer = answer.and_then(|answer| answer.map_err(|error| error.failure.to_string()));
-            Worker::new(committee, operator, slice, answer)
+            let mut worker = Worker::new(committee, operator, slice, answer);
+            let is_up = worker.status.is_some();
+            worker.faults.extend(datagram.err().filter(|_| is_up).map(|why| format!("over UDP: {why}")));
+            worker
         };
         let slices = |operator| (0..committee.slices()).map(move |slice| (operator, slice));
         let mut operators: Vec<_> = reader.sources(0).map(|source| source.operator()).collect();
@@ -84,7 +95,11 @@ impl Survey {
         // The answers describe this moment, however long the last of them is waited for.
         let now = now_ms();
         let workers = futures::future::join_all(operators.into_iter().flat_map(slices).map(ask)).await;
-        Self::new(reader.charter(), committee, workers, now, late_after_ms)
+        let mut survey = Self::new(reader.charter(), committee, workers, now, late_after_ms);
+        if let Some(last) = survey.next.checked_sub(1).filter(|_| !survey.stale) {
+            survey.readings = Readings::fetch(reader, last).await;
+        }
+        survey
     }
 
     fn new(
@@ -114,7 +129,7 @@ impl Survey {
         }
         let waiting_for = holding_up(&workers);
         let (late, quorum) = (is_late.then_some(Late { waiting_for }), committee.threshold().quorum());
-        Self { next, after_cutoff_ms, late, stale, workers, gateways: Vec::new(), quorum }
+        Self { next, after_cutoff_ms, late, stale, readings: None, workers, gateways: Vec::new(), quorum }
     }
 }
 
@@ -124,13 +139,14 @@ impl Worker {
         let fault = answer.as_ref().map_or_else(|error| Some(error.clone()), |status| status.trouble.clone());
         let overload =
             answer.as_ref().ok().and_then(|it| overload(&it.dropped, it.now_ms, committee.schedule()));
+        let expiry = answer.as_ref().ok().and_then(|it| it.certificate_expires_ms?.warning(it.now_ms));
         Self {
             operator,
             name,
             worker,
             awaited: answer.is_err(),
             status: answer.ok(),
-            faults: fault.into_iter().chain(overload).collect(),
+            faults: fault.into_iter().chain(overload).chain(expiry).collect(),
         }
     }
 
@@ -210,6 +226,8 @@ impl fmt::Display for Survey {
         if self.stale && self.late.is_none() {
             return Ok(());
         }
+        writeln!(f)?;
+        self.readings.iter().try_for_each(|readings| write!(f, "{readings}"))?;
         let (next, seconds) = (self.next, self.after_cutoff_ms.unsigned_abs() / 1000);
         let Some(Late { waiting_for }) = &self.late else {
             let when = if self.after_cutoff_ms < 0 {
@@ -217,9 +235,9 @@ impl fmt::Display for Survey {
             } else {
                 format!("was {seconds} s ago")
             };
-            return writeln!(f, "\nNo total is late. Interval {next} is next; its cutoff {when}.");
+            return writeln!(f, "No total is late. Interval {next} is next; its cutoff {when}.");
         };
-        writeln!(f, "\nInterval {next} is LATE: its cutoff was {seconds} s ago.")?;
+        writeln!(f, "Interval {next} is LATE: its cutoff was {seconds} s ago.")?;
         match &waiting_for[..] {
             [] => writeln!(f, "No operator stands out. The earliest step above is where the time goes."),
             [one] => writeln!(f, "Waiting for operator {one}. A total needs {} operators.", self.quorum),
@@ -273,6 +291,7 @@ mod tests {
                 now_ms: 0,
                 trouble: None,
                 dropped: Dropped::default(),
+                certificate_expires_ms: None,
                 next: if operator.0 <= 2 { 99 } else { 0 },
                 intervals: vec![round],
                 peers: vec![peer],

@@ -8,6 +8,7 @@ mod channel;
 mod direct;
 mod office;
 mod port;
+pub mod probe;
 mod relay;
 mod route;
 mod trip;

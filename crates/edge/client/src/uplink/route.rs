@@ -74,7 +74,7 @@ pub(super) fn web_url(url: &str) -> Option<String> {
 }
 
 /// Whether the scheme is `coap`, and `host:port`.
-fn split(url: &str) -> Result<(bool, String), LinkError> {
+pub(super) fn split(url: &str) -> Result<(bool, String), LinkError> {
     let unusable = || LinkError::Url(url.into());
     let uri: Uri = url.parse().map_err(|_| unusable())?;
     let (is_coap, usual_port) = match uri.scheme_str() {

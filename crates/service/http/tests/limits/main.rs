@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::routing::post;
 use axum::{Extension, Router};
 use gridsum_client::access::Access;
-use gridsum_http::{Caller, Counts, Issued, Refusal, Server, Settings, Token};
+use gridsum_http::{Authority, Caller, Counts, Refusal, Server, Settings, Token};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -236,10 +236,11 @@ async fn tls_offers_http_2_and_takes_up_a_renewed_certificate() {
     let folder = tempfile::tempdir().unwrap();
     let (certificate, key) = (folder.path().join("certificate"), folder.path().join("key"));
     let issue = || {
-        let issued = Issued::new(&["127.0.0.1".into()], 1).unwrap();
+        let authority = Authority::new(&["127.0.0.1".into()]).unwrap();
+        let issued = authority.issue(1).unwrap();
         std::fs::write(&certificate, issued.certificate).unwrap();
         std::fs::write(&key, &issued.key).unwrap();
-        Access { ca_pem: Some(issued.authority.into()), token: None }
+        Access { ca_pem: Some(authority.certificate.into()), token: None }
     };
     let old = issue();
     let stage = Stage::new(&format!("[tls]\ncertificate = {certificate:?}\nkey = {key:?}"));

@@ -8,7 +8,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use gridsum_http::Refusal;
+use gridsum_protocol::outage::Coverage;
 use gridsum_protocol::status::Status;
+use gridsum_protocol::totals::Publication;
 use prometheus::{Gauge, GaugeVec, IntCounterVec, Registry, TextEncoder};
 use std::sync::Arc;
 
@@ -17,7 +19,12 @@ pub(super) fn router(node: Arc<Node>) -> Router {
 }
 
 async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
-    let (snapshot, status) = (Snapshot::default(), node.status());
+    let (coverage, snapshot, status) = (node.coverage().await, Snapshot::default(), node.status());
+    // All of an operator's workers have the same totals, and one alert is enough.
+    if let Some((totals, coverage)) = coverage.filter(|_| status.worker == 0) {
+        snapshot.add_coverage(&totals, &coverage);
+    }
+    snapshot.add_reach(&node, &status);
     snapshot.add_rounds(&node, &status);
     snapshot.add_peers(&node, &status);
     snapshot.add_machine(&node, &status);
@@ -55,6 +62,36 @@ impl Snapshot {
             .operators()
             .for_each(|operator| node.worker.metrics().note_accusations(operator, 0));
         self.gauge("epoch", "The epoch of the first unpublished interval.", committee.terms().epoch.into());
+    }
+
+    fn add_coverage(&self, totals: &Publication, coverage: &Coverage) {
+        let family = |name, help, labels| register(&self.0, GaugeVec::new(about(name, help), labels));
+        let help = "The share of all enrolled meters that the newest totals count.";
+        self.gauge("coverage_ratio", help, ratio(coverage.counted_meters, coverage.enrolled_meters));
+        let ratios = family("district_coverage_ratio", "The same for each district.", &["district"]);
+        for statement in totals.districts() {
+            let name = statement.district.as_deref().unwrap_or_default();
+            ratios.with_label_values(&[name]).set(ratio(statement.counted, statement.enrolled));
+        }
+        let counts = family("troubled_districts", "How many districts are in each trouble.", &["trouble"]);
+        let each = family("district_trouble", "1 for each such district.", &["district", "trouble"]);
+        let Coverage { silenced, thin, too_small, .. } = coverage;
+        for (trouble, names) in [("silenced", silenced), ("thin", thin), ("too_small", too_small)] {
+            counts.with_label_values(&[trouble]).set(names.len() as f64);
+            names.iter().for_each(|name| each.with_label_values(&[name, trouble]).set(1.0));
+        }
+    }
+
+    fn add_reach(&self, node: &Node, status: &Status) {
+        let reachable = about("reachable", "Whether the worker can reach itself at the address on its card.");
+        let reachable = register(&self.0, GaugeVec::new(reachable, &["path"]));
+        for probe in &*node.probes.lock() {
+            reachable.with_label_values(&[probe.path]).set(probe.outcome.is_ok().into());
+        }
+        if let Some(expiry) = status.certificate_expires_ms {
+            let help = "When the certificate in use expires.";
+            self.gauge("certificate_expiry_timestamp_seconds", help, expiry.0 as f64 / 1e3);
+        }
     }
 
     fn add_peers(&self, node: &Node, status: &Status) {
@@ -97,7 +134,7 @@ impl Snapshot {
             "Open connections from meters and readers.",
             node.callers.connections() as f64,
         );
-        let refusals = about("refusals_total", "Requests and connections turned away at the door.");
+        let refusals = about("refusals_total", "Requests and connections turned away.");
         let refusals = register(&self.0, IntCounterVec::new(refusals, &["reason"]));
         for (refusal, reason) in Refusal::ALL {
             refusals.with_label_values(&[reason]).inc_by(node.callers.refusals(refusal));
@@ -119,6 +156,11 @@ impl Snapshot {
     fn gauge(&self, name: &str, help: &str, value: f64) {
         register(&self.0, Gauge::with_opts(about(name, help))).set(value);
     }
+}
+
+/// Where there are no meters, none is missing.
+fn ratio(counted: u64, enrolled: u64) -> f64 {
+    if enrolled == 0 { 1.0 } else { counted as f64 / enrolled as f64 }
 }
 
 /// The longest lane may be a liar's, so the median is the measure.

@@ -1,6 +1,6 @@
 //! A node's two HTTP sockets: one for the world, and one for its operator.
 
-use super::{Node, admin};
+use super::{Node, admin, lookout};
 use crate::Config;
 use crate::net::HANDSHAKES_MAX;
 use anyhow::Context;
@@ -21,12 +21,10 @@ pub(crate) struct Listeners {
 
 impl Listeners {
     pub fn bind(config: &Config, threads: NonZeroUsize) -> anyhow::Result<Self> {
-        let settings =
-            Settings { tls: config.tls.clone(), access: config.access.clone(), limits: config.limits };
         let files = u64::from(HANDSHAKES_MAX)
             + ADMIN_CONNECTIONS
             + config.retention.lists.saturating_add(config.retention.reports).min(1 << 20);
-        let public = Server::bind_sparing(config.listen, settings, files);
+        let public = Server::bind_sparing(config.listen, config.server_settings(), files);
         let public = public.context("cannot serve on `listen`")?.with_threads(threads.min(THREADS_MAX));
         if config.tls.is_none() && !config.listen.ip().is_loopback() {
             tracing::warn!("serving without TLS: tokens, and who reports when, can be overheard; set [tls]");
@@ -61,7 +59,8 @@ impl Listeners {
         };
         tokio::select! {
             served = self.public.serve(super::router(node.clone())?, stop) => served,
-            served = self.admin.serve(admin::router(node), std::future::pending()) => served,
+            served = self.admin.serve(admin::router(node.clone()), std::future::pending()) => served,
+            never = lookout::run(node) => never,
         }
     }
 }

@@ -6,19 +6,25 @@ mod archive;
 mod calendars;
 mod ingress;
 mod listeners;
+mod lookout;
 
 pub(crate) use listeners::Listeners;
 
 use crate::Config;
+use crate::reach::{Endpoint, NAME_HEADER, Probe};
 use crate::rosters::Rosters;
 use crate::worker::Worker;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use axum::{Json, Router};
 use commonware_runtime::tokio::Context;
 use gridsum_api::Problem;
 use gridsum_http::Counts;
+use gridsum_protocol::committee::Worker as Card;
+use gridsum_protocol::outage::Coverage;
 use gridsum_protocol::status::Status;
+use gridsum_protocol::totals::Publication;
 use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -33,11 +39,16 @@ const STATUS_AGE_MAX: Duration = Duration::from_millis(20);
 /// What the handlers share.
 pub(crate) struct Node {
     worker: Arc<Worker<Context>>,
+    /// Its link key, in hex.
+    name: String,
     rosters: Rosters,
     calendars: calendars::Calendars,
     pads_ready: Arc<AtomicBool>,
     data_dir: PathBuf,
     callers: Arc<Counts>,
+    endpoint: Endpoint,
+    /// The last attempts to reach itself.
+    probes: Mutex<Vec<Probe>>,
     recent_status: Mutex<Option<(Instant, Status)>>,
 }
 
@@ -51,12 +62,15 @@ impl Node {
         let (rosters, data_dir) =
             (Rosters::new(config, &worker.membership.committee_at(0)), config.data_dir.clone());
         Arc::new(Self {
+            name: hex::encode(worker.membership.link_key().0),
             worker,
             rosters,
             calendars: calendars::Calendars::open(data_dir.join("calendars")),
             pads_ready,
             data_dir,
             callers: listeners.callers(),
+            endpoint: Endpoint::of(config),
+            probes: Mutex::default(),
             recent_status: Mutex::default(),
         })
     }
@@ -69,11 +83,33 @@ impl Node {
     }
 
     fn status(&self) -> Status {
-        let mut status = Status { dropped: self.callers.dropped(), ..self.worker.status() };
+        let (dropped, certificate_expires_ms) = (self.callers.dropped(), self.callers.certificate_expiry());
+        let mut status = Status { dropped, certificate_expires_ms, ..self.worker.status() };
+        // These come first, as they do not end by themselves and may be the cause of the rest.
+        let expired = certificate_expires_ms.filter(|expiry| expiry.has_passed(status.now_ms));
+        let expired = expired.and_then(|expiry| expiry.warning(status.now_ms));
+        let mismatch = self.card().and_then(|card| self.endpoint.matches(&card).err());
+        status.trouble = expired.or(mismatch).or(status.trouble);
         if !self.pads_ready.load(Ordering::Relaxed) {
             status.trouble.get_or_insert("deriving the meters' pads".into());
         }
         status
+    }
+
+    /// Where the committee that it serves in, or will, tells others to find it.
+    fn card(&self) -> Option<Card> {
+        let next = self.worker.archive().held().borrow().below;
+        let (committee, me) = self.worker.membership.engagement(next)?;
+        committee.worker(me.operator, me.slice).cloned()
+    }
+
+    /// The newest totals, and what they show.
+    async fn coverage(&self) -> Option<(Arc<Publication>, Coverage)> {
+        let latest = self.worker.archive().held().borrow().latest()?;
+        let totals = self.worker.archive().totals(latest).await?;
+        let coverage =
+            Coverage::of(self.worker.membership.committee_at(latest).terms().rule(), totals.districts());
+        Some((totals, coverage))
     }
 }
 
@@ -94,11 +130,11 @@ fn probes() -> OpenApiRouter<Arc<Node>> {
 
 /// Whether the process is up
 #[utoipa::path(get, path = "/healthz", tag = "probes", responses((status = OK, description = "It is.", body = String)))]
-async fn alive() -> &'static str {
-    "ok\n"
+async fn alive(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    ([(NAME_HEADER, node.name.clone())], "ok\n")
 }
 
-/// Whether the worker is linked to a quorum, caught up, and has its pads
+/// Whether the worker is linked to a quorum, caught up, set up as its card says, and has its pads and a valid certificate
 #[utoipa::path(get, path = "/readyz", tag = "probes", responses((status = OK, description = "It is.", body = String)))]
 async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
     node.recent_status()

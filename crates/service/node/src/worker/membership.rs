@@ -184,6 +184,11 @@ impl Membership {
         self.peers.clone()
     }
 
+    /// What its peers know it by, in every epoch.
+    pub fn link_key(&self) -> PublicKey {
+        self.key.link_key(self.slice()).public()
+    }
+
     pub(super) fn is_peer(&self, key: &PublicKey) -> bool {
         self.peers.borrow().contains_key(key)
     }
@@ -193,7 +198,7 @@ impl Membership {
     }
 
     /// The committee that this worker serves in at an interval, or else the next that it will.
-    pub(super) fn engagement(&self, interval: Interval) -> Option<(Arc<Committee>, Peer)> {
+    pub(crate) fn engagement(&self, interval: Interval) -> Option<(Arc<Committee>, Peer)> {
         self.committees_from(interval).into_iter().find_map(|c| self.place_in(&c).map(|me| (c, me)))
     }
 

@@ -9,7 +9,7 @@ use gridsum_protocol::status::{Dropped, OpenInterval, PeerStatus, Status};
 use gridsum_protocol::{Interval, Operator};
 
 impl<E: Runtime> Worker<E> {
-    /// What anyone may know of this worker's state. What the kernel dropped is for the owner of the sockets to add.
+    /// What anyone may know of this worker's state. The owner of the sockets adds what concerns them.
     pub fn status(&self) -> Status {
         let next = self.archive().held().borrow().below;
         let engagement = self.membership.engagement(next);
@@ -20,6 +20,7 @@ impl<E: Runtime> Worker<E> {
             now_ms: self.now(),
             trouble: self.readiness().err(),
             dropped: Dropped::default(),
+            certificate_expires_ms: None,
             next,
             intervals: self
                 .progress()

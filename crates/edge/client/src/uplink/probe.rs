@@ -1,0 +1,46 @@
+//! Whether a worker can be reached at its URL, by each of the ways that a meter would try.
+
+use super::port::Port;
+use super::route::split;
+use crate::access::Access;
+use crate::reader::Failure;
+use gridsum_protocol::coap;
+use gridsum_protocol::datagram::{Request, Wanted};
+use reqwest::header::HeaderMap;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// What a probe asks for. Every worker and gateway answers it, to anyone, and no meter ever asks it.
+pub const QUESTION: Wanted = Wanted { epoch: u32::MAX, offset: 0, bytes: 0 };
+
+const PATIENCE: Duration = Duration::from_secs(5);
+const DATAGRAMS: u32 = 5;
+
+/// Sends datagrams to the URL's host and port until one is answered.
+pub async fn by_datagram(url: &str) -> Result<(), String> {
+    let (_, authority) = split(url).map_err(|error| error.to_string())?;
+    let (mut port, token) = (Port::open(authority), rand::random::<[u8; 8]>());
+    for _ in 0..DATAGRAMS {
+        port.send(coap::request(rand::random(), &token, Request::handover(QUESTION)));
+        if let Ok(Some(answer)) = timeout(PATIENCE / DATAGRAMS, port.receive()).await {
+            let answer = coap::read_response(&answer.map_err(|error| error.to_string())?);
+            return answer.map(drop).ok_or_else(|| "another program answers there".into());
+        }
+    }
+    Err(format!("no answer within {} s", PATIENCE.as_secs()))
+}
+
+/// Asks for `/healthz` on a new connection, so that the certificate is checked afresh. Returns the answer's headers.
+pub async fn by_http(url: &str, access: &Access) -> Result<HeaderMap, String> {
+    let client = access.client().map_err(|error| error.to_string())?.timeout(PATIENCE);
+    let ask = async {
+        let response = client.build()?.get(format!("{}/healthz", url.trim_end_matches('/'))).send().await?;
+        Ok::<_, reqwest::Error>(response.error_for_status()?.headers().clone())
+    };
+    ask.await.map_err(|error| Failure::from(error).to_string())
+}
+
+/// The port that a URL names, or implies by its scheme.
+pub fn port(url: &str) -> Option<u16> {
+    split(url).ok()?.1.rsplit_once(':')?.1.parse().ok()
+}

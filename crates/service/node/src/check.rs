@@ -1,0 +1,109 @@
+//! `gridsum node --check`: all that can be known about a node's set-up without running it.
+
+use crate::epochs::Epochs;
+use crate::reach::{Endpoint, NAME_HEADER, Probe};
+use crate::{Config, data_dir};
+use anyhow::Context;
+use axum::Router;
+use axum::routing::get;
+use gridsum_ceremony::KeyFolder;
+use gridsum_client::now_ms;
+use gridsum_client::uplink::probe::QUESTION;
+use gridsum_http::Server;
+use gridsum_protocol::coap;
+use gridsum_protocol::committee::Worker as Card;
+use gridsum_protocol::datagram::{DATAGRAM_BYTES_MAX, Request, Response};
+use gridsum_protocol::status::Expiry;
+use std::io;
+use std::num::NonZeroUsize;
+use tokio::net::{TcpListener, UdpSocket};
+
+/// One thing that was checked.
+#[derive(Debug)]
+pub struct Finding {
+    /// What should hold.
+    pub claim: String,
+    /// If it does not, why.
+    pub outcome: Result<(), String>,
+}
+
+/// Checks the files, and then calls the card's addresses. It writes nothing, and may be run beside the node.
+pub fn check(config: &Config) -> anyhow::Result<Vec<Finding>> {
+    let mut findings = Findings::default();
+    findings.note("the data folder can be used", data_dir::inspect(&config.data_dir));
+    if let Some(tls) = &config.tls
+        && let Some(expiry) = findings.note("the certificate and its key can be used", tls.expiry())
+    {
+        let warning = expiry.warning(now_ms()).map(anyhow::Error::msg);
+        findings
+            .note(&format!("it lasts over {} more days", Expiry::WARNING_DAYS), warning.map_or(Ok(()), Err));
+    }
+    let Some(card) = findings.note("the committee file, the roster and the keys agree", card(config)) else {
+        return Ok(findings.0);
+    };
+    let endpoint = Endpoint::of(config);
+    findings
+        .note("the ports and the scheme match the card", endpoint.matches(&card).map_err(anyhow::Error::msg));
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let claim = "its addresses are free, or its own";
+        let Some(_peers) = findings.note(claim, stand_in(config, &card).await) else { return };
+        for Probe { description, outcome, .. } in endpoint.probe(&card).await {
+            findings.0.push(Finding { claim: format!("it can be reached {description}"), outcome });
+        }
+    });
+    Ok(findings.0)
+}
+
+#[derive(Default)]
+struct Findings(Vec<Finding>);
+
+impl Findings {
+    fn note<T>(&mut self, claim: &str, result: anyhow::Result<T>) -> Option<T> {
+        let outcome = result.as_ref().map(drop).map_err(|error| format!("{error:#}"));
+        self.0.push(Finding { claim: claim.into(), outcome });
+        result.ok()
+    }
+}
+
+/// The card in the newest committee file that this operator has approved, or else in the first.
+fn card(config: &Config) -> anyhow::Result<Card> {
+    let (_, identity) = Epochs::new(config, NonZeroUsize::MIN)?;
+    let approved = KeyFolder::around(&config.key_file).approved(0);
+    let cards = approved.iter().chain([&*identity.first]).filter_map(|committee| {
+        let card = committee.worker(committee.operator_of(&identity.key.public())?, config.worker)?;
+        Some((committee.terms().epoch, card))
+    });
+    let (_, card) = cards.max_by_key(|(epoch, _)| *epoch).context("no committee file has a card for it")?;
+    Ok(card.clone())
+}
+
+/// Answers probes in the node's place, unless something is listening already. The probes then show if that is the node.
+async fn stand_in(config: &Config, card: &Card) -> anyhow::Result<Option<TcpListener>> {
+    let is_taken = |error: &anyhow::Error| {
+        error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::AddrInUse)
+    };
+    let server = match Server::bind(config.listen, config.server_settings()) {
+        Err(error) if is_taken(&error) => return Ok(None),
+        server => server.context("cannot serve on `listen`")?.with_threads(NonZeroUsize::MIN),
+    };
+    let datagrams = UdpSocket::bind(config.listen).await.context("cannot take UDP on `listen`")?;
+    let peers = TcpListener::bind(config.peer_listen).await.context("cannot listen on `peer_listen`")?;
+    let name = [(NAME_HEADER, hex::encode(card.link_key.0))];
+    let router = Router::new().route("/healthz", get(async move || (name, "only checking\n")));
+    tokio::spawn(server.serve(router, std::future::pending()));
+    tokio::spawn(answer_probes(datagrams));
+    Ok(Some(peers))
+}
+
+/// Meters get no answer, as if nothing were there.
+async fn answer_probes(socket: UdpSocket) -> io::Result<()> {
+    let mut datagram = [0; DATAGRAM_BYTES_MAX];
+    loop {
+        let (length, from) = socket.recv_from(&mut datagram).await?;
+        if let Ok((caller, Request::Handover(QUESTION))) = coap::read_request(&datagram[..length])
+            && let Some(answer) = caller.respond(&Response::Piece { total: 0, bytes: Vec::new() })
+        {
+            socket.send_to(&answer, from).await?;
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Whether a worker is where its card says. Meters and peers know it by nothing else.
+//!
+//! Settings that contradict the card make the worker unready. A failed probe does not: a load balancer may route
+//! nothing to it until it is ready, and some networks do not let a machine reach its own public address.
+
+use crate::Config;
+use gridsum_client::access::Access;
+use gridsum_client::uplink::probe;
+use gridsum_http::Tls;
+use gridsum_protocol::committee::Worker as Card;
+use std::time::Duration;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+/// `/healthz` names the worker's link key in this header. That shows a wrong address; it proves nothing.
+pub(crate) const NAME_HEADER: &str = "gridsum-worker";
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Where a worker does listen.
+pub(crate) struct Endpoint {
+    port: u16,
+    peer_port: u16,
+    tls: Option<Tls>,
+    is_forwarded: bool,
+}
+
+/// One way to a worker, and whether it works.
+#[derive(Clone, Debug)]
+pub(crate) struct Probe {
+    /// Its label in the metrics.
+    pub path: &'static str,
+    /// Who goes that way, and where.
+    pub description: String,
+    pub outcome: Result<(), String>,
+}
+
+impl Endpoint {
+    pub fn of(config: &Config) -> Self {
+        let (port, peer_port) = (config.listen.port(), config.peer_listen.port());
+        Self { port, peer_port, tls: config.tls.clone(), is_forwarded: config.forwarded }
+    }
+
+    /// Compares the scheme and the ports.
+    pub fn matches(&self, Card { url, peer_address, .. }: &Card) -> Result<(), String> {
+        let peer_port = peer_address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+        let differences = [
+            match (url.starts_with("https:"), self.tls.is_some()) {
+                (true, false) => Some(format!("its card says {url}, but the settings have no [tls]")),
+                (false, true) => Some(format!("its card says {url}, but the settings have [tls]")),
+                _ => None,
+            },
+            (probe::port(url) != Some(self.port))
+                .then(|| format!("its card says {url}, but `listen` has port {}", self.port)),
+            (peer_port != Some(self.peer_port)).then(|| {
+                format!("its card says {peer_address}, but `peer_listen` has port {}", self.peer_port)
+            }),
+        ];
+        let differences: Vec<_> = differences.into_iter().flatten().collect();
+        if self.is_forwarded || differences.is_empty() {
+            return Ok(());
+        }
+        Err(format!("{} (behind a proxy or a NAT, set `forwarded = true`)", differences.join("; ")))
+    }
+
+    /// Calls the card's addresses as a meter and a peer would.
+    pub async fn probe(&self, card: &Card) -> [Probe; 3] {
+        let Card { url, peer_address, .. } = card;
+        let (tcp, udp, peer) = tokio::join!(self.call(card), probe::by_datagram(url), connect(peer_address));
+        [
+            Probe { path: "tcp", description: format!("over TCP at {url}"), outcome: tcp },
+            Probe { path: "udp", description: format!("over UDP at {url}"), outcome: udp },
+            Probe { path: "peer", description: format!("by peers at {peer_address}"), outcome: peer },
+        ]
+    }
+
+    async fn call(&self, card: &Card) -> Result<(), String> {
+        let ca_pem = self.tls.as_ref().and_then(|tls| std::fs::read(tls.authority()).ok());
+        let headers = probe::by_http(&card.url, &Access { ca_pem, token: None }).await?;
+        let is_this_one = headers.get(NAME_HEADER).is_some_and(|name| *name == hex::encode(card.link_key.0));
+        is_this_one.then_some(()).ok_or_else(|| "another server answers there".into())
+    }
+}
+
+async fn connect(address: &str) -> Result<(), String> {
+    let connection = timeout(PATIENCE, TcpStream::connect(address)).await;
+    let connection = connection.map_err(|_| format!("no answer within {} s", PATIENCE.as_secs()))?;
+    connection.map(drop).map_err(|error| error.to_string())
+}
