@@ -45,6 +45,7 @@ responses finish.
 **A private authority signs one certificate and is thrown away.** A client must trust seven operators' authorities at once,
 and any of them could then sign for another's host. Discarding the key stops only a thief, not a dishonest operator, who could
 take a gateway's token for another node if it also controls the network. Readings and receipts do not depend on TLS.
+The key is [now kept](silent-outages.md#an-authority-that-is-kept), since without it each renewal needed every client.
 
 ## When connections run short
 
