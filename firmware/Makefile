@@ -24,4 +24,4 @@ $(OUT)/$(IMAGE).elf: src/main.c src/board.c $(FILE_SYSTEM) $(LIBRARY) $(HEADERS)
 	    $(filter %.c %.a,$^) -o $@
 
 $(OUT)/wear: tests/wear.c $(FILE_SYSTEM) $(HEADERS)
-	$(CC) -O2 $(CFLAGS) $(filter %.c,$^) -o $@
+	$(CC) -O2 $(CFLAGS) -DBILLING=1 $(filter %.c,$^) -o $@

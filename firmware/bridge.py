@@ -19,7 +19,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-BLOCK_BYTES, BLOCKS = 4096, 64
+BLOCK_BYTES, BLOCKS, PROFILE_BLOCKS = 4096, 64, 96
 BLANK = b"\xff" * BLOCK_BYTES * BLOCKS
 # The board's external memory is a file: the factory's settings, and then the flash.
 MEMORY_BYTES, FLASH_AT = 16 << 20, 0x10000
@@ -75,9 +75,11 @@ class Board:
             file.truncate(MEMORY_BYTES)
             self._memory = mmap.mmap(file.fileno(), 0)
         self._memory.write(factory.encode())
-        self.flash = memoryview(self._memory)[FLASH_AT:][: len(BLANK)]
+        # Only a meter with a gateway can bill.
+        blocks = BLOCKS + PROFILE_BLOCKS * bool(factory.gateway[1])
+        self.flash = memoryview(self._memory)[FLASH_AT:][: blocks * BLOCK_BYTES]
         if is_new:
-            self.flash[:] = BLANK
+            self.flash[:] = BLANK[:BLOCK_BYTES] * blocks
         ours, theirs = socket.socketpair()
         with ours, theirs:
             ours.settimeout(HANG_S)

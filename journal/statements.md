@@ -29,6 +29,9 @@ LEB128, a household's point takes four bytes.
 | 16 pages of 2 KiB, and a small tail that is merged into them. | 256 bytes | A power cut between the two writes needs code of its own. |
 | **64 pages of 512 bytes, the newest rewritten.** | 512 bytes at most | Chosen. |
 
+Small pages cost something after all. The reference firmware's littlefs gives each file of over 256 bytes a block of 4 KiB, so 64 pages would have filled its 56 blocks within two months, and then crowded out the outbox.
+They now have a volume of their own. On the emulator, answering for 35 days and five stays takes 585 million instructions, so errands keep to the middle of an interval, where they hold up no report.
+
 The first version of the ring overwrote its oldest page and called those intervals unmetered. A home that blocked billing for ten weeks would have had its energy estimated. Each page now carries the
 point at which the last statement ended, so what is overwritten is one more gap.
 

@@ -6,6 +6,8 @@
 
 #define FLASH_BLOCK_BYTES 4096
 #define FLASH_BLOCKS 64
+// A meter that bills has these too, after the others.
+#define PROFILE_BLOCKS 96
 
 // Written once, when the meter is made, and never readable from outside.
 typedef struct {

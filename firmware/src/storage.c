@@ -1,6 +1,8 @@
 // littlefs replaces a file atomically, and spreads the wear. But it answers damage by going back to an older state, or
 // by not mounting. So the record of spent intervals has a file system to itself: whatever befalls one, the library
 // learns from the other what it has signed.
+//
+// The load profile has a third. Each of its 64 pages takes a block, and none may crowd out a reading.
 
 #include "storage.h"
 
@@ -10,6 +12,7 @@
 #include "lfs.h"
 
 #define SPENT_BLOCKS 8
+#define FIRST_PAGE_RECORD 4
 // A file up to this size lives in its folder's log. A longer one costs an erase each time that it is written.
 #define CACHE_BYTES 256
 
@@ -21,7 +24,7 @@ typedef struct {
     uint8_t read_cache[CACHE_BYTES], program_cache[CACHE_BYTES], lookahead[FLASH_BLOCKS / 8];
 } Volume;
 
-static Volume spent, rest;
+static Volume spent, rest, profile;
 
 static uint32_t block_of(const struct lfs_config *config, lfs_block_t block) {
     return ((const Volume *)config->context)->first_block + block;
@@ -92,7 +95,10 @@ static int32_t transfer(Volume *volume, uint8_t record, uint8_t *to, const uint8
     return result;
 }
 
-static Volume *volume_of(uint8_t record) { return record == GRIDSUM_RECORD_SPENT ? &spent : &rest; }
+static Volume *volume_of(uint8_t record) {
+    if (BILLING && record >= FIRST_PAGE_RECORD) return &profile;
+    return record == GRIDSUM_RECORD_SPENT ? &spent : &rest;
+}
 
 static int32_t read_record(void *context, uint8_t record, uint8_t *buffer, size_t capacity) {
     (void)context;
@@ -116,5 +122,6 @@ static bool write_record(void *context, uint8_t record, const uint8_t *bytes, si
 GridsumStorage storage_start(void) {
     start(&spent, 0, SPENT_BLOCKS);
     start(&rest, SPENT_BLOCKS, FLASH_BLOCKS - SPENT_BLOCKS);
+    if (BILLING) start(&profile, FLASH_BLOCKS, PROFILE_BLOCKS);
     return (GridsumStorage){.read = read_record, .write = write_record};
 }

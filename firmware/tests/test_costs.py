@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from world import BILLING, ENQUIRY, HANDOVER_BYTES_MAX, M0, M4, World, boot, close, in_parallel, vector
+from world import HANDOVER_BYTES_MAX, M0, M4, World, boot, close, in_parallel, vector
 
 KB, M = 1024, 1_000_000
 
@@ -88,14 +88,3 @@ def test_ram_flash_and_instructions(figure):
     figure("RAM: stack at the peak", stack)
     figure("RAM: heap at the peak", heap)
     figure(f"RAM set aside, for handovers of up to {HANDOVER_BYTES_MAX:,} bytes", static + set_aside)
-
-
-def test_a_meter_that_bills_asks_the_office_and_still_reports(figure):
-    """Its gateway is silent, so it then goes to the operators."""
-    with boot(world := World(20), image=BILLING, gateway=("gateway", 7300)) as meter:
-        meter.run_through(26)
-    assert meter.saved() == list(range(21, 27)) and ENQUIRY in world.kinds
-    flash, static, set_aside = footprint(BILLING)
-    figure("with billing: flash", flash)
-    figure("with billing: stack at the peak", meter.calls[-1].stack_bytes)
-    figure("with billing: RAM set aside", static + set_aside)

@@ -18,9 +18,14 @@
 // With all eight runs of spent intervals, which a meter has after its seventh gap.
 #define SPENT_BYTES (21 + 8 * 16)
 #define BOOK_BYTES(readings) (SPENT_BYTES + 45 + 25 * (readings))
+// See crates/edge/meter/src/billing/profile.rs.
+#define FIRST_PAGE 4
+#define PAGES 64
+#define PAGE_POINTS 104
+#define EMPTY_PAGE_BYTES 72
 
-static uint8_t flash[FLASH_BLOCKS * FLASH_BLOCK_BYTES];
-static unsigned long erases[FLASH_BLOCKS];
+static uint8_t flash[(FLASH_BLOCKS + PROFILE_BLOCKS) * FLASH_BLOCK_BYTES];
+static unsigned long erases[FLASH_BLOCKS + PROFILE_BLOCKS];
 
 const uint8_t *flash_contents(void) { return flash; }
 
@@ -41,6 +46,15 @@ static void store(GridsumStorage storage, uint8_t record, size_t length) {
     if (!storage.write(NULL, record, bytes, length)) abort();
 }
 
+static void print_erases(int first, int blocks) {
+    unsigned long total = 0, most = 0;
+    for (int block = first; block < first + blocks; block++) {
+        total += erases[block];
+        if (erases[block] > most) most = erases[block];
+    }
+    printf("%7lu erases in all, %6lu of the most worn block\n", total, most);
+}
+
 // A meter that reboots and changes epoch every 30 days, and has no network on some of each year's days.
 static void live(int days_offline) {
     memset(flash, 0xff, sizeof flash);
@@ -56,16 +70,27 @@ static void live(int days_offline) {
             for (; day % 365 >= days_offline && waiting > 0; waiting--) store(storage, BOOK, BOOK_BYTES(waiting));
         }
     }
-    unsigned long total = 0, most = 0;
-    for (int block = 0; block < FLASH_BLOCKS; block++) {
-        total += erases[block];
-        if (erases[block] > most) most = erases[block];
+    printf("offline %3d days a year: ", days_offline);
+    print_erases(0, FLASH_BLOCKS);
+}
+
+// The newest page grows by four bytes in each interval, and each month the others are emptied.
+static void bill(void) {
+    memset(flash, 0xff, sizeof flash);
+    GridsumStorage storage = storage_start();
+    for (int interval = 0, page = 0, emptied = 0; interval < DAYS * INTERVALS_A_DAY; interval++) {
+        page = interval / PAGE_POINTS;
+        store(storage, FIRST_PAGE + page % PAGES, 512 - 4 * (PAGE_POINTS - 1 - interval % PAGE_POINTS));
+        if (interval % (30 * INTERVALS_A_DAY) != 0) continue;
+        for (; emptied < page; emptied++) store(storage, FIRST_PAGE + emptied % PAGES, EMPTY_PAGE_BYTES);
     }
-    printf("offline %3d days a year: %7lu erases in all, %6lu of the most worn block\n", days_offline, total, most);
+    printf("the load profile:        ");
+    print_erases(FLASH_BLOCKS, PROFILE_BLOCKS);
 }
 
 int main(void) {
     live(0);
     live(30);
     live(365);
+    bill();
 }

@@ -19,7 +19,7 @@ from nacl.signing import SigningKey
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 M4, BILLING, M0 = (BUILT / "firmware" / f"cortex-{name}.elf" for name in ("m4", "m4-billing", "m0"))
-REPORT, POLL, HANDOVER, ENQUIRY = 0, 1, 4, 5
+REPORT, POLL, HANDOVER, ERRAND = 0, 1, 4, 5
 OPERATORS = [SigningKey(bytes([number]) * 32) for number in range(1, 8)]
 UTILITY = SigningKey(bytes(32))
 # Of `src/main.c`.
@@ -82,7 +82,6 @@ class World:
         self.is_silent, self.committees, self.handovers = False, [FIRST], {}
         # The distinct reports that have left the meter, by interval.
         self.reports = defaultdict(set)
-        self.kinds = set()
 
     def hand_over(self, holds_from, workers=1):
         self.committees.append(Committee(self.committees[-1], workers))
@@ -98,7 +97,6 @@ class World:
     def send(self, address, datagram):
         token = datagram[4:][: datagram[0] & 15]
         request = datagram[7 + len(token) :]
-        self.kinds.add(request[1])
         if request[1] == REPORT:
             self.reports[int.from_bytes(request[27:35], "little")].add(request[14:])
         for response in [] if self.is_silent else self.respond(token, request):

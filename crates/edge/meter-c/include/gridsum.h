@@ -26,7 +26,7 @@
 #define GRIDSUM_MEMORY_PER_HANDOVER_BYTE 7
 
 // And this much more if the meter bills, for the longest calendar.
-#define GRIDSUM_MEMORY_BILLING_BYTES 24576
+#define GRIDSUM_MEMORY_BILLING_BYTES 16384
 
 // No datagram is longer, in either direction.
 #define GRIDSUM_DATAGRAM_BYTES_MAX 1152

@@ -8,7 +8,7 @@ pub const GRIDSUM_MEMORY_BASE_BYTES: usize = 16384;
 /// Two committees are held while a third is fetched, decoded and written down, and a liar chooses its shape.
 pub const GRIDSUM_MEMORY_PER_HANDOVER_BYTE: usize = 7;
 /// And this much more if the meter bills, for the longest calendar.
-pub const GRIDSUM_MEMORY_BILLING_BYTES: usize = 24576;
+pub const GRIDSUM_MEMORY_BILLING_BYTES: usize = 16384;
 
 /// Lends the library all the memory that it will use, for good or until the next such call. Call it before
 /// `gridsum_format` or `gridsum_open`. What the library frees there, it wipes.

@@ -31,7 +31,7 @@ pub const BAND_INTERVALS_MIN: usize = 50;
 pub const STAY_DAYS_MIN: u8 = 7;
 /// The days in a period. The shortest is one stay, and the longest is what a meter can be expected to remember.
 pub const PERIOD_DAYS: RangeInclusive<usize> = STAY_DAYS_MIN as usize..=35;
-/// No signed calendar's encoding is longer: 35 days of five-minute intervals would take 5,040 bytes for the bands.
-pub const CALENDAR_BYTES_MAX: usize = 7 * PIECE_BYTES;
+/// No signed calendar's encoding is longer: a meter must hold it twice. Any period of quarter hours fits.
+pub const CALENDAR_BYTES_MAX: usize = 4 * PIECE_BYTES;
 /// The longest name of a band, in bytes.
 pub const BAND_NAME_MAX: usize = 24;

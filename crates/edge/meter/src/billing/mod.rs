@@ -27,6 +27,8 @@ use tally::Tally;
 const ANSWERS_MAX: usize = 6;
 /// A meter goes on an errand once in so many intervals. That spreads a period's statements over an hour.
 const ERRAND_INTERVALS: u64 = 4;
+/// However fast a rehearsal runs, errands are a second apart.
+const INTERVAL_MS_MIN: u64 = 250;
 
 /// A statement that the meter has made, and may send.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -71,10 +73,16 @@ impl<S: Storage> Meter<S> {
             .seal(&self.exchange_secret(), &answer.office)
     }
 
-    /// When to go on the next [`Errand`]. Each meter has its own moment.
+    /// When to go on the next [`Errand`]. Each meter has its own moment, in the middle half of an interval.
+    ///
+    /// That keeps errands out of the readings' way, on the network and in a processor that takes seconds to answer.
     pub fn next_errand(&self, now: UnixMs) -> UnixMs {
-        let period_ms = self.schedule().interval_ms.saturating_mul(ERRAND_INTERVALS).max(1000);
-        now.saturating_add(period_ms - now.wrapping_add(self.config.secret.phase().into()) % period_ms)
+        let (schedule, phase) = (self.schedule(), u64::from(self.config.secret.phase()));
+        let interval_ms = schedule.interval_ms.max(INTERVAL_MS_MIN);
+        let offset_ms = interval_ms / 4 + phase / ERRAND_INTERVALS % (interval_ms / 2);
+        let own_ms = schedule.close(phase % ERRAND_INTERVALS).saturating_add(offset_ms);
+        let period_ms = interval_ms.saturating_mul(ERRAND_INTERVALS);
+        now.saturating_add(period_ms - now.saturating_add(period_ms - own_ms % period_ms) % period_ms)
     }
 
     /// Whether it keeps what statements are made from: see [`crate::Config::bills`].

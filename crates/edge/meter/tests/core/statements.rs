@@ -180,7 +180,7 @@ fn a_gateway_can_neither_hide_a_move_nor_make_a_meter_skip_a_period() {
         if let Request::Enquiry(_) = request { office.answer(request) } else { later.answer(request) }
     };
     assert_eq!(home.errand(3, swap), Some(Setback::Forged));
-    for (count, length) in [(0, 0), (255, 1024), (7, 1), (7, 1024), (1, 1025)] {
+    for (count, length) in [(0, 0), (255, 1024), (4, 1), (4, 1024), (1, 1025)] {
         let piece = || Response::Piece { count, bytes: vec![0xff; length] };
         let junk = |request: &Request| {
             if let Request::Enquiry(_) = request { office.answer(request) } else { piece() }
@@ -278,4 +278,14 @@ fn a_meter_that_does_not_bill_keeps_no_profile() {
     home.meter = Meter::open(home.flash.clone(), crate::world::config(), world.trusted()).unwrap();
     home.live(FIRST..FIRST + 3, plain);
     assert_eq!(home.flash.get(Record::Page(0)), None);
+}
+
+#[test]
+fn errands_are_hourly_and_keep_clear_of_every_close() {
+    let world = World::new();
+    for meter in (1..=40).map(|meter| Home::new(&world, meter).meter) {
+        let first = meter.next_errand(close(FIRST));
+        assert!((225_000..675_000).contains(&(first % 900_000)) && first < close(FIRST + 4));
+        assert_eq!([meter.next_errand(first - 1), meter.next_errand(first)], [first, first + 3_600_000]);
+    }
 }

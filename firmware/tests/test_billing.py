@@ -1,0 +1,126 @@
+"""The firmware makes statements. The office here is written from docs/wire-format.md, and shares no code with it."""
+
+import struct
+
+from gridsum.encoding import sequence, string, u8, u32, u64
+from gridsum.group import add, hash_to_scalar, point, scalar, times, times_base
+from gridsum.hashing import digest
+from nacl.bindings import crypto_aead_chacha20poly1305_ietf_decrypt as decrypt
+from nacl.bindings import crypto_aead_chacha20poly1305_ietf_encrypt as encrypt
+from nacl.signing import SigningKey
+from test_costs import KB, footprint
+from world import BILLING, ERRAND, FIRST, INTERVAL_MS, OPERATORS, UTILITY, World, boot, close
+
+SEED, GATEWAY = bytes([1]) * 32, ("gateway", 7300)
+OFFICE_SIGNING, OFFICE_SEALING = SigningKey(bytes([9]) * 32), 12345
+# As many bands as stay apart in a week.
+START, WEEK, BANDS = 21, 7 * 96, 12
+
+
+def calendar(weeks):
+    bands = [position % BANDS for position in range(weeks * WEEK)]
+    return b"".join(
+        [
+            FIRST.terms.first_roster,
+            times_base(OFFICE_SEALING) + bytes(OFFICE_SIGNING.verify_key),
+            u64(START) + u64(close(START - 1)) + u64(INTERVAL_MS) + string("UTC"),
+            sequence([struct.pack("<H", 96)] * 7 * weeks),
+            sequence(string(f"band-{band}") for band in range(BANDS)),
+            u32(len(bands)) + sequence(u8(low | high << 4) for low, high in zip(bands[::2], bands[1::2], strict=True)),
+        ]
+    )
+
+
+class Billed(World):
+    """Its gateway relays errands to an office, and loses reports, which then go to the operators."""
+
+    def __init__(self, weeks):
+        super().__init__(START - 1)
+        self.end, self.moves = START + weeks * WEEK, range(7, 7 * weeks, 7)
+        self.calendar = digest("calendar", calendar(weeks))
+        approvals = sequence(bytes(key.verify_key) + key.sign(self.calendar).signature for key in OPERATORS[2:])
+        self.signed = u8(2) + calendar(weeks) + UTILITY.sign(self.calendar).signature + approvals
+        self.sums, self.sealed, self.gives_receipts = [(0, 0)], [], False
+        for interval in range(START, self.end + 100):
+            self.sums.append(tuple(map(sum, zip(self.sums[-1], self.energy(interval), strict=True))))
+
+    def energy(self, interval):
+        """Import and export. Most are beyond a household's class, which spares the emulator their reports.
+
+        They also take eight bytes each, so that five weeks nearly fill the profile.
+        """
+        return (500, 80) if interval >= self.end - 2 else (2**21 + interval * 7919 % 5000, 2**14 + interval * 31 % 999)
+
+    def registers(self):
+        return self.sums[(self.now - close(START - 1)) // INTERVAL_MS]
+
+    def respond(self, token, request):
+        if request[1] != ERRAND:
+            return super().respond(token, request)
+        return [bytes([2, ERRAND]) + self.office(request[2], request[3:])]
+
+    def office(self, kind, body):
+        if kind == 0 and self.now > close(self.end - 1) and int.from_bytes(body[8:16], "little") < self.end:
+            call = self.calendar + sequence(map(u8, self.moves))
+            message = call + OFFICE_SIGNING.sign(digest("call", body[:32], call)).signature
+            meter, one_time = (times_base(hash_to_scalar("meter exchange key", SEED)), hash_to_scalar("any", body))
+            key = digest("sealed call", times_base(one_time), meter, times(one_time, meter))
+            return u8(0) + times_base(one_time) + encrypt(message.ljust(104, b"\0"), None, bytes(12), key)
+        if kind == 1:
+            piece = self.signed[1024 * body[32] :][:1024]
+            return u8(1) + u8(-(-len(self.signed) // 1024)) + u32(len(piece)) + piece
+        if kind == 2:
+            self.sealed.append(body)
+            if self.gives_receipts:
+                return u8(2) + OFFICE_SIGNING.sign(digest("statement receipt", body)).signature
+        return u8(3)
+
+
+def statement(world, week):
+    """As it must be, from the plain readings."""
+    intervals = range(START + week * WEEK, START + (week + 1) * WEEK)
+
+    def figure(register, band):
+        wh = sum(world.energy(interval)[register] for interval in intervals[band::BANDS])
+        return struct.pack("<HQ", 1 << band, (wh + 500) // 1000)
+
+    figures = b"".join(sequence(figure(register, band) for band in range(BANDS)) for register in (0, 1))
+    return u64(1) + world.calendar + u8(7 * week) + u8(7 * week + 7) + figures + sequence([bytes(2)] * BANDS) + bytes(2)
+
+
+def check(world, sealed, expected):
+    one_time, signing_key = (point(sealed[:32]), times_base(hash_to_scalar("meter signing key", SEED)))
+    key = digest("sealed statement", one_time, times_base(OFFICE_SEALING), times(OFFICE_SEALING, one_time))
+    message = decrypt(sealed[32:], None, bytes(12), key)
+    assert message[: len(expected)] == expected
+    nonce, response = (point(message[len(expected) :][:32]), scalar(message[len(expected) + 32 :][:32]))
+    challenge = hash_to_scalar("signature", nonce, signing_key, world.calendar, digest("meter statement", expected))
+    assert times_base(response) == add(nonce, times(challenge, signing_key))
+
+
+def test_a_period_is_billed_and_its_statements_outlast_a_power_cut(figure, request):
+    """With --thorough it is the longest period, with the most stays."""
+    weeks = 5 if request.config.getoption("thorough") else 1
+    with boot(world := Billed(weeks), image=BILLING, gateway=GATEWAY) as meter:
+        meter.run_until(lambda: len(world.sealed) == weeks)
+        calls, flash = meter.calls, bytes(meter.flash)
+        assert world.end - 2 in meter.saved()
+    for week, sealed in enumerate(world.sealed):
+        check(world, sealed, statement(world, week))
+
+    world.gives_receipts = True
+    with boot(world, flash, image=BILLING, gateway=GATEWAY) as meter:
+        meter.run_through(world.end + 16)
+        calls += meter.calls
+        assert world.end + 16 in meter.saved()
+    assert world.sealed[weeks:] == world.sealed[:weeks]
+
+    code, static, set_aside = footprint(BILLING)
+    peak = static + max(call.stack_bytes for call in calls) + max(call.heap_bytes for call in calls)
+    assert peak <= 96 * KB and code <= 256 * KB
+    figure("with billing: flash", code)
+    figure(f"with billing: RAM at the peak, for {7 * weeks} days of {BANDS} bands", peak)
+    figure("with billing: stack at the peak", max(call.stack_bytes for call in calls))
+    figure("with billing: RAM set aside", static + set_aside)
+    longest = max(call.instructions for call in calls if call.name == "datagram")
+    figure("with billing: instructions to verify the calendar and answer it", longest)
