@@ -6,12 +6,12 @@
 # gridsum and gridsum-meter come from the path, or else from this repository's release build.
 #
 #   examples/seven-operators.sh [FOLDER]    FOLDER must be new, and is kept. By default a temporary one is used.
-#   PORTS     17 free ports on 127.0.0.1 (default: 7400 to 7416)
+#   PORTS     18 free ports on 127.0.0.1 (default: 7400 to 7417)
 set -euo pipefail
 
 PATH=$PATH:$(realpath -m "$(dirname "$0")/../target/release")
 hash gridsum gridsum-meter || { echo "run: cargo build --release" >&2 && exit 1; }
-read -ra PORTS <<<"${PORTS:-$(seq -s ' ' 7400 7416)}"
+read -ra PORTS <<<"${PORTS:-$(seq -s ' ' 7400 7417)}"
 INTERVAL=3
 EARLY=5 # An interval opens this many seconds before its close.
 METERS=52
@@ -21,7 +21,7 @@ mkdir logs
 declare -A running
 finish() {
     local status=$?
-    [[ $status -eq 0 ]] || tail -n 15 logs/{operator*,gateway,meter1}.log >&2 || true
+    [[ $status -eq 0 ]] || tail -n 15 logs/{epoch*,operator*,gateway,meter1}.log >&2 || true
     kill "${running[@]}" 2>/dev/null || true
     wait
     [[ -z ${scratch:-} ]] || rm -rf "$scratch"
@@ -38,26 +38,31 @@ eventually() {
     fail "gave up waiting for: $*"
 }
 start() { "${@:2}" <&0 &>>"logs/$1.log" & running[$1]=$!; }
-stop() { kill "${running[$1]}" && wait "${running[$1]}" && unset "running[$1]"; }
+await() { wait "${running[$1]}" && unset "running[$1]"; }
+stop() { kill "${running[$1]}" && await "$1"; }
 start_node() { start "operator$1" gridsum node --config "operator$1/node.toml" --log error,gridsum=info; }
 is_up() { curl -fsS --cacert authorities.pem "$(url "$1")/healthz"; }
 is_ready() { curl -fsS --cacert authorities.pem "$(url "$1")/readyz"; }
 
-# A ceremony among the given operators. The folder $1 stands for whatever they send files through.
+# A ceremony among the given operators, with the utility's files in the folder $1. It is one command for each party.
 ceremony() {
-    local exchange=$1 operators=$2 fingerprint
+    local exchange=$1 operators=$2 relay details
+    start "$exchange-host" gridsum ceremony host --url "http://127.0.0.1:${PORTS[17]}" --exchange "$exchange" \
+        --utility-key utility/utility.key "${@:3}"
+    relay=$(heard "$exchange-host" 'ceremony join ')
     for i in $operators; do
-        gridsum ceremony card --dir "operator$i" --exchange "$exchange" --name "Operator $i" \
-            --url "$(url "$i")" --peer-address "127.0.0.1:${PORTS[2 * i]}" >/dev/null
+        details=(--name "Operator $i" --url "$(url "$i")" --peer-address "127.0.0.1:${PORTS[2 * i]}")
+        [[ ! -d operator$i ]] || details=() # Those who stay need not say it again.
+        start "$exchange-join$i" gridsum ceremony join "$relay" --dir "operator$i" "${details[@]}" \
+            < <(for j in $operators; do [[ $j == "$i" ]] || heard "$exchange-join$j" 'your code: '; done)
     done
-    gridsum ceremony plan --exchange "$exchange" --utility-key utility/utility.key "${@:3}" | tee logs/plan.log
-    # Real operators read this out to each other before they go on.
-    fingerprint=$(grep -o 'fingerprint .*' logs/plan.log | cut -d' ' -f2)
-    for step in "contribute --fingerprint $fingerprint" sign finish; do
-        # shellcheck disable=SC2086
-        for i in $operators; do gridsum ceremony $step --dir "operator$i" --exchange "$exchange" >/dev/null; done
-    done
+    for i in $operators; do await "$exchange-join$i"; done
+    await "$exchange-host"
+    grep -v '^\.\.\.' "logs/$exchange-host.log"
 }
+
+# What a party has on its screen after these words. Real operators read their codes to each other on a call.
+heard() { eventually grep -q "$2" "logs/$1.log" && sed -n "s/.*$2//p" "logs/$1.log"; }
 
 # An operator turns on TLS, and lets in only the gateway and the utility to upload.
 secure() {
@@ -91,7 +96,7 @@ mkdir utility gateway
 for m in $(seq $METERS); do gridsum-meter init --dir "meter$m" --meter "$m" --district Harbour; done >utility/meters.csv
 
 say "The first ceremony"
-first_close=$(($(date +%s) + 14))
+first_close=$((($(date +%s) + 16) / INTERVAL * INTERVAL))
 ceremony epoch0 "1 2 3 4 5 6 7" --meters utility/meters.csv --interval ${INTERVAL}s --cutoff 2s --notice 5 \
     --first-close "$(date -u -d @$first_close +%FT%TZ 2>/dev/null || date -u -r $first_close +%FT%TZ)"
 export GRIDSUM_COMMITTEE=epoch0/committee.toml GRIDSUM_CA=authorities.pem

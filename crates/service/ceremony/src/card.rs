@@ -12,7 +12,9 @@ pub struct Card {
     /// What the others seal secrets to. Its secret half is erased when the ceremony ends.
     #[serde(with = "hex")]
     pub sealing_key: [u8; 32],
-    /// The member's own, on the other two fields.
+    /// Fixes the operator's [`Nonce`](crate::Nonce) for the roll call. One who takes part by files has none.
+    pub commitment: Option<Hash>,
+    /// The member's own, on the other fields.
     pub signature: Signature,
     /// Its entry in the committee file.
     pub member: Member,
@@ -21,10 +23,16 @@ pub struct Card {
 impl Card {
     /// Whether the member made this card.
     pub fn is_signed(&self) -> bool {
-        self.member.key.verify(&Self::digest(&self.member, &self.sealing_key), &self.signature)
+        self.member.key.verify(&self.digest(), &self.signature)
     }
 
-    pub(crate) fn digest(member: &Member, sealing_key: &[u8; 32]) -> Hash {
-        wire::digest("gridsum/1 ceremony card", &(member, sealing_key))
+    /// Its place in an exchange folder. Names that people would confuse have the same.
+    pub fn file(&self) -> String {
+        let words = self.member.name.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty());
+        format!("cards/{}.toml", Vec::from_iter(words).join("-").to_lowercase())
+    }
+
+    pub(crate) fn digest(&self) -> Hash {
+        wire::digest("gridsum/1 ceremony card", &(&self.member, self.sealing_key, self.commitment))
     }
 }

@@ -19,12 +19,36 @@ pub enum CeremonyError {
     /// Some operators have not taken an earlier step yet.
     #[error("still waiting for the {0} of {1}")]
     Waiting(&'static str, String),
+    /// The wait is over.
+    #[error("gave up: {0}. Run the same command again to carry on")]
+    GaveUp(String),
+    /// The plan is not for the deployment that this operator's folder belongs to.
+    #[error("the plan does not continue the committee in {0}; a new deployment needs a folder of its own")]
+    OtherDeployment(String),
     /// The plan does not have this operator's current card.
     #[error("the plan does not hold the card that this folder made last; ask the utility for one that does")]
     NotInvited,
     /// Nobody has vouched for the plan.
-    #[error("check that the other operators see this same plan, then give its fingerprint as --fingerprint")]
+    #[error(
+        "tell the other operators this plan's fingerprint, by a way that the utility does not control. \
+         Once each has told you the same, give what they told you as --fingerprint"
+    )]
     Unconfirmed,
+    /// What the others confirm is not this plan.
+    #[error(
+        "the plan differs from the one that {0}. STOP: whoever passed it on may be after the keys. \
+         Tell the other operators, and find out why before anyone goes on"
+    )]
+    PlanDiffers(String),
+    /// The operator's nonce is spent.
+    #[error(
+        "the plan differs from the one that this folder has already taken up. If the operators have agreed \
+         to start again, the utility hosts a new ceremony and each joins it with --start-over"
+    )]
+    SecondPlan,
+    /// The plan could make a committee, but not one that anybody wants.
+    #[error(transparent)]
+    Flaw(#[from] crate::Flaw),
     /// The plan breaks a rule.
     #[error("the plan cannot make a committee: {0}")]
     Terms(#[from] CommitteeError),

@@ -1,6 +1,6 @@
 //! The files that the parties to a ceremony pass around.
 
-use crate::{Assent, Card, CeremonyError, Contribution, Plan, files};
+use crate::{Assent, Card, CeremonyError, Contribution, Fault, Nonce, Plan, Receipt, RollCall, Round, files};
 use anyhow::{Context, ensure};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::roster::Roster;
@@ -15,10 +15,25 @@ use std::path::{Path, PathBuf};
 pub struct Exchange(pub PathBuf);
 
 impl Exchange {
+    /// The plan's file.
+    pub const PLAN: &str = "plan.toml";
+    /// The first roster's file.
+    pub const ROSTER: &str = "roster.bin";
+
+    /// The file of an earlier epoch's committee.
+    pub fn earlier_file(epoch: u32) -> String {
+        format!("earlier/epoch-{epoch}.toml")
+    }
+
     /// Adds a card, or replaces its operator's earlier one.
     pub fn put_card(&self, card: &Card) -> anyhow::Result<PathBuf> {
-        let name = card.member.name.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "-");
-        self.put(&format!("cards/{name}.toml"), card)
+        self.put(&card.file(), card)
+    }
+
+    /// Takes a card out.
+    pub fn remove_card(&self, card: &Card) -> anyhow::Result<()> {
+        let path = self.0.join(card.file());
+        std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))
     }
 
     /// The cards, in order of name.
@@ -35,21 +50,21 @@ impl Exchange {
 
     /// Adds the plan, with all that a newcomer needs: the first roster, and each earlier committee file.
     pub fn put_plan(&self, plan: &Plan, roster: &Roster, earlier: &[Committee]) -> anyhow::Result<PathBuf> {
-        files::write_public(&self.0.join("roster.bin"), &roster.encode())?;
+        files::write_public(&self.0.join(Self::ROSTER), &roster.encode())?;
         for committee in earlier {
             files::write_public(&self.earlier_path(committee.terms().epoch), committee.to_toml().as_bytes())?;
         }
-        self.put("plan.toml", plan)
+        self.put(Self::PLAN, plan)
     }
 
     /// The plan.
     pub fn plan(&self) -> anyhow::Result<Plan> {
-        read(&self.0.join("plan.toml"))
+        read(&self.0.join(Self::PLAN))
     }
 
     /// The first roster, which the plan names.
     pub fn roster(&self, plan: &Plan) -> anyhow::Result<Roster> {
-        let path = self.0.join("roster.bin");
+        let path = self.0.join(Self::ROSTER);
         let roster = files::read_roster(&path)?;
         ensure!(roster.digest() == plan.first_roster, "{} is not the plan's roster", path.display());
         Ok(roster)
@@ -67,24 +82,29 @@ impl Exchange {
         Ok(earlier)
     }
 
+    /// The roll call that the revealed nonces make, or [`CeremonyError::Waiting`].
+    pub fn roll_call(&self, plan: &Plan) -> anyhow::Result<RollCall> {
+        Ok(RollCall::new(plan, &self.everyones(plan, Round::Nonces)?)?)
+    }
+
     /// Adds an operator's contribution.
     pub fn put_contribution(&self, author: Operator, contribution: &Contribution) -> anyhow::Result<PathBuf> {
-        self.put(&format!("contributions/{author}.toml"), contribution)
+        self.put(&Round::Contributions.file(author), contribution)
     }
 
     /// Everyone's contribution, or [`CeremonyError::Waiting`].
     pub fn contributions(&self, plan: &Plan) -> anyhow::Result<Vec<Contribution>> {
-        self.everyones(plan, "contributions")
+        self.everyones(plan, Round::Contributions)
     }
 
     /// Adds an operator's assent.
     pub fn put_assent(&self, author: Operator, assent: &Assent) -> anyhow::Result<PathBuf> {
-        self.put(&format!("signatures/{author}.toml"), assent)
+        self.put(&Round::Signatures.file(author), assent)
     }
 
     /// The committee that the ceremony has made, or [`CeremonyError::Waiting`].
     pub fn committee(&self, plan: &Plan) -> anyhow::Result<Committee> {
-        Ok(plan.assemble(&self.contributions(plan)?, &self.everyones(plan, "signatures")?)?)
+        Ok(plan.assemble(&self.contributions(plan)?, &self.everyones(plan, Round::Signatures)?)?)
     }
 
     /// Adds the committee file.
@@ -93,29 +113,66 @@ impl Exchange {
         files::write_public(&path, committee.to_toml().as_bytes()).map(|()| path)
     }
 
-    fn everyones<T: DeserializeOwned>(&self, plan: &Plan, kind: &'static str) -> anyhow::Result<Vec<T>> {
-        let (mut found, mut missing) = (Vec::new(), Vec::new());
-        for (operator, card) in plan.check()?.operators().zip(&plan.cards) {
-            let author = format!("operator {operator} ({:?})", card.member.name);
-            match self.0.join(format!("{kind}/{operator}.toml")) {
-                path if path.exists() => {
-                    found.push(read(&path).context(format!("{author} must send again"))?)
-                }
-                _ => missing.push(author),
+    /// Adds a file that came from a stranger, if it is what `author` owes this round.
+    pub fn admit(&self, plan: &Plan, round: Round, author: Operator, bytes: &[u8]) -> anyhow::Result<()> {
+        let forged = || plan.blame(author, Fault::Forged(round.noun()));
+        let card = plan.cards.get(author.index()).ok_or_else(forged)?;
+        let (fingerprint, file) = (plan.fingerprint(), round.file(author));
+        // What is kept is written afresh, so that no comment or padding of the sender's stays in it.
+        let kept = match round {
+            Round::Nonces => {
+                decode::<Nonce>(bytes).ok().filter(|n| n.opens(card)).map(|n| self.put(&file, &n))
             }
+            Round::Contributions => decode::<Contribution>(bytes)
+                .ok()
+                .filter(|contribution| contribution.seen().is_signed(&fingerprint, card))
+                .map(|contribution| self.put(&file, &contribution)),
+            Round::Signatures => {
+                let (assent, contributions): (Assent, _) =
+                    (decode(bytes).map_err(|_| forged())?, self.contributions(plan)?);
+                plan.check_seen(&contributions, std::slice::from_ref(&assent))?;
+                let terms = plan.terms(&contributions)?.fingerprint();
+                card.member.key.verify(&terms, &assent.signature).then(|| self.put(&file, &assent))
+            }
+            Round::Receipts => decode::<Receipt>(bytes)
+                .ok()
+                .filter(|receipt| receipt.is_signed(&fingerprint, card))
+                .map(|receipt| self.put(&file, &receipt)),
+        };
+        kept.ok_or_else(forged)?.map(drop)
+    }
+
+    /// Those whose file for this round is not here yet.
+    pub fn missing(&self, plan: &Plan, round: Round) -> Vec<Operator> {
+        round.authors(plan).filter(|author| !self.0.join(round.file(*author)).exists()).collect()
+    }
+
+    /// [`CeremonyError::Waiting`], unless this round is complete.
+    pub fn complete(&self, plan: &Plan, round: Round) -> Result<(), CeremonyError> {
+        let missing: Vec<_> = self.missing(plan, round).into_iter().map(|author| plan.name(author)).collect();
+        if missing.is_empty() {
+            Ok(())
+        } else {
+            Err(CeremonyError::Waiting(round.noun(), missing.join(", ")))
         }
-        ensure!(missing.is_empty(), CeremonyError::Waiting(kind, missing.join(", ")));
-        Ok(found)
+    }
+
+    fn everyones<T: DeserializeOwned>(&self, plan: &Plan, round: Round) -> anyhow::Result<Vec<T>> {
+        plan.check()?;
+        self.complete(plan, round)?;
+        let file = |author| {
+            read(&self.0.join(round.file(author))).context(format!("{} must send again", plan.name(author)))
+        };
+        round.authors(plan).map(file).collect()
     }
 
     fn put(&self, name: &str, content: &impl Serialize) -> anyhow::Result<PathBuf> {
-        let text = toml::to_string_pretty(&Versioned { version: wire::VERSION, content })?;
         let path = self.0.join(name);
-        files::write_public(&path, text.as_bytes()).map(|()| path)
+        files::write_public(&path, &encode(content)?).map(|()| path)
     }
 
     fn earlier_path(&self, epoch: u32) -> PathBuf {
-        self.0.join(format!("earlier/epoch-{epoch}.toml"))
+        self.0.join(Self::earlier_file(epoch))
     }
 }
 
@@ -126,11 +183,19 @@ struct Versioned<T> {
     content: T,
 }
 
+/// The bytes of a card, a plan or a round's file.
+pub fn encode(content: &impl Serialize) -> anyhow::Result<Vec<u8>> {
+    Ok(toml::to_string_pretty(&Versioned { version: wire::VERSION, content })?.into())
+}
+
+/// Reads what [`encode`] wrote. An error may quote the bytes, so do not show one about a stranger's.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    let Versioned::<toml::Table> { version, content } = toml::from_slice(bytes)?;
+    ensure!(version == wire::VERSION, wire::DecodeError::Version(version));
+    Ok(content.try_into()?)
+}
+
 fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    let read = || {
-        let Versioned::<toml::Table> { version, content } = toml::from_str(&std::fs::read_to_string(path)?)?;
-        ensure!(version == wire::VERSION, wire::DecodeError::Version(version));
-        Ok(content.try_into()?)
-    };
+    let read = || decode(&std::fs::read(path)?);
     read().with_context(|| format!("cannot use {}", path.display()))
 }

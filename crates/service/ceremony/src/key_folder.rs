@@ -1,15 +1,18 @@
 //! Where an operator keeps its keys.
 
-use crate::{Participant, files};
+use crate::{CeremonyError, Nonce, Participant, Plan, files};
 use anyhow::{Context, ensure};
+use gridsum_files::Draft;
 use gridsum_protocol::Slice;
 use gridsum_protocol::committee::{Committee, CommitteeError, Terms};
 use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 /// The operator's key file, and the files beside it:
 ///
 /// - `ceremony.key`, while a ceremony lasts;
+/// - `ceremony-KEY.plan`, the one plan for which that ceremony key has revealed its nonce;
 /// - `epoch-N-FINGERPRINT.key`, the secrets for one committee;
 /// - `epoch-N-KEY.opener`, empty, while the ceremony key that it names can open those secrets again;
 /// - `epoch-N-FINGERPRINT.toml`, a committee file that this operator has approved;
@@ -64,9 +67,33 @@ impl KeyFolder {
         Ok(Participant { signing: self.identity()?, seed: files::read_secrets(&path)?.signing.seed() })
     }
 
+    /// This operator's nonce, if it has never been revealed for another plan.
+    ///
+    /// Whoever knows the nonce can search for a plan that gives the codes it wants. So the plan is on disk before the
+    /// nonce is anywhere else, and neither a crash nor a second process earns the relay another try.
+    pub fn reveal(&self, participant: &Participant, plan: &Plan) -> anyhow::Result<Nonce> {
+        let (path, fingerprint) = (self.plan_mark(participant), plan.fingerprint().to_string());
+        match Draft::with(&path, 0o600, fingerprint.as_bytes()).and_then(Draft::create) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                ensure!(std::fs::read(&path)? == fingerprint.as_bytes(), CeremonyError::SecondPlan)
+            }
+            written => written.with_context(|| format!("cannot write {}", path.display()))?,
+        }
+        // Another process may have ended the ceremony meanwhile, and its mark with it.
+        ensure!(self.participant()?.seed == participant.seed, CeremonyError::NotInvited);
+        Ok(participant.nonce())
+    }
+
+    /// Whether this participant is bound to a plan.
+    pub fn has_revealed(&self, participant: &Participant) -> bool {
+        self.plan_mark(participant).exists()
+    }
+
     /// Erases the key that opens the ceremony's sealed files.
     pub fn end_ceremony(&self) -> anyhow::Result<()> {
+        let plan_mark = self.participant().map(|participant| self.plan_mark(&participant));
         files::erase(&self.ceremony_file())?;
+        plan_mark.iter().try_for_each(|mark| files::erase(mark))?;
         self.list("opener").try_for_each(|(_, mark)| files::erase(&mark))
     }
 
@@ -145,6 +172,11 @@ impl KeyFolder {
         let key = path.exists().then(|| files::read_secrets(&path)).transpose()?;
         let name = key.map(|key| hex::encode(&crate::sealing::public_key(&key.signing.seed())[..8]));
         Ok(name.map(|name| self.folder().join(format!("epoch-{epoch}-{name}.opener"))))
+    }
+
+    fn plan_mark(&self, participant: &Participant) -> PathBuf {
+        let name = hex::encode(&crate::sealing::public_key(&participant.seed)[..8]);
+        self.folder().join(format!("ceremony-{name}.plan"))
     }
 
     fn ceremony_file(&self) -> PathBuf {

@@ -2,10 +2,10 @@
 
 use crate::plan::duties;
 use crate::sealing::{self, Sealed};
-use crate::{Assent, Card, CeremonyError, Contribution, Fault, Offer, Plan};
+use crate::{Assent, Card, CeremonyError, Contribution, Fault, Nonce, Offer, Plan};
 use gridsum_crypto::pad::ExchangeSecret;
 use gridsum_protocol::committee::{Member, Terms, Worker};
-use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
+use gridsum_protocol::keys::{OperatorSecrets, Signature, SigningKey};
 use gridsum_protocol::{Hash, Operator, OperatorSet, Threshold, wire};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -20,7 +20,7 @@ pub struct Participant {
 }
 
 impl Participant {
-    /// This operator's card. `addresses` gives each worker's peer address and URL.
+    /// This operator's card, for taking part by files. `addresses` gives each worker's peer address and URL.
     pub fn card(&self, name: String, addresses: impl IntoIterator<Item = (String, String)>) -> Card {
         let worker = |((peer_address, url), slice)| Worker {
             link_key: self.signing.link_key(slice).public(),
@@ -30,7 +30,25 @@ impl Participant {
         let workers = addresses.into_iter().zip(0..).map(worker).collect();
         let member = Member { name, key: self.signing.public(), workers };
         let sealing_key = sealing::public_key(&self.seed);
-        Card { signature: self.signing.sign(&Card::digest(&member, &sealing_key)), sealing_key, member }
+        self.signed(Card { sealing_key, commitment: None, signature: Signature([0; 64]), member })
+    }
+
+    /// The same, for an operator who will answer the roll call.
+    pub fn card_for_roll_call(
+        &self,
+        name: String,
+        addresses: impl IntoIterator<Item = (String, String)>,
+    ) -> Card {
+        self.signed(Card { commitment: Some(self.nonce().commitment()), ..self.card(name, addresses) })
+    }
+
+    fn signed(&self, card: Card) -> Card {
+        Card { signature: self.signing.sign(&card.digest()), ..card }
+    }
+
+    /// Secret until the plan is fixed. Only [`crate::KeyFolder::reveal`] hands it out.
+    pub(crate) fn nonce(&self) -> Nonce {
+        Nonce { nonce: gridsum_crypto::hash("gridsum/1 ceremony nonce", &[&*self.seed]) }
     }
 
     /// This operator's number in a plan.

@@ -56,6 +56,11 @@ impl Plan {
         }
     }
 
+    /// Each operator's number, with its card.
+    pub fn seats(&self) -> impl Iterator<Item = (Operator, &Card)> {
+        (1..=u8::MAX).map(Operator).zip(&self.cards)
+    }
+
     /// The terms with stand-ins for the coalition keys, so that they can be checked before any are made.
     pub fn draft(&self) -> Result<Terms, CommitteeError> {
         let stand_in = |(_, n): (_, u64)| {
@@ -92,18 +97,35 @@ impl Plan {
         contributions: &[Contribution],
         assents: &[Assent],
     ) -> Result<Committee, CeremonyError> {
-        let (terms, fingerprint) = (self.terms(contributions)?, self.fingerprint());
+        let terms = self.terms(contributions)?;
+        self.check_seen(contributions, assents)?;
+        let signatures = assents.iter().map(|assent| assent.signature).collect();
+        Committee::new(CommitteeFile { signatures, terms }).map_err(|error| match error {
+            CommitteeError::Unsigned(operator) => self.blame(operator, Fault::OtherTerms),
+            error => error.into(),
+        })
+    }
+
+    /// Names an author who showed these signers another contribution.
+    pub(crate) fn check_seen(
+        &self,
+        contributions: &[Contribution],
+        assents: &[Assent],
+    ) -> Result<(), CeremonyError> {
+        let fingerprint = self.fingerprint();
         for ((author, card), ours) in self.check()?.operators().zip(&self.cards).zip(contributions) {
             let mut theirs = assents.iter().filter_map(|assent| assent.seen.get(author.index()));
             if theirs.any(|seen| seen.offers != ours.seen().offers && seen.is_signed(&fingerprint, card)) {
                 return Err(self.blame(author, Fault::TwoContributions));
             }
         }
-        let signatures = assents.iter().map(|assent| assent.signature).collect();
-        Committee::new(CommitteeFile { signatures, terms }).map_err(|error| match error {
-            CommitteeError::Unsigned(operator) => self.blame(operator, Fault::OtherTerms),
-            error => error.into(),
-        })
+        Ok(())
+    }
+
+    /// An operator as messages name it.
+    pub fn name(&self, operator: Operator) -> String {
+        let name = self.cards.get(operator.index()).map_or("", |card| &card.member.name);
+        format!("operator {operator} ({name:?})")
     }
 
     pub(crate) fn blame(&self, operator: Operator, fault: Fault) -> CeremonyError {

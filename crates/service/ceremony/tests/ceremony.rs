@@ -2,7 +2,9 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
-use gridsum_ceremony::{CeremonyError, Contribution, Exchange, Fault, KeyFolder, Offer, Participant, Plan};
+use gridsum_ceremony::{
+    CeremonyError, Code, Contribution, Exchange, Fault, KeyFolder, Offer, Participant, Plan, RollCall,
+};
 use gridsum_crypto::Point;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
@@ -240,4 +242,72 @@ fn a_read_only_key_file_is_erased_too() {
     file.as_file().set_permissions(std::fs::Permissions::from_mode(0o400)).unwrap();
     gridsum_ceremony::files::erase(file.path()).unwrap();
     assert!(!file.path().exists());
+}
+
+/// Operator 1's folder, and a plan in which it alone answers the roll call.
+fn joined(folder: &std::path::Path) -> (KeyFolder, Participant, Plan) {
+    let (keys, mut plan) = (KeyFolder::around(folder.join("operator.key")), Table::new(4).plan);
+    let participant = keys.begin_ceremony(&mut rand::rng()).unwrap();
+    plan.cards[0] = participant.card_for_roll_call("Op 1".into(), [Default::default()]);
+    (keys, participant, plan)
+}
+
+#[test]
+fn a_nonce_is_revealed_for_one_plan_only_and_a_new_ceremony_has_another() {
+    let folder = tempfile::tempdir().unwrap();
+    let (keys, participant, plan) = joined(folder.path());
+    let (nonce, other) = (keys.reveal(&participant, &plan).unwrap(), Plan { meters_min: 51, ..plan.clone() });
+    assert_eq!(keys.reveal(&participant, &plan).unwrap(), nonce);
+    assert_eq!(
+        keys.reveal(&participant, &other).unwrap_err().downcast_ref(),
+        Some(&CeremonyError::SecondPlan)
+    );
+
+    keys.end_ceremony().unwrap();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 1, "only the identity is left");
+    let next = keys.begin_ceremony(&mut rand::rng()).unwrap();
+    assert!(
+        keys.reveal(&participant, &other).is_err(),
+        "a process that outlived the ceremony gave its nonce"
+    );
+    assert_ne!(keys.reveal(&next, &other).unwrap(), nonce);
+}
+
+/// The search that a bare short fingerprint would allow. Two plans that it pairs for one nonce differ for the real one.
+#[test]
+fn plans_that_were_ground_to_share_a_code_do_not_share_it_once_the_nonce_is_out() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (keys, participant, plan) = joined(folders[0].path());
+    let variant = |meters_min| Plan { meters_min, ..plan.clone() };
+    let short = |n| u64::from_le_bytes(variant(n).fingerprint().0[..8].try_into().unwrap()) % 10_000_000;
+    let mut seen = std::collections::HashMap::new();
+    let (one, other) = (50..100_000).find_map(|n| Some((seen.insert(short(n), n)?, n))).unwrap();
+
+    let nonce = keys.reveal(&participant, &variant(one)).unwrap();
+    let codes =
+        |n| [1, 2].map(|operator| RollCall::new(&variant(n), &[nonce]).unwrap().code(Operator(operator)));
+    assert_ne!(codes(one), codes(other));
+    let (keys, stranger, _) = joined(folders[1].path());
+    assert!(RollCall::new(&plan, &[keys.reveal(&stranger, &plan).unwrap()]).is_err());
+}
+
+#[test]
+fn every_wrong_digit_and_every_swap_in_a_code_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let (keys, participant, plan) = joined(folder.path());
+    let roll_call = RollCall::new(&plan, &[keys.reveal(&participant, &plan).unwrap()]).unwrap();
+    for code in (1..=200).map(|operator| roll_call.code(Operator(operator))) {
+        assert_eq!(code.to_string().parse(), Ok(code));
+        let digits = code.to_string().replace(' ', "").into_bytes();
+        let is_noticed = |edit: &dyn Fn(&mut Vec<u8>)| {
+            let mut heard = digits.clone();
+            edit(&mut heard);
+            heard == digits || String::from_utf8(heard).unwrap().parse::<Code>().is_err()
+        };
+        for place in 0..digits.len() {
+            assert!((b'0'..=b'9').all(|digit| is_noticed(&|heard| heard[place] = digit)));
+            assert!(is_noticed(&|heard| heard.swap(place, place.saturating_sub(1))));
+            assert!(is_noticed(&|heard| _ = heard.remove(place)));
+        }
+    }
 }

@@ -69,7 +69,7 @@ impl Deployment {
             "epoch0",
             operators,
             workers,
-            &format!("--meters meters.csv --first-close {first_close} {schedule}"),
+            &format!("--meters meters.csv --first-close {first_close} --allow-off-grid {schedule}"),
         );
         it
     }

@@ -23,7 +23,7 @@ use std::process::Command;
 #[test]
 fn the_example_takes_seven_operators_through_two_epochs_without_missing_an_interval() {
     let _turn = support::Turn::wait();
-    let ports: Vec<_> = (0..17).map(|_| Port::reserve().unwrap()).collect();
+    let ports: Vec<_> = (0..18).map(|_| Port::reserve().unwrap()).collect();
     let numbers: Vec<_> = ports.iter().map(|port| port.address().port().to_string()).collect();
     let mut example =
         Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/seven-operators.sh"));

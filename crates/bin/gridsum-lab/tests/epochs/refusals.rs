@@ -59,7 +59,7 @@ fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
         "elsewhere",
         &[21, 22, 23, 24],
         1,
-        "--meters meters.csv --first-close 2027-01-01T00:00:00Z",
+        "--meters meters.csv --first-close 2127-01-01T00:00:00Z",
     );
 
     // Meter 1 is removed, 2 gets a new key, 3 is asked to move, 4 changes class and 100 joins.

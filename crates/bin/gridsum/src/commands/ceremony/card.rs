@@ -1,44 +1,85 @@
-//! `gridsum ceremony card`.
+//! `gridsum ceremony card`, and what an operator says of itself.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use gridsum_ceremony::{Address, CeremonyError, Flaw, KeyFolder};
+use gridsum_protocol::committee::Member;
 use serde_json::json;
+
+const PEER_PORT: u16 = 7200;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     folder: super::Folder,
-    /// The operator's name, for people to read
-    #[arg(long)]
-    name: String,
-    /// Where meters and readers will reach the node. Repeat it for each worker, if there are several
-    #[arg(long, value_name = "https://HOST:PORT", required = true, value_parser = parse_url)]
-    url: Vec<String>,
-    /// Where other operators will reach the node. One for each --url
-    #[arg(long, value_name = "HOST:PORT", required = true, value_parser = parse_address)]
-    peer_address: Vec<String>,
+    #[command(flatten)]
+    details: Details,
     #[command(flatten)]
     step: super::Step,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    ensure!((1..=100).contains(&args.name.len()), "--name must be 1 to 100 bytes long");
-    ensure!(args.url.len() == args.peer_address.len(), "give one --peer-address for each --url");
-    let participant = args.folder.keys().begin_ceremony(&mut rand::rng())?;
-    let card = participant.card(args.name, args.peer_address.into_iter().zip(args.url));
+    let keys = args.folder.keys();
+    let (name, addresses) = args.details.resolve(&keys)?;
+    let card = keys.begin_ceremony(&mut rand::rng())?.card(name, addresses);
+    Flaw::check_cards(std::slice::from_ref(&card)).map_err(CeremonyError::from)?;
     let (path, key) = (args.step.exchange().put_card(&card)?, hex::encode(card.member.key.0));
-    args.step.print(
+    args.step.output.print(
         json!({ "key": key, "file": path }),
         format!("Your public key is {key}.\nSend {} to the utility.", path.display()),
     );
     Ok(())
 }
 
-fn parse_url(text: &str) -> Result<String, &'static str> {
-    let host = text.strip_prefix("https://").or(text.strip_prefix("http://"));
-    host.filter(|host| !host.is_empty()).map(|_| text.into()).ok_or("expected https://HOST:PORT")
+/// What goes on a card.
+#[derive(clap::Args)]
+pub struct Details {
+    /// The operator's name, for people to read [default: as in the last ceremony]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where meters and readers will reach the node. Repeat it for each worker [default: as in the last ceremony]
+    #[arg(long, value_name = "https://HOST:7100", value_parser = parse_url)]
+    url: Vec<String>,
+    /// Where other operators will reach the node. One for each --url [default: its host, and port 7200 on]
+    #[arg(long, value_name = "HOST:PORT", requires = "url", value_parser = parse_address)]
+    peer_address: Vec<String>,
+}
+
+impl Details {
+    /// The name, and each worker's peer address and URL.
+    pub fn resolve(self, keys: &KeyFolder) -> anyhow::Result<(String, Vec<(String, String)>)> {
+        let last = last_entry(keys);
+        let name = self.name.or(last.as_ref().map(|last| last.name.clone()));
+        let name = name.context("an operator's first ceremony needs --name and --url")?;
+        if self.url.is_empty() {
+            let workers = last.context("an operator's first ceremony needs --url")?.workers;
+            return Ok((name, workers.into_iter().map(|worker| (worker.peer_address, worker.url)).collect()));
+        }
+        let beside =
+            |(url, port): (&String, u16)| Some(Address { port, ..Address::of_url(url)? }.to_string());
+        let peers = match self.peer_address.is_empty() {
+            true => self.url.iter().zip(PEER_PORT..u16::MAX).filter_map(beside).collect(),
+            false => self.peer_address,
+        };
+        ensure!(peers.len() == self.url.len(), "give one --peer-address for each --url");
+        Ok((name, peers.into_iter().zip(self.url).collect()))
+    }
+}
+
+/// This operator in the newest committee file that it has.
+fn last_entry(keys: &KeyFolder) -> Option<Member> {
+    let (key, mut committees) = (keys.identity().ok()?.public(), keys.approved(0));
+    committees.sort_by_key(|committee| committee.terms().epoch);
+    committees
+        .iter()
+        .flat_map(|committee| &committee.terms().members)
+        .rfind(|member| member.key == key)
+        .cloned()
+}
+
+pub fn parse_url(text: &str) -> Result<String, &'static str> {
+    Address::of_url(text).map(|_| text.into()).ok_or("expected https://HOST:PORT")
 }
 
 fn parse_address(text: &str) -> Result<String, &'static str> {
-    let parts = text.rsplit_once(':').filter(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
-    parts.filter(|_| !text.contains('/')).map(|_| text.into()).ok_or("expected HOST:PORT")
+    Address::parse(text).map(|_| text.into()).ok_or("expected HOST:PORT")
 }

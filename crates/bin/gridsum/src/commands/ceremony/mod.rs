@@ -2,19 +2,28 @@
 
 mod card;
 mod finish;
+mod host;
+mod join;
+mod patience;
 mod plan;
+mod review;
+mod roll_call;
 mod rounds;
+mod settings;
 
 use gridsum_ceremony::{CeremonyError, Exchange, KeyFolder};
+use gridsum_relay::RelayError;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 /// Inside an operator's folder.
 const KEY_FILE: &str = "keys/operator.key";
+const FIRST_COMMITTEE: &str = "committee.toml";
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "The steps are in the order above. Each can be repeated safely. Exit code 1 means that \
+    after_help = "A ceremony is `host` and `join`. The other commands are its steps, in order, for those who \
+    pass files. Each can be repeated safely. Exit code 1 means that \
     somebody's file is wrong or still missing; the message says whose."
 )]
 pub struct Args {
@@ -24,20 +33,26 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Each operator: make your keys, and a card with your public details.
+    /// The utility: start a relay, plan once all operators have joined, and wait for the committee file.
+    Host(host::Args),
+    /// Each operator: take part through the utility's relay, and confirm the plan with the others by voice.
+    Join(join::Args),
+    /// By files. Each operator: make your keys, and a card with your public details.
     Card(card::Args),
-    /// The utility: put the cards and the terms in a plan.
+    /// By files. The utility: put the cards and the terms in a plan.
     Plan(plan::Args),
-    /// Each operator: make your part of the coalition keys, sealed to those who may have them.
+    /// By files. Each operator: make your part of the coalition keys, sealed to those who may have them.
     Contribute(rounds::ContributeArgs),
-    /// Each operator: open and check your secrets, and sign the committee's terms.
+    /// By files. Each operator: open and check your secrets, and sign the committee's terms.
     Sign(rounds::SignArgs),
-    /// Each operator, and anyone else: make the committee file. An operator gets its node's configuration too.
+    /// By files. Each operator, and anyone else: make the committee file. An operator gets its node's configuration too.
     Finish(finish::Args),
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let outcome = match args.command {
+        Command::Host(args) => host::run(args),
+        Command::Join(args) => join::run(args),
         Command::Card(args) => card::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Contribute(args) => rounds::contribute(args),
@@ -45,7 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Command::Finish(args) => finish::run(args),
     };
     match outcome {
-        Err(error) if error.is::<CeremonyError>() => {
+        Err(error) if error.is::<CeremonyError>() || error.is::<RelayError>() => {
             eprintln!("refused: {error:#}");
             Ok(ExitCode::FAILURE)
         }
@@ -55,8 +70,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 #[derive(clap::Args)]
 pub struct Folder {
-    /// The operator's own folder. Nothing in it is ever sent to anyone
-    #[arg(long, value_name = "DIR", env = "GRIDSUM_OPERATOR_DIR")]
+    /// The operator's own folder. Its keys are never sent to anyone
+    #[arg(long, value_name = "DIR", env = "GRIDSUM_OPERATOR_DIR", default_value = "/var/lib/gridsum")]
     dir: PathBuf,
 }
 
@@ -72,16 +87,24 @@ struct Step {
     /// Your copy of the folder that all parties share. It holds only public and sealed files
     #[arg(long, value_name = "DIR", env = "GRIDSUM_EXCHANGE")]
     exchange: PathBuf,
-    /// Print the result as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    output: Output,
 }
 
 impl Step {
     fn exchange(&self) -> Exchange {
         Exchange(self.exchange.clone())
     }
+}
 
+#[derive(clap::Args)]
+struct Output {
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Output {
     fn print(&self, json: serde_json::Value, text: String) {
         println!("{}", if self.json { json.to_string() } else { text });
     }

@@ -1,27 +1,48 @@
 //! `gridsum ceremony plan`.
 
-use crate::exposure::{self, Weakest};
-use crate::roster_csv;
+use super::review;
+use crate::{exposure, roster_csv};
 use anyhow::{Context, ensure};
-use gridsum_ceremony::{Card, Exchange, Plan, files};
+use gridsum_ceremony::{Card, CeremonyError, Exchange, Flaw, Plan, files};
+use gridsum_client::now_ms;
 use gridsum_protocol::committee::{Committee, Member};
 use gridsum_protocol::cover::{COVERAGE_DEFAULT_PERCENT, METERS_MIN};
 use gridsum_protocol::roster::Roster;
-use gridsum_protocol::row::utc;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Hash, Interval};
 use jiff::{SignedDuration, Timestamp};
 use serde_json::json;
-use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
 const CUTOFF_MS: u64 = 60_000;
+const OPERATORS: usize = 7;
 
 #[derive(clap::Args)]
 pub struct Args {
+    #[command(flatten)]
+    terms: Terms,
+    #[command(flatten)]
+    step: super::Step,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (exchange, draft) = (args.step.exchange(), args.terms.draft()?);
+    let (plan, Draft { roster, earlier, .. }) = (draft.plan(exchange.cards()?)?, &draft);
+    let (path, fingerprint) = (exchange.put_plan(&plan, roster, earlier)?, plan.fingerprint());
+    let (text, weakest) = (review::describe(&plan, roster, earlier.last())?, review::weakest(&plan, roster)?);
+    args.step.output.print(
+        json!({ "epoch": plan.epoch, "fingerprint": fingerprint, "file": path, "weakest": weakest }),
+        format!("{text}\nSend {} to every operator.", exchange.0.display()),
+    );
+    Ok(())
+}
+
+/// What the utility chooses.
+#[derive(clap::Args)]
+pub struct Terms {
     /// The utility's key, which is made if there is none. It signs every later change to the roster and the committee
     #[arg(long, value_name = "FILE", env = "GRIDSUM_UTILITY_KEY")]
-    utility_key: PathBuf,
+    pub utility_key: PathBuf,
     /// For a later epoch: the exchange folder of the ceremony before. The roster and the intervals carry on
     #[arg(long, value_name = "DIR", conflicts_with_all = ["meters", "first_close", "interval", "notice"])]
     after: Option<PathBuf>,
@@ -52,36 +73,32 @@ pub struct Args {
     /// Allow a coverage below 25%, which lets fewer meters single out a home. Every operator is warned of it
     #[arg(long)]
     allow_low_coverage: bool,
-    #[command(flatten)]
-    step: super::Step,
+    /// Allow closes that do not fall on whole intervals of UTC, such as hourly ones in India
+    #[arg(long, conflicts_with = "after")]
+    allow_off_grid: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    let exchange = args.step.exchange();
-    let (mut plan, roster, earlier) = match &args.after {
-        Some(before) => later_plan(before, exchange.cards()?)?,
-        None => args.first_plan(exchange.cards()?)?,
-    };
-    plan.utility = files::establish_key(&args.utility_key, &mut rand::rng())?.public();
-    plan.schedule = args.retime(plan.schedule)?;
-    plan.meters_min = args.meters_min.unwrap_or(plan.meters_min);
-    plan.coverage_min_percent = args.coverage_min.unwrap_or(plan.coverage_min_percent);
-    plan.check()?;
-    exposure::warn_of(&plan.draft()?);
-    ensure!(
-        plan.coverage_min_percent >= COVERAGE_DEFAULT_PERCENT || args.allow_low_coverage,
-        "a coverage below {COVERAGE_DEFAULT_PERCENT}% needs --allow-low-coverage"
-    );
-    let (path, fingerprint) = (exchange.put_plan(&plan, &roster, &earlier)?, plan.fingerprint());
-    args.step.print(
-        json!({ "epoch": plan.epoch, "fingerprint": fingerprint, "file": path, "weakest": weakest(&plan, &roster)? }),
-        format!("{}\nSend {} to every operator.", describe(&plan, &roster, earlier.last())?, exchange.0.display()),
-    );
-    Ok(())
-}
+impl Terms {
+    /// Reads and checks all that needs no card, so that a mistake shows before operators are invited.
+    pub fn draft(&self) -> anyhow::Result<Draft> {
+        let mut draft = self.after.as_deref().map_or_else(|| self.first(), Draft::after)?;
+        let plan = &mut draft.plan;
+        plan.utility = files::establish_key(&self.utility_key, &mut rand::rng())?.public();
+        plan.schedule = self.retime(plan.schedule)?;
+        plan.meters_min = self.meters_min.unwrap_or(plan.meters_min);
+        plan.coverage_min_percent = self.coverage_min.unwrap_or(plan.coverage_min_percent);
+        ensure!(
+            plan.coverage_min_percent >= COVERAGE_DEFAULT_PERCENT || self.allow_low_coverage,
+            "a coverage below {COVERAGE_DEFAULT_PERCENT}% needs --allow-low-coverage"
+        );
+        Flaw::check_plan(plan, &draft.roster, now_ms()).map_err(CeremonyError::from)?;
+        if plan.epoch == 0 && !self.allow_off_grid {
+            Flaw::check_grid(&plan.schedule).map_err(CeremonyError::from)?;
+        }
+        Ok(draft)
+    }
 
-impl Args {
-    fn first_plan(&self, cards: Vec<Card>) -> anyhow::Result<(Plan, Roster, Vec<Committee>)> {
+    fn first(&self) -> anyhow::Result<Draft> {
         let (meters, first_close) =
             self.meters.as_ref().zip(self.first_close).context("--meters is needed")?;
         let roster = roster_csv::read_roster(meters)?;
@@ -94,9 +111,9 @@ impl Args {
             meters_min: METERS_MIN,
             coverage_min_percent: COVERAGE_DEFAULT_PERCENT,
             schedule: Schedule::new(ms(first_close.as_duration())?, ms(self.interval)?, CUTOFF_MS),
-            cards,
+            cards: Vec::new(),
         };
-        Ok((plan, roster, Vec::new()))
+        Ok(Draft { plan, roster, earlier: Vec::new(), spent: Vec::new() })
     }
 
     fn retime(&self, mut schedule: Schedule) -> anyhow::Result<Schedule> {
@@ -111,17 +128,39 @@ fn ms(duration: SignedDuration) -> anyhow::Result<u64> {
     u64::try_from(duration.as_millis()).context("times and durations cannot be negative")
 }
 
-fn later_plan(before: &Path, cards: Vec<Card>) -> anyhow::Result<(Plan, Roster, Vec<Committee>)> {
-    let before = Exchange(before.into());
-    let old_plan = before.plan()?;
-    let (previous, mut earlier) = (before.committee(&old_plan)?, before.earlier(&old_plan)?);
-    let plan = Plan::after(&previous, keep_places(cards, &previous.terms().members));
-    ensure!(
-        plan.cards.iter().all(|card| !old_plan.cards.contains(card)),
-        "every operator must make a new card"
-    );
-    earlier.push(previous);
-    Ok((plan, before.roster(&old_plan)?, earlier))
+/// A plan that lacks only its cards.
+pub struct Draft {
+    plan: Plan,
+    pub roster: Roster,
+    pub earlier: Vec<Committee>,
+    /// The cards of the ceremony before, whose keys are erased.
+    spent: Vec<Card>,
+}
+
+impl Draft {
+    fn after(before: &Path) -> anyhow::Result<Self> {
+        let before = Exchange(before.into());
+        let old_plan = before.plan()?;
+        let (previous, mut earlier) = (before.committee(&old_plan)?, before.earlier(&old_plan)?);
+        let plan = Plan::after(&previous, Vec::new());
+        earlier.push(previous);
+        Ok(Self { plan, roster: before.roster(&old_plan)?, earlier, spent: old_plan.cards })
+    }
+
+    /// How many operators to expect, unless the utility says.
+    pub fn usual_size(&self) -> usize {
+        self.earlier.last().map_or(OPERATORS, |previous| previous.threshold().size())
+    }
+
+    pub fn plan(&self, cards: Vec<Card>) -> anyhow::Result<Plan> {
+        ensure!(cards.iter().all(|card| !self.spent.contains(card)), "every operator must make a new card");
+        Flaw::check_cards(&cards).map_err(CeremonyError::from)?;
+        let members = self.earlier.last().map_or(&[][..], |previous| &previous.terms().members);
+        let plan = Plan { cards: keep_places(cards, members), ..self.plan.clone() };
+        plan.check()?;
+        exposure::warn_of(&plan.draft()?);
+        Ok(plan)
+    }
 }
 
 /// Operators that stay keep their numbers if they can, and newcomers take the free ones.
@@ -132,44 +171,4 @@ fn keep_places(mut cards: Vec<Card>, members: &[Member]) -> Vec<Card> {
         }
     }
     cards
-}
-
-/// The plan as an operator should read it before taking part.
-pub fn describe(plan: &Plan, roster: &Roster, previous: Option<&Committee>) -> anyhow::Result<String> {
-    let Plan { epoch, schedule, notice_intervals, meters_min, coverage_min_percent, .. } = plan;
-    let duration = |ms: u64| SignedDuration::from_millis(ms as i64);
-    let note = |changed: bool| if changed && previous.is_some() { "  NEW" } else { "" };
-    let before = previous.map_or(&[][..], |previous| &previous.terms().members);
-    let mut text = format!("Plan for epoch {epoch}, with fingerprint {}\n", plan.fingerprint());
-    let [every, cutoff, window] =
-        [schedule.interval_ms, schedule.cutoff_ms, schedule.window_ms].map(duration);
-    let retimed = note(previous.is_none_or(|previous| previous.schedule() != schedule));
-    writeln!(text, "  closes      {}, then every {every:#}", utc(schedule.first_close_ms))?;
-    writeln!(
-        text,
-        "  cutoff      {cutoff:#} after each close; meters send in the first {window:#}{retimed}"
-    )?;
-    writeln!(text, "  notice      {notice_intervals} intervals")?;
-    writeln!(
-        text,
-        "  minimum     {meters_min} vouched meters, and {coverage_min_percent}% of a district's size"
-    )?;
-    let new_utility = previous.is_none_or(|previous| previous.terms().utility != plan.utility);
-    writeln!(text, "  utility     {}{}", hex::encode(plan.utility.0), note(new_utility))?;
-    for (number, Member { name, key, workers }) in (1..).zip(plan.cards.iter().map(|card| &card.member)) {
-        let (note, workers) = (note(before.iter().all(|member| member.key != *key)), workers.len());
-        writeln!(text, "  operator {number:<2} {}  {name:?}, {workers} worker(s){note}", hex::encode(key.0))?;
-    }
-    for gone in before.iter().filter(|member| plan.cards.iter().all(|card| card.member.key != member.key)) {
-        writeln!(text, "  LEAVES      {}  {:?}", hex::encode(gone.key.0), gone.name)?;
-    }
-    writeln!(text, "{}", weakest(plan, roster)?)?;
-    if previous.is_some() {
-        writeln!(text, "Those are the first roster's sizes. `gridsum roster review` gives today's.")?;
-    }
-    Ok(text)
-}
-
-fn weakest(plan: &Plan, roster: &Roster) -> anyhow::Result<Weakest> {
-    Ok(Weakest::of(plan.draft()?.rule(), roster.districts().iter().map(|d| (d.name.as_str(), d.size))))
 }

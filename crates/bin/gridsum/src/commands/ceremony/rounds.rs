@@ -1,10 +1,12 @@
 //! `gridsum ceremony contribute` and `sign`.
 
-use super::{Folder, Step};
+use super::{Folder, Step, review};
 use crate::exposure;
-use gridsum_ceremony::CeremonyError;
+use anyhow::ensure;
+use gridsum_ceremony::{CeremonyError, Exchange, KeyFolder};
 use gridsum_protocol::Hash;
 use serde_json::json;
+use std::path::PathBuf;
 
 #[derive(clap::Args)]
 pub struct ContributeArgs {
@@ -29,18 +31,19 @@ pub fn contribute(args: ContributeArgs) -> anyhow::Result<()> {
     let (exchange, participant) = (args.step.exchange(), args.folder.keys().participant()?);
     let plan = exchange.plan()?;
     let (me, earlier) = (participant.place(&plan)?, exchange.earlier(&plan)?);
-    if let Some(previous) = earlier.last() {
-        plan.draft()?.may_follow(previous).map_err(CeremonyError::from)?;
-    }
-    exposure::warn_of(&plan.draft()?);
-    // Whoever could pass off cards of its own as other operators' would be given their secrets.
-    if args.fingerprint != Some(plan.fingerprint()) {
-        eprintln!("{}", super::plan::describe(&plan, &exchange.roster(&plan)?, earlier.last())?);
+    // Whoever could pass off cards of its own as other operators' would be given their secrets. This plan's
+    // fingerprint is not shown then, since a hurried operator would try again with it.
+    let differs = CeremonyError::PlanDiffers("has the fingerprint you gave".into());
+    ensure!(args.fingerprint.is_none_or(|given| given == plan.fingerprint()), differs);
+    let roster = exchange.roster(&plan)?;
+    review::check(&args.folder, &plan, &roster, &earlier)?;
+    if args.fingerprint.is_none() {
+        eprintln!("{}", review::describe(&plan, &roster, earlier.last())?);
         return Err(CeremonyError::Unconfirmed.into());
     }
     let contribution = participant.contribute(&plan)?;
     let (path, keys) = (exchange.put_contribution(me, &contribution)?, contribution.offers.len());
-    args.step.print(
+    args.step.output.print(
         json!({ "operator": me, "keys": keys, "file": path }),
         format!("You are operator {me}, and made {keys} of the keys.\nSend {} to everyone.", path.display()),
     );
@@ -48,16 +51,10 @@ pub fn contribute(args: ContributeArgs) -> anyhow::Result<()> {
 }
 
 pub fn sign(args: SignArgs) -> anyhow::Result<()> {
-    let (exchange, keys) = (args.step.exchange(), args.folder.keys());
-    let (participant, plan) = (keys.participant()?, exchange.plan()?);
-    // Its own contribution is among those checked, and is signed for the plan that this operator confirmed.
-    let (terms, secrets, assent) = participant.assent(&plan, &exchange.contributions(&plan)?)?;
-    exchange.roster(&plan)?;
-    exposure::warn_of(&terms);
-    // The secrets are safe before anything says that this operator has them.
-    let key_file = keys.keep_secrets(&terms, &secrets)?;
-    let (path, count) = (exchange.put_assent(participant.place(&plan)?, &assent)?, secrets.coalitions.len());
-    args.step.print(
+    let exchange = args.step.exchange();
+    let Assented { count, key_file, path } = assent(&args.folder.keys(), &exchange)?;
+    exposure::warn_of(&exchange.plan()?.draft()?);
+    args.step.output.print(
         json!({ "secrets": count, "key_file": key_file, "file": path }),
         format!(
             "All {count} of your secrets match their public keys. They are in {}.\nSend {} to everyone.",
@@ -66,4 +63,22 @@ pub fn sign(args: SignArgs) -> anyhow::Result<()> {
         ),
     );
     Ok(())
+}
+
+pub struct Assented {
+    count: usize,
+    key_file: PathBuf,
+    path: PathBuf,
+}
+
+/// Checks and keeps this operator's secrets, and adds its signature to the folder.
+pub fn assent(keys: &KeyFolder, exchange: &Exchange) -> anyhow::Result<Assented> {
+    let (participant, plan) = (keys.participant()?, exchange.plan()?);
+    // Its own contribution is among those checked, and is signed for the plan that this operator confirmed.
+    let (terms, secrets, assent) = participant.assent(&plan, &exchange.contributions(&plan)?)?;
+    exchange.roster(&plan)?;
+    // The secrets are safe before anything says that this operator has them.
+    let key_file = keys.keep_secrets(&terms, &secrets)?;
+    let path = exchange.put_assent(participant.place(&plan)?, &assent)?;
+    Ok(Assented { count: secrets.coalitions.len(), key_file, path })
 }

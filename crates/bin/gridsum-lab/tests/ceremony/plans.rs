@@ -1,0 +1,71 @@
+//! What a plan shows, and which plans are refused.
+
+use crate::parties::{FIRST, Site};
+
+fn site_with_cards() -> Site {
+    let site = Site::new();
+    (1..=4).for_each(|operator| site.card("epoch0", operator));
+    site
+}
+
+#[test]
+fn the_plan_shows_addresses_meters_and_districts() {
+    let site = site_with_cards();
+    let planned = site.run(0, &format!("plan --exchange epoch0 {FIRST}"));
+    for screen in [planned, site.run(1, "contribute --exchange epoch0 --dir op1")] {
+        assert!(screen.contains("3 meter(s) in 2 district(s)"), "{screen}");
+        assert!(screen.contains("2 in \"Harbour\", 1 in \"Old Town\""), "{screen}");
+        assert!(screen.contains("https://op3.example:7100, peers at op3.example:7200"), "{screen}");
+    }
+}
+
+#[test]
+fn a_wrong_fingerprint_says_that_the_plan_differs_and_offers_none_to_paste() {
+    let site = site_with_cards();
+    site.run(0, &format!("plan --exchange epoch0 {FIRST}"));
+    let screen =
+        site.run(1, &format!("contribute --exchange epoch0 --dir op1 --fingerprint {}", "ab".repeat(32)));
+    let fingerprint = site.exchange("epoch0").plan().unwrap().fingerprint().to_string();
+    assert!(screen.contains("the plan differs") && screen.contains("STOP"), "{screen}");
+    assert!(!screen.contains(&fingerprint[..8]) && !screen.contains("--fingerprint"), "{screen}");
+    assert!(!site.path("epoch0/contributions").exists());
+}
+
+#[test]
+fn two_operators_at_one_address_are_refused_however_it_is_spelt() {
+    let site = site_with_cards();
+    for (addresses, shared) in [
+        ("--url http://OP1.example.:7100/gridsum --peer-address op4.example:7200", "op1.example:7100"),
+        ("--url https://op4.example --peer-address op2.example:7200", "op2.example:7200"),
+        ("--url https://op4.example --peer-address op3.example:7100", "op3.example:7100"),
+    ] {
+        site.run(0, &format!("card --exchange epoch0 --dir op4 --name Op4 {addresses}"));
+        let screen = site.run(1, &format!("plan --exchange epoch0 {FIRST}"));
+        assert!(screen.contains(&format!("and \"Op4\" are both at {shared}")), "{screen}");
+    }
+    assert!(!site.path("epoch0/plan.toml").exists());
+}
+
+#[test]
+fn districts_that_differ_only_by_case_or_spaces_are_refused() {
+    let site = site_with_cards();
+    for other in ["old town", "OldTown", "Old  Town", "Old\u{a0}Town"] {
+        site.enrol(&["Old Town", "Harbour", other]);
+        assert!(site.run(1, &format!("plan --exchange epoch0 {FIRST}")).contains("only by case or spaces"));
+    }
+}
+
+#[test]
+fn a_first_close_long_past_or_off_the_grid_is_refused_before_anyone_is_invited() {
+    let site = site_with_cards();
+    let terms = "--exchange epoch0 --utility-key utility.key --meters meters.csv --first-close";
+    for command in ["plan", "host --url http://127.0.0.1:1"] {
+        assert!(
+            site.run(1, &format!("{command} {terms} 2020-03-01T00:15:00Z")).contains("more than a day ago")
+        );
+        let screen = site.run(1, &format!("{command} {terms} 2127-03-01T00:07:00Z"));
+        assert!(screen.contains("2127-03-01T00:00:00Z and 2127-03-01T00:15:00Z"), "{screen}");
+    }
+    site.run(0, &format!("plan {terms} 2127-03-01T00:00:00+05:30 --interval 1h --allow-off-grid"));
+    assert!(site.run(1, "contribute --exchange epoch0 --dir op1").contains("OFF THE GRID"));
+}

@@ -1,0 +1,96 @@
+//! What an operator checks and reads before it takes part in a plan.
+
+use super::{FIRST_COMMITTEE, Folder};
+use crate::exposure::{self, Weakest};
+use anyhow::ensure;
+use gridsum_ceremony::{CeremonyError, Flaw, Plan, files};
+use gridsum_client::now_ms;
+use gridsum_protocol::committee::{Committee, Member};
+use gridsum_protocol::roster::Roster;
+use gridsum_protocol::row::utc;
+use jiff::SignedDuration;
+use std::fmt::Write;
+
+const DISTRICTS_PER_LINE: usize = 4;
+
+/// The utility has checked most of this too, but may not be honest.
+pub fn check(folder: &Folder, plan: &Plan, roster: &Roster, earlier: &[Committee]) -> anyhow::Result<()> {
+    Flaw::check_plan(plan, roster, now_ms()).map_err(CeremonyError::from)?;
+    if let Some(previous) = earlier.last() {
+        plan.draft()?.may_follow(previous).map_err(CeremonyError::from)?;
+    }
+    let path = folder.dir.join(FIRST_COMMITTEE);
+    if path.exists() {
+        let first = files::read_committee(&path)?.fingerprint();
+        let continues = earlier.first().is_some_and(|committee| committee.fingerprint() == first);
+        ensure!(continues, CeremonyError::OtherDeployment(path.display().to_string()));
+    }
+    exposure::warn_of(&plan.draft()?);
+    Ok(())
+}
+
+/// The plan as an operator should read it before taking part.
+pub fn describe(plan: &Plan, roster: &Roster, previous: Option<&Committee>) -> anyhow::Result<String> {
+    let Plan { epoch, schedule, notice_intervals, meters_min, coverage_min_percent, .. } = plan;
+    let duration = |ms: u64| SignedDuration::from_millis(ms as i64);
+    let note = |changed: bool| if changed && previous.is_some() { "  NEW" } else { "" };
+    let before = previous.map_or(&[][..], |previous| &previous.terms().members);
+    let mut text = format!("Plan for epoch {epoch}, with fingerprint {}\n", plan.fingerprint());
+    let [every, cutoff, window] =
+        [schedule.interval_ms, schedule.cutoff_ms, schedule.window_ms].map(duration);
+    let retimed = note(previous.is_none_or(|previous| previous.schedule() != schedule));
+    let grid =
+        if Flaw::check_grid(schedule).is_ok() { "" } else { "  OFF THE GRID of whole intervals in UTC" };
+    describe_roster(roster, &mut text)?;
+    writeln!(text, "  closes      {}, then every {every:#}{grid}", utc(schedule.first_close_ms))?;
+    writeln!(
+        text,
+        "  cutoff      {cutoff:#} after each close; meters send in the first {window:#}{retimed}"
+    )?;
+    writeln!(text, "  notice      {notice_intervals} intervals")?;
+    writeln!(
+        text,
+        "  minimum     {meters_min} vouched meters, and {coverage_min_percent}% of a district's size"
+    )?;
+    let new_utility = previous.is_none_or(|previous| previous.terms().utility != plan.utility);
+    writeln!(text, "  utility     {}{}", hex::encode(plan.utility.0), note(new_utility))?;
+    for (operator, card) in plan.seats() {
+        let Member { name, key, workers } = &card.member;
+        let old = before.iter().find(|member| member.key == *key);
+        let way = if card.commitment.is_some() { "" } else { ", by files" };
+        let number = operator.0;
+        writeln!(
+            text,
+            "  operator {number:<2} {}  {name:?}{way}{}",
+            hex::encode(key.0),
+            note(old.is_none())
+        )?;
+        for worker in workers {
+            let moved = note(old.is_some_and(|old| !old.workers.contains(worker)));
+            writeln!(text, "              {}, peers at {}{moved}", worker.url, worker.peer_address)?;
+        }
+    }
+    for gone in before.iter().filter(|member| plan.cards.iter().all(|card| card.member.key != member.key)) {
+        writeln!(text, "  LEAVES      {}  {:?}", hex::encode(gone.key.0), gone.name)?;
+    }
+    writeln!(text, "{}", weakest(plan, roster)?)?;
+    if previous.is_some() {
+        writeln!(text, "Those are the first roster's sizes. `gridsum roster review` gives today's.")?;
+    }
+    Ok(text)
+}
+
+pub fn weakest(plan: &Plan, roster: &Roster) -> anyhow::Result<Weakest> {
+    Ok(Weakest::of(plan.draft()?.rule(), roster.districts().iter().map(|d| (d.name.as_str(), d.size))))
+}
+
+/// Every district with its meters, so that a misspelt or invented one can be seen.
+fn describe_roster(roster: &Roster, text: &mut String) -> std::fmt::Result {
+    let meters: usize = roster.districts().iter().map(|district| district.meters.len()).sum();
+    writeln!(text, "  roster      {meters} meter(s) in {} district(s)", roster.districts().len())?;
+    for line in roster.districts().chunks(DISTRICTS_PER_LINE) {
+        let sizes = line.iter().map(|district| format!("{} in {:?}", district.meters.len(), district.name));
+        writeln!(text, "              {}", Vec::from_iter(sizes).join(", "))?;
+    }
+    Ok(())
+}
