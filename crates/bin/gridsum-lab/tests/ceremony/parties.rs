@@ -121,7 +121,7 @@ impl Party {
             if let Some((rest, _)) = screen.split_once(words).and_then(|(_, rest)| rest.split_once('\n')) {
                 return rest.into();
             }
-            assert!(start.elapsed() < PATIENCE, "no {words:?} in:\n{screen}");
+            assert!(start.elapsed() < PATIENCE && !screen.contains("error: "), "no {words:?} in:\n{screen}");
             std::thread::sleep(Duration::from_millis(10));
         }
     }
