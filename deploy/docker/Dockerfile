@@ -10,7 +10,7 @@ RUN apt-get update && apt-get install --yes --no-install-recommends ca-certifica
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --uid 7100 --user-group gridsum \
     && install --directory --owner gridsum --group gridsum --mode 0700 /var/lib/gridsum
-COPY --from=build /gridsum /usr/local/bin/gridsum
+COPY --from=build /gridsum /usr/bin/gridsum
 USER 7100:7100
 VOLUME /var/lib/gridsum
 EXPOSE 7100 7100/udp 7200

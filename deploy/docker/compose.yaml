@@ -1,7 +1,7 @@
 # One operator: its node, a Prometheus with the alert rules, and an Alertmanager.
 #
-# ./config holds node.toml (see ../node.toml), the committee file, the roster and tls/, readable by user 7100.
-# The key file goes in the volume, where the node can erase it when its epoch ends; see docs/operating.md.
+# ./config holds node.toml (see ../node.toml) and tls/, readable by user 7100.
+# The ceremony puts its files in the volume, where the node can erase old keys; see docs/operating.md.
 # Install ../sysctl/60-gridsum.conf on the host: a container cannot raise the limit on a socket's buffer.
 name: gridsum
 

@@ -76,7 +76,7 @@ def test_a_reading_is_saved_and_found_by_the_audit_before_and_after_a_handover(t
     rows = [town.run(f"gridsum-meter init --dir meter{m} --meter {m} --district Harbour") for m in range(OTHERS + 1)]
     (town.folder / "meters.csv").write_text("".join(rows))
     first_close = int(time.time()) + 12
-    timetable = f"--interval {INTERVAL_S}s --cutoff 3s --notice 3"
+    timetable = f"--interval {INTERVAL_S}s --cutoff 3s --notice 3 --allow-off-grid"
     start = datetime.fromtimestamp(first_close, UTC).isoformat()
     town.ceremony("epoch0", f"--meters meters.csv {timetable} --first-close {start}")
     town.ceremony("epoch1", "--after epoch0")
