@@ -33,6 +33,34 @@ Our first model said that the old code never finished. It had scaled the meters 
 Two new liars attack these rules. `ambush` dumps a lane of real reports on all but one node 1.5 s before the cutoff, boasts in its statuses to draw requests, and stalls both of its views.
 `smuggle` tries to have a seal decided whose hidden branches only three honest nodes hold.
 
+| in the model: close in s, bytes | old | new |
+|---|--:|--:|
+| wide links, `shun` | 4.5, 177 | 1.0, 24 |
+| wide links, `ambush` | not comparable | 2.4, 36 |
+| narrow, no liars | 0.3, 333 | 0.3, 101 |
+| narrow, `shun` | 9.1, 383 | 1.0, 67 |
+| narrow, `stall` | 2.6, 493 | 2.0, 134 |
+| narrow, `smuggle` | not comparable | 2.0, 85 |
+| narrow, `ambush` | not comparable | 2.5, 93 |
+| narrow with datagrams, `shun` | 9.0, 454 | 1.0, 193 |
+| narrow, a burst from 45 to 50 s, `shun` | 45.6, 451 | 26.8, 219 |
+| the same, `phantom` | 39.8, 447 | 35.2, 380 |
+| every link too slow for the burst, the worst of six | 57.6, 322 | 47.1, 295 |
+
+The two new liars were finished after the old code was measured. The old figures also count a compact pass as 4 bytes, where the new count 5.4.
+
+| two million meters on separate machines, 50 ms apart, at `2b96236`; one run each | close, s | bytes into node 1 | into the others |
+|---|--:|--:|--:|
+| wide links, `ambush` | 3.06 | 42 | 96 |
+| wide links, `shun`, datagrams | 1.2 | 31 | 24 |
+| narrow, `shun`, the old code | 11.7 | 296 | |
+| narrow, `ambush` | 3.0 | **149** | 98 |
+| narrow, `phantom` | 0.8 | **190** | 136 |
+| narrow, `shun`, datagrams sent within 30 s | 1.26 | 94 | |
+
+The targets for time, 4 s and 10 s, are met. **That of 100 bytes is missed.** Under `phantom` the narrow node takes 54 more than its peers, about what the model gives for ids and a trickle of
+reports, and the rest is mostly the liars' own lanes, sent whole. Under `ambush` it takes 56 more than the model says, and we have not found out where they go.
+
 ## Each part, left out
 
 These rivals are in `ebb911a`, chosen by an environment variable, and were reverted. `ambush` did not boast yet.
@@ -67,7 +95,7 @@ Weighed on paper only:
 - **Debts were counted after a message, not after a batch.** So a liar could pack four times its due into one. A test of the limit found it.
 - **Requests that a liar sat on used up the window,** and a boast in a status draws one for every lane. Now a peer's requests count only against what it has earned itself.
 - **The last reply time was kept for ever,** so one slow reply in the burst would have given liars seconds at the close. Letting it fade in half a second was wrong too:
-  lanes that wait their turn are idle, their patience shrank, and ids were asked twice (34 bytes became 47). It now fades over 4 s.
+  lanes that wait their turn are idle, their patience shrank, and ids were asked twice (34 bytes became 47). It now fades over 4 s, which gives 41.
 
 ## Polls starved the close
 
