@@ -3,6 +3,7 @@
 use crate::support::{Running, expect};
 use crate::{Daemon, Home, OTHERS_WH, scenario, total};
 use gridsum_client::now_ms;
+use gridsum_client::uplink::probe;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response, Subject};
 use gridsum_protocol::keys::Signature;
@@ -101,6 +102,8 @@ impl Firewall {
             let (caller, Subject { meter, .. }) = match coap::read_request(&buffer[..length]).unwrap() {
                 (caller, Request::Report(_, report)) => (caller, Subject::from(&report)),
                 (caller, Request::Poll(_, subject)) => (caller, subject),
+                // The node, calling its own address.
+                (_, Request::Handover(probe::QUESTION)) => continue,
                 _ => panic!("that is for a gateway"),
             };
             seen.lock().requests.push((meter, now_ms()));
