@@ -50,7 +50,10 @@ impl Relay {
         let cards = self.exchange.cards()?;
         let names = Vec::from_iter(cards.iter().map(|card| &card.member.name));
         let missing = self.seats.checked_sub(cards.len()).context("there are more cards than --operators")?;
-        ensure!(missing == 0, CeremonyError::Waiting("card", format!("{missing} more, besides {names:?}")));
+        ensure!(
+            missing == 0,
+            CeremonyError::Waiting("cards", format!("{missing} operator(s); so far there are {names:?}"))
+        );
         Ok(plan.insert(make(cards)?).clone())
     }
 
