@@ -37,7 +37,12 @@ The pads became 21 plain multiplications: 41 million instructions and 1.8 KB of 
 but put one more secret there.
 
 The target picks the path, and not a Cargo feature. Features add up across a workspace, so one forgotten `default-features` would have given a meter the
-fleet's tables, or a node the meter's. On a host the arithmetic is what it was.
+fleet's tables, or a node the meter's. On a host the arithmetic is what it was. These are the best of four runs of the `costs` example, in µs, on a busy machine:
+
+| | a meter's pads | dealing | proving | signing | an operator's check of a share and a proof |
+|---|--:|--:|--:|--:|--:|
+| before | 275 | 43.1 | 687 | 17.9 | 32.5 |
+| after | 283 | 43.2 | 682 | 18.0 | 31.3 |
 
 ## The whole firmware
 
@@ -69,6 +74,9 @@ and in one folder they would share a log and go back together. So the second has
 
 The bridge plays the flash chip, so the firmware has no test hooks. It records the flash before every write of one life, and then boots a new board from each, with that write
 torn. The clock is set back, too: without that, no meter would want to sign twice, and the test could not fail. Another test wipes the whole flash as well, and must see the second signature.
+
+The thorough sweep failed once, and the test was wrong. A tear had fallen in a commit's padding, so the write that notes a receipt was whole, and the meter rightly did not send again. But the cut came before it
+had logged the receipt, and the test called the reading lost. Such a write now counts as done. It does mean that a power cut can cost a receipt, which the core does not store.
 
 ## What the emulator found
 

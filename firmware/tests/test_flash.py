@@ -73,9 +73,11 @@ def test_a_power_cut_at_any_write_brings_no_second_signature_and_loses_no_sent_r
         number, tear = case
         flash, address, contents, before, saved = meter.writes[number]
         end = address + len(contents)
-        after = relive(
-            flash[:address] + tear(flash[address:end], contents, random.Random(number)) + flash[end:], before
-        )
+        torn = tear(flash[address:end], contents, random.Random(number))
+        if torn == contents:
+            # Only padding was left to write. If this write notes a receipt, the cut came before that could be logged.
+            saved = meter.writes[number + 1][-1] if number + 1 < len(meter.writes) else meter.saved()
+        after = relive(flash[:address] + torn + flash[end:], before)
         assert not second_signatures(after.world), case
         assert set(before.reports) <= {*saved, *after.saved()}, case
 
