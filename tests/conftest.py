@@ -17,6 +17,7 @@ ROOT = Path(__file__).resolve().parent.parent
 PROGRAMS = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
 GRIDSUM, GRIDSUM_METER, GRIDSUM_LAB = (PROGRAMS / name for name in ("gridsum", "gridsum-meter", "gridsum-lab"))
 PATIENCE_S = 300
+PAST_GAP = 150
 # Every committee here is the demo's.
 os.environ["GRIDSUM_ALLOW_LAB_KEYS"] = "1"
 
@@ -49,6 +50,17 @@ def committee(tmp_path_factory):
     """A demo that tests share, and so must not disrupt."""
     with run_demo(tmp_path_factory.mktemp("demo")) as live:
         yield live
+
+
+@pytest.fixture(scope="session")
+def past(tmp_path_factory):
+    """Over a year of made-up totals. District 001 is too small, 002 has outages, and one early interval is missing."""
+    file = tmp_path_factory.mktemp("past") / "committee.toml"
+    command = [GRIDSUM_LAB, "past", "--out", file, "--districts", "4", "--gap", str(PAST_GAP)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        url = server.stdout.readline().split()[-1]
+        yield Committee(file, [url], url)
+        server.terminate()
 
 
 @contextmanager

@@ -6,12 +6,15 @@ import shutil
 import subprocess
 import threading
 import time
+from datetime import date, timedelta
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import requests
 from conftest import GRIDSUM, PATIENCE_S, ROOT, run_demo
+from gridsum.hashing import merkle_root
+from gridsum.totals import Statement
 from playwright.sync_api import expect, sync_playwright
 from python.support import Cabal, vector
 
@@ -94,7 +97,7 @@ def test_a_node_serves_the_page_over_plain_http_and_a_new_interval_arrives(page,
     await_next_interval(page)
     assert_shows_what_was_signed(page, committee)
     expect(page.locator(".aggregators")).to_contain_text("7 of 7 up")
-    expect(page.locator(".refusals")).to_contain_text("Too few meters")
+    expect(page.locator(".refusals")).to_contain_text("Too small")
     expect(page.locator(".fingerprint")).to_contain_text("not pinned")
     expect(page.get_by_role("alert")).to_have_count(0)
     expect(page.locator("header .state")).to_have_text("Live")
@@ -167,7 +170,7 @@ def test_the_page_goes_over_to_a_committee_at_other_addresses(page, committee):
     expect(page.locator(".system")).to_have_attribute("data-interval", "17")
 
 
-def stand_in(page, committee, cabal, latest, handovers):
+def stand_in(page, committee, cabal, latest, handovers, statements=None):
     """Opens the page on operators of whom the one at index `i` has `latest[i]`. The rest are jammed.
 
     Both `latest` and `handovers`, which is by index too, may be changed afterwards.
@@ -182,8 +185,11 @@ def stand_in(page, committee, cabal, latest, handovers):
         if index not in latest:
             return route.abort()
         interval = latest[index]
-        publication = cabal.publish([system], interval=interval)
-        total = {"statement": system, "position": 0, "path": [], "signed": publication["signed"]}
+        *districts, last = statements or [system]
+        publication = cabal.publish([*districts, last], interval=interval)
+        # With none or two districts, the system's only sibling is their root.
+        siblings = [merkle_root(Statement.parse(each).leaf for each in districts).hex()] if districts else []
+        total = {"statement": last, "position": len(districts), "path": siblings, "signed": publication["signed"]}
         # Each says that it is the moment at which its own latest came out.
         now_ms = schedule["first_close_ms"] + interval * schedule["interval_ms"] + schedule["cutoff_ms"]
         body = {
@@ -233,6 +239,82 @@ def test_the_page_is_live_only_while_three_operators_answer_and_the_next_totals_
     expect(page.get_by_role("alert")).to_contain_text("overdue")
 
 
+def town(counted):
+    """A district of 1,000 meters, one of 40 that all report, and the system."""
+
+    def statement(name, counted, size):
+        published = {"status": "published", "wh": 1000, "blinding": "00" * 32}
+        outcome = published if counted >= 50 else {"status": "refused", "reason": "too_few_meters"}
+        counts = {"counted": counted, "vouched": counted, "enrolled": size, "size": size}
+        return {"district": name, "outcome": outcome, "list": [], **counts}
+
+    return [statement("City", counted, 1000), statement("Hamlet", 40, 40), statement(None, counted, 1040)]
+
+
+@pytest.mark.parametrize(
+    ("counted", "alarm"),
+    [
+        (0, "3.8% of meters.*1 district refused for want of readings: City. "),
+        (400, "Under half the meters counted in City"),
+        (895, "89.9% of meters"),
+        (896, None),
+    ],
+)
+def test_an_outage_raises_an_alarm_and_a_small_district_does_not(page, committee, counted, alarm):
+    stand_in(page, committee, at_interval_100(), dict.fromkeys(range(7), 100), {}, town(counted))
+    expect(page.locator("header .state")).to_have_text("Readings missing" if alarm else "Live")
+    expect(page.get_by_role("alert")).to_have_text([re.compile(alarm, re.DOTALL)] if alarm else [])
+    expect(page.locator(".refusals li")).to_contain_text(["Readings missing"] * (counted == 0) + ["Too small"])
+
+
+def test_days_and_their_downloads_are_those_of_the_api(browser, past):
+    page, zone = browser.new_page(timezone_id="Europe/Amsterdam"), "Europe/Amsterdam"
+    errors = []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.goto(f"{past.page}/#district=District 002")
+    page.get_by_role("group", name="Whose energy").get_by_text("District 002").click()
+    # The clocks went back on the last Sunday of October, and one day in three has an outage.
+    october = date((date.today() - timedelta(days=310)).year, 10, 31)
+    sunday = october - timedelta(days=october.isoweekday() % 7)
+    first, last, after = (str(sunday + timedelta(days=offset)) for offset in (-1, 1, 2))
+    page.get_by_label("Last day").fill(last)
+    page.get_by_label("First day").fill(first)
+    expect(page.locator(".days")).to_contain_text("Verified here: 292 of 292 intervals")
+    expect(page.locator(".days .incomplete")).to_have_text([re.compile("8 refused")])
+
+    query = {"district": "District 002", "from": first, "to": after, "tz": zone}
+    for button, path in (("Days as CSV", "energy"), ("Intervals as CSV", "totals")):
+        with page.expect_download() as download:
+            page.get_by_role("button", name=button).click()
+        assert download.value.path().read_text() == requests.get(f"{past.page}/v1/{path}.csv", query, timeout=60).text
+    page.close()
+    assert not errors
+
+
+def test_each_token_goes_to_its_own_operator_alone(page, committee):
+    shown_to = set()
+
+    def gate(route):
+        node, token = route.request.url.split("/v1/")[0], route.request.headers.get("authorization")
+        shown_to.add((committee.urls.index(node) + 1, token))
+        if token == f"Bearer secret-{committee.urls.index(node) + 1}":
+            return route.fulfill(response=route.fetch(headers={"origin": committee.page}))
+        route.fulfill(status=401, json={}, headers={"Access-Control-Allow-Origin": "*"})
+
+    page.route(re.compile("/v1/(?!committee|epochs)"), gate)
+    page.goto(committee.page)
+    expect(page.get_by_role("alert")).to_contain_text("7 operators will not answer")
+    page.get_by_role("button", name="Tokens").click()
+    for operator in (1, 2, 3):
+        page.locator(".tokens input").nth(operator - 1).fill(f"secret-{operator}")
+    page.get_by_role("button", name="Save").click()
+    assert_shows_what_was_signed(page, committee)
+    page.reload()
+    expect(page.locator("header .state")).to_have_text("Live")
+    expect(page.locator("[data-operator='4']")).to_contain_text("Wants a token")
+    assert {each for each in shown_to if each[1]} == {(each, f"Bearer secret-{each}") for each in (1, 2, 3)}
+
+
 def test_totals_under_retired_keys_are_never_live(page, committee):
     old, latest, handovers = at_interval_100(), {0: 100, 1: 100}, {}
     stand_in(page, committee, old, latest, handovers)
@@ -273,7 +355,7 @@ def test_districts_and_the_past_are_reached_by_keyboard_on_a_narrow_screen(page,
     expect(page.locator(".district data")).to_have_attribute("value", str(signed["statement"]["outcome"]["wh"]))
 
     page.get_by_role("button", name="Table").press("Enter")
-    expect(page.locator("tbody tr")).to_have_count(1)
+    expect(page.locator(".districts tbody tr")).to_have_count(1)
     assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
 
 
@@ -296,7 +378,11 @@ def test_totals_stay_exact_while_a_visitor_crashes_two_aggregators_and_makes_the
         page.get_by_role("button", name="Make them lie").click()
         victims = page.locator("[data-operator='6'], [data-operator='7']")
         expect(victims.get_by_text("Caught lying")).not_to_have_count(0)
+        expect(page.locator(".liars li").first).to_contain_text(re.compile(r"[67]\s*(Told|Signed).* on \w+ \d+ Jun"))
+        with page.expect_download() as proof:
+            page.get_by_role("button", name="Save the proof").first.click()
+        assert re.search('"accused":"operator [67]"', proof.value.path().read_text())
         await_next_interval(page)
         expect(page.locator(".system .facts")).to_contain_text("exact")
         expect(page.locator(".score")).to_have_text(re.compile(r"^(\d+) of \1 totals exact$"))
-        expect(page.locator("[data-operator]:nth-child(-n+5) :is(details, .bad)")).to_have_count(0)
+        expect(page.locator("[data-operator]:nth-child(-n+5) .bad")).to_have_count(0)

@@ -13,15 +13,14 @@ PUBLISHED = {"status": "published", "wh": 0, "blinding": "00" * 32}
 
 def statement(name, figures, refusal):
     outcome = {"status": "refused", "reason": refusal} if refusal else PUBLISHED
-    return Statement.parse(figures | {"district": name, "outcome": outcome, "list": []})
+    return Statement.parse(figures | {"district": name, "outcome": outcome, "list": []}).row
 
 
 @pytest.mark.parametrize("case", COVER["cases"])
 def test_the_vectors_outcomes_pass_and_no_others(case):
     districts = [statement(str(index), each, each["refusal"]) for index, each in enumerate(case["districts"])]
     system = statement(None, case["system"], case["system"]["refusal"])
-    for each in (*districts, system):
-        cover.verify_statement(TERMS, each)
+    cover.verify_alone(TERMS, [*districts, system])
     covered = cover.verify_system(TERMS, system, districts)
     assert [each in covered for each in districts] == [each["in_system_total"] for each in case["districts"]]
 
@@ -29,7 +28,7 @@ def test_the_vectors_outcomes_pass_and_no_others(case):
     for figures in case["districts"]:
         for wrong in outcomes - {figures["refusal"]}:
             with pytest.raises(Invalid):
-                cover.verify_statement(TERMS, statement("A", figures, wrong))
+                cover.verify_alone(TERMS, [statement("A", figures, wrong)])
     for wrong in outcomes - {case["system"]["refusal"]}:
         with pytest.raises(Invalid):
             cover.verify_system(TERMS, statement(None, case["system"], wrong), districts)

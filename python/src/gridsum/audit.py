@@ -14,7 +14,7 @@ from .meters import meter_id
 from .receipt import Receipt
 from .roster import District, Enrolment, Roster
 from .stub import Stub
-from .totals import Publication, Published, Statement
+from .totals import Publication, Published, Statement, verify_figures
 
 
 @dataclass(frozen=True)
@@ -101,8 +101,8 @@ class Auditor:
         # A district whose figures are in doubt would only be reported a second time.
         if len(tallies) == len(statements):
             with self._at(system.place):
-                covered = cover.verify_system(self._committee.terms, system, statements)
-                sum((tallies[each.district] for each in covered), _Tally()).verify_opening(system)
+                covered = cover.verify_system(self._committee.terms, system.row, [each.row for each in statements])
+                sum((tallies[name] for name, *_ in covered), _Tally()).verify_opening(system)
 
     def check_receipts(self, receipts: Iterable[Receipt]) -> None:
         for receipt in receipts:
@@ -147,10 +147,10 @@ class Auditor:
     def _verify_district(self, statement: Statement, district: District, parts: list[list[Listed]]) -> None:
         counted = [entry.meter for part in parts for entry in part]
         vouched = sum(meter not in district.unvouched for meter in counted)
-        statement.verify_figures(
-            counted=len(counted), vouched=vouched, enrolled=len(district.meters), size=district.size
+        verify_figures(
+            statement.row, counted=len(counted), vouched=vouched, enrolled=len(district.meters), size=district.size
         )
-        cover.verify_statement(self._committee.terms, statement)
+        cover.verify_alone(self._committee.terms, [statement.row])
 
     @contextmanager
     def _at(self, place: str) -> Iterator[None]:

@@ -2,9 +2,11 @@
 
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from itertools import chain
 from os import PathLike, fspath
-from typing import Literal, Self
+from typing import Literal, Self, get_args
+from zoneinfo import ZoneInfo
 
 import pandas as pd
 import requests
@@ -13,14 +15,17 @@ from . import cover
 from .audit import Audit, Auditor
 from .committee import Committee
 from .epochs import Epochs
-from .errors import Invalid, Unavailable, require
+from .errors import Invalid, Unavailable, UnknownDistrict, require
+from .periods import Per, Time, add_up, around, to_ms, zone_named
 from .receipt import Receipt
 from .source import COMMITTEE_BYTES_MAX, Source
 from .stub import Stub
-from .table import Time, tabulate, to_ms
-from .totals import Statement
+from .table import tabulate
+from .totals import Row, place_of
 from .transport import Request, Transport
 
+Districts = str | Iterable[str] | None
+Scope = Literal["system", "districts"] | None
 File = str | PathLike[str]
 Tokens = Mapping[int, str] | Mapping[str, str] | Mapping[int | str, str]
 
@@ -86,48 +91,66 @@ class Client:
 
     def totals(
         self,
-        district: str | None = None,
+        district: Districts = None,
         *,
-        scope: Literal["system", "districts"] | None = None,
+        scope: Scope = None,
         start: Time | None = None,
         end: Time | None = None,
         last: int | None = None,
+        tz: str | None = None,
         allow_gaps: bool = False,
     ) -> pd.DataFrame:
         """Signed totals, oldest first. With no arguments: every district's and the system's, for the latest interval.
 
         `net_wh` is energy taken from the grid less energy fed in, and is missing where `refusal` says why.
         The system's row has no `district`, and is not always the sum of the districts'.
+        To add rows up, use `energy`: pandas would count a refusal as 0.
 
         Args:
-            district: only this district.
+            district: only this district, or these.
             scope: only the system, or only the districts.
-            start: intervals that start at or after this time, which must have a time zone.
-            end: intervals that start before this time. Those that are neither out nor overdue are left out.
+            start: intervals that start at or after this date or time.
+            end: intervals that start before it. Those that are neither out nor overdue are left out.
             last: the last so many intervals of that range. The default is 1 without `start`, and else all.
+            tz: the time zone of a date, or of a time that has none, as in "Europe/Amsterdam".
             allow_gaps: leave out intervals for which no operator gives a verified total, unless that is all of them.
 
         Raises:
             Invalid: the committee signed totals that break the rule of which sums are opened.
             Stale: the range runs up to now, and which interval is the latest could not be established.
             Unavailable: no operator gave a verified total for one of the intervals.
+            UnknownDistrict: a district is in none of them.
         """
-        if scope not in (None, "system", "districts") or (scope and district is not None):
-            raise ValueError("give a district, or a scope of 'system' or 'districts', but not both")
-        intervals = self._intervals(start, end, last)
-        rows: Iterable[tuple[int, Statement]]
-        if district is not None or scope == "system":
-            rows = sorted(self._source.statements(district, intervals, allow_gaps=allow_gaps).items())
-            for interval, statement in rows:
-                self._verify_cover(interval, [statement], whole=False)
-        else:
-            rows = self._all_statements(intervals, allow_gaps)
-        if scope == "districts":
-            rows = (row for row in rows if row[1].district is not None)
-        table = tabulate(self.committee.terms.schedule, rows)
-        if intervals and table.empty:
-            raise Unavailable("no operator gave any of these totals; ask without `allow_gaps` to see why")
-        return table
+        start_ms, end_ms = _times(start, end, None if tz is None else zone_named(tz))
+        return self._table(district, scope, self._intervals(start_ms, end_ms, last), allow_gaps)
+
+    def energy(
+        self,
+        district: Districts = None,
+        *,
+        tz: str,
+        per: Per = "day",
+        scope: Scope = None,
+        start: Time | None = None,
+        end: Time | None = None,
+        allow_gaps: bool = False,
+    ) -> pd.DataFrame:
+        """Signed totals added up by the hour, the day or the month of local time. The arguments are those of `totals`.
+
+        The range is widened to whole periods. Without `start` it is one period: by default, that of the latest totals.
+        `net_wh` is missing unless every interval of the period has a total. `partial_wh` is the sum of those that have,
+        and `coverage` is the share of the period's readings that are in it.
+        """
+        if per not in get_args(Per):
+            raise ValueError("per must be 'hour', 'day' or 'month'")
+        zone, schedule = zone_named(tz), self.committee.terms.schedule
+        start_ms, end_ms = _times(start, end, zone)
+        intervals = self._intervals(start_ms, end_ms, None)
+        if intervals:
+            first_ms, _, _ = around(per, zone, schedule.start_ms(intervals[0]))
+            _, after_ms, _ = around(per, zone, schedule.start_ms(intervals[-1]))
+            intervals = self._intervals(first_ms, after_ms, None)
+        return add_up(self._table(district, scope, intervals, allow_gaps), schedule, per, zone)
 
     def audit(self, interval: int | None = None, *, receipts: Iterable[Receipt | File] = ()) -> Audit:
         """Checks that an interval's totals are the sums of its listed reports. This would catch even all operators.
@@ -164,46 +187,83 @@ class Client:
         self._source.follow_epochs()
         return receipt.verify(self._source.in_charge(receipt.interval))
 
-    def _intervals(self, start: Time | None, end: Time | None, last: int | None) -> range:
+    def _intervals(self, start_ms: int | None, end_ms: int | None, last: int | None) -> range:
         if last is not None and last < 1:
             raise ValueError("last must be at least 1")
         schedule = self.committee.terms.schedule
-        first = 0 if start is None else schedule.first_from(to_ms(start))
-        stop = None if end is None else schedule.first_from(to_ms(end))
+        first = 0 if start_ms is None else schedule.first_from(start_ms)
+        stop = None if end_ms is None else schedule.first_from(end_ms)
         self._source.follow_epochs()
         # A range that is wholly due does not depend on what is latest, so history can be read during an outage.
         newest = stop - 1 if stop is not None and self._source.epochs.is_overdue(stop - 1) else self._source.latest()
         # Refused here, a doubtful epoch cannot pass for a gap.
         self._source.in_charge(newest)
         intervals = range(newest + 1)[first:stop]
-        if last is None and start is not None:
+        if last is None and start_ms is not None:
             return intervals
         return intervals[-(last or 1) :]
 
-    def _all_statements(self, intervals: range, allow_gaps: bool) -> Iterator[tuple[int, Statement]]:
-        for interval in intervals:
-            try:
-                statements = self._source.publication(interval).statements
-            except Unavailable:
-                if not allow_gaps:
-                    raise
-            else:
-                self._verify_cover(interval, statements, whole=True)
-                yield from ((interval, statement) for statement in statements)
+    def _table(self, district: Districts, scope: Scope, intervals: range, allow_gaps: bool) -> pd.DataFrame:
+        if scope not in (None, "system", "districts") or (scope and district is not None):
+            raise ValueError("give a district, or a scope of 'system' or 'districts', but not both")
+        names = None if district is None else {district} if isinstance(district, str) else set(district)
+        rows: Iterable[tuple[int, list[Row]]] | None = None
+        if scope == "system" or len(names or ()) == 1:
+            rows = self._rows_of_one(min(names) if names else None, intervals, allow_gaps)
+        if rows is None:
+            rows = self._rows_of_many(names, scope, intervals, allow_gaps)
+        table = tabulate(self.committee.terms.schedule, rows)
+        if intervals and table.empty and names != set():
+            raise Unavailable("no operator gave any of these totals; ask without `allow_gaps` to see why")
+        return table
 
-    def _verify_cover(self, interval: int, statements: Sequence[Statement], *, whole: bool) -> None:
+    def _rows_of_one(self, name: str | None, intervals: range, allow_gaps: bool) -> list[tuple[int, list[Row]]] | None:
+        """None if the district is missing at an end of the range. Only whole intervals can prove where it is absent."""
+        for end in {*intervals[:1], *intervals[-1:]} if name is not None else ():
+            with suppress(Unavailable):
+                if all(each.district != name for each in self._source.publication(end).statements):
+                    return None
+        statements = self._source.statements(name, intervals, allow_gaps=allow_gaps)
+        found = [(interval, [statement.row]) for interval, statement in sorted(statements.items())]
+        for interval, rows in found:
+            self._verify_cover(interval, rows, whole=False)
+        return found
+
+    def _rows_of_many(
+        self, names: set[str] | None, scope: Scope, intervals: range, allow_gaps: bool
+    ) -> Iterator[tuple[int, list[Row]]]:
+        unseen = set(names or ())
+        rows: list[Row] = []
+        for interval, rows in self._source.rows(intervals, allow_gaps=allow_gaps):
+            self._verify_cover(interval, rows, whole=True)
+            if names is None:
+                yield interval, rows[:-1] if scope == "districts" else rows
+            else:
+                named = [row for row in rows if row[0] in names]
+                unseen -= {row[0] for row in named}
+                yield interval, named
+        if unseen and rows:
+            raise UnknownDistrict(min(unseen), (row[0] for row in rows if row[0] is not None))
+
+    def _verify_cover(self, interval: int, rows: Sequence[Row], *, whole: bool) -> None:
         """A quorum signed these, so there is no better answer to ask another operator for."""
-        terms, place = self._source.in_charge(interval).terms, "the system"
+        terms = self._source.in_charge(interval).terms
         try:
-            for statement in statements:
-                place = statement.place
-                cover.verify_statement(terms, statement)
+            cover.verify_alone(terms, rows)
             if whole:
-                in_order = [each.district is None for each in statements] == [*[False] * (len(statements) - 1), True]
-                require(in_order, "the system's total must come last, once")
-                cover.verify_system(terms, statements[-1], statements[:-1])
+                systems = [position for position, row in enumerate(rows) if row[0] is None]
+                require(systems == [len(rows) - 1], "its total must come last, once")
+                cover.verify_system(terms, rows[-1], rows[:-1])
         except Invalid as error:
+            place = place_of(error.district if isinstance(error, cover.Breach) else None)
             raise Invalid(f"the committee signed what it must not in interval {interval}, {place}: {error}") from None
+
+
+def _times(start: Time | None, end: Time | None, zone: ZoneInfo | None) -> tuple[int | None, int | None]:
+    start_ms, end_ms = (None if time is None else to_ms(time, zone) for time in (start, end))
+    if start_ms is not None and end_ms is not None and start_ms >= end_ms:
+        raise ValueError("`end` must be after `start`; for one day, it is the day after")
+    return start_ms, end_ms
 
 
 def _pinned(committee: Committee, fingerprint: str) -> Committee:

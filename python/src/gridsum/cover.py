@@ -1,58 +1,73 @@
-"""Which sums may be opened. Only vouched meters give cover, since the utility can invent all others."""
+"""Which sums may be opened. Only vouched meters give cover, since the utility can invent all others.
+
+It works on plain rows, and calls no function for each, because a month has a million.
+"""
 
 from collections.abc import Sequence
+from typing import Final
 
 from .committee import Refusal, Terms
-from .errors import require
-from .totals import Refused, Statement
+from .errors import Invalid
+from .totals import Row, verify_figures
+
+_REFUSAL: Final = 2
+_COUNTED: Final = 3
+_ENROLLED: Final = 4
+_VOUCHED: Final = 5
+_SIZE: Final = 6
 
 
-def verify_statement(terms: Terms, statement: Statement) -> None:
-    """As much of the rule as one statement shows by its own figures."""
-    require(statement.vouched <= statement.counted <= statement.enrolled, "its counts of meters cannot be true")
-    require(statement.vouched <= statement.size, "it counts more vouched meters than its size")
-    if statement.district is not None:
-        _verify_outcome(statement, _refusal(terms, statement))
-    elif isinstance(statement.outcome, Refused):
-        require(statement.counted == 0, "it is refused, but claims to cover meters")
-    else:
-        require(statement.vouched >= terms.meters_min, "it is published, but covers too few vouched meters")
+class Breach(Invalid):
+    """A statement of this district, or the system's, breaks the rule."""
+
+    def __init__(self, district: str | None, how: str) -> None:
+        super().__init__(how)
+        self.district = district
 
 
-def verify_system(terms: Terms, system: Statement, districts: Sequence[Statement]) -> list[Statement]:
-    """Returns the districts that the system's total covers."""
-    covered = [district for district in districts if _refusal(terms, district) is None]
-    pool = [each for each in districts if _refusal(terms, each) and each.size > 0 and _has_coverage(terms, each)]
-    if sum(district.vouched for district in pool) >= terms.meters_min:
+def verify_alone(terms: Terms, rows: Sequence[Row]) -> None:
+    """As much of the rule as each statement shows by its own figures."""
+    meters_min, percent = terms.meters_min, terms.coverage_min_percent
+    for district, _, refusal, counted, enrolled, vouched, size in rows:
+        if not vouched <= counted <= enrolled:
+            raise Breach(district, "its counts of meters cannot be true")
+        if vouched > size:
+            raise Breach(district, "it counts more vouched meters than its size")
+        if district is not None:
+            due: Refusal | None = "low_coverage" if 100 * vouched < percent * size else None
+            due = "too_few_meters" if vouched < meters_min else due
+            if refusal != due:
+                raise Breach(district, _wrong_outcome(refusal, due))
+        elif refusal and counted > 0:
+            raise Breach(district, "it is refused, but claims to cover meters")
+        elif not refusal and vouched < meters_min:
+            raise Breach(district, "it is published, but covers too few vouched meters")
+
+
+def verify_system(terms: Terms, system: Row, districts: Sequence[Row]) -> list[Row]:
+    """Returns the districts that the system's total covers. They must have passed `verify_alone`."""
+    covered = [row for row in districts if row[_REFUSAL] is None]
+    refused = (row for row in districts if row[_REFUSAL] is not None)
+    pool = [row for row in refused if row[_SIZE] > 0 and 100 * row[_VOUCHED] >= terms.coverage_min_percent * row[_SIZE]]
+    if sum(row[_VOUCHED] for row in pool) >= terms.meters_min:
         covered += pool
 
-    if covered:
-        _verify_outcome(system, None)
-    else:
-        too_few = sum(district.vouched for district in districts) < terms.meters_min
-        _verify_outcome(system, "too_few_meters" if too_few else "low_coverage")
-    system.verify_figures(
-        counted=sum(district.counted for district in covered),
-        vouched=sum(district.vouched for district in covered),
-        enrolled=sum(district.enrolled for district in districts),
-        size=sum(district.size for district in districts),
+    due: Refusal | None = None
+    if not covered:
+        due = "too_few_meters" if sum(row[_VOUCHED] for row in districts) < terms.meters_min else "low_coverage"
+    if system[_REFUSAL] != due:
+        raise Breach(None, _wrong_outcome(system[_REFUSAL], due))
+    verify_figures(
+        system,
+        counted=sum([row[_COUNTED] for row in covered]),
+        vouched=sum([row[_VOUCHED] for row in covered]),
+        enrolled=sum([row[_ENROLLED] for row in districts]),
+        size=sum([row[_SIZE] for row in districts]),
     )
     return covered
 
 
-def _refusal(terms: Terms, district: Statement) -> Refusal | None:
-    if district.vouched < terms.meters_min:
-        return "too_few_meters"
-    return None if _has_coverage(terms, district) else "low_coverage"
-
-
-def _has_coverage(terms: Terms, district: Statement) -> bool:
-    return 100 * district.vouched >= terms.coverage_min_percent * district.size
-
-
-def _verify_outcome(statement: Statement, refusal: Refusal | None) -> None:
-    if isinstance(statement.outcome, Refused):
-        require(refusal is not None, "it is refused, but must be published")
-        require(refusal == statement.outcome.reason, f"the reason for its refusal must be {refusal}")
-    else:
-        require(refusal is None, f"it is published, but must be refused ({refusal})")
+def _wrong_outcome(given: Refusal | None, due: Refusal | None) -> str:
+    if given is None:
+        return f"it is published, but must be refused ({due})"
+    return f"the reason for its refusal must be {due}" if due else "it is refused, but must be published"

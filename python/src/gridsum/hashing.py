@@ -1,6 +1,7 @@
 """Tagged hashes and Merkle trees."""
 
 from collections.abc import Iterable
+from operator import add
 
 from blake3 import blake3
 
@@ -12,11 +13,17 @@ def digest(tag: str, *message: bytes, size: int = 32) -> bytes:
     return blake3(b"".join((b"gridsum/1 ", tag.encode(), b"\x00", *message))).digest(size)
 
 
+def digests(tag: str, messages: Iterable[bytes]) -> list[bytes]:
+    """The digest of each, at half the cost."""
+    prefix = b"gridsum/1 " + tag.encode() + b"\x00"
+    return [blake3(prefix + message).digest() for message in messages]
+
+
 def merkle_root(leaves: Iterable[bytes]) -> bytes:
     level = list(leaves)
     while len(level) > 1:
-        pairs = (level[index : index + 2] for index in range(0, len(level), 2))
-        level = [digest("node", *pair) if len(pair) == 2 else pair[0] for pair in pairs]
+        odd_one = level[len(level) & ~1 :]
+        level = digests("node", map(add, level[::2], level[1::2])) + odd_one
     return level[0] if level else bytes(32)
 
 

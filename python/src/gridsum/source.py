@@ -1,11 +1,14 @@
 """The committee as one trustworthy source: every method returns only what it has verified."""
 
-from collections.abc import Iterable, Sequence
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from functools import partial
+from itertools import islice
 from typing import TypeVar
 
-from . import lists
+from . import bulk, lists
 from .amendments import ADOPTION_BYTES_MAX, Adoption, Consent
 from .committee import Committee
 from .encoding import Record
@@ -15,7 +18,7 @@ from .history import History
 from .registry import derive
 from .roster import DISTRICTS_MAX, METERS_MAX, Roster
 from .stub import STUB_BYTES, Stub
-from .totals import Publication, SignedTotal, Statement
+from .totals import Publication, Row, SignedTotal, Statement
 from .transport import Request, Transport, unavailable
 
 Signed = TypeVar("Signed", Publication, SignedTotal)
@@ -25,6 +28,8 @@ _STATEMENT_BYTES_MAX = 1024
 _PART_BYTES_MAX = 128
 _TOTAL_BYTES_MAX = 2**14
 _TOTALS_PER_REQUEST = 500
+_BLOCK_INTERVALS = 64
+_BLOCKS_AT_ONCE = 3
 
 
 class _Row(Record):
@@ -87,9 +92,21 @@ class Source:
             require(publication.signed.summary.interval == interval, "the totals are another interval's")
             return publication
 
-        statement_bytes = _STATEMENT_BYTES_MAX + self.epochs.in_charge(interval).slices * _PART_BYTES_MAX
-        request = Request(f"/v1/intervals/{interval}", _TOTAL_BYTES_MAX + DISTRICTS_MAX * statement_bytes)
+        request = Request(f"/v1/intervals/{interval}", self._publication_bytes_max(interval))
         return self._transport.first(self._urls(interval), request, verify)
+
+    def rows(self, intervals: range, *, allow_gaps: bool) -> Iterator[tuple[int, list[Row]]]:
+        """All of each interval's statements. The next blocks are on their way while one is being verified."""
+        blocks = (intervals[start : start + _BLOCK_INTERVALS] for start in range(0, len(intervals), _BLOCK_INTERVALS))
+        pool = ThreadPoolExecutor(_BLOCKS_AT_ONCE)
+        futures = (pool.submit(self._block, block, allow_gaps) for block in blocks)
+        try:
+            ahead = deque(islice(futures, _BLOCKS_AT_ONCE))
+            while ahead:
+                ahead.extend(islice(futures, 1))
+                yield from ahead.popleft().result().items()
+        finally:
+            pool.shutdown(wait=False, cancel_futures=True)
 
     def statements(self, district: str | None, intervals: range, *, allow_gaps: bool) -> dict[int, Statement]:
         """One district's statements, or the system's. What one operator leaves out is asked of the next."""
@@ -204,6 +221,41 @@ class Source:
                 return False
         heading = f"the history may be stale: {denials} operators said that it ends here, and {committee.quorum} must"
         raise Stale("\n  ".join((heading, *sorted(troubles))))
+
+    def _block(self, intervals: range, allow_gaps: bool) -> dict[int, list[Row]]:
+        """An interval at which no operator starts a run is asked for alone, which also says why it cannot be had."""
+        found: dict[int, list[Row]] = {}
+        for interval in intervals:
+            if interval not in found and len(intervals) > 1:
+                found |= self._run(interval, intervals[-1])
+            try:
+                if interval not in found:
+                    found[interval] = [statement.row for statement in self.publication(interval).statements]
+            except Unavailable:
+                if not allow_gaps:
+                    raise
+        return found
+
+    def _run(self, first: int, last: int) -> dict[int, list[Row]]:
+        """Intervals from `first` on, up to the first that the operator leaves out."""
+
+        def verify(body: bytes) -> dict[int, list[Row]]:
+            run = {}
+            for interval, (signed, rows) in enumerate(bulk.publications(body), start=first):
+                signed.verify(self.epochs.in_charge(signed.summary.interval))
+                if signed.summary.interval != interval or interval > last:
+                    break
+                run[interval] = rows
+            return run
+
+        bytes_max = bulk.RUN_BYTES + self._publication_bytes_max(last)
+        query = {"first": str(first), "last": str(last)}
+        request = Request("/v1/publications", bytes_max, query, bytes_usual=bulk.RUN_BYTES)
+        return next(filter(None, self._transport.verified(self._urls(first), request, verify, [])), {})
+
+    def _publication_bytes_max(self, interval: int) -> int:
+        statement_bytes = _STATEMENT_BYTES_MAX + self.epochs.in_charge(interval).slices * _PART_BYTES_MAX
+        return _TOTAL_BYTES_MAX + DISTRICTS_MAX * statement_bytes
 
     def _some_statements(self, district: str | None, missing: Sequence[int]) -> dict[int, Statement]:
         """At least one of the missing statements. The answer's `next` is not followed: a liar would choose it."""

@@ -1,43 +1,38 @@
 """Verified statements as a pandas table, with the columns of the HTTP API's rows."""
 
-from collections.abc import Iterable
-from datetime import datetime
+from collections.abc import Iterable, Sequence
 
+import numpy as np
 import pandas as pd
 
 from .committee import Schedule
-from .totals import Published, Statement
-
-Time = datetime | str
-
-_COLUMNS = {
-    "interval": "int64",
-    "start_utc": "datetime64[ms, UTC]",
-    "end_utc": "datetime64[ms, UTC]",
-    "district": "string",
-    # Nullable integers: a refusal is not zero, and a float would not be exact.
-    "net_wh": "Int64",
-    "refusal": "string",
-    "counted_meters": "int64",
-    "enrolled_meters": "int64",
-}
+from .totals import Row
 
 
-def tabulate(schedule: Schedule, statements: Iterable[tuple[int, Statement]]) -> pd.DataFrame:
-    rows = [_row(schedule, interval, statement) for interval, statement in statements]
-    return pd.DataFrame(rows, columns=list(_COLUMNS), dtype=object).astype(_COLUMNS)
+def tabulate(schedule: Schedule, intervals: Iterable[tuple[int, Sequence[Row]]]) -> pd.DataFrame:
+    numbers: list[int] = []
+    columns: list[list[object]] = [[] for _ in range(5)]
+    for interval, rows in intervals:
+        numbers += [interval] * len(rows)
+        for column, cells in zip(columns, zip(*rows, strict=True), strict=False):
+            column += cells
+    district, net_wh, refusal, counted, enrolled = columns
+    number = np.array(numbers, dtype="int64")
+    start_ms = schedule.start_ms(0) + number * schedule.interval_ms
+    return pd.DataFrame(
+        {
+            "interval": number,
+            "start_utc": utc(start_ms),
+            "end_utc": utc(start_ms + schedule.interval_ms),
+            "district": pd.Series(district, dtype="string"),
+            # Nullable integers: a refusal is not zero, and a float would not be exact.
+            "net_wh": pd.Series(net_wh, dtype=object).astype("Int64"),
+            "refusal": pd.Series(refusal, dtype="string"),
+            "counted_meters": np.array(counted, dtype="int64"),
+            "enrolled_meters": np.array(enrolled, dtype="int64"),
+        }
+    )
 
 
-def to_ms(time: Time) -> int:
-    """Milliseconds since the Unix epoch, rounded up, which keeps both "at or after" and "before" true."""
-    timestamp = pd.Timestamp(time)
-    if timestamp.tzinfo is None:
-        raise ValueError(f"{time!r} has no time zone; write it like '2027-01-01T00:00Z'")
-    return int(timestamp.tz_convert("UTC").ceil("ms").as_unit("ms").asm8.astype("int64"))
-
-
-def _row(schedule: Schedule, interval: int, statement: Statement) -> tuple[object, ...]:
-    start, end = (pd.Timestamp(schedule.start_ms(each), unit="ms", tz="UTC") for each in (interval, interval + 1))
-    outcome = statement.outcome
-    net_wh, refusal = (outcome.wh, None) if isinstance(outcome, Published) else (None, outcome.reason)
-    return interval, start, end, statement.district, net_wh, refusal, statement.counted, statement.enrolled
+def utc(times_ms: np.typing.ArrayLike) -> pd.DatetimeIndex:
+    return pd.DatetimeIndex(np.asarray(times_ms, dtype="int64").astype("datetime64[ms]"), tz="UTC")

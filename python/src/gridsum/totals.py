@@ -10,6 +10,9 @@ from .encoding import I64, U8, U32, U64, Bytes32, Reader, Record, Signature, i64
 from .errors import require
 from .hashing import climb, digest, merkle_root
 
+Row = tuple[str | None, int | None, Refusal | None, int, int, int, int]
+"""A statement's district, Wh and refusal, then its meters: counted, enrolled, vouched, and its size."""
+
 
 class Published(Record):
     status: Literal["published"]
@@ -56,13 +59,12 @@ class Statement(Record):
 
     @property
     def place(self) -> str:
-        return "the system" if self.district is None else f'district "{self.district}"'
+        return place_of(self.district)
 
-    def verify_figures(self, *, counted: int, vouched: int, enrolled: int, size: int) -> None:
-        require(self.counted == counted, f"it claims {self.counted} counted meters, and has {counted}")
-        require(self.vouched == vouched, f"it claims {self.vouched} vouched meters, and has {vouched}")
-        require(self.enrolled == enrolled, f"it claims {self.enrolled} enrolled meters, and has {enrolled}")
-        require(self.size == size, f"it claims a size of {self.size}, and has {size}")
+    @property
+    def row(self) -> Row:
+        wh, refusal = (self.outcome.wh, None) if isinstance(self.outcome, Published) else (None, self.outcome.reason)
+        return self.district, wh, refusal, self.counted, self.enrolled, self.vouched, self.size
 
     def encode(self) -> bytes:
         return (
@@ -74,6 +76,16 @@ class Statement(Record):
             + u64(self.size)
             + sequence(part.encode() for part in self.list)
         )
+
+
+def place_of(district: str | None) -> str:
+    return "the system" if district is None else f'district "{district}"'
+
+
+def verify_figures(row: Row, *, counted: int, vouched: int, enrolled: int, size: int) -> None:
+    names = ("{} counted meters", "{} enrolled meters", "{} vouched meters", "a size of {}")
+    for name, claimed, actual in zip(names, row[3:], (counted, enrolled, vouched, size), strict=True):
+        require(claimed == actual, f"it claims {name.format(claimed)}, and has {actual}")
 
 
 class Summary(Record):

@@ -117,7 +117,7 @@ class Transport:
         self._demote(url)
 
     def _demote(self, url: str) -> None:
-        self._ranks[url] = max(self._ranks.values()) + 1
+        self._ranks[url] = max(self._ranks.copy().values()) + 1
 
     def _deliver(self, url: str, request: Request, deadline: float, arrivals: SimpleQueue[Answer]) -> None:
         try:

@@ -9,6 +9,8 @@
 //! The terms change by [`amendment`]. Anyone can verify their [`history`], or only the [`charter`] of committees.
 //! The [`registry`] says what they make of the roster, and which rows wait for the operators' [`consent`].
 //!
+//! For readers, totals become [`row`]s, [`energy`] by the [`period`], and word of an [`outage`].
+//!
 //! Apart from all that, a meter tells the utility's office what it needs for [`billing`].
 //!
 //! Messages are encoded with Borsh (see [`wire`]). Nothing here does I/O, and what a meter needs does without `std`.
@@ -27,6 +29,8 @@ pub mod consent;
 pub mod cover;
 pub mod datagram;
 #[cfg(feature = "std")]
+pub mod energy;
+#[cfg(feature = "std")]
 pub mod evidence;
 #[cfg(feature = "std")]
 pub mod history;
@@ -40,6 +44,8 @@ pub mod manifest;
 #[cfg(feature = "std")]
 pub mod outage;
 pub mod parcel;
+#[cfg(feature = "std")]
+pub mod period;
 pub mod receipt;
 #[cfg(feature = "std")]
 pub mod registry;

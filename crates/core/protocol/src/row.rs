@@ -1,7 +1,8 @@
 //! A total as one row of a table, for people and spreadsheets. A row carries no proof.
 
+use crate::roster::DISTRICT_NAME_MAX;
 use crate::schedule::Schedule;
-use crate::totals::{Outcome, Refusal, Statement};
+use crate::totals::{Outcome, Publication, Refusal, Statement};
 use crate::{Interval, UnixMs};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,28 @@ impl Row {
             },
             counted_meters: statement.counted,
             enrolled_meters: statement.enrolled,
+        }
+    }
+}
+
+/// A name that is no district's.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("there is no district {name:?}{}", nearest.as_ref().map_or(".".into(), |near| format!("; is it {near:?}?")))]
+pub struct UnknownDistrict {
+    name: String,
+    nearest: Option<String>,
+}
+
+impl UnknownDistrict {
+    /// Looks among an interval's districts for the one that was meant.
+    pub fn new(name: &str, publication: &Publication) -> Self {
+        let name: String = name.chars().take(DISTRICT_NAME_MAX).collect();
+        let lowered = name.to_lowercase();
+        let known = publication.districts().iter().flat_map(|statement| &statement.district);
+        let nearest = known.map(|known| (strsim::osa_distance(&lowered, &known.to_lowercase()), known)).min();
+        Self {
+            nearest: nearest.filter(|(slips, _)| 3 * slips <= name.len()).map(|(_, known)| known.clone()),
+            name,
         }
     }
 }

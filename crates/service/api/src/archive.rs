@@ -6,7 +6,7 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::history::History;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Hash, Interval, MeterId, Slice};
+use gridsum_protocol::{Hash, Interval, MeterId, Slice, UnixMs};
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -32,6 +32,14 @@ pub trait Archive: Send + Sync + 'static {
 
     /// An interval's totals.
     fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing>;
+
+    /// Whether it has an interval's totals. It does not block.
+    fn has(&self, interval: Interval) -> bool;
+
+    /// The time, by which it is known whether this worker has fallen behind.
+    fn now_ms(&self) -> UnixMs {
+        jiff::Timestamp::now().as_millisecond().try_into().unwrap_or(0)
+    }
 
     /// The roster file with this digest.
     fn roster(&self, digest: &Hash) -> Result<Pieces, Missing>;

@@ -1,9 +1,10 @@
 //! Totals as they are published, as server-sent events.
 
-use crate::intervals::{Whose, no_district, signed_total};
+use crate::intervals::{Whose, signed_total};
+use crate::selection::{find, no_district};
 use crate::service::Service;
 use crate::totals::SignedRow;
-use crate::{Archive, Missing, Problem};
+use crate::{Archive, Problem};
 use axum::extract::Query;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
@@ -93,13 +94,10 @@ fn read(
     district: Option<&str>,
 ) -> Result<Option<(Interval, Option<Event>)>, Problem> {
     for &interval in intervals {
-        let total = match archive.publication(interval) {
-            Ok(publication) => signed_total(&publication, district),
-            Err(Missing::Absent | Missing::Pruned) => continue,
-            Err(missing) => return Err(missing.problem(format_args!("the totals of interval {interval}"))),
-        };
+        let Some(publication) = find(archive, interval)? else { continue };
+        let total = signed_total(&publication, district);
         if total.is_none() && interval == latest {
-            return Err(no_district(district));
+            return Err(no_district(district.unwrap_or_default(), &publication));
         }
         let event = total.map(|total| {
             let row = SignedRow::new(archive.committee().schedule(), total);

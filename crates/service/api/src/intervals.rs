@@ -1,13 +1,17 @@
 //! One interval's signed totals.
 
+use crate::selection::{PAGE_INTERVALS_MAX, no_district};
 use crate::service::Service;
 use crate::{Archive, Missing, Problem};
 use axum::Json;
 use axum::extract::{Path, Query};
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
+use gridsum_protocol::outage::Coverage;
 use gridsum_protocol::schedule::Which;
 use gridsum_protocol::totals::{Publication, SignedTotal};
+use gridsum_protocol::wire;
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +19,8 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
 const WAIT_MS_MAX: u64 = 30_000;
+/// A reader holds an answer whole before it verifies it, so it must know a bound.
+const RUN_BYTES: usize = 4 << 20;
 
 /// An interval's totals
 ///
@@ -58,7 +64,8 @@ pub async fn total(
 ) -> Result<Json<SignedTotal>, Problem> {
     let find = move |archive: &dyn Archive| {
         let (publication, district) = (at.publication(archive)?, whose.district.as_deref());
-        signed_total(&publication, district).ok_or_else(|| no_district(district))
+        signed_total(&publication, district)
+            .ok_or_else(|| no_district(district.unwrap_or_default(), &publication))
     };
     service.read(find).await.map(Json)
 }
@@ -67,11 +74,51 @@ pub fn signed_total(publication: &Publication, district: Option<&str>) -> Option
     publication.total(publication.position(district)?)
 }
 
-pub fn no_district(name: Option<&str>) -> Problem {
-    Problem::not_found(format!(
-        "there is no district {:?}; /v1/totals lists them all",
-        name.unwrap_or_default()
-    ))
+/// Whether readings are going missing
+///
+/// It tells districts that are refused for want of readings from those that are too small.
+#[utoipa::path(
+    get, path = "/v1/intervals/{interval}/coverage", tag = "tables", params(At),
+    responses((status = OK, description = "What the interval's figures show.", body = Coverage)),
+)]
+pub async fn coverage(service: Service, Path(at): Path<At>) -> Result<Json<Coverage>, Problem> {
+    let judge = move |archive: &dyn Archive| {
+        let publication = at.publication(archive)?;
+        let rule = archive.history().charter().committee_at(publication.interval()).terms().rule();
+        Ok(Coverage::of(rule, publication.districts()))
+    };
+    service.read(judge).await.map(Json)
+}
+
+/// Many intervals' totals, in binary
+///
+/// The version byte, then publications back to back, oldest first. Those that this worker lacks are left out. It ends
+/// once it has 4 MiB, or has spanned 3,000 intervals: ask again for the rest.
+#[utoipa::path(
+    get, path = "/v1/publications", tag = "signed", params(Run),
+    responses((status = OK, description = "The publications.", content_type = "application/octet-stream")),
+)]
+pub async fn publications(service: Service, Query(run): Query<Run>) -> Response {
+    let (archive, mut sent_bytes) = (service.archive.clone(), 0);
+    let piece = move |interval| {
+        let found = (sent_bytes < RUN_BYTES).then(|| archive.publication(interval))?;
+        let piece = found.map(|publication| wire::encode(&*publication)).unwrap_or_default();
+        sent_bytes += piece.len();
+        Some(piece)
+    };
+    let pieces = (run.first..=run.last).take(PAGE_INTERVALS_MAX).map_while(piece);
+    let pieces = [vec![wire::VERSION]].into_iter().chain(pieces).map(Ok);
+    ([(CONTENT_TYPE, "application/octet-stream")], service.stream_intervals(Box::new(pieces))).into_response()
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Run {
+    /// The number of the first interval.
+    first: u64,
+    /// That of the last.
+    last: u64,
 }
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]

@@ -5,6 +5,7 @@
 
 mod archive;
 mod documents;
+mod energy;
 mod events;
 mod green_button;
 mod intervals;
@@ -13,6 +14,7 @@ mod problem;
 mod selection;
 mod service;
 mod totals;
+mod whole;
 
 pub use archive::{Archive, Missing, Pieces};
 pub use gridsum_http::Problem;
@@ -39,9 +41,13 @@ pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> io::Result<Route
         .routes(routes!(totals::csv))
         .routes(routes!(totals::green_button))
         .routes(routes!(totals::signed))
+        .routes(routes!(energy::json))
+        .routes(routes!(energy::csv))
         .routes(routes!(events::events))
         .routes(routes!(intervals::publication))
         .routes(routes!(intervals::total))
+        .routes(routes!(intervals::coverage))
+        .routes(routes!(intervals::publications))
         .routes(routes!(lists::page))
         .routes(routes!(lists::inclusion))
         .routes(routes!(lists::entries))
@@ -79,7 +85,7 @@ pub fn any_origin() -> CorsLayer {
         description = "Exact energy totals while no party sees one household's reading. One operator may lie: \
             believe a total only once its signatures verify against a committee file that you trust.",
     ),
-    components(schemas(Problem, selection::Scope)),
+    components(schemas(Problem, selection::Scope, gridsum_protocol::period::Per)),
     tags(
         (name = "tables", description = "Totals as rows, on this operator's word alone."),
         (name = "signed", description = "Totals with all that is needed to verify them."),

@@ -1,6 +1,7 @@
 //! Inclusion lists: whole, in pages, and as proof for one meter. A worker serves only its own slice's.
 
-use crate::intervals::{At, no_district};
+use crate::intervals::At;
+use crate::selection::no_district;
 use crate::service::Service;
 use crate::{Archive, Missing, Pieces, Problem};
 use axum::Json;
@@ -34,7 +35,8 @@ pub async fn page(
 ) -> Result<Json<Page>, Problem> {
     let cut = move |archive: &dyn Archive| {
         let (list, name) = (Lists::open(archive, at)?, Some(&*query.district));
-        let district = list.publication.position(name).ok_or_else(|| no_district(name))?;
+        let district =
+            list.publication.position(name).ok_or_else(|| no_district(&query.district, &list.publication))?;
         list.page(district, query.page.unwrap_or(0))
     };
     service.read(cut).await.map(Json)

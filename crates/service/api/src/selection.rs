@@ -1,19 +1,24 @@
 //! Which totals a reader asks for: whose, and over what time. A long answer comes in pages of whole intervals.
 
-use crate::intervals::no_district;
 use crate::{Archive, Missing, Problem};
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
 use gridsum_protocol::Interval;
-use gridsum_protocol::row::utc;
+use gridsum_protocol::period::{Moment, Per};
+use gridsum_protocol::row::{UnknownDistrict, utc};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::totals::{Publication, Statement};
 use jiff::Timestamp;
+use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
 
 /// A page spans at most this many intervals: a month of quarter hours.
-const PAGE_INTERVALS_MAX: usize = 3000;
+pub const PAGE_INTERVALS_MAX: usize = 3000;
 /// A page ends with the interval that brings it to this many totals: over a day's for 400 districts.
 const PAGE_TOTALS: usize = 40_000;
 
@@ -21,19 +26,28 @@ const PAGE_TOTALS: usize = 40_000;
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct Selection {
-    /// Only this district's totals.
-    pub district: Option<String>,
+    /// Only this district's totals. It may be repeated.
+    #[serde(default)]
+    #[param(value_type = Option<Vec<String>>)]
+    pub district: BTreeSet<String>,
     /// Only the system's totals, or only the districts'.
     pub scope: Option<Scope>,
-    /// Intervals that start at this time or later, such as `2027-01-01T00:00:00Z`.
-    #[param(value_type = Option<String>, format = DateTime)]
-    from: Option<Timestamp>,
-    /// Intervals that start before this time.
-    #[param(value_type = Option<String>, format = DateTime)]
-    to: Option<Timestamp>,
+    /// Intervals that start at this time or later, such as `2027-01-01T00:00:00Z`, or with `tz` `2027-01-01`.
+    #[param(value_type = Option<String>, example = "2027-01-01T00:00:00Z")]
+    from: Option<Moment>,
+    /// Intervals that start before this time. A date stands for its first moment, so it is not included.
+    #[param(value_type = Option<String>, example = "2027-02-01T00:00:00Z")]
+    to: Option<Moment>,
+    /// The time zone of dates and periods. There is no default, since a wrong one would go unnoticed.
+    #[param(example = "Europe/Amsterdam")]
+    tz: Option<String>,
+    /// For `/v1/energy` alone: the length of a period. The default is a day.
+    pub per: Option<Per>,
     /// Only the last so many intervals. Without `from`, the default is 1: the latest.
     #[param(value_type = Option<u32>, minimum = 1)]
     last: Option<NonZeroU32>,
+    /// Leave out intervals that this worker lacks, where that would be an error: in CSV, and in sums.
+    allow_gaps: Option<bool>,
 }
 
 /// Whose totals.
@@ -53,6 +67,22 @@ pub struct Totals<T> {
     pub next: Option<String>,
 }
 
+impl<S: Sync> FromRequestParts<S> for Selection {
+    type Rejection = Problem;
+
+    /// Axum's own extractor cannot repeat a parameter.
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let query =
+            serde_html_form::Deserializer::from_bytes(parts.uri.query().unwrap_or_default().as_bytes());
+        let selection: Self =
+            serde_path_to_error::deserialize(query).map_err(|e| Problem::bad_request(e.to_string()))?;
+        if !selection.district.is_empty() && selection.scope == Some(Scope::System) {
+            return Err(Problem::bad_request("ask for a district or for scope=system, not for both"));
+        }
+        Ok(selection)
+    }
+}
+
 impl Selection {
     /// The first page of the selection as `path` serves it, with `item` made of each statement's position.
     pub fn page<T>(
@@ -61,22 +91,11 @@ impl Selection {
         path: &str,
         item: impl Fn(&Publication, usize) -> Option<T>,
     ) -> Result<Totals<T>, Problem> {
-        if self.district.is_some() && self.scope == Some(Scope::System) {
-            return Err(Problem::bad_request("ask for a district or for scope=system, not for both"));
-        }
-        let schedule = *archive.committee().schedule();
-        let latest = archive.latest();
-        let mut rest = self.intervals(&schedule, latest);
-        let (mut totals, mut any_published) = (Vec::new(), false);
+        self.refuse_periods()?;
+        let (mut rest, mut totals) = (self.intervals(archive)?, Vec::new());
+        self.check_districts(archive, &rest)?;
         for interval in rest.by_ref().take(PAGE_INTERVALS_MAX) {
-            let publication = match archive.publication(interval) {
-                Ok(publication) => publication,
-                Err(Missing::Absent | Missing::Pruned) => continue,
-                Err(missing) => {
-                    return Err(missing.problem(format_args!("the totals of interval {interval}")));
-                }
-            };
-            any_published = true;
+            let Some(publication) = find(archive, interval)? else { continue };
             let wanted =
                 publication.statements.iter().enumerate().filter(|(_, statement)| self.covers(statement));
             totals.extend(wanted.filter_map(|(position, _)| item(&publication, position)));
@@ -84,54 +103,139 @@ impl Selection {
                 break;
             }
         }
-        if any_published
-            && totals.is_empty()
-            && self.district.is_some()
-            && !self.names_current_district(archive, latest)
-        {
-            return Err(no_district(self.district.as_deref()));
+        Ok(Totals { totals, next: self.link(path, archive.committee().schedule(), rest) })
+    }
+
+    /// The intervals of an answer that is not paged, having made sure that this worker has them all.
+    pub fn whole(&self, archive: &dyn Archive) -> Result<Range<Interval>, Problem> {
+        let intervals = self.intervals(archive)?;
+        self.check_districts(archive, &intervals)?;
+        if self.allows_gaps() {
+            return Ok(intervals);
         }
-        Ok(Totals { totals, next: self.link(path, &schedule, rest) })
+        // A worker that has fallen behind has a gap at the end.
+        let next = archive.latest().map_or(0, |latest| latest.saturating_add(1));
+        let is_behind = self.from.is_some()
+            && self.wanted(archive)?.end > next
+            && archive.now_ms() > *archive.history().charter().freshness(next.saturating_sub(1)).end();
+        match intervals.clone().find(|&interval| !archive.has(interval)).or(is_behind.then_some(next)) {
+            Some(interval) => Err(gap(archive, interval)),
+            None => Ok(intervals),
+        }
+    }
+
+    /// The intervals that are wanted, up to the latest. With `per`, whole periods of them.
+    fn intervals(&self, archive: &dyn Archive) -> Result<Range<Interval>, Problem> {
+        let published_end = archive.latest().map_or(0, |latest| latest.saturating_add(1));
+        let wanted = self.wanted(archive)?;
+        let end = wanted.end.min(published_end);
+        let last = self.last.map_or(if self.from.is_some() { u64::MAX } else { 1 }, |last| last.get().into());
+        let start = wanted.start.max(end.saturating_sub(last));
+        let Some(per) = self.per.filter(|_| start < end) else { return Ok(start..end) };
+        let schedule = *archive.committee().schedule();
+        Ok(schedule.intervals_in(&per.around(utc(schedule.start(start)), &self.zone()?)).start..end)
+    }
+
+    pub fn among<'a>(&self, publication: &'a Publication) -> impl Iterator<Item = &'a Statement> {
+        publication.statements.iter().filter(|statement| self.covers(statement))
+    }
+
+    /// For the routes that give single intervals.
+    pub fn refuse_periods(&self) -> Result<(), Problem> {
+        let elsewhere = || Problem::bad_request("`per` belongs to /v1/energy and /v1/energy.csv");
+        self.per.map_or(Ok(()), |_| Err(elsewhere()))
     }
 
     /// How many intervals it covers.
-    pub fn span(&self, archive: &dyn Archive) -> u64 {
-        let intervals = self.intervals(archive.committee().schedule(), archive.latest());
-        intervals.end.saturating_sub(intervals.start)
+    pub fn span(&self, archive: &dyn Archive) -> Result<u64, Problem> {
+        self.intervals(archive).map(|intervals| intervals.end.saturating_sub(intervals.start))
     }
 
     fn covers(&self, statement: &Statement) -> bool {
-        let scope = if statement.district.is_some() { Scope::Districts } else { Scope::System };
-        self.scope.is_none_or(|wanted| wanted == scope)
-            && (self.district.is_none() || self.district == statement.district)
+        match &statement.district {
+            Some(name) if !self.district.is_empty() => self.district.contains(name),
+            Some(_) => self.scope != Some(Scope::System),
+            None => self.district.is_empty() && self.scope != Some(Scope::Districts),
+        }
     }
 
-    /// Tells a mistyped name from that of a district which is younger than the intervals asked for.
-    fn names_current_district(&self, archive: &dyn Archive, latest: Option<Interval>) -> bool {
-        let current = latest.and_then(|latest| archive.publication(latest).ok());
-        current.is_some_and(|current| current.position(self.district.as_deref()).is_some())
+    pub fn allows_gaps(&self) -> bool {
+        self.allow_gaps == Some(true)
     }
 
-    fn intervals(&self, schedule: &Schedule, latest: Option<Interval>) -> Range<Interval> {
-        let published_end = latest.map_or(0, |latest| latest.saturating_add(1));
-        let end = self.to.map_or(published_end, |to| first_starting_at(schedule, to).min(published_end));
-        let last = self.last.map_or(if self.from.is_some() { u64::MAX } else { 1 }, |last| last.get().into());
-        let start = self.from.map_or(0, |from| first_starting_at(schedule, from));
-        start.max(end.saturating_sub(last))..end
+    pub fn zone(&self) -> Result<TimeZone, Problem> {
+        let name = self.tz.as_deref().ok_or_else(|| {
+            Problem::bad_request(
+                "dates and periods need a time zone; add tz=Europe/Amsterdam, tz=UTC or the like",
+            )
+        })?;
+        let zone = TimeZone::get(name).ok().filter(|zone| !zone.is_unknown());
+        zone.ok_or_else(|| {
+            Problem::bad_request(format!("tz: {name:?} is no zone's name, as Europe/Amsterdam is"))
+        })
+    }
+
+    fn wanted(&self, archive: &dyn Archive) -> Result<Range<Interval>, Problem> {
+        let is_local = [self.from, self.to].iter().any(|end| matches!(end, Some(Moment::Local(_))));
+        let zone =
+            if is_local || self.per.is_some() || self.tz.is_some() { self.zone()? } else { TimeZone::UTC };
+        let at = |end: Option<Moment>, open| end.map_or(open, |moment| moment.at(&zone));
+        let times = at(self.from, Timestamp::MIN)..at(self.to, Timestamp::MAX);
+        if is_local && times.is_empty() {
+            return Err(Problem::bad_request("`to` must be after `from`; for one day, it is the day after"));
+        }
+        Ok(archive
+            .committee()
+            .schedule()
+            .intervals_in(&self.per.map_or(times.clone(), |per| per.widen(times, &zone))))
+    }
+
+    /// A district may be younger than the range, or gone since. One that is at neither end, nor now, is mistyped.
+    fn check_districts(&self, archive: &dyn Archive, intervals: &Range<Interval>) -> Result<(), Problem> {
+        let probes =
+            archive.latest().into_iter().chain(intervals.clone().next()).chain(intervals.clone().next_back());
+        let (mut unknown, mut latest) = (self.district.clone(), None);
+        for interval in probes {
+            if !unknown.is_empty()
+                && let Some(publication) = find(archive, interval)?
+            {
+                for name in publication.districts().iter().flat_map(|statement| &statement.district) {
+                    unknown.remove(name);
+                }
+                latest.get_or_insert(publication);
+            }
+        }
+        match unknown.first().zip(latest) {
+            Some((name, latest)) => Err(no_district(name, &latest)),
+            None => Ok(()),
+        }
     }
 
     /// Both ends are fixed, so that paging ends where it would have when it began.
     fn link(&self, path: &str, schedule: &Schedule, rest: Range<Interval>) -> Option<String> {
-        let [from, to] = [rest.start, rest.end].map(|interval| Some(utc(schedule.start(interval))));
-        let query = serde_urlencoded::to_string(Self { from, to, last: None, ..self.clone() }).ok()?;
+        let [from, to] =
+            [rest.start, rest.end].map(|interval| Some(Moment::Exact(utc(schedule.start(interval)))));
+        let query = serde_html_form::to_string(Self { from, to, last: None, ..self.clone() }).ok()?;
         (!rest.is_empty()).then(|| format!("{path}?{query}"))
     }
 }
 
-/// The first interval that starts at `moment` or later.
-fn first_starting_at(schedule: &Schedule, moment: Timestamp) -> Interval {
-    const NS_PER_MS: u128 = 1_000_000;
-    let first_start_ms = i128::from(schedule.first_close_ms) - i128::from(schedule.interval_ms);
-    let since_ns = u128::try_from(moment.as_nanosecond() - first_start_ms * NS_PER_MS as i128).unwrap_or(0);
-    since_ns.div_ceil(u128::from(schedule.interval_ms) * NS_PER_MS).try_into().unwrap_or(Interval::MAX)
+/// None if this worker lacks the interval.
+pub fn find(archive: &dyn Archive, interval: Interval) -> Result<Option<Arc<Publication>>, Problem> {
+    match archive.publication(interval) {
+        Ok(publication) => Ok(Some(publication)),
+        Err(Missing::Absent | Missing::Pruned) => Ok(None),
+        Err(missing) => Err(missing.problem(format_args!("the totals of interval {interval}"))),
+    }
+}
+
+fn gap(archive: &dyn Archive, interval: Interval) -> Problem {
+    Problem::not_found(format!(
+        "this worker lacks interval {interval}, which starts at {}; ask another operator, or add allow_gaps=true",
+        utc(archive.committee().schedule().start(interval))
+    ))
+}
+
+pub fn no_district(name: &str, publication: &Publication) -> Problem {
+    Problem::not_found(format!("{} /v1/totals lists them all", UnknownDistrict::new(name, publication)))
 }

@@ -14,10 +14,13 @@ use gridsum_http::{Crew, Party, Priority};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 /// How much of a download is read at a time, and so what a stalled one holds.
 const CHUNK_BYTES: usize = 64 << 10;
+/// A long table gives up its thread after this long, even if its chunk is not full.
+const TURN: Duration = Duration::from_millis(5);
 /// A caller can have this many chunks read without taking any, as the buffers on their way hold them.
 const OPENING_CHUNKS: usize = 4;
 
@@ -90,15 +93,30 @@ impl Service {
             .into_response())
     }
 
+    /// Streams pieces that are cheap to read.
+    pub fn stream(&self, pieces: Pieces) -> Body {
+        self.chunks(
+            pieces,
+            |crews, sent| if sent < OPENING_CHUNKS { &crews.lookups } else { &crews.downloads },
+            Duration::MAX,
+        )
+    }
+
+    /// Streams pieces that each take an interval's totals to make, however few bytes come of it.
+    pub fn stream_intervals(&self, pieces: Pieces) -> Body {
+        self.chunks(pieces, |crews, _| &crews.tables, TURN)
+    }
+
     /// Reads no further ahead than the reader takes, and holds no place meanwhile. A body that stops early ends in an
     /// error, or the reader would take it for all there is.
-    pub fn stream(&self, pieces: Pieces) -> Body {
-        let next = async |(service, mut pieces, sent): (Self, Pieces, usize)| {
-            let crew = if sent < OPENING_CHUNKS { &service.crews.lookups } else { &service.crews.downloads };
-            let read = crew.run(service.party, move || (gather(&mut pieces), pieces)).await;
-            let (chunk, pieces) = read.ok_or(io::ErrorKind::TimedOut)?;
+    fn chunks(&self, pieces: Pieces, crew: fn(&Crews, usize) -> &Crew, turn: Duration) -> Body {
+        let next = move |(service, mut pieces, sent): (Self, Pieces, usize)| async move {
+            let read =
+                crew(&service.crews, sent).run(service.party, move || (gather(&mut pieces, turn), pieces));
+            let (chunk, pieces) = read.await.ok_or(io::ErrorKind::TimedOut)?;
             io::Result::Ok(chunk?.map(|chunk| (chunk, (service, pieces, sent + 1))))
         };
+        let pieces: Pieces = Box::new(pieces.fuse());
         Body::from_stream(stream::try_unfold((self.clone(), pieces, 0), next).boxed())
     }
 
@@ -112,13 +130,15 @@ impl Service {
     }
 }
 
-fn gather(pieces: &mut Pieces) -> io::Result<Option<Vec<u8>>> {
-    let mut chunk = Vec::new();
+/// The next chunk, which may be empty, or none at the end.
+fn gather(pieces: &mut Pieces, turn: Duration) -> io::Result<Option<Vec<u8>>> {
+    let (start, Some(mut chunk)) = (Instant::now(), pieces.next().transpose()?) else { return Ok(None) };
     while chunk.len() < CHUNK_BYTES
+        && start.elapsed() < turn
         && let Some(piece) = pieces.next()
     {
         chunk.extend(piece?);
     }
     chunk.shrink_to_fit();
-    Ok(Some(chunk).filter(|chunk| !chunk.is_empty()))
+    Ok(Some(chunk))
 }

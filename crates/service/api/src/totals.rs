@@ -2,9 +2,9 @@
 
 use crate::selection::{Scope, Selection, Totals};
 use crate::service::Service;
+use crate::whole::{self, Format};
 use crate::{Archive, Problem};
 use axum::Json;
-use axum::extract::Query;
 use axum::http::Uri;
 use axum::http::header::{CONTENT_TYPE, LINK};
 use axum::response::{IntoResponse, Response};
@@ -22,33 +22,25 @@ use utoipa::ToSchema;
     get, path = "/v1/totals", tag = "tables", operation_id = "totals", params(Selection),
     responses((status = OK, description = "One page of rows.", body = Totals<Row>)),
 )]
-pub async fn json(
-    service: Service,
-    uri: Uri,
-    Query(selection): Query<Selection>,
-) -> Result<Response, Problem> {
+pub async fn json(service: Service, uri: Uri, selection: Selection) -> Result<Response, Problem> {
     table(service, uri, selection, |page, _| Ok(Json(page))).await
 }
 
 /// Totals as CSV
 ///
-/// The columns are the fields of a row in JSON. The `Link` header names the next page, if there is one.
+/// The columns are the fields of a row in JSON. It is never paged: it is whole, or an error.
 #[utoipa::path(
     get, path = "/v1/totals.csv", tag = "tables", operation_id = "totals_csv", params(Selection),
-    responses((status = OK, description = "A header, and one page of rows.", body = String, content_type = "text/csv")),
+    responses((status = OK, description = "A header, and all the rows.", body = String, content_type = "text/csv")),
 )]
-pub async fn csv(
-    service: Service,
-    uri: Uri,
-    Query(selection): Query<Selection>,
-) -> Result<Response, Problem> {
-    let render = |page: Totals<Row>, _: &Committee| {
-        let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
-        writer.write_record(Row::COLUMNS).map_err(Problem::internal)?;
-        page.totals.iter().try_for_each(|row| writer.serialize(row)).map_err(Problem::internal)?;
-        Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], writer.into_inner().map_err(Problem::internal)?))
+pub async fn csv(service: Service, selection: Selection) -> Result<Response, Problem> {
+    selection.refuse_periods()?;
+    let schedule = *service.archive.committee().schedule();
+    let rows = move |selection: &Selection, publication: Option<&Publication>| {
+        let Some(publication) = publication else { return Vec::new() };
+        selection.among(publication).map(|each| Row::new(&schedule, publication.interval(), each)).collect()
     };
-    table(service, uri, selection, render).await
+    whole::table(service, Format::Csv(&Row::COLUMNS), selection, rows).await
 }
 
 /// Totals as Green Button XML
@@ -58,11 +50,7 @@ pub async fn csv(
     get, path = "/v1/totals.xml", tag = "tables", operation_id = "totals_xml", params(Selection),
     responses((status = OK, description = "One page, as an ESPI feed.", body = String, content_type = "application/atom+xml")),
 )]
-pub async fn green_button(
-    service: Service,
-    uri: Uri,
-    Query(selection): Query<Selection>,
-) -> Result<Response, Problem> {
+pub async fn green_button(service: Service, uri: Uri, selection: Selection) -> Result<Response, Problem> {
     let render = |page: Totals<Row>, committee: &Committee| {
         let feed = crate::green_button::Feed { page: &page, committee };
         Ok(([(CONTENT_TYPE, "application/atom+xml; charset=utf-8")], feed.to_string()))
@@ -77,17 +65,17 @@ pub async fn green_button(
     get, path = "/v1/signed-totals", tag = "signed", operation_id = "signed_totals", params(Selection),
     responses((status = OK, description = "One page of rows with proofs.", body = Totals<SignedRow>)),
 )]
-pub async fn signed(
-    service: Service,
-    uri: Uri,
-    Query(mut selection): Query<Selection>,
-) -> Result<Response, Problem> {
-    if selection.district.is_none() && *selection.scope.get_or_insert(Scope::System) != Scope::System {
+pub async fn signed(service: Service, uri: Uri, mut selection: Selection) -> Result<Response, Problem> {
+    let is_one = match selection.district.len() {
+        0 => *selection.scope.get_or_insert(Scope::System) == Scope::System,
+        count => count == 1,
+    };
+    if !is_one {
         return Err(Problem::bad_request(
             "name one district; /v1/intervals/latest proves all of them at once",
         ));
     }
-    let span = selection.span(&*service.archive);
+    let span = selection.span(&*service.archive)?;
     let answer = move |archive: &dyn Archive| {
         let schedule = *archive.committee().schedule();
         let item = |publication: &Publication, position| {
@@ -119,7 +107,7 @@ async fn table<R: IntoResponse>(
     selection: Selection,
     render: impl FnOnce(Totals<Row>, &Committee) -> Result<R, Problem> + Send + 'static,
 ) -> Result<Response, Problem> {
-    let span = selection.span(&*service.archive);
+    let span = selection.span(&*service.archive)?;
     let answer = move |archive: &dyn Archive| {
         let committee = archive.committee();
         let row = |publication: &Publication, position: usize| {

@@ -21,6 +21,7 @@ pub mod generate;
 pub mod hooked;
 pub mod keys;
 pub mod observer;
+pub mod past;
 pub mod provisions;
 pub mod record;
 pub mod remote;

@@ -6,6 +6,7 @@ mod fleet;
 mod flood;
 mod lab;
 mod lab_node;
+mod past;
 mod run;
 mod scenario;
 mod siege;
@@ -18,6 +19,8 @@ use std::process::ExitCode;
 pub enum Command {
     /// Watch seven aggregators total a small town, on this machine.
     Demo(demo::Args),
+    /// Serve months of made-up signed totals, to try the API, Python and the page on.
+    Past(past::Args),
     /// Generate meters, their readings and behaviour, and faults.
     Scenario(scenario::Args),
     /// Play a scenario against real processes, and record it.
@@ -46,6 +49,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Demo(args) => demo::run(args),
+            Self::Past(args) => past::run(&args),
             Self::Scenario(args) => scenario::run(args),
             Self::Run(args) => run::run(args),
             Self::Check(args) => check::run(args),

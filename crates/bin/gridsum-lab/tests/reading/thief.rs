@@ -99,7 +99,10 @@ fn everything_served(running: &Running) -> Vec<Vec<u8>> {
         for (route, _) in routes {
             let path = (route.replace("{interval}", "0").replace("{digest}", &roster))
                 .replace("{meter}", &VICTIM.to_string())
+                .replace("/publications", "/publications?first=0&last=0")
                 .replace("/list", "/list?district=Centre,%20old%20town&page=0");
+            let path =
+                if path.starts_with("/v1/energy") { path + "?tz=UTC&per=hour&allow_gaps=true" } else { path };
             // This committee has no amendment and no tariff calendar, and neither holds a report.
             if ["/v1/adoptions/", "/v1/epochs/", "/v1/calendars"]
                 .iter()

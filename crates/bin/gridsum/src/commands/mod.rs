@@ -22,7 +22,7 @@ use std::process::ExitCode;
 /// The commands of `gridsum`.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Fetch an interval's totals, verify them, and print them.
+    /// Fetch totals, verify them, and print them: an interval's, a range's, or sums by hour, day or month.
     Totals(totals::Args),
     /// Check one interval from public data: every report and every sum.
     Audit(audit::Args),

@@ -30,6 +30,11 @@ pub const SLICE: Slice = 1;
 /// The list of this interval is pruned, and that of the next is on a broken disk.
 pub const PRUNED: Interval = 5000;
 
+/// The totals of this interval are found to be lost only when they are read.
+pub const ROTTEN: Interval = 777;
+/// It is always this interval's cutoff.
+pub const NOW: Interval = 200;
+
 pub struct Shelf {
     pub committee: Arc<Committee>,
     /// This slice's part of each district's list, the same in every interval.
@@ -134,7 +139,16 @@ impl Archive for Shelf {
     }
 
     fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing> {
-        self.publications.lock().unwrap().get(&interval).cloned().ok_or(Missing::Absent)
+        let found = self.publications.lock().unwrap().get(&interval).cloned();
+        found.filter(|_| interval != ROTTEN).ok_or(Missing::Absent)
+    }
+
+    fn has(&self, interval: Interval) -> bool {
+        self.publications.lock().unwrap().contains_key(&interval)
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.committee.schedule().cutoff(NOW)
     }
 
     fn roster(&self, _: &Hash) -> Result<Pieces, Missing> {

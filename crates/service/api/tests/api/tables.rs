@@ -1,6 +1,6 @@
 //! Totals by district and time.
 
-use crate::shelf::{Client, Shelf};
+use crate::shelf::{Client, NOW, ROTTEN, Shelf};
 use gridsum_protocol::totals::SignedTotal;
 use serde_json::{Value, json};
 
@@ -70,6 +70,40 @@ async fn csv_names_its_units_and_quotes_its_names() {
     ];
     let rows = rows.map(|row| format!("1,2027-01-01T00:15:00Z,2027-01-01T00:30:00Z,{row}\n"));
     assert_eq!(client.text("/v1/totals.csv?scope=districts").await, header.to_owned() + &rows.concat());
+}
+
+#[tokio::test]
+async fn a_worker_that_has_fallen_behind_gives_no_short_csv() {
+    let (shelf, client) = Shelf::new(0..NOW - 1);
+    let since = "/v1/totals.csv?scope=system&from=2027-01-01&tz=UTC";
+    assert_eq!(client.get(since).await.status(), 404);
+    assert_eq!(client.text(&format!("{since}&to=2027-01-02")).await.lines().count(), 1 + 96);
+    assert_eq!(client.text(&format!("{since}&allow_gaps=true")).await.lines().count() as u64, NOW);
+    shelf.publish(NOW - 1);
+    assert_eq!(client.text(since).await.lines().count() as u64, 1 + NOW);
+}
+
+#[tokio::test]
+async fn a_csv_that_fails_on_the_way_does_not_end_well() {
+    let response = Shelf::new(ROTTEN - 3..ROTTEN + 3).1.get("/v1/totals.csv?last=6").await;
+    assert!(axum::body::to_bytes(response.into_body(), usize::MAX).await.is_err());
+}
+
+#[tokio::test]
+async fn a_day_has_a_total_only_if_it_is_whole() {
+    // In Amsterdam the first day began before the committee, and the third is not over.
+    let days = Shelf::new(0..NOW).1.json("/v1/energy?district=N%C3%B6rd&from=2027-01-01&tz=Europe/Amsterdam").await;
+    let sum = |intervals: std::ops::Range<i64>| json!(-intervals.sum::<i64>());
+    assert_eq!(column(&days, "period"), ["2027-01-01", "2027-01-02", "2027-01-03"]);
+    assert_eq!(column(&days, "net_wh"), [json!(null), sum(92..188), json!(null)]);
+    assert_eq!(column(&days, "partial_wh"), [sum(0..92), sum(92..188), sum(188..200)]);
+    assert_eq!(column(&days, "coverage"), [0.575, 0.6, 0.075]);
+}
+
+#[tokio::test]
+async fn coverage_tells_of_an_outage() {
+    let coverage = Shelf::new([0]).1.json("/v1/intervals/latest/coverage").await;
+    assert_eq!((&coverage["outage"], &coverage["silenced"][1]), (&json!(true), &json!("Empty")));
 }
 
 #[tokio::test]

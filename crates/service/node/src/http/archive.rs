@@ -46,6 +46,10 @@ impl Archive for Node {
             .ok_or(Missing::Absent)
     }
 
+    fn has(&self, interval: Interval) -> bool {
+        self.worker.archive().is_published(interval)
+    }
+
     fn roster(&self, digest: &Hash) -> Result<Pieces, Missing> {
         let path = self.rosters.find(digest).ok_or(Missing::Absent)?;
         let length = path.metadata()?.len();

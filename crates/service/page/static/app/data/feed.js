@@ -13,6 +13,7 @@ import { Source, sleep } from "./source.js";
 const POLL_BUSY_MS = 700;
 const POLL_IDLE_MS = 5000;
 const HEDGE_MS = 1500;
+const TOTALS_PER_REQUEST = 700;
 /** The longest history, in intervals: a week of quarter hours. */
 export const HISTORY_MAX = 672;
 /** Whole publications, other districts' histories and proven offences that are kept. */
@@ -60,31 +61,41 @@ export class Feed {
     }
   }
 
-  /** Fills in a history's last intervals. A gap may be a node's doing, so enough are asked to reach an honest one. */
+  /** Fills in a history's last intervals. */
   async recall(district, span) {
     const history = this.histories.get(district) ?? new Map();
     this.histories.set(district, history);
     if (this.histories.size > HISTORIES_MAX) this.histories.delete([...this.histories.keys()][1]);
     for (const publication of this.publications.values()) this.#record(publication);
-    let answers = 0;
-    for (const source of this.#ranked()) {
-      const end = this.latest.interval + 1;
-      let first = Math.max(0, end - span);
-      while (history.has(first)) first++;
-      if (first >= end || answers > this.charter.newest.faults) break;
-      const query = new URLSearchParams({ last: end - first + 1, ...(district !== null && { district }) });
-      await this.#ask(source, "history", async () => {
-        const rows = (await source.get(`/v1/signed-totals?${query}`))?.totals ?? [];
-        for (const { proof } of rows.slice(-HISTORY_MAX - 1).reverse()) {
-          if (!(await this.#canJudge(source, proof.signed.summary))) continue;
-          const total = verifyTotal(this.charter, district, proof);
-          history.set(total.interval, total);
-          this.changed();
-          // A week's signatures take seconds, in which the page must not freeze.
-          await sleep(0);
-        }
-        answers++;
-      });
+    await this.fill(history, district, Math.max(0, this.latest.interval + 1 - span), this.latest.interval + 1);
+  }
+
+  /**
+   * Puts one district's totals for intervals `start` up to `end` into a map, newest first, while they are wanted.
+   * A gap may be a node's doing, so enough are asked to reach an honest one.
+   */
+  async fill(totals, district, start, end, isWanted = () => true) {
+    const time = (interval) => new Date(this.schedule.first_close_ms + (interval - 1) * this.schedule.interval_ms).toISOString();
+    for (let top = end; top > start; top -= TOTALS_PER_REQUEST) {
+      let [first, after, answers] = [Math.max(start, top - TOTALS_PER_REQUEST), top, 0];
+      for (const source of this.#ranked()) {
+        while (first < after && totals.has(first)) first++;
+        while (first < after && totals.has(after - 1)) after--;
+        if (first === after || answers > this.charter.newest.faults || !isWanted()) break;
+        const query = new URLSearchParams({ from: time(first), to: time(after), ...(district !== null && { district }) });
+        await this.#ask(source, "history", async () => {
+          const rows = (await source.get(`/v1/signed-totals?${query}`))?.totals ?? [];
+          for (const [index, { proof }] of rows.slice(-TOTALS_PER_REQUEST).reverse().entries()) {
+            if (!(await this.#canJudge(source, proof.signed.summary)) || !isWanted()) continue;
+            const total = verifyTotal(this.charter, district, proof);
+            if (first <= total.interval && total.interval < after) totals.set(total.interval, total);
+            this.changed();
+            // A week's signatures take seconds, in which the page must not freeze.
+            if (index % 8 === 7) await sleep(0);
+          }
+          answers++;
+        });
+      }
     }
     this.changed();
   }
@@ -93,7 +104,7 @@ export class Feed {
   #seat(committee) {
     if (committee === this.committee) return;
     this.committee = committee;
-    const members = committee.terms.members.map(({ name, workers }, index) => new Source(workers[0].url, name, index + 1));
+    const members = committee.terms.members.map(({ name, key, workers }, index) => new Source(workers[0].url, name, index + 1, key));
     // The committee file's addresses may be out of this browser's reach, so the node it came from is kept too.
     const isExtra = this.#entry && members.every((member) => member.url !== this.#entry.url);
     this.members = members;

@@ -45,6 +45,7 @@ export function condition(feed, source) {
   if (!status) {
     const witnesses = feed.statuses.filter((other) => other.peersUp.has(operator)).length;
     if (!silence) return { tone: "idle", label: "Asking" };
+    if (source.isLocked) return { tone: "warn", label: "Wants a token" };
     if (witnesses > feed.charter.newest.faults) return { tone: "warn", label: "Unreachable", detail: "Its peers still hear it" };
     return { tone: "bad", label: "Down" };
   }

@@ -1,12 +1,16 @@
 // One node, as something to ask. It may be down, slow, or lying.
 
 import { Forgery, demand } from "../proof/borsh.js";
+import { tokenFor } from "./tokens.js";
 
 const PATIENCE_MS = 10_000;
 /** A node that has let us down is asked last for this long. */
 const DISFAVOUR_MS = 60_000;
 /** The largest honest answer is a day of evidence. */
 const ANSWER_CHARACTERS_MAX = 32 << 20;
+
+/** A node refuses a wrong token even here, and the page would then have no committee for which to ask for another. */
+const OPEN_TO_ALL = /^\/(config|demo|v1\/committee|v1\/epochs)/;
 
 export class Source {
   /** Its last word on itself, or null while it does not answer. */
@@ -17,16 +21,21 @@ export class Source {
   proved = undefined;
   /** The last false answer that it gave this browser. */
   forgery = null;
+  /** Whether it wants a token that it has not been given. */
+  isLocked = false;
   #failedAt = -Infinity;
 
-  /** `operator` is null for an address that the committee file does not name. */
-  constructor(url, name, operator = null) {
-    Object.assign(this, { url: url.replace(/\/+$/, ""), name, operator });
+  /** `operator` and `key` are null for an address that the committee file does not name. */
+  constructor(url, name, operator = null, key = null) {
+    Object.assign(this, { url: url.replace(/\/+$/, ""), name, operator, key });
   }
 
   /** Returns null if the node says that it has no such thing. */
   async get(path, patienceMs = PATIENCE_MS) {
-    const response = await fetch(this.url + path, { signal: AbortSignal.timeout(patienceMs), cache: "no-store" });
+    const token = OPEN_TO_ALL.test(path) ? "" : tokenFor(this);
+    const headers = token ? { authorization: `Bearer ${token}` } : {};
+    const response = await fetch(this.url + path, { headers, signal: AbortSignal.timeout(patienceMs), cache: "no-store" });
+    if (!OPEN_TO_ALL.test(path)) this.isLocked = response.status === 401;
     if (response.status === 404 || response.status === 410) return null;
     if (!response.ok) throw new Error(response.status === 401 ? "it wants a token" : `it answers ${response.status}`);
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();

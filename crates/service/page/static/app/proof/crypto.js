@@ -46,7 +46,7 @@ export function isSigned(key, digest, signature) {
   const { Point } = ed25519;
   try {
     const bytes = encode(Signature, signature);
-    const [A, R] = [hexToBytes(key), bytes.slice(0, 32)].map((point) => Point.fromBytes(point));
+    const [A, R] = [prepared(key), Point.fromBytes(bytes.slice(0, 32))];
     const s = bytesToNumberLE(bytes.slice(32));
     const k = bytesToNumberLE(sha512(hexToBytes(signature.slice(0, 64) + key + digest))) % Point.Fn.ORDER;
     if (s >= Point.Fn.ORDER || A.isSmallOrder() || R.isSmallOrder()) return false;
@@ -54,4 +54,14 @@ export function isSigned(key, digest, signature) {
   } catch {
     return false;
   }
+}
+
+const KEYS_MAX = 50;
+const keys = new Map();
+
+/** A month has 15,000 signatures by the same few keys, so each key gets a table of its multiples. */
+function prepared(key) {
+  if (keys.size > KEYS_MAX) keys.clear();
+  if (!keys.has(key)) keys.set(key, ed25519.Point.fromBytes(hexToBytes(key)).precompute());
+  return keys.get(key);
 }

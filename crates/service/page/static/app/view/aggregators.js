@@ -2,7 +2,7 @@
 
 import { html } from "../../vendor/preact.js";
 import { condition } from "../data/health.js";
-import { OFFENCES, plural } from "./format.js";
+import { plural } from "./format.js";
 import { Icon } from "./icon.js";
 
 export function Aggregators({ feed, publication }) {
@@ -38,19 +38,13 @@ function Aggregator({ member, condition: { tone, label, detail }, hasSigned, off
       </div>
       ${detail && html`<p class="muted">${detail}</p>`}
       ${member.forgery && html`<p class="bad"><${Icon} name="warning" /> Served this browser false ${member.forgery.subject}</p>`}
-      ${offences.length > 0 && html`<${Evidence} offences=${offences} />`}
+      ${offences.length > 0 && html`<p class="bad"><a href="#liars-title" onClick=${showLiars}>Caught lying: ${plural(offences.length, "proof")}, verified here</a></p>`}
     </li>
   `;
 }
 
-function Evidence({ offences }) {
-  const item = ({ kind, interval, source }) => html`
-    <li>${OFFENCES[kind]} in <a href=${`${source.url}/v1/evidence?interval=${interval}`}>interval ${interval}</a></li>
-  `;
-  return html`
-    <details>
-      <summary class="bad">Caught lying: ${plural(offences.length, "proof")}, verified here</summary>
-      <ul>${offences.toSorted((a, b) => b.interval - a.interval).slice(0, 6).map(item)}</ul>
-    </details>
-  `;
+/** Following the link would drop the chosen district from the address. */
+function showLiars(event) {
+  event.preventDefault();
+  document.getElementById("liars-title").scrollIntoView({ block: "center" });
 }

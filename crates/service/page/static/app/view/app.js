@@ -1,19 +1,24 @@
 // The page's layout, and what the viewer has chosen to look at.
 
-import { html, useEffect, useRef, useState } from "../../vendor/preact.js";
+import { html, useEffect, useMemo, useRef, useState } from "../../vendor/preact.js";
 import { freshness } from "../data/freshness.js";
+import { outage } from "../data/outage.js";
 import { Aggregators } from "./aggregators.js";
+import { Days } from "./days.js";
 import { DemoBar } from "./demo.js";
 import { District, Refusals } from "./district.js";
 import { Districts } from "./districts.js";
-import { duration } from "./format.js";
+import { count, coverage, duration, plural } from "./format.js";
 import { Header, useTheme } from "./header.js";
 import { Icon } from "./icon.js";
+import { Liars } from "./liars.js";
 import { OpenInterval } from "./open-interval.js";
 import { System, spans } from "./system.js";
 
 /** An interval that the slider only passes over is not fetched. */
 const SCRUB_PAUSE_MS = 80;
+/** An alarm names so many districts. */
+const NAMES_MAX = 5;
 
 export function App({ feed, demo, timeline, pin }) {
   const [theme, toggleTheme] = useTheme();
@@ -32,10 +37,13 @@ export function App({ feed, demo, timeline, pin }) {
   const visit = (interval) => setPast(interval === null || interval >= latest.interval ? null : interval);
   const view = { feed, demo, timeline, theme, span, publication, district, select, visit };
   const fresh = freshness(feed);
+  const loss = useMemo(() => latest && outage(latest), [latest]);
   return html`
-    <${Header} feed=${feed} state=${fresh.state} pin=${pin} theme=${theme} toggleTheme=${toggleTheme} />
+    <${Header} feed=${feed} state=${fresh.state} isOutage=${loss?.isOutage} pin=${pin} theme=${theme} toggleTheme=${toggleTheme} />
     <main>
       ${fresh.state === "stale" && html`<${Stale} ...${fresh} label=${timeline.label(latest.interval)} />`}
+      ${loss?.isOutage && html`<${Outage} ...${loss} label=${timeline.label(latest.interval)} />`}
+      ${fresh.state !== "live" && html`<${Locked} feed=${feed} />`}
       <${Forgeries} feed=${feed} />
       ${demo && html`<${DemoBar} feed=${feed} demo=${demo} />`}
       <div class="panels">
@@ -51,6 +59,8 @@ export function App({ feed, demo, timeline, pin }) {
             <${District} ...${view} />
             <${Refusals} ...${view} />
           </div>
+          <${Days} ...${view} />
+          <div class="side"><${Liars} ...${view} /></div>
         `}
       </div>
     </main>
@@ -77,6 +87,37 @@ function Stale({ label, retired, early, overdueMs, witnesses, needed }) {
     <div class="alarm stale" role="alert">
       <${Icon} name="warning" />
       <div><h2>Stale: the newest totals that can be had are for ${label}</h2><p>${why}</p></div>
+    </div>
+  `;
+}
+
+function Outage({ label, counted, enrolled, silenced, thin }) {
+  const names = (totals) => {
+    const more = totals.length - NAMES_MAX;
+    return totals.slice(0, NAMES_MAX).map((total) => total.district).join(", ") + (more > 0 ? ` and ${count(more)} more` : "");
+  };
+  return html`
+    <div class="alarm" role="alert">
+      <${Icon} name="warning" />
+      <div>
+        <h2>Readings are missing: ${coverage({ counted, enrolled })} of meters were counted for ${label}</h2>
+        <p>
+          ${silenced.length > 0 && `${plural(silenced.length, "district")} refused for want of readings: ${names(silenced)}. `}
+          ${thin.length > 0 && `Under half the meters counted in ${names(thin)}. `}
+          Totals leave out the ${plural(enrolled - counted, "meter")} not counted. Check the meters' network, the gateways,
+          and the operators' certificates.
+        </p>
+      </div>
+    </div>
+  `;
+}
+
+function Locked({ feed }) {
+  const locked = feed.sources.filter((source) => source.isLocked).length;
+  return locked > 0 && html`
+    <div class="alarm" role="alert">
+      <${Icon} name="key" />
+      <div><h2>A token is needed</h2><p>${plural(locked, "operator")} will not answer without one. Enter yours under Tokens, above.</p></div>
     </div>
   `;
 }

@@ -2,7 +2,7 @@
 
 import { uPlot } from "../../vendor/charts.js";
 import { html, useLayoutEffect, useRef, useState } from "../../vendor/preact.js";
-import { REFUSALS, coverage, power } from "./format.js";
+import { coverage, power, refusal } from "./format.js";
 
 /** A history that has only begun is drawn with room to grow. */
 const WIDTH_MIN_INTERVALS = 12;
@@ -43,7 +43,7 @@ export function Chart({ feed, timeline, theme, span, publication, visit, name = 
       ${hovered &&
       html`<div class=${cursor.isLeft ? "tip" : "tip flipped"} style=${{ left: `${cursor.left}px`, top: "8px" }}>
         <span>${timeline.label(hovered.interval)}</span>
-        <b>${REFUSALS[hovered.refusal] ?? power(timeline.watts(hovered))}</b>
+        <b>${hovered.refusal ? refusal(hovered, feed.charter.at(hovered.interval).terms) : power(timeline.watts(hovered))}</b>
         <span>${coverage(hovered)} of meters counted</span>
       </div>`}
     </div>

@@ -31,3 +31,10 @@ export function Energy({ total, demo }) {
     ${demo && html`<${Fact} name="True sum">${truth === undefined ? "…" : html`${count(truth)} Wh ${mark}`}<//>`}
   `;
 }
+
+/** Has the browser save a file. */
+export function download(name, type, text) {
+  const href = URL.createObjectURL(new Blob([text], { type }));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

@@ -1,9 +1,10 @@
 // The chosen district, and those whose totals were refused.
 
 import { html } from "../../vendor/preact.js";
+import { isSilenced } from "../data/outage.js";
 import { Chart } from "./chart.js";
 import { Energy, Fact, Figure } from "./controls.js";
-import { REFUSALS, count, coverage, explainRefusal, plural, power } from "./format.js";
+import { count, coverage, explainRefusal, power, refusal } from "./format.js";
 
 export function District(view) {
   const { feed, demo, timeline, district: total } = view;
@@ -16,7 +17,7 @@ export function District(view) {
         <${Figure} watts=${timeline.watts(total)} />
         ${each !== null && html`<span class="muted">${each < 0 && "exporting "}${power(Math.abs(each))} a meter</span>`}
       </div>
-      ${total.refusal && html`<p>${explainRefusal(total, terms)}</p>`}
+      ${total.refusal && html`<p><b>${refusal(total, terms)}.</b> ${explainRefusal(total, terms)}</p>`}
       <${Chart} ...${view} name=${total.district} />
       <dl class="facts">
         <${Energy} total=${total} demo=${demo} />
@@ -27,17 +28,21 @@ export function District(view) {
 }
 
 export function Refusals({ publication, select }) {
-  const refused = publication.districts.filter((total) => total.refusal);
+  const { terms } = publication.committee;
+  const silenced = publication.districts.filter((total) => isSilenced(terms, total));
+  const small = publication.districts.filter((total) => total.refusal && !isSilenced(terms, total));
+  const refused = [...silenced, ...small];
+  const why = [silenced.length && `${count(silenced.length)} for want of readings`, small.length && `${count(small.length)} too small to hide a home`];
   const row = (total) => html`
     <li key=${total.district}>
       <button class="link" onClick=${() => select(total.district)}>${total.district}</button>
-      <span>${REFUSALS[total.refusal]}</span>
+      <span class=${isSilenced(terms, total) ? "bad" : null}>${refusal(total, terms)}</span>
       <span class="muted">${count(total.counted)} of ${count(total.enrolled)}</span>
     </li>
   `;
   return html`
     <section class="card refusals" aria-labelledby="refusals-title">
-      <h2 id="refusals-title">Refused <span>${plural(refused.length, "district")}, to keep homes private</span></h2>
+      <h2 id="refusals-title">Refused <span>${why.filter(Boolean).join(", ")}</span></h2>
       ${refused.length ? html`<ul>${refused.map(row)}</ul>` : html`<p class="muted">Every district has a total.</p>`}
     </section>
   `;

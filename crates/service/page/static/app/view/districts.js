@@ -2,7 +2,7 @@
 
 import { html, useMemo, useState } from "../../vendor/preact.js";
 import { Choice } from "./controls.js";
-import { REFUSALS, count, coverage, power } from "./format.js";
+import { count, coverage, power, refusal } from "./format.js";
 import { Icon } from "./icon.js";
 import { Treemap } from "./treemap.js";
 
@@ -20,7 +20,7 @@ export function Districts({ timeline, publication, district, select }) {
     const best = found.find((total) => fold(total.district).startsWith(fold(value.trim()))) ?? found[0];
     if (value.trim() && best) select(best.district);
   };
-  const view = { timeline, districts, matches, chosen: district.district, select };
+  const view = { timeline, terms: publication.committee.terms, districts, matches, chosen: district.district, select };
   // The page is redrawn several times a second, and hundreds of tiles seldom need to be.
   const body = useMemo(
     () => (form === "table" ? html`<${Table} ...${view} />` : html`<${Treemap} ...${view} measure=${form} />`),
@@ -44,12 +44,12 @@ export function Districts({ timeline, publication, district, select }) {
   `;
 }
 
-function Table({ timeline, matches, chosen, select }) {
+function Table({ timeline, terms, matches, chosen, select }) {
   const [{ column, sign }, setOrder] = useState({ column: 1, sign: -1 });
   const watts = (value) => (value === null ? "" : power(value));
   const columns = [
     { name: "District", key: (total) => total.district },
-    { name: "Load", key: (total) => timeline.watts(total), text: (value, total) => REFUSALS[total.refusal] ?? power(value) },
+    { name: "Load", key: (total) => timeline.watts(total), text: (value, total) => (total.refusal ? refusal(total, terms) : power(value)) },
     { name: "Per meter", key: (total) => timeline.wattsPerMeter(total), text: watts },
     { name: "Meters", key: (total) => total.enrolled, text: count },
     { name: "Coverage", key: (total) => total.counted / total.enrolled, text: (_, total) => coverage(total) },

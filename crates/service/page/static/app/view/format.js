@@ -1,5 +1,7 @@
 // Numbers, times and the project's terms, as people read them.
 
+import { isSilenced } from "../data/outage.js";
+
 const HOUR_MS = 3_600_000;
 
 /** Maps intervals to clock time, in the browser's own zone. */
@@ -9,16 +11,22 @@ export class Timeline {
     const seconds = intervalMs % 60_000 ? "2-digit" : undefined;
     this.clock = new Intl.DateTimeFormat("en-GB", { hour: "2-digit", minute: "2-digit", second: seconds });
     this.weekday = new Intl.DateTimeFormat("en-GB", { weekday: "short" });
+    this.day = new Intl.DateTimeFormat("en-GB", { weekday: "short", day: "numeric", month: "short" });
   }
 
   startMs(interval) {
     return this.firstStartMs + interval * this.intervalMs;
   }
 
-  /** As in "Mon 18:00–18:15". */
+  /** The first interval that starts at or after a time. It is negative before the committee began. */
+  firstFrom(ms) {
+    return Math.ceil((ms - this.firstStartMs) / this.intervalMs);
+  }
+
+  /** As in "Mon 21 Jun 18:00–18:15". */
   label(interval) {
     const [start, end] = [this.startMs(interval), this.startMs(interval + 1)];
-    return `${this.weekday.format(start)} ${this.clock.format(start)}–${this.clock.format(end)}`;
+    return `${this.day.format(start)} ${this.clock.format(start)}–${this.clock.format(end)}`;
   }
 
   /** A total's mean power in watts, or null if it was refused. */
@@ -54,17 +62,10 @@ export function duration(ms) {
   return seconds <= 172_800 ? `${Math.round(seconds / 3600)} h` : `${Math.round(seconds / 86_400)} days`;
 }
 
-export const REFUSALS = { too_few_meters: "Too few meters", low_coverage: "Low coverage" };
+export const refusal = (total, terms) => (isSilenced(terms, total) ? "Readings missing" : "Too small");
 
 export function explainRefusal(total, { meters_min, coverage_min_percent }) {
   return total.refusal === "too_few_meters"
     ? `${plural(total.vouched, "vouched meter")} counted, and it takes ${meters_min} to hide each one.`
     : `${plural(total.vouched, "vouched meter")} counted, and it takes ${coverage_min_percent}% of ${plural(total.size, "meter")}.`;
 }
-
-export const OFFENCES = {
-  fork: "Told peers two different stories",
-  bad_sums: "Signed sums that do not add up",
-  two_roots: "Signed two sets of totals",
-  false_root: "Signed false totals",
-};

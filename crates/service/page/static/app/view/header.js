@@ -2,6 +2,7 @@
 
 import { html, useRef, useState } from "../../vendor/preact.js";
 import { Icon } from "./icon.js";
+import { Tokens } from "./tokens.js";
 
 const PINS = {
   host: "This page's host has pinned it. No node and no link can change that.",
@@ -11,11 +12,14 @@ const UNPINNED = "It is not pinned: it came from a node, which could have made u
 
 const STATES = { waiting: ["idle", "No totals yet"], checking: ["warn", "Checking"], live: ["good", "Live"], stale: ["bad", "Stale"] };
 
-export function Header({ feed, state, pin, theme, toggleTheme }) {
+export function Header({ feed, state, isOutage, pin, theme, toggleTheme }) {
   const dialog = useRef();
   const { trusted, newest } = feed.charter;
   const groups = trusted.fingerprint.match(/.{4}/g);
-  const [tone, word] = state === "waiting" && !feed.statuses.length ? ["bad", "No node answers"] : STATES[state];
+  const [tone, word] =
+    (state === "waiting" && !feed.statuses.length && ["bad", "No node answers"]) ||
+    (state === "live" && isOutage && ["bad", "Readings missing"]) ||
+    STATES[state];
   const pinned = new URL(location);
   pinned.searchParams.set("fingerprint", trusted.fingerprint);
   return html`
@@ -27,6 +31,7 @@ export function Header({ feed, state, pin, theme, toggleTheme }) {
         <span class="muted">Committee</span> <code>${groups.slice(0, 4).join(" ")}</code>
         ${!pin && html`<span class="warn">not pinned</span>`}
       </button>
+      <${Tokens} feed=${feed} />
       <button class="square" aria-label=${`Switch to the ${theme === "dark" ? "light" : "dark"} theme`} onClick=${toggleTheme}>
         <${Icon} name=${theme === "dark" ? "sun" : "moon"} />
       </button>

@@ -2,13 +2,13 @@
 
 import { hierarchy, treemap, treemapSquarify } from "../../vendor/charts.js";
 import { html, useLayoutEffect, useMemo, useRef, useState } from "../../vendor/preact.js";
-import { REFUSALS, count, coverage, plural, power } from "./format.js";
+import { count, coverage, plural, power, refusal } from "./format.js";
 
 /** A hamlet must be seen beside a city, so no tile is smaller than this share of the mean. */
 const AREA_MIN_SHARE = 0.15;
 const DIRECTIONS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 
-export function Treemap({ timeline, districts, matches, chosen, select, measure }) {
+export function Treemap({ timeline, terms, districts, matches, chosen, select, measure }) {
   const frame = useRef();
   const [[width, height], setSize] = useState([0, 0]);
   const [hovered, setHovered] = useState(null);
@@ -27,7 +27,7 @@ export function Treemap({ timeline, districts, matches, chosen, select, measure 
     if (direction) event.preventDefault();
     if (next) select(next.data.district);
   };
-  const load = (total) => REFUSALS[total.refusal] ?? power(timeline.watts(total));
+  const load = (total) => (total.refusal ? refusal(total, terms) : power(timeline.watts(total)));
   const caption = (total) => (measure !== "load" ? coverage(total) : total.refusal ? "Refused" : load(total));
   const draw = ({ data: total, x0, y0, x1, y1 }, index) => {
     const shade = scale.shade(total);

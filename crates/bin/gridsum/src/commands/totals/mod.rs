@@ -1,13 +1,14 @@
 //! `gridsum totals`.
 
+mod range;
+
 use crate::remote::{self, Remote};
-use anyhow::Context;
 use gridsum_client::now_ms;
 use gridsum_client::reader::{NoTotals, Reader, Which};
 use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::row::Row;
-use gridsum_protocol::totals::Publication;
+use gridsum_protocol::row::{Row, UnknownDistrict};
+use gridsum_protocol::totals::{Publication, Statement};
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -19,13 +20,15 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Args {
     #[command(flatten)]
     remote: Remote,
+    #[command(flatten)]
+    range: range::Args,
     /// Print only this district; may be repeated
     #[arg(long, value_name = "NAME")]
     district: Vec<String>,
     /// Go on to print each later interval as it is published
     #[arg(long)]
     follow: bool,
-    /// Print one line of JSON for each interval
+    /// Print one line of JSON for each interval, or with --per one for all
     #[arg(long)]
     json: bool,
     /// Print CSV
@@ -35,6 +38,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (mut reader, runtime) = (args.remote.connection.reader()?, tokio::runtime::Runtime::new()?);
+    if args.range.is_given() {
+        return runtime.block_on(range::run(&args, &reader));
+    }
     let mut fetched = runtime.block_on(args.remote.publication(&mut reader));
     let mut first = true;
     loop {
@@ -42,6 +48,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Ok(publication) => publication,
             Err(error) => return remote::no_totals(error),
         };
+        if let Some(name) = args.district.iter().find(|name| publication.position(Some(name)).is_none()) {
+            anyhow::bail!("{} Leave out --district to see all", UnknownDistrict::new(name, &publication));
+        }
         let text = args.render(
             reader.charter().committee_at(publication.interval()),
             &publication,
@@ -82,7 +91,8 @@ impl Args {
     ) -> anyhow::Result<Vec<u8>> {
         let interval = publication.interval();
         let signers: Vec<_> = publication.verify(committee)?.iter().collect();
-        let rows = self.rows(committee, publication)?;
+        let row = |statement| Row::new(committee.schedule(), interval, statement);
+        let rows: Vec<_> = self.among(publication).map(row).collect();
         let mut out = Vec::new();
         if self.json {
             writeln!(
@@ -91,7 +101,8 @@ impl Args {
                 serde_json::json!({ "interval": interval, "signers": signers, "totals": rows })
             )?;
         } else if self.csv {
-            let mut csv = csv::WriterBuilder::new().has_headers(first).from_writer(&mut out);
+            let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(&mut out);
+            first.then(|| csv.write_record(Row::COLUMNS)).transpose()?;
             rows.iter().try_for_each(|row| csv.serialize(row))?;
         } else {
             let signers: Vec<_> = signers.iter().map(ToString::to_string).collect();
@@ -100,19 +111,16 @@ impl Args {
         Ok(out)
     }
 
-    fn rows(&self, committee: &Committee, publication: &Publication) -> anyhow::Result<Vec<Row>> {
-        let row = |statement| Row::new(committee.schedule(), publication.interval(), statement);
-        if self.district.is_empty() {
-            return Ok(publication.statements.iter().map(row).collect());
-        }
-        let named = |name: &String| {
-            let position = publication.position(Some(name));
-            let position = position
-                .with_context(|| format!("there is no district {name:?}; leave out --district to see all"))?;
-            Ok(row(&publication.statements[position]))
-        };
-        self.district.iter().map(named).collect()
+    fn among<'a>(&self, publication: &'a Publication) -> impl Iterator<Item = &'a Statement> {
+        let is_named = |name: &String| self.district.contains(name);
+        let is_wanted =
+            move |each: &&Statement| self.district.is_empty() || each.district.as_ref().is_some_and(is_named);
+        publication.statements.iter().filter(is_wanted)
     }
+}
+
+fn printable(district: Option<&str>) -> String {
+    district.map_or("(system)".into(), |name| name.replace(char::is_control, " "))
 }
 
 fn write_table(out: &mut impl Write, rows: &[Row], signers: &str) -> io::Result<()> {
@@ -121,9 +129,7 @@ fn write_table(out: &mut impl Write, rows: &[Row], signers: &str) -> io::Result<
         out,
         "Interval {interval}, {start_utc} to {end_utc}. Verified: signed by operators {signers}.\n"
     )?;
-    let name = |row: &Row| {
-        row.district.as_deref().map_or("(system)".into(), |name| name.replace(char::is_control, " "))
-    };
+    let name = |row: &Row| printable(row.district.as_deref());
     let width = rows.iter().map(|row| name(row).chars().count()).fold("district".len(), usize::max);
     writeln!(out, "{:width$}  {:>14}  {:>9}  {:>9}", "district", "net Wh", "counted", "enrolled")?;
     for row in rows {

@@ -1,0 +1,159 @@
+//! `gridsum totals` over a range of time: interval by interval, or added up by local time.
+
+use crate::remote;
+use anyhow::{Context, ensure};
+use futures::{StreamExt, stream};
+use gridsum_client::now_ms;
+use gridsum_client::reader::{NoTotals, Reader, Which};
+use gridsum_protocol::Interval;
+use gridsum_protocol::energy::{Adder, Energy};
+use gridsum_protocol::period::{Moment, Per};
+use gridsum_protocol::row::{UnknownDistrict, utc};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use serde::Deserialize;
+use serde::de::IntoDeserializer;
+use std::io::{self, BufWriter, Seek, Write};
+use std::ops::Range;
+use std::process::ExitCode;
+use std::time::Duration;
+
+/// So many intervals are asked for at once, which hides the round trips.
+const IN_FLIGHT: usize = 8;
+
+#[derive(clap::Args)]
+#[group(id = "range", multiple = true, conflicts_with_all = ["interval", "follow", "wait"])]
+pub struct Args {
+    /// Every interval that starts at or after this date or time, as in 2027-01-01 or 2027-01-01T18:00Z
+    #[arg(long, value_name = "WHEN")]
+    from: Option<Moment>,
+    /// And before this one. A date stands for its first moment, so January ends with --to 2027-02-01
+    #[arg(long, value_name = "WHEN", requires = "from")]
+    to: Option<Moment>,
+    /// Add the totals up by `hour`, `day` or `month` of local time, with their coverage
+    #[arg(long, value_name = "PERIOD", value_parser = parse_per)]
+    per: Option<Per>,
+    /// The time zone of dates and periods, as in Europe/Amsterdam [default: this machine's]
+    #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
+    tz: Option<TimeZone>,
+    /// Leave out intervals that the operators say they lack, where that would be an error
+    #[arg(long)]
+    allow_gaps: bool,
+}
+
+impl Args {
+    pub fn is_given(&self) -> bool {
+        self.from.is_some() || self.per.is_some()
+    }
+
+    async fn intervals(&self, reader: &Reader, zone: &TimeZone) -> Result<Range<Interval>, NoTotals> {
+        let schedule = *reader.committee().schedule();
+        let within =
+            |from, to| schedule.intervals_in(&self.per.map_or(from..to, |per| per.widen(from..to, zone)));
+        let to = self.to.map_or(Timestamp::MAX, |to| to.at(zone));
+        // A range that is wholly due does not depend on what is latest, so history can be read during an outage.
+        if let Some(past) = self.from.map(|from| within(from.at(zone), to))
+            && now_ms() > *reader.charter().freshness(past.end.saturating_sub(2)).end()
+        {
+            return Ok(past);
+        }
+        let latest = reader.total(Which::Latest, None).await?.signed.summary.interval;
+        let wanted = within(self.from.map_or(utc(schedule.start(latest)), |from| from.at(zone)), to);
+        Ok(wanted.start..wanted.end.min(latest + 1))
+    }
+}
+
+/// Prints nothing until all is verified, so that what is printed is whole.
+pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode> {
+    let (range, reader) = (&args.range, &reader.follow().await);
+    let zone =
+        range.tz.clone().map_or_else(TimeZone::try_system, Ok).context("give a time zone with --tz")?;
+    let is_ordered = range.from.zip(range.to).is_none_or(|(from, to)| from.at(&zone) < to.at(&zone));
+    ensure!(is_ordered, "--to must be after --from; for one day, it is the day after");
+    let intervals = match range.intervals(reader, &zone).await {
+        Ok(intervals) => intervals,
+        Err(error) => return remote::no_totals(error),
+    };
+
+    let mut out = BufWriter::new(tempfile::tempfile().context("cannot make a temporary file")?);
+    let mut adder = range.per.map(|per| Adder::new(per, zone.clone(), *reader.committee().schedule()));
+    let (mut sums, mut unseen, mut newest) = (Vec::new(), args.district.clone(), None);
+    let fetch =
+        async |interval| (interval, reader.publication(Which::Interval(interval), Duration::ZERO).await);
+    let mut fetched = stream::iter(intervals).map(fetch).buffered(IN_FLIGHT);
+    while let Some((interval, outcome)) = fetched.next().await {
+        let publication = match outcome {
+            Ok(publication) => publication,
+            Err(NoTotals::Unanswered(error)) if error.is_absent() => {
+                ensure!(range.allow_gaps, "interval {interval} is not published; --allow-gaps leaves it out");
+                continue;
+            }
+            Err(error) => return remote::no_totals(error),
+        };
+        unseen.retain(|name| publication.position(Some(name)).is_none());
+        match &mut adder {
+            Some(adder) => sums.extend(adder.add(interval, args.among(&publication))),
+            None => {
+                let committee = reader.charter().committee_at(interval);
+                out.write_all(&args.render(committee, &publication, newest.is_none())?)?;
+            }
+        }
+        newest = Some(publication);
+    }
+    let newest = newest.context("no interval of that range is published")?;
+    unseen.first().map_or(Ok(()), |name| Err(UnknownDistrict::new(name, &newest)))?;
+    if let Some(mut adder) = adder {
+        sums.extend(adder.finish());
+        write_sums(&mut out, args, &zone, &sums)?;
+    }
+
+    let mut file = out.into_inner()?;
+    file.rewind()?;
+    match io::copy(&mut file, &mut io::stdout()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(ExitCode::SUCCESS),
+    }
+}
+
+fn write_sums(
+    out: &mut impl Write,
+    args: &super::Args,
+    zone: &TimeZone,
+    sums: &[Energy],
+) -> anyhow::Result<()> {
+    if args.json {
+        return Ok(writeln!(out, "{}", serde_json::json!({ "totals": sums }))?);
+    }
+    if args.csv {
+        let mut csv = csv::Writer::from_writer(out);
+        return Ok(sums.iter().try_for_each(|row| csv.serialize(row))?);
+    }
+    let zone = zone.iana_name().unwrap_or("this machine's zone");
+    writeln!(out, "By the time in {zone}. Verified: a quorum signed every interval.\n")?;
+    let name = |row: &Energy| super::printable(row.district.as_deref());
+    let width = sums.iter().map(|row| name(row).chars().count()).fold("district".len(), usize::max);
+    let period = sums.first().map_or(0, |row| row.period.len());
+    writeln!(out, "{:period$}  {:width$}  {:>16}  {:>8}", "period", "district", "net Wh", "coverage")?;
+    for row in sums {
+        let (wh, why) = match (row.net_wh, row.partial_wh) {
+            (Some(wh), _) => (wh.to_string(), String::new()),
+            (None, None) => ("refused".into(), String::new()),
+            (None, Some(wh)) => {
+                let Energy { published_intervals: published, refused_intervals: refused, intervals, .. } =
+                    row;
+                (
+                    "incomplete".into(),
+                    format!("  {wh} Wh in {published} of {intervals} intervals; {refused} refused"),
+                )
+            }
+        };
+        // Rounded down, so that 100% means every reading.
+        let percent = (row.coverage * 1000.0 + 1e-6).floor() / 10.0;
+        writeln!(out, "{}  {:width$}  {wh:>16}  {percent:>7.1}%{why}", row.period, name(row))?;
+    }
+    Ok(())
+}
+
+fn parse_per(text: &str) -> Result<Per, serde::de::value::Error> {
+    Per::deserialize(text.into_deserializer())
+}

@@ -1,0 +1,20 @@
+// Whether readings are going missing, as signed figures show it. The rule is in docs/api.md.
+
+const [OVERALL_LOW_PERCENT, DISTRICT_LOW_PERCENT] = [90, 50];
+
+/** `silenced` districts are refused for want of readings. `thin` ones have a total, of under half their meters. */
+export function outage({ committee, districts }) {
+  const sum = (field) => districts.reduce((all, total) => all + total[field], 0);
+  const all = { counted: sum("counted"), enrolled: sum("enrolled") };
+  const silenced = districts.filter((total) => isSilenced(committee.terms, total));
+  const thin = districts.filter((total) => !total.refusal && isBelow(total, DISTRICT_LOW_PERCENT));
+  return { ...all, silenced, thin, isOutage: isBelow(all, OVERALL_LOW_PERCENT) || silenced.length + thin.length > 0 };
+}
+
+/** Refused, though it would not be if its silent meters had reported. Any other refused district is too small. */
+export function isSilenced({ meters_min, coverage_min_percent }, { refusal, counted, enrolled, vouched, size }) {
+  const atBest = Math.min(size, vouched + enrolled - counted);
+  return refusal !== null && atBest >= meters_min && 100 * atBest >= coverage_min_percent * size;
+}
+
+const isBelow = ({ counted, enrolled }, percent) => 100 * counted < percent * enrolled;

@@ -1,0 +1,179 @@
+//! A made-up past for readers to try: months of signed totals, with no nodes and no meters behind them.
+//!
+//! The real read API serves it as all seven operators. Each interval is made and signed when it is asked for, from its
+//! number alone. The first district is always too small, and the second goes dark for two hours on every third day.
+
+use anyhow::Context;
+use axum::{Json, routing};
+use futures::stream::{self, BoxStream};
+use gridsum_api::{Archive, Missing, Pieces};
+use gridsum_client::now_ms;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::cover::{Count, Fate};
+use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::history::History;
+use gridsum_protocol::keys::{Endorsement, OperatorSecrets};
+use gridsum_protocol::list::{Listed, Part};
+use gridsum_protocol::rehearsal::{Rehearsal, lab_utility};
+use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
+use gridsum_protocol::{Hash, Interval, MeterId, Operator, Slice, Threshold};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+use std::f64::consts::TAU;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use tokio::net::TcpListener;
+
+const DAY_MS: u64 = 86_400_000;
+const DAY_INTERVALS: u64 = 96;
+
+/// The totals of a committee that began at midnight UTC some days ago.
+pub struct Past {
+    committee: Arc<Committee>,
+    signers: Vec<OperatorSecrets>,
+    districts: u32,
+    gap: Option<Interval>,
+}
+
+impl Past {
+    /// Starts serving on seven ports of this machine. The interval `gap` was never published.
+    pub async fn serve(days: u16, districts: u32, gap: Option<Interval>) -> anyhow::Result<Arc<Committee>> {
+        let (threshold, mut listeners) = (Threshold::new(7).context("seven make a committee")?, Vec::new());
+        for _ in threshold.operators() {
+            listeners.push(TcpListener::bind("127.0.0.1:0").await?);
+        }
+        let places: Vec<_> = listeners.iter().map(TcpListener::local_addr).collect::<Result<_, _>>()?;
+        let addresses = |operator: Operator, _| {
+            let place = places[usize::from(operator.0) - 1];
+            (place.to_string(), format!("http://{place}"))
+        };
+        let mut rehearsal = Rehearsal::new(threshold, 1, Hash::default(), addresses, &mut rand::rng());
+        let first_day = (now_ms() / DAY_MS).saturating_sub(days.into());
+        rehearsal.terms.schedule.first_close_ms = first_day * DAY_MS + rehearsal.terms.schedule.interval_ms;
+        rehearsal.terms.utility = lab_utility().public();
+        let committee = Arc::new(rehearsal.sign()?);
+
+        let past =
+            Arc::new(Self { committee: committee.clone(), signers: rehearsal.operators, districts, gap });
+        let next = past.clone();
+        let status = move || {
+            let next = next.latest().map_or(0, |latest| latest + 1);
+            std::future::ready(Json(
+                json!({ "next": next, "now_ms": now_ms(), "intervals": [], "peers": [] }),
+            ))
+        };
+        let router = gridsum_api::router(past, Default::default())?
+            .route("/v1/status", routing::get(status).layer(gridsum_api::any_origin()))
+            .merge(gridsum_page::router(&gridsum_page::Config::pinned(&committee)));
+        for listener in listeners {
+            tokio::spawn(axum::serve(listener, router.clone()).into_future());
+        }
+        Ok(committee)
+    }
+
+    fn statements(&self, interval: Interval) -> Vec<Statement> {
+        let mut rng = ChaCha8Rng::seed_from_u64(interval);
+        let (day, quarter) = (interval / DAY_INTERVALS, interval % DAY_INTERVALS);
+        let home_wh = 110.0 - 60.0 * (TAU * (quarter as f64 - 20.0) / 96.0).cos() + 6.0 * (day % 7) as f64;
+        let count = |district: u32| {
+            let size = if district == 0 { 42 } else { 4000 + u64::from(district) * 617 % 2000 };
+            let is_dark = district == 1 && day % 3 == 0 && (48..56).contains(&quarter);
+            let counted = if is_dark { size / 10 } else { size - rng.random_range(0..=size / 100) };
+            Count { counted, enrolled: size, vouched: counted, size }
+        };
+        let counts: Vec<_> = (0..self.districts).map(count).collect();
+        let ruling = self.committee.terms().rule().apply(counts.iter().copied());
+        let outcome = |wh, refusal: Option<Refusal>| match refusal {
+            Some(reason) => Outcome::Refused { reason },
+            None => Outcome::Published { wh, blinding: [0; 32] },
+        };
+        let (mut statements, mut system_wh) = (Vec::new(), 0);
+        for (number, (count, fate)) in (1..).zip(counts.into_iter().zip(ruling.fates)) {
+            let wh = (count.counted as f64 * home_wh * rng.random_range(0.9..1.1)) as i64;
+            system_wh += if matches!(fate, Fate::Withheld(_)) { 0 } else { wh };
+            let list = vec![Part { count: count.counted as u32, root: Hash::default() }];
+            let name = format!("District {number:03}");
+            statements.push(Statement::new(Some(&name), outcome(wh, fate.refusal()), count, list));
+        }
+        statements.push(Statement::new(
+            None,
+            outcome(system_wh, ruling.system.err()),
+            ruling.system_count,
+            Vec::new(),
+        ));
+        statements
+    }
+}
+
+impl Archive for Past {
+    fn history(&self) -> Arc<History> {
+        Arc::new(History::new(self.committee.clone()))
+    }
+
+    fn slice(&self) -> Slice {
+        0
+    }
+
+    fn latest(&self) -> Option<Interval> {
+        let schedule = self.committee.schedule();
+        schedule.last_closed(now_ms().saturating_sub(schedule.cutoff_ms))
+    }
+
+    fn changes(&self) -> BoxStream<'static, ()> {
+        Box::pin(stream::empty())
+    }
+
+    fn has(&self, interval: Interval) -> bool {
+        Some(interval) <= self.latest() && Some(interval) != self.gap
+    }
+
+    fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing> {
+        let statements = self.has(interval).then(|| self.statements(interval)).ok_or(Missing::Absent)?;
+        let summary = Summary {
+            committee: self.committee.fingerprint(),
+            epoch: 0,
+            interval,
+            roster: Hash::default(),
+            amendment: None,
+            statements: statements.len() as u32,
+            root: Statement::root(&statements),
+        };
+        let threshold = self.committee.threshold();
+        let signers = threshold.operators().zip(&self.signers).take(threshold.quorum());
+        let sign = |(operator, secrets): (_, &OperatorSecrets)| Endorsement {
+            operator,
+            signature: secrets.signing.sign(&summary.digest()),
+        };
+        let signed = SignedSummary { summary, signatures: signers.map(sign).collect() };
+        Ok(Arc::new(Publication { signed, statements }))
+    }
+
+    fn roster(&self, _: &Hash) -> Result<Pieces, Missing> {
+        Err(Missing::Pruned)
+    }
+
+    fn entries(&self, _: Interval, _: Range<usize>) -> Result<Vec<Listed>, Missing> {
+        Err(Missing::Pruned)
+    }
+
+    fn position(&self, _: Interval, _: MeterId) -> Result<Option<usize>, Missing> {
+        Err(Missing::Pruned)
+    }
+
+    fn leaves(&self, _: Interval, _: usize) -> Result<Vec<Hash>, Missing> {
+        Err(Missing::Pruned)
+    }
+
+    fn stubs(&self, _: Interval) -> Result<Pieces, Missing> {
+        Err(Missing::Pruned)
+    }
+
+    fn intervals_with_evidence(&self, _: RangeInclusive<Interval>) -> Vec<Interval> {
+        Vec::new()
+    }
+
+    fn evidence(&self, _: Interval) -> Vec<Evidence> {
+        Vec::new()
+    }
+}

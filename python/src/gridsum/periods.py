@@ -1,0 +1,80 @@
+"""Plain dates, and totals added up by the local hour, day or month. An interval belongs where it starts."""
+
+from datetime import UTC, date, datetime, timedelta
+from typing import Literal
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+import pandas as pd
+
+from .committee import Schedule
+from .table import utc
+
+Time = datetime | date | str
+Per = Literal["hour", "day", "month"]
+
+_HOUR_MS = 3_600_000
+_MILLION = 1_000_000
+
+
+def zone_named(name: str) -> ZoneInfo:
+    try:
+        return ZoneInfo(name)
+    except (ZoneInfoNotFoundError, ValueError, OSError):
+        raise ValueError(f"{name!r} is no time zone's name, as 'Europe/Amsterdam' is") from None
+
+
+def to_ms(time: Time, zone: ZoneInfo | None) -> int:
+    """Milliseconds since the Unix epoch, rounded up, which keeps both "at or after" and "before" true."""
+    timestamp = pd.Timestamp(time)
+    if timestamp.tzinfo is None:
+        if zone is None:
+            raise ValueError(f"{time!r} has no time zone; add tz='Europe/Amsterdam', tz='UTC' or the like")
+        timestamp = pd.Timestamp(timestamp.to_pydatetime().replace(tzinfo=zone).astimezone(UTC))
+    return int(timestamp.tz_convert("UTC").ceil("ms").as_unit("ms").asm8.astype("int64"))
+
+
+def around(per: Per, zone: ZoneInfo, time_ms: int) -> tuple[int, int, str]:
+    """The start, the end and the name of the period that holds a moment."""
+    local = datetime.fromtimestamp(time_ms // 1000, zone)
+    if per == "hour":
+        start_ms = 1000 * (time_ms // 1000 - 60 * local.minute - local.second)
+        return start_ms, start_ms + _HOUR_MS, local.replace(minute=0).isoformat(timespec="minutes")
+    first = datetime(local.year, local.month, local.day if per == "day" else 1, tzinfo=zone)
+    after = first + timedelta(days=1) if per == "day" else (first + timedelta(days=31)).replace(day=1)
+    name = f"{first:%Y-%m-%d}" if per == "day" else f"{first:%Y-%m}"
+    return 1000 * int(first.timestamp()), 1000 * int(after.timestamp()), name
+
+
+def add_up(table: pd.DataFrame, schedule: Schedule, per: Per, zone: ZoneInfo) -> pd.DataFrame:
+    """The columns are those of the HTTP API's `/v1/energy`."""
+    periods = {each: around(per, zone, schedule.start_ms(int(each))) for each in table.interval.unique()}
+    is_published = table.net_wh.notna()
+    # In whole millionths, so that every implementation rounds alike.
+    coverage = table.counted_meters * _MILLION // table.enrolled_meters.clip(lower=1)
+    parts = {
+        "start_ms": table.interval.map({each: start_ms for each, (start_ms, _, _) in periods.items()}),
+        "district": table.district,
+        "wh": table.net_wh,
+        "coverage": coverage.where(is_published, 0),
+        "published": is_published.astype("int64"),
+        "refused": (~is_published).astype("int64"),
+    }
+    sums = pd.DataFrame(parts).groupby(["start_ms", "district"], dropna=False).sum().reset_index()
+    end_ms = sums.start_ms.map({start: end for start, end, _ in periods.values()}).astype("int64")
+    # Those before the committee's first count too, so its first day is not taken for a whole one.
+    zero_ms, interval_ms = schedule.start_ms(0), schedule.interval_ms
+    intervals = (zero_ms - sums.start_ms.astype("int64")) // interval_ms - (zero_ms - end_ms) // interval_ms
+    return pd.DataFrame(
+        {
+            "period": sums.start_ms.map({start: name for start, _, name in periods.values()}).astype("string"),
+            "start_utc": utc(sums.start_ms),
+            "end_utc": utc(end_ms),
+            "district": sums.district,
+            "net_wh": sums.wh.where(sums.published == intervals),
+            "partial_wh": sums.wh.where(sums.published > 0),
+            "coverage": sums.coverage // intervals / _MILLION,
+            "intervals": intervals,
+            "published_intervals": sums.published,
+            "refused_intervals": sums.refused,
+        }
+    )

@@ -1,0 +1,159 @@
+"""The API, the command and Python over a year of totals. Each must give the same answer, and none a short one."""
+
+import io
+import subprocess
+from datetime import UTC, date, datetime, timedelta
+from urllib.error import HTTPError
+from urllib.parse import urlencode
+from zoneinfo import ZoneInfo
+
+import pandas as pd
+import pytest
+import requests
+from conftest import GRIDSUM, PAST_GAP
+from gridsum import Client, Unavailable, UnknownDistrict, meter_id, meter_number
+from python.support import Network, vector
+
+TZ = "Europe/Amsterdam"
+SMALL, DARK, WELL = "District 001", "District 002", "District 003"
+TODAY = datetime.now(UTC).date()
+
+
+def day(offset, base=TODAY):
+    return str(base + timedelta(days=offset))
+
+
+def last_change_of_clocks(month):
+    sundays = (date(year, month, 31) for year in (TODAY.year, TODAY.year - 1, TODAY.year - 2))
+    sundays = (last - timedelta(days=last.isoweekday() % 7) for last in sundays)
+    return next(sunday for sunday in sundays if sunday < TODAY - timedelta(days=5))
+
+
+def from_api(past, path, districts=(), **query):
+    return pd.read_csv(f"{past.page}{path}?{urlencode(query | {'district': districts}, doseq=True)}", dtype=str)
+
+
+def run(past, *arguments):
+    command = [GRIDSUM, "totals", "--committee", past.file, *arguments]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def everywhere(past, per, start, end, districts=(), tz=TZ):
+    """Python's table, once the API and the command have given the same."""
+    client, query = Client(past.file), {"from": start, "to": end, "tz": tz} | ({"per": per} if per else {})
+    options = {"start": start, "end": end, "tz": tz}
+    table = client.energy(districts or None, per=per, **options) if per else client.totals(districts or None, **options)
+    arguments = [f"--{name}={value}" for name, value in (*query.items(), *(("district", each) for each in districts))]
+    printed = pd.read_csv(io.StringIO(run(past, "--csv", *arguments).stdout), dtype=str)
+    for other in (printed, from_api(past, "/v1/energy.csv" if per else "/v1/totals.csv", districts, **query)):
+        pd.testing.assert_frame_equal(table, other.astype(table.dtypes), check_exact=True)
+    return table
+
+
+def test_read_csv_gets_more_than_any_page(past):
+    table = from_api(past, "/v1/totals.csv", **{"from": day(-45), "to": day(-5), "tz": "UTC"})
+    assert (len(table), table.interval.nunique()) == (40 * 96 * 5, 40 * 96)
+
+
+@pytest.mark.parametrize(("month", "hours"), [(3, 23), (10, 25)])
+def test_a_day_follows_the_clocks(past, month, hours):
+    sunday = last_change_of_clocks(month)
+    span = day(-1, sunday), day(2, sunday)
+    days = everywhere(past, "day", *span, [WELL])
+    assert list(days.intervals) == [96, 4 * hours, 96]
+    assert list(days.period) == [day(offset, sunday) for offset in (-1, 0, 1)]
+
+    rows = everywhere(past, None, *span, [WELL])
+    assert list(days.net_wh) == list(rows.groupby(rows.start_utc.dt.tz_convert(ZoneInfo(TZ)).dt.date).net_wh.sum())
+    by_hour = everywhere(past, "hour", *span, [WELL])
+    assert by_hour.period.nunique() == len(by_hour) == 48 + hours and by_hour.net_wh.sum() == days.net_wh.sum()
+
+
+def test_a_refusal_is_never_zero_nor_hidden_in_a_sum(past):
+    table = everywhere(past, "day", day(-9), day(-6))
+    small, dark = (table[table.district == name] for name in (SMALL, DARK))
+    assert small.net_wh.isna().all() and small.partial_wh.isna().all() and (small.coverage == 0).all()
+    [outage] = dark[dark.refused_intervals > 0].itertuples()
+    assert outage.net_wh is pd.NA and outage.partial_wh > 0 and outage.refused_intervals == 8
+    assert 0.99 * 88 / 96 <= outage.coverage <= 88 / 96
+    assert dark.net_wh.notna().sum() == 2 and table.district.isna().sum() == 3
+
+    printed = run(past, "--per=day", f"--from={day(-9)}", f"--to={day(-6)}", f"--tz={TZ}").stdout
+    assert printed.count("incomplete") == 1 and "in 88 of 96 intervals; 8 refused" in printed
+
+
+def test_several_districts_and_whole_periods(past):
+    table = everywhere(past, "hour", f"{day(-9)}T10:20", f"{day(-9)}T11:05", [WELL, DARK], tz="Asia/Kolkata")
+    assert list(table.period) == [f"{day(-9)}T{hour}:00+05:30" for hour in (10, 10, 11, 11)]
+    assert list(table.district) == [DARK, WELL] * 2 and (table.published_intervals + table.refused_intervals == 4).all()
+    [month] = everywhere(past, "month", day(-70), day(-69), [WELL]).itertuples()
+    assert month.period == day(-70)[:7] and month.intervals == month.published_intervals > 27 * 96
+
+
+def test_a_gap_is_an_error_unless_it_is_allowed(past):
+    client = Client(past.file)
+    gap = datetime.fromtimestamp(client.committee.terms.schedule.start_ms(PAST_GAP) / 1000, UTC).date()
+    query = {"from": day(0, gap), "to": day(1, gap), "tz": "UTC"}
+    for path in ("/v1/totals.csv", "/v1/energy.csv"):
+        with pytest.raises(HTTPError, match="404"):
+            from_api(past, path, **query)
+    arguments = [f"--{name}={value}" for name, value in query.items()]
+    printed = run(past, "--csv", *arguments)
+    assert (printed.returncode, printed.stdout) == (3, "") and "--allow-gaps" in printed.stderr
+    with pytest.raises(Unavailable):
+        client.energy(start=gap, end=query["to"], tz="UTC")
+
+    table = client.energy(start=gap, end=query["to"], tz="UTC", allow_gaps=True)
+    assert table.net_wh.isna().all() and (table.published_intervals + table.refused_intervals == 95).all()
+    printed = pd.read_csv(io.StringIO(run(past, "--csv", "--per=day", "--allow-gaps", *arguments).stdout), dtype=str)
+    for other in (printed, from_api(past, "/v1/energy.csv", **query, allow_gaps="true")):
+        pd.testing.assert_frame_equal(table, other.astype(table.dtypes))
+
+
+@pytest.mark.parametrize("districts", ["district 03", ["district 03", DARK]])
+def test_a_mistyped_district_is_not_an_outage(past, districts):
+    with pytest.raises(UnknownDistrict, match=f"is it '{WELL}'"):
+        Client(past.file).totals(districts, start=day(-9), end=day(-8), tz=TZ, allow_gaps=True)
+    for arguments in ([], ["--per=hour"]):
+        assert f'is it "{WELL}"?' in run(past, "--district=district 03", *arguments).stderr
+    problem = requests.get(f"{past.page}/v1/energy", params={"district": districts, "tz": TZ}, timeout=60).json()
+    assert f'is it "{WELL}"?' in problem["detail"]
+
+
+@pytest.mark.parametrize("damage", [1, 120, 200, -1, -40, -70, -80, "cut", "skip"])
+def test_a_damaged_run_of_totals_changes_nothing(past, caplog, damage):
+    def serve(origin, path, request):
+        url = request.url.replace("first=", "first=1") if damage == "skip" else request.url
+        response = requests.get(url, timeout=60)
+        body = bytearray(response.content)
+        if path == "/v1/publications" and damage == "cut":
+            del body[-1]
+        elif path == "/v1/publications" and damage != "skip":
+            body[damage] ^= 1
+        return bytes(body) if response.ok else None
+
+    span = {"start": f"{day(-9)}T10:00Z", "end": f"{day(-9)}T11:00Z"}
+    table = Client(past.file, session=Network(serve)).totals(**span)
+    pd.testing.assert_frame_equal(table, Client(past.file).totals(**span))
+    assert damage == "skip" or "wrong answer to /v1/publications" in caplog.text
+
+
+def test_a_range_does_not_take_a_request_for_each_interval(past):
+    asked = []
+
+    def serve(origin, path, request):
+        asked.append(path)
+        response = requests.get(request.url, timeout=60)
+        return response.content if response.ok else None
+
+    Client(past.file, session=Network(serve)).totals(start=day(-9), end=day(-8), tz=TZ)
+    assert {path for path in asked if "epochs" not in path} == {"/v1/publications"} and len(asked) < 30
+
+
+def test_meter_ids_are_the_vectors():
+    vectors = vector("meter-ids")
+    for meter, number in vectors["numbers"].items():
+        assert (meter_number(meter.lower()), meter_id(int(number))) == (int(number), meter)
+    for refused in vectors["refused"]:
+        with pytest.raises(ValueError):
+            meter_number(refused)
