@@ -52,6 +52,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [One owner in the node](one-owner-in-the-node.md): views that can only read, and the names that changed.
 - [Seeing it](seeing-it.md): saying why a total is late.
 - [Losing readings in silence](silent-outages.md): an alarm from the signed totals, and an authority that outlives its certificates.
+- [Answers that an analyst cannot misread](analysts.md): whole CSVs, sums with coverage, a faster Python, and meters' own ids.
 - [The reading API](reading-api.md), [auditing](auditing.md) and [the control room](control-room.md).
 - [Staleness](staleness.md): readers that fail closed.
 - [Flapping](flapping.md): naming meters that keep dropping out.

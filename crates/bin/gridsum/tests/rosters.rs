@@ -7,7 +7,10 @@ use std::process::Command;
 #[test]
 fn an_error_in_a_csv_names_its_line_and_column() {
     let folder = tempfile::tempdir().unwrap();
+    let key = hex::encode(gridsum_crypto::pad::ExchangeSecret::random(&mut rand::rng()).public().0);
+    let sound = format!("E0043007052870318,North,household,{key},{key}");
     let cases = [
+        (&*sound, "cannot use the committee file"),
         (
             "E0043007052870318,North,house",
             "line 1, column `class`: expected household or industrial, not \"house\"",

@@ -27,6 +27,18 @@ fn init_makes_one_private_key_and_never_replaces_it() {
 }
 
 #[test]
+fn a_utilitys_own_id_reads_back_as_it_was_typed() {
+    let folder = tempfile::tempdir().unwrap();
+    let init = |code, options| {
+        expect(code, gridsum(&format!("meter init --dir m --district North {options}")).current_dir(&folder))
+    };
+    assert!(init(0, "--meter E0043007052870318").starts_with("E0043007052870318,North,"));
+    assert!(init(0, "--meter e0043007052870318 --json").contains(r#""number":"17072692487162649342""#));
+    assert!(init(3, "--meter 7").contains("the key of meter E0043007052870318"));
+    assert!(init(2, "--meter 4.3E+13").contains("is not a meter id"));
+}
+
+#[test]
 fn a_submitted_reading_counts_once_and_every_refusal_says_why() {
     let running = committee();
     let home = Home::new(&running, 51);

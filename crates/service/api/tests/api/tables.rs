@@ -92,7 +92,8 @@ async fn a_csv_that_fails_on_the_way_does_not_end_well() {
 #[tokio::test]
 async fn a_day_has_a_total_only_if_it_is_whole() {
     // In Amsterdam the first day began before the committee, and the third is not over.
-    let days = Shelf::new(0..NOW).1.json("/v1/energy?district=N%C3%B6rd&from=2027-01-01&tz=Europe/Amsterdam").await;
+    let days =
+        Shelf::new(0..NOW).1.json("/v1/energy?district=N%C3%B6rd&from=2027-01-01&tz=Europe/Amsterdam").await;
     let sum = |intervals: std::ops::Range<i64>| json!(-intervals.sum::<i64>());
     assert_eq!(column(&days, "period"), ["2027-01-01", "2027-01-02", "2027-01-03"]);
     assert_eq!(column(&days, "net_wh"), [json!(null), sum(92..188), json!(null)]);
