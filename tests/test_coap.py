@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import aiocoap
 import pytest
-
 from conftest import GRIDSUM, GRIDSUM_METER, PATIENCE_S
 
 OPERATORS = range(1, 8)

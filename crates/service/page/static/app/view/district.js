@@ -32,7 +32,7 @@ export function Refusals({ publication, select }) {
   const silenced = publication.districts.filter((total) => isSilenced(terms, total));
   const small = publication.districts.filter((total) => total.refusal && !isSilenced(terms, total));
   const refused = [...silenced, ...small];
-  const why = [silenced.length && `${count(silenced.length)} for want of readings`, small.length && `${count(small.length)} too small to hide a home`];
+  const why = [silenced.length && `${count(silenced.length)} for want of readings`, small.length && `${count(small.length)} too small`];
   const row = (total) => html`
     <li key=${total.district}>
       <button class="link" onClick=${() => select(total.district)}>${total.district}</button>
