@@ -1,12 +1,14 @@
-//! What the three programs have in common: exit codes, the log, and the options that name a committee.
+//! What the three programs have in common: exit codes, the log, manuals, and the options that name a committee.
 
 mod credentials;
 mod log;
+mod manuals;
 mod sending;
 mod trust;
 
 pub use credentials::{read_ca, read_tokens};
 pub use log::Log;
+pub use manuals::WithManuals;
 pub use sending::Sending;
 pub use trust::Trust;
 

@@ -18,9 +18,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "gridsum-lab", version, after_long_help = gridsum_cli::EXIT_CODES)]
 struct Cli {
     #[command(subcommand)]
-    command: commands::Command,
+    command: gridsum_cli::WithManuals<commands::Command>,
 }
 
 fn main() -> ExitCode {
-    gridsum_cli::exit(Cli::parse().command.run())
+    gridsum_cli::exit(Cli::parse().command.run::<Cli>(commands::Command::run))
 }

@@ -8,9 +8,9 @@ use std::process::ExitCode;
 #[command(name = "gridsum-meter", version, after_long_help = gridsum_cli::EXIT_CODES)]
 struct Cli {
     #[command(subcommand)]
-    command: gridsum_meter_cli::Command,
+    command: gridsum_cli::WithManuals<gridsum_meter_cli::Command>,
 }
 
 fn main() -> ExitCode {
-    gridsum_cli::exit(Cli::parse().command.run())
+    gridsum_cli::exit(Cli::parse().command.run::<Cli>(gridsum_meter_cli::Command::run))
 }

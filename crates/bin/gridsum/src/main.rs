@@ -15,9 +15,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "gridsum", version, after_long_help = gridsum_cli::EXIT_CODES)]
 struct Cli {
     #[command(subcommand)]
-    command: gridsum::Command,
+    command: gridsum_cli::WithManuals<gridsum::Command>,
 }
 
 fn main() -> ExitCode {
-    gridsum_cli::exit(Cli::parse().command.run())
+    gridsum_cli::exit(Cli::parse().command.run::<Cli>(gridsum::Command::run))
 }

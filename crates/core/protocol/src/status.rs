@@ -135,6 +135,8 @@ pub struct PeerStatus {
     /// The oldest interval whose totals it lacked then.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<u64>))]
     pub next: Option<Interval>,
+    /// The peer protocol that it speaks, if that is not this worker's. Then it is not `up`.
+    pub other_protocol: Option<u8>,
 }
 
 /// The steps of a round, in order.

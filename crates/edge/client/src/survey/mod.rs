@@ -155,6 +155,12 @@ impl Worker {
         let view =
             |other: &Status| other.peers.iter().find(|peer| (peer.operator, peer.worker) == me).cloned();
         self.blame("not heard by", peers, witnesses, |other| view(other).is_some_and(|peer| !peer.up));
+        let differs = |other: &Status| view(other).is_some_and(|peer| peer.other_protocol.is_some());
+        let others: Vec<_> =
+            peers.iter().filter(|other| differs(other)).map(|other| other.operator).collect();
+        if others.len() >= witnesses {
+            self.faults.push(format!("its version cannot work with that of {}", list(&others)));
+        }
         let offset = |peer: PeerStatus| peer.clock_offset_ms.filter(|_| peer.up);
         let mut offsets: Vec<_> = peers.iter().filter_map(|other| offset(view(other)?)).collect();
         offsets.sort_unstable();
@@ -254,7 +260,7 @@ mod tests {
     use gridsum_protocol::rehearsal::Rehearsal;
     use gridsum_protocol::{Hash, Threshold};
 
-    /// Who is named when these operators each say that they wait for operator 7, and that its clock is off.
+    /// Who is named when these operators each say that they wait for operator 7, and that its clock and version are off.
     /// Operators 1 and 2 also claim totals that do not exist, and those that are `down` do not answer.
     fn named(
         accusers: &[u8],
@@ -283,6 +289,7 @@ mod tests {
                 silent_ms: None,
                 clock_offset_ms,
                 next: None,
+                other_protocol: accuses.then_some(2),
             };
             let status = Status {
                 operator,
@@ -320,7 +327,14 @@ mod tests {
         assert_eq!(named(&[1, 2], &[])?, (vec![], vec![]));
         let (waiting_for, faults) = named(&[1, 2, 3, 4], &[])?;
         assert_eq!(waiting_for, [Operator(7)]);
-        assert_eq!(faults, ["its clock is off by +9.0 s", "awaited by 1, 2, 3, 4"]);
+        assert_eq!(
+            faults,
+            [
+                "its version cannot work with that of 1, 2, 3, 4",
+                "its clock is off by +9.0 s",
+                "awaited by 1, 2, 3, 4"
+            ]
+        );
         Ok(())
     }
 

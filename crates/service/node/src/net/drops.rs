@@ -14,6 +14,8 @@ pub(crate) enum DropReason {
     NoRound,
     /// The sender is not a peer, or has no place in that interval's committee.
     Misdirected,
+    /// The sender runs a version that cannot share a committee with this one.
+    OtherProtocol,
     Undecodable,
     /// Longer than any honest vote or certificate.
     OversizedVote,
@@ -29,12 +31,13 @@ pub(crate) enum DropReason {
 
 impl DropReason {
     /// Each, in order, with its name in metrics.
-    pub const ALL: [(Self, &str); 11] = [
+    pub const ALL: [(Self, &str); 12] = [
         (Self::Overflow, "overflow"),
         (Self::Unneeded, "unneeded"),
         (Self::Unanswerable, "unanswerable"),
         (Self::NoRound, "no_round"),
         (Self::Misdirected, "misdirected"),
+        (Self::OtherProtocol, "other_protocol"),
         (Self::Undecodable, "undecodable"),
         (Self::OversizedVote, "oversized_vote"),
         (Self::ForgedCertificate, "forged_certificate"),

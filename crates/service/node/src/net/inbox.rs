@@ -7,6 +7,7 @@ use crate::Runtime;
 use crate::worker::Router;
 use bytes::Bytes;
 use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::wire::DecodeError;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -89,7 +90,8 @@ async fn drain<E: Runtime>(
         }
         let routed = match envelope {
             Ok(envelope) => router.receive(from, envelope).await,
-            Err(_) => Err(DropReason::Undecodable),
+            Err(DecodeError::Version(protocol)) => Err(router.note_other_protocol(from, protocol)),
+            Err(DecodeError::Malformed(_)) => Err(DropReason::Undecodable),
         };
         match routed {
             Ok(0) => {}

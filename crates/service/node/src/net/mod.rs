@@ -21,6 +21,12 @@ use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Interval, wire};
 use std::sync::Arc;
 
+/// The first byte of every message between workers. Only workers that agree on it can share a committee.
+///
+/// It goes up, with a row in CHANGELOG.md, whenever the last release would misread a message or reach another result
+/// from it. The links' handshake and this byte's place never change, so any two versions can name each other.
+pub const PEER_PROTOCOL: u8 = 3;
+
 /// Carries bytes to workers, named by their link keys. It authenticates and encrypts, and may lose anything.
 pub trait Transport: Send + Sync + 'static {
     /// Sends at most [`MESSAGE_BYTES_MAX`] bytes without waiting. Urgent ones may overtake others.
@@ -43,12 +49,16 @@ pub enum Envelope {
 impl Envelope {
     /// The bytes that travel.
     pub fn encode(&self) -> Bytes {
-        wire::encode_versioned(self).into()
+        wire::encode(&(PEER_PROTOCOL, self)).into()
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, wire::DecodeError> {
-        wire::decode_versioned(bytes)
+        match bytes {
+            [PEER_PROTOCOL, rest @ ..] => wire::decode(rest),
+            [other, ..] => Err(wire::DecodeError::Version(*other)),
+            [] => Err(wire::DecodeError::Malformed("empty".into())),
+        }
     }
 
     /// Whether these bytes claim to be a [`Self::Round`] or an [`Self::Engine`], without decoding them.

@@ -30,7 +30,7 @@ const HOLDINGS_MAX: usize = 256;
 pub(super) const PIECE_ENTRIES: usize = 25_000;
 /// How long a worker's own round has to produce the list, before a peer is asked for it.
 const OWN_LIST_MS: u64 = 3_000;
-/// How often the log may say that committee files differ. A liar can make it say so.
+/// How often the log may say that protocols or committee files differ. A liar can make it say so.
 const COMPLAINT_MS: u64 = 60_000;
 
 pub(super) struct CatchUp<E: Runtime> {
@@ -79,7 +79,7 @@ impl<E: Runtime> CatchUp<E> {
                     let peers = self.membership.peer_keys();
                     self.heard.send_modify(|heard| heard.retain(|key, _| peers.contains(key)));
                     self.announce();
-                    self.compare_committees();
+                    self.name_mismatches();
                     self.ask_for_list().await;
                 }
                 Some((from, message)) = messages.recv() => {
@@ -101,11 +101,12 @@ impl<E: Runtime> CatchUp<E> {
         self.services.outbox.send(self.membership.peer_keys(), &Envelope::Archive(holdings));
     }
 
-    fn compare_committees(&mut self) {
+    fn name_mismatches(&mut self) {
         let (below, now) = (self.services.archive.held().borrow().below, self.services.now());
-        if self.complained_ms.is_none_or(|last| now.abs_diff(last) >= COMPLAINT_MS)
-            && let Some(mismatch) = self.contacts.committee_mismatch(below, now)
-        {
+        if self.complained_ms.is_some_and(|last| now.abs_diff(last) < COMPLAINT_MS) {
+            return;
+        }
+        for mismatch in self.contacts.mismatches(below, now) {
             self.complained_ms = Some(now);
             tracing::error!("{mismatch}");
         }

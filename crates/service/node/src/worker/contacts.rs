@@ -1,6 +1,7 @@
-//! What peers last said of themselves. Only `catch_up`, which hears it, can change it.
+//! What peers last said of themselves. Only those who hear it, `catch_up` and the router, can change it.
 
 use super::{Membership, neighbours};
+use crate::net::PEER_PROTOCOL;
 use crate::store::Held;
 use gridsum_aggregator::Peer;
 use gridsum_protocol::keys::PublicKey;
@@ -14,6 +15,7 @@ pub(super) const SILENCE_MS: u64 = 3_000;
 #[derive(Clone)]
 pub(super) struct Contacts {
     pub latest: watch::Receiver<BTreeMap<PublicKey, Contact>>,
+    pub unintelligible: watch::Receiver<BTreeMap<PublicKey, Unintelligible>>,
     pub membership: Membership,
 }
 
@@ -27,6 +29,18 @@ pub(super) struct Contact {
     pub held: Held,
     /// The fingerprint of its first committee file.
     pub committee: Hash,
+}
+
+/// A peer's last message in another protocol, of which only the first byte can be read.
+pub(super) struct Unintelligible {
+    pub protocol: u8,
+    pub heard_ms: UnixMs,
+}
+
+impl Unintelligible {
+    pub fn is_recent(&self, now: UnixMs) -> bool {
+        self.heard_ms.abs_diff(now) < SILENCE_MS
+    }
 }
 
 impl Contacts {
@@ -43,9 +57,40 @@ impl Contacts {
             .collect()
     }
 
-    /// Names the neighbours that say they started from another committee file. Their links work, but nothing
-    /// that they sign verifies here.
-    pub fn committee_mismatch(&self, interval: Interval, now: UnixMs) -> Option<String> {
+    /// The protocol that a peer has lately spoken, if it is not this worker's.
+    pub fn other_protocol(&self, peer: &PublicKey, now: UnixMs) -> Option<u8> {
+        self.unintelligible.borrow().get(peer).filter(|last| last.is_recent(now)).map(|last| last.protocol)
+    }
+
+    /// Names the neighbours whose links work, but with whom nothing can be done, and says why.
+    pub fn mismatches(&self, interval: Interval, now: UnixMs) -> Vec<String> {
+        self.protocol_mismatch(interval, now)
+            .into_iter()
+            .chain(self.committee_mismatch(interval, now))
+            .collect()
+    }
+
+    fn protocol_mismatch(&self, interval: Interval, now: UnixMs) -> Option<String> {
+        let (committee, me) = self.membership.engagement(interval)?;
+        let others: BTreeMap<_, _> = neighbours(&committee, me)
+            .filter_map(|(peer, worker)| Some((peer.operator, self.other_protocol(&worker.link_key, now)?)))
+            .collect();
+        let others: Vec<_> = others
+            .iter()
+            .map(|(operator, protocol)| format!("operator {operator} speaks {protocol}"))
+            .collect();
+        (!others.is_empty()).then(|| {
+            format!(
+                "this is gridsum {}, which speaks peer protocol {PEER_PROTOCOL}, but {}; whoever has the lower \
+                 number must upgrade",
+                env!("CARGO_PKG_VERSION"),
+                others.join(", ")
+            )
+        })
+    }
+
+    /// Names the neighbours that say they started from another committee file. Nothing that they sign verifies here.
+    fn committee_mismatch(&self, interval: Interval, now: UnixMs) -> Option<String> {
         let (mine, contacts) = (self.membership.first_fingerprint(), self.recent(interval, now));
         let others = contacts.iter().filter(|(.., contact)| contact.committee != mine);
         let others: OperatorSet = others.map(|(peer, ..)| peer.operator).collect();

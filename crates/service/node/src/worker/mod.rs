@@ -115,7 +115,12 @@ impl<E: Runtime> Worker<E> {
         let (amendments, requests) = AmendmentDesk::new(services.clone());
         let (open_rounds, heard) = (watch::Sender::default(), watch::Sender::default());
         let rounds = Rounds(open_rounds.subscribe());
-        let contacts = Contacts { latest: heard.subscribe(), membership: membership.clone() };
+        let unintelligible = watch::Sender::default();
+        let contacts = Contacts {
+            latest: heard.subscribe(),
+            unintelligible: unintelligible.subscribe(),
+            membership: membership.clone(),
+        };
         let ingress = Arc::new(Ingress::new(services.clone(), membership.clone(), rounds.clone()));
 
         let views = (membership.clone(), rounds.clone(), contacts.clone());
@@ -145,6 +150,7 @@ impl<E: Runtime> Worker<E> {
             rounds: rounds.clone(),
             to_catch_up,
             to_reconfiguration,
+            unintelligible,
         });
         Ok((
             Arc::new(Self { ingress, router, amendments, membership, services, rounds, contacts }),

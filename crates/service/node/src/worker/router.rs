@@ -4,6 +4,7 @@
 //! that fetch for this worker, so a liar's requests cannot hold up this worker's own catching up.
 
 use super::catch_up::PIECE_ENTRIES;
+use super::contacts::Unintelligible;
 use super::round::RoundHandle;
 use super::{Membership, Rounds, Services, neighbours};
 use crate::Runtime;
@@ -16,8 +17,9 @@ use gridsum_protocol::amendment::AMENDMENT_BYTES_MAX;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Interval};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 /// No honest vote or certificate is longer.
 const ENGINE_MESSAGE_BYTES_MAX: usize = 16 << 10;
@@ -29,6 +31,7 @@ pub struct Router<E: Runtime> {
     pub(super) rounds: Rounds,
     pub(super) to_catch_up: mpsc::Sender<(PublicKey, ArchiveMessage)>,
     pub(super) to_reconfiguration: mpsc::Sender<(PublicKey, AmendmentMessage)>,
+    pub(super) unintelligible: watch::Sender<BTreeMap<PublicKey, Unintelligible>>,
 }
 
 /// How many bytes were sent in reply, to help the peer catch up.
@@ -69,6 +72,19 @@ impl<E: Runtime> Router<E> {
         };
         // An engine stops at its decision, and the last votes come after that.
         if is_taken { Ok(0) } else { Err(DropReason::Unneeded) }
+    }
+
+    /// Remembers who sent a message in another protocol, so that operators can be told.
+    pub(crate) fn note_other_protocol(&self, from: PublicKey, protocol: u8) -> DropReason {
+        if !self.membership.is_peer(&from) {
+            return DropReason::Misdirected;
+        }
+        let heard_ms = self.services.now();
+        self.unintelligible.send_modify(|peers| {
+            peers.retain(|_, peer| peer.is_recent(heard_ms));
+            peers.insert(from, Unintelligible { protocol, heard_ms });
+        });
+        DropReason::OtherProtocol
     }
 
     /// Whether an interval is between its close and its totals.

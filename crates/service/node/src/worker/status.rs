@@ -55,11 +55,9 @@ impl<E: Runtime> Worker<E> {
         });
         if contacts.len() + 1 < threshold.quorum() {
             let (linked, needed) = (contacts.len(), threshold.quorum() - 1);
-            let mismatch = self
-                .contacts
-                .committee_mismatch(below, self.now())
-                .map_or(String::new(), |why| format!("; {why}"));
-            return Err(format!("linked to {linked} of the {needed} peers that are needed{mismatch}"));
+            let mut reasons = vec![format!("linked to {linked} of the {needed} peers that are needed")];
+            reasons.extend(self.contacts.mismatches(below, self.now()));
+            return Err(reasons.join("; "));
         }
         // One interval's lag is only the moment between two workers learning of the same totals.
         if contacts.iter().filter(|(.., contact)| contact.held.below > below + 1).count()
@@ -100,6 +98,7 @@ impl<E: Runtime> Worker<E> {
             silent_ms,
             clock_offset_ms: contact.as_ref().map(|last| last.clock_ms.wrapping_sub(last.heard_ms) as i64),
             next: contact.map(|contact| contact.held.below),
+            other_protocol: self.contacts.other_protocol(key, self.now()),
         }
     }
 }

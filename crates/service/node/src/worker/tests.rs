@@ -1,7 +1,9 @@
 //! A worker without sockets, and each reason for which it drops a peer's message.
 
 use super::{Parts, Seating, Worker, neighbours};
-use crate::net::{AmendmentMessage, ArchiveMessage, DropReason, EngineChannel, Envelope, Inbox, Transport};
+use crate::net::{
+    AmendmentMessage, ArchiveMessage, DropReason, EngineChannel, Envelope, Inbox, PEER_PROTOCOL, Transport,
+};
 use crate::{Aside, Cores, NoFaults, Retention};
 use bytes::Bytes;
 use commonware_runtime::deterministic::{Context, Runner};
@@ -52,7 +54,8 @@ fn each_reason_for_dropping_a_message_is_counted_alone() {
                 DropReason::Unanswerable => peer.send(Envelope::Archive(ArchiveMessage::WantTotals(0))),
                 DropReason::NoRound => peer.send(Envelope::Round(9, Message::WantProposal(Hash::default()))),
                 DropReason::Misdirected => peer.inbox.deliver(PublicKey([7; 32]), vote(1).encode()),
-                DropReason::Undecodable => peer.inbox.deliver(peer.key, Bytes::from_static(b"junk")),
+                DropReason::OtherProtocol => peer.inbox.deliver(peer.key, vec![PEER_PROTOCOL + 1, 0].into()),
+                DropReason::Undecodable => peer.inbox.deliver(peer.key, vec![PEER_PROTOCOL, 99].into()),
                 DropReason::OversizedVote => peer.send(vote(17 << 10)),
                 DropReason::ForgedCertificate => {
                     peer.send(Envelope::Round(0, Message::Certificate(Bytes::new())))
@@ -66,6 +69,25 @@ fn each_reason_for_dropping_a_message_is_counted_alone() {
             peer.wait(100).await;
             let counts = DropReason::ALL.map(|(other, _)| peer.worker.metrics().drops(other));
             assert_eq!(counts, DropReason::ALL.map(|(other, _)| u64::from(other == reason)), "{reason:?}");
+        });
+    }
+}
+
+#[test]
+fn a_peer_of_another_protocol_is_named_for_as_long_as_it_speaks_it() {
+    for protocol in [PEER_PROTOCOL - 1, PEER_PROTOCOL + 1] {
+        Runner::default().start(async |context| {
+            let mut peer = Prober::new(context).await;
+            peer.inbox.deliver(peer.key, vec![protocol, 2].into());
+            peer.wait(100).await;
+            let status = peer.worker.status();
+            let seen: Vec<_> = status.peers.iter().map(|it| (it.up, it.other_protocol)).collect();
+            assert_eq!(seen, [(false, Some(protocol)), (false, None), (false, None)]);
+            let trouble = status.trouble.unwrap();
+            assert!(trouble.contains(&format!("but operator 2 speaks {protocol};")), "{trouble}");
+
+            peer.wait(3_000).await;
+            assert!(!peer.worker.readiness().unwrap_err().contains("speaks"));
         });
     }
 }
