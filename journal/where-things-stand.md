@@ -76,6 +76,6 @@ The machines for these could not be had.
 - A few readings inside a flood of forgeries from the same sender can be refused; a meter that retries gets through.
 - Anonymous uploads are on by default. By the limits, some 250 addresses can fill the memory set aside for them. Meters cannot show a token to a gateway.
 - Changes of roster and committee have run only on one machine, with 35,000 meters, and never across a partition. The simulator covers only the roster's.
-- The Docker files were never built, and the dashboard never opened in Grafana. No physical meter was attached.
+- The image and the units were never run by Docker or systemd, and the dashboard never opened in Grafana. No physical meter was attached.
 - Two stalling leaders cost 1.8 s of timeouts. Shorter ones would gain perhaps 0.6 s, and fail more views on slow links; not tried.
 - There has been no outside audit, and our own curve arithmetic and verifier need one.

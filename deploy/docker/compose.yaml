@@ -1,16 +1,12 @@
 # One operator: its node, a Prometheus with the alert rules, and an Alertmanager.
 #
-# ./config holds node.toml (see ../node.toml) and tls/, readable by user 7100.
-# The ceremony puts its files in the volume, where the node can erase old keys; see docs/operating.md.
+# ./config holds node.toml and tls/, readable by user 7100. The operator's folder is the volume. See docs/installing.md.
 # Install ../sysctl/60-gridsum.conf on the host: a container cannot raise the limit on a socket's buffer.
 name: gridsum
 
 services:
   node:
-    image: gridsum
-    build:
-      context: ../..
-      dockerfile: deploy/docker/Dockerfile
+    image: localhost/gridsum:0.2.0
     restart: unless-stopped
     environment:
       GRIDSUM_LOG_JSON: "true"
@@ -21,6 +17,7 @@ services:
       - "127.0.0.1:9090:9090"
     volumes:
       - ./config:/etc/gridsum:ro
+      - /etc/ssl/certs/ca-certificates.crt:/etc/ssl/certs/ca-certificates.crt:ro
       - state:/var/lib/gridsum
     read_only: true
     cap_drop: [ALL]

@@ -1,0 +1,152 @@
+"""The guides' commands, taken from the guides, on a machine for the utility and one for each operator."""
+
+import csv
+import json
+import os
+import time
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+from machines import HOSTS, at_once, commands, filled_in, network
+from release import VERSION, compatibility, release
+
+INSTALL, JOIN, START = commands("docs/operating.md", "Setting up")
+(UPGRADE,) = commands("docs/operating.md", "Upgrades and formats")
+READY = "curl --fail --silent --retry 200 --retry-delay 1 --retry-all-errors http://127.0.0.1:7390/readyz"
+METERS = 52
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with network(tmp_path, 8) as machines:
+        yield machines
+
+
+def install(machine, release):
+    machine.download(release, "gridsum_*.deb")
+    machine.run(INSTALL)
+
+
+def install_from_the_archive(machine):
+    machine.download(release(), "*-linux.tar.gz")
+    # The kernel's settings are not the machine's own, so it may not change them.
+    machine.run("ln -sf /bin/true /usr/sbin/sysctl")
+    machine.run(*commands("docs/installing.md", "On any other Linux"))
+
+
+def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
+    utility, *operators = machines
+    assert commands("docs/installing.md", "On Debian or Ubuntu") == [INSTALL]
+    at_once(lambda it: install_from_the_archive(it) if it is operators[-1] else install(it, release()), machines)
+    utility.download(release(), "gridsum-meter_*.deb")
+    install_meter, enrol_meter, start_meter = commands("docs/meters.md", "On a Raspberry Pi")[:3]
+    utility.run(install_meter)
+    utility.run(f"({enrol_meter}) >meters.csv")
+    utility.run(
+        f"for m in $(seq {METERS}); do gridsum-meter init --dir m$m --meter $m --district Harbour; done >>meters.csv"
+    )
+
+    first_close = hold_the_ceremony(utility, operators)
+    at_once(lambda it, host: it.run(filled_in(START, {HOSTS[1]: host}) + READY), operators, HOSTS[1:])
+
+    authorities = [(operator.files / "etc/gridsum/tls/ca.pem").read_text() for operator in operators]
+    (utility.home / "authorities.pem").write_text("".join(authorities))
+    utility.run("cp epoch0/committee.toml .")
+    trusting = "export GRIDSUM_COMMITTEE=committee.toml GRIDSUM_CA=authorities.pem\n"
+    # Any key will do for an office that has no calendar.
+    utility.run("cp utility.key office.key")
+    for heading in ("A gateway", "An office"):
+        utility.run(*commands("docs/installing.md", heading))
+    utility.run(start_meter)
+
+    interval = int(time.time() - first_close) // 2 + 2
+    submit = f"gridsum-meter submit --dir m{{}} --wh {{}} --interval {interval} --gateway http://utility.example:7300"
+    utility.run(f"{trusting}seq {METERS} | xargs -P {METERS} -I {{}} {submit} --no-direct")
+    total = utility.run(f"{trusting}gridsum totals --interval {interval} --district Harbour --wait 200 --json")
+    assert f'"net_wh":{METERS * (METERS + 1) // 2},' in total.replace(" ", "")
+    for service in ("gateway", "office", "meter"):
+        utility.run(f"systemctl is-active gridsum-{service}")
+    utility.run("cd /var/lib/gridsum-office && runuser -u gridsum-office -- gridsum office status")
+
+
+def hold_the_ceremony(utility, operators):
+    """Returns the first close. The intervals are short, so that a total comes soon."""
+    (host,) = (block for block in commands("docs/ceremony.md", "The steps") if "ceremony host" in block)
+    first_close = int(time.time()) // 2 * 2 + 6
+    terms = f"{datetime.fromtimestamp(first_close, UTC):%FT%TZ} --interval 2s --cutoff 8s --window 1s"
+    relay = utility.start(filled_in(host, {"2027-03-01T00:15:00Z": terms}), log="host.log")
+    invitation = utility.shows("host.log", r"ceremony join \S+/(\S+)\s")
+    joining = [
+        operator.start(filled_in(JOIN, {"INVITATION": invitation, "North Grid": name, HOSTS[1]: name}), log="join.log")
+        for operator, name in zip(operators, HOSTS[1:], strict=True)
+    ]
+    number = {operator: operator.shows("join.log", r"You are operator (\d)") for operator in operators}
+    codes = {number[operator]: operator.shows("join.log", r"your code: (.*\n)") for operator in operators}
+
+    def roll_call(operator, join):
+        operator.finish(join, typed="".join(code for whose, code in sorted(codes.items()) if whose != number[operator]))
+
+    at_once(roll_call, operators, joining)
+    utility.finish(relay)
+    return first_close
+
+
+def test_a_rolling_upgrade_under_load_keeps_every_promise(machines):
+    """From the release in $GRIDSUM_PREVIOUS, or else from this one to itself. Each restart is in mid-burst."""
+    previous = Path(os.environ.get("GRIDSUM_PREVIOUS", release()))
+    version = json.loads(next(previous.glob("*.cdx.json")).read_text())["metadata"]["component"]["version"]
+    if compatibility(version)[0] != compatibility(VERSION)[0]:
+        pytest.skip(f"the changelog says that {version} cannot share a committee with {VERSION}")
+    utility, *operators = machines
+    interval_s, meters = 4, os.environ.get("GRIDSUM_UPGRADE_METERS", 300)
+    scenario = f"gridsum-lab scenario --out town --meters {meters} --intervals 8 --interval-s {interval_s} --cutoff-s 5"
+    prepare = f"gridsum-lab lab prepare town --hosts {','.join(HOSTS[1:])} --state /var/lib/gridsum/state --index"
+
+    def set_up(machine, index):
+        install(machine, previous)
+        machine.download(previous, "gridsum-lab_*.deb")
+        machine.run('dpkg --install gridsum-lab_*_"$(dpkg --print-architecture)".deb && rm ./*.deb')
+        machine.run(f"{scenario} --burst spread --window-s {interval_s}")
+        machine.run(
+            "gridsum-lab fleet town --part 0/1 --state state --prepare-only" if index < 0 else f"{prepare} {index}"
+        )
+        machine.download(release(), "gridsum_*.deb")
+
+    def start(operator, index):
+        operator.run(f"""
+            {prepare} {index} --zero-at {zero * 1000} --dir /var/lib/gridsum/node --threads 2
+            chown -R gridsum /var/lib/gridsum && ln -sf /var/lib/gridsum/node/* /etc/gridsum/
+            systemctl enable --now gridsum-node && {READY}
+        """)
+
+    at_once(set_up, machines, range(-1, 7))
+    zero = int(time.time()) + 6
+    at_once(start, operators, range(7))
+    committee = f"--committee http://{HOSTS[1]}:7400"
+    observe = f"gridsum-lab lab observe town {committee} --out record --gather 127.0.0.1:7500 --parts 1"
+    fleet = f"gridsum-lab fleet town --part 0/1 --state state {committee} --out part --upload http://127.0.0.1:7500"
+    load = [utility.start(observe, log="observe.log"), utility.start(fleet, log="fleet.log")]
+
+    # Apt would take the same version for no upgrade.
+    (check, unpack, *restart) = filled_in(UPGRADE, {"install": "install --reinstall --yes"}).splitlines()
+    for said in at_once(lambda operator: operator.run(f"{check}\n{unpack}"), operators):
+        assert "gridsum-node.service still runs the old version" in said
+    for turn, operator in enumerate(operators):
+        time.sleep(max(0, zero + turn * interval_s + 1 - time.time()))
+        operator.run("\n".join(restart))
+        operator.run("test /proc/$(cat /run/gridsum-node)/exe -ef /usr/bin/gridsum")
+        print(f"operator {turn + 1} is back {time.time() - zero:.1f} s into {8 * interval_s} s of load")
+
+    for process in load:
+        utility.finish(process)
+    print(utility.run("gridsum-lab check town record --external-faults"))
+
+    def readings(table, column, value):
+        rows = csv.DictReader((utility.home / table).read_text().splitlines())
+        return {(row["meter"], row["interval"]) for row in rows if row[column] == value}
+
+    # The scenario's other meters die in mid-send.
+    assert (
+        readings("part/outcomes-0.csv", "outcome", "saved") >= readings("town/readings.csv", "behaviour", "ok") > set()
+    )
