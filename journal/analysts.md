@@ -27,7 +27,7 @@ equal to the last digit across a change of the clocks, which is why coverage is 
 ## A verified month in Python
 
 `scripts/benchmark-month`: 31 days of 400 districts, 1,193,376 rows, from `gridsum-lab past` over loopback, in the dev profile. That server signs each interval
-as it is asked for, where a node would read it from disk. The 32-core machine was overloaded throughout (load 32 to 58), which slows every row: the
+as it is asked for, where a node would read it from disk. The 32-core machine was overloaded throughout (load 32 to 63), which slows every row: the
 newcomer had timed the first at 42 s.
 
 | Python's `totals` | three runs, in seconds |
@@ -35,9 +35,10 @@ newcomer had timed the first at 42 s.
 | One request of JSON for each interval, and a pydantic object for each statement | 64.5, 64.3, 68.3 |
 | Runs of intervals in binary, hashed where they lie; plain tuples | 10.1, 10.2, 10.1 |
 | **And three blocks under way at once**, which hides the waiting and the signatures | 11.4, 8.3, 7.4 |
-| The same, as `energy` by the day | 7.7, 7.7, 6.6 |
+| The same again, five minutes later | 7.8, 7.7, 8.0 |
+| As `energy` by the day, both times | 7.7, 7.7, 6.6; 8.2, 7.8, 8.7 |
 
-The first run of the third row missed the aim of 10 s, while the machine was at its busiest. `gridsum totals --per day` took 4.2 to 4.6 s, and
+The first run of the third row missed the aim of 10 s; a compiler and a browser were starting beside it. `gridsum totals --per day` took 4.2 to 4.9 s, and
 `read_csv`, which verifies nothing, 2.1 to 2.5 s. What is left in Python is 2.4 million calls of BLAKE3 and the walk over the statements, about a quarter
 each. Calling Rust would remove both, but the package is worth having because it shares no code with the nodes. The download is 150 MB, so a link under
 about 150 Mbit/s sets the pace.
