@@ -2,10 +2,12 @@
 //! a crash, an outage of either side and the very first start are all the same thing.
 
 use crate::store::{Clock, Store};
-use anyhow::{Context, bail};
+use anyhow::Context;
 use futures::StreamExt;
 use gridsum_client::now_ms;
 use gridsum_client::reader::{NoTotals, Reader, Which};
+use gridsum_protocol::billing::SignedCalendar;
+use gridsum_protocol::charter::Charter;
 use gridsum_protocol::history::History;
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::wire;
@@ -66,7 +68,7 @@ impl Follower {
         };
         self.reader.grow(history).await;
         // The committee file may be of a later epoch than the oldest totals.
-        let newest = |charter: &gridsum_protocol::charter::Charter| charter.newest().terms().epoch;
+        let newest = |charter: &Charter| charter.newest().terms().epoch;
         if self.reader.charter().trusted().terms().epoch > 0
             && newest(history.charter()) >= newest(self.reader.charter())
         {
@@ -87,7 +89,7 @@ impl Follower {
     async fn calendars(&self) -> anyhow::Result<()> {
         let known = self.store.periods().await?;
         let holds = |bytes: &[u8]| {
-            let signed = wire::decode_versioned::<gridsum_protocol::billing::SignedCalendar>(bytes);
+            let signed = wire::decode_versioned::<SignedCalendar>(bytes);
             signed.is_ok_and(|signed| signed.verify(self.reader.charter().newest()).is_ok())
         };
         for signed in self.reader.calendars(0).await? {
@@ -114,23 +116,23 @@ impl Follower {
             self.reader.publication(Which::Interval(interval), wait)
         };
         let mut fetches = futures::stream::iter(next..=last).map(fetch).buffered(FETCHES_AT_ONCE);
-        let mut publications = Vec::new();
-        while let Some(fetched) = fetches.next().await {
-            match fetched {
-                Ok(publication) => publications.push(publication),
-                Err(_) if !publications.is_empty() => break,
-                Err(NoTotals::Unanswered(why)) if why.is_absent() && self.may_wait_for(next) => {
-                    tokio::time::sleep(RETRY_PAUSE).await;
-                    break;
-                }
-                Err(why) => bail!("interval {next}: {why}"),
-            }
+        let (mut publications, mut failure) = (Vec::new(), None);
+        while failure.is_none()
+            && let Some(fetched) = fetches.next().await
+        {
+            fetched.map_or_else(|why| failure = Some(why), |publication| publications.push(publication));
         }
+        drop(fetches);
+        // Even with no totals, the first calendar may have brought the time zone.
         let periods = self.store.periods().await?;
         let clock = Clock::new(schedule, periods.first().map(|it| &it.calendar), self.zone.as_deref());
         self.store.add_totals(&publications, &clock).await?;
-        if let Some(last) = publications.last() {
-            tracing::info!(from = next, to = last.interval(), "stored verified totals");
+        match (publications.last(), failure) {
+            (Some(last), _) => tracing::info!(from = next, to = last.interval(), "stored verified totals"),
+            (None, Some(NoTotals::Unanswered(why))) if why.is_absent() && self.may_wait_for(next) => {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            (None, why) => why.map_or(Ok(()), Err).with_context(|| format!("interval {next}"))?,
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod deployment;
 mod device;
 mod handing_in;
 mod liars;
+mod office;
 mod outages;
 mod privacy;
 mod refusals;

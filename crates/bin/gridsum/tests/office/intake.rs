@@ -1,0 +1,100 @@
+//! What the office says to meters.
+
+use crate::homes::{WEEK, honest};
+use crate::town::{NIGHT_AND_DAY, exchange_secret};
+use crate::{select, town};
+use gridsum_protocol::billing::{Enquiry, Refusal, Request, Response, Statement, Stay};
+
+on_both!(
+    a_bad_statement_costs_nothing_but_itself,
+    a_call_names_the_due_period_and_the_moves_that_a_meter_allows
+);
+
+fn a_bad_statement_costs_nothing_but_itself(database: Option<String>) {
+    let town = town(database, &[("Harbour", 1..9), ("Hill", u64::MAX - 1..u64::MAX)]);
+    let calendar = town.calendar("2025-10-20", "2025-11-02", NIGHT_AND_DAY);
+    let (office, of) = (town.open_office(), |meter| honest(&calendar, meter));
+    let Request::Statement(mut damaged) = town.seal(of(2)) else { unreachable!() };
+    damaged.0[100] ^= 1;
+    let cases = [
+        (town.seal(of(1)), None),
+        (Request::Statement(damaged), Some(Refusal::Unreadable)),
+        (town.seal(of(99)), Some(Refusal::UnknownMeter)),
+        (town.seal_as(4, of(3)), Some(Refusal::Signature)),
+        (town.seal(Statement { calendar: Default::default(), ..of(4) }), Some(Refusal::UnknownCalendar)),
+        (town.seal(Statement { stay: Stay { from_day: 9, until_day: 200 }, ..of(5) }), Some(Refusal::Shape)),
+        (town.seal(Statement { unmetered: 1, ..of(1) }), Some(Refusal::Conflict)),
+        (
+            town.seal(Statement { stay: Stay { from_day: 7, until_day: 14 }, ..of(1) }),
+            Some(Refusal::Conflict),
+        ),
+        (town.seal(of(1)), None),
+        (town.seal(Statement { stay: WEEK, ..of(6) }), None),
+        (town.seal(Statement { stay: Stay { from_day: 7, until_day: 14 }, ..of(6) }), None),
+        (town.seal(of(u64::MAX - 1)), None),
+    ];
+    let requests = cases.clone().map(|(request, _)| request);
+    for _again in 0..2 {
+        for ((request, refusal), response) in cases.iter().zip(town.post(&office, &requests)) {
+            match refusal {
+                Some(refusal) => assert_eq!(response, Response::Refused(*refusal)),
+                None => assert!(town.is_receipt(request, &response), "{response:?}"),
+            }
+        }
+    }
+    let stored = select(&town, &["meter", "from_day"], "statements ORDER BY meter, from_day");
+    assert_eq!(stored, ["-2 0", "1 0", "6 0", "6 7"]);
+    let log = town.log();
+    assert!(log.contains("not signed with the meter's enrolled key meter=3"), "{log}");
+}
+
+fn a_call_names_the_due_period_and_the_moves_that_a_meter_allows(database: Option<String>) {
+    let town = town(database, &[("Harbour", 1..4)]);
+    let october = town.calendar("2025-10-20", "2025-11-16", NIGHT_AND_DAY);
+    let november = town.calendar("2025-11-17", "2025-11-23", NIGHT_AND_DAY);
+    let office = town.open_office();
+    let moves = "meter,day\n1,2025-10-22\n1,2025-10-30\n1,2025-11-02\n2,30/10/2025\n7,2025-10-30\n1,2025-11-06\n2\n1,2025-11-15\n";
+    town.write("moves.csv", moves);
+    let (out, errors) = town.run(1, "moves moves.csv");
+    assert_eq!(out, "Recorded 5 move(s).\n");
+    for place in
+        ["line 5: \"30/10/2025\" is not a date", "line 6: meter 7 was never", "line 8: the row has 1 values"]
+    {
+        assert!(errors.contains(&format!("moves.csv, {place}")), "{errors}");
+    }
+
+    let ask = |office, meter, from| {
+        let enquiry = Enquiry { meter, from, nonce: [7; 16] };
+        match town.post(office, &[Request::Enquiry(enquiry)]).remove(0) {
+            Response::Call(sealed) => {
+                let signed = sealed.open(&exchange_secret(meter)).unwrap();
+                assert!(signed.verify(&enquiry, &town.office.public()));
+                Ok((signed.call.calendar, signed.call.moves))
+            }
+            other => Err(other),
+        }
+    };
+    assert_eq!(ask(&office, 1, 0), Ok((october.digest(), vec![10, 17])));
+    assert_eq!(ask(&office, 2, november.first - 1), Ok((october.digest(), vec![])));
+    assert_eq!(ask(&office, 1, november.first), Ok((november.digest(), vec![])));
+    assert_eq!(ask(&office, 1, november.period().end), Err(Response::Wait));
+    assert_eq!(ask(&office, 7, 0), Err(Response::Refused(Refusal::UnknownMeter)));
+
+    town.write("moves.csv", "day,meter\n2025-10-30,1\n");
+    town.run(0, "moves moves.csv --undo");
+    assert_eq!(ask(&office, 1, 0), Ok((october.digest(), vec![13])));
+    let patient = town.start_office("--call-after 4000000");
+    assert_eq!(ask(&patient, 1, 0), Err(Response::Wait));
+}
+
+#[test]
+fn a_database_is_private_and_serves_one_deployment() {
+    let first = town(None, &[("Harbour", 1..4)]);
+    assert!(first.run(3, "status").1.contains("there is no database"));
+    drop(first.open_office());
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&std::fs::metadata(&first.database).unwrap()) & 0o077, 0);
+    let second = town(Some(first.database.clone()), &[("Harbour", 1..5)]);
+    assert!(second.run(3, "run --office-key office.key").1.contains("belongs to another deployment"));
+    let (_, errors) = first.run(3, "status --database postgres://office:hunter2@localhost/x?host=/nowhere");
+    assert!(errors.contains("cannot open the database") && !errors.contains("hunter2"), "{errors}");
+}

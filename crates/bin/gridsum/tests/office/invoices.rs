@@ -1,0 +1,135 @@
+//! From statements and a tariff to invoices.
+
+use crate::homes::{WEEK, honest, statement};
+use crate::town;
+use crate::town::NIGHT_AND_DAY;
+use gridsum_billing::invoice::Invoice;
+use gridsum_protocol::billing::{Figure, Statement, Stay};
+use serde_json::Value;
+
+const TARIFF: &str = "currency = 'EUR'\n[import]\nnight = 0.1\nday = '0.3025'\n[export]\nnight = 0.01\n'*' = 0.045\n\
+                      [[charge]]\nname = 'standing, daily'\nper_day = 0.2\n";
+
+on_both!(every_invoice_is_exact_and_passes_its_homes_check, moves_and_silent_meters_get_marked_estimates);
+
+/// There are meters enough for two pages, and a few state.
+fn every_invoice_is_exact_and_passes_its_homes_check(database: Option<String>) {
+    let town = town(database, &[("Harbour", 1..4200), ("Hill", u64::MAX - 1..u64::MAX)]);
+    let calendar = town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    let mut statements = Vec::from_iter((4080..4110).map(|meter| honest(&calendar, meter)));
+    statements[0].import[1].kwh = Figure::KWH_MAX;
+    town.send(&town.open_office(), statements.clone());
+    town.write("tariff.toml", TARIFF);
+
+    let bills = town.json(0, "invoices --tariff tariff.toml");
+    let invoices = Vec::from_iter(bills.into_iter().map(|it| serde_json::from_value::<Invoice>(it).unwrap()));
+    assert!(invoices.iter().map(|it| it.meter).eq([u64::MAX - 1].into_iter().chain(1..4200)));
+    assert_eq!(invoices.iter().filter(|it| !it.estimated).count(), statements.len());
+    for statement in &statements {
+        let invoice = &invoices[statement.meter as usize];
+        assert_eq!(invoice.check(statement, &calendar), []);
+        let [night, day, export] =
+            [statement.import[0], statement.import[1], statement.export[0]].map(|it| it.kwh);
+        let cents = (night * 1000 + day * 3025 + 7 * 2000 - export * 450 + 50) / 100;
+        assert_eq!(invoice.total.to_string(), format!("{}.{:02}", cents / 100, cents % 100));
+    }
+    assert_eq!(town.run(0, "invoices --tariff tariff.toml").0.matches("meter,district").count(), 1);
+}
+
+fn moves_and_silent_meters_get_marked_estimates(database: Option<String>) {
+    let town = town(database, &[("Harbour", 1..9)]);
+    let before = town.calendar("2025-10-20", "2025-10-26", "band = [{ name = 'flat' }]");
+    let now = town.calendar("2025-10-27", "2025-11-09", NIGHT_AND_DAY);
+    let office = town.open_office();
+    town.write("moves.csv", "meter,day\n2,2025-11-03\n3,2025-10-29\n7,2025-11-03\n");
+    town.run(0, "moves moves.csv");
+
+    // Everyone takes twice as much as in the week before. Home 4 is four times the others' size.
+    town.send(
+        &office,
+        (1..=4).map(|meter| statement(&before, meter, WEEK, |_| if meter == 4 { 2000 } else { 500 })),
+    );
+    let [both, second] = [0, 7].map(|from_day| Stay { from_day, until_day: 14 });
+    let of = |meter, stay| statement(&now, meter, stay, |_| 1000);
+    let blank = Statement { import: Vec::new(), export: Vec::new(), unmetered: 1300, ..of(6, both) };
+    let merged = Statement {
+        import: vec![Figure { bands: 3, kwh: 1344 }],
+        export: vec![Figure { bands: 3, kwh: 10 }],
+        ..of(8, both)
+    };
+    town.send(&office, [of(1, both), of(2, WEEK), of(2, second), of(3, both), blank, of(7, WEEK)]);
+    town.write("tariff.toml", TARIFF);
+
+    let brief = |bill: &Value| {
+        assert_eq!(bill["estimated"], bill["basis"] != "statement");
+        let kwh =
+            Vec::from_iter(bill["lines"].as_array().unwrap().iter().map(|line| line["kwh"].to_string()));
+        let words = ["meter", "first_day", "last_day", "basis"].map(|field| bill[field].as_str().unwrap());
+        format!("{} {}", words.join(" "), kwh.join("+"))
+    };
+    assert_eq!(
+        Vec::from_iter(town.json(0, "invoices --tariff tariff.toml").iter().map(brief)),
+        [
+            "1 2025-10-27 2025-11-09 statement 504+840",
+            "2 2025-10-27 2025-11-02 statement 252+420",
+            "2 2025-11-03 2025-11-09 statement 252+420",
+            "3 2025-10-27 2025-10-28 apportioned 72+120",
+            "3 2025-10-29 2025-11-09 apportioned 432+720",
+            "4 2025-10-27 2025-11-09 history 2016+3360",
+            "5 2025-10-27 2025-11-09 peers 504+840",
+            "6 2025-10-27 2025-11-09 peers 504+840",
+            "7 2025-10-27 2025-11-02 statement 252+420",
+            "7 2025-11-03 2025-11-09 peers 252+420",
+            "8 2025-10-27 2025-11-09 peers 504+840",
+        ]
+    );
+
+    // A statement replaces the estimate. Its merged bands get the prices that are best for the home.
+    town.send(&office, [merged]);
+    let rows = [
+        "import,night+day,1344,0.1,134.4",
+        "export,night+day,10,0.045,-0.450",
+        "charge,\"standing, daily\",,,2.8",
+        "total,,,,136.75",
+    ];
+    let rows = rows.map(|row| format!("8,Harbour,2025-10-27,2025-11-09,false,statement,{row},EUR\n"));
+    let header = "meter,district,first_day,last_day,estimated,basis,kind,item,kwh,price,amount,currency\n";
+    assert_eq!(
+        town.run(0, "invoices --tariff tariff.toml --meter 8").0,
+        format!("{header}{}", rows.concat())
+    );
+    town.write("tariff.toml", &TARIFF.replace("night = 0.1\n", "night = 0.1\n'day + night' = 0.25\n"));
+    assert_eq!(town.json(0, "invoices --tariff tariff.toml --meter 8")[0]["total"], "338.35");
+
+    town.write(
+        "flat.toml",
+        "currency = 'JPY'\ndecimals = 0\nimport = { flat = 30.25 }\nexport = { flat = 0 }",
+    );
+    assert_eq!(
+        town.json(0, "invoices --tariff flat.toml --period 2025-10-22 --meter 1")[0]["total"],
+        "10225"
+    );
+}
+
+#[test]
+fn a_mistake_in_a_tariff_is_named_with_its_line() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    drop(town.open_office());
+    for (right, wrong, error) in [
+        ("'EUR'", "'euro'", "line 1: a currency is three capitals"),
+        ("night = 0.1\n", "nihgt = 0.1\n", "line 3: the calendar has no band \"nihgt\", but night, day"),
+        ("night = 0.1\n", "", "line 2: band \"night\" has no price"),
+        ("'0.3025'", "'0,3025'", "line 4: a price is a number"),
+        ("'0.3025'", "0.123456789", "line 4: a price is a number"),
+        ("'0.3025'", "nan", "line 4: a price is a number"),
+        ("0.045", "", "line 7: "),
+        ("per_day", "per_month", "line 10: unknown field `per_month`"),
+    ] {
+        town.write("tariff.toml", &TARIFF.replace(right, wrong));
+        let (out, errors) = town.run(3, "invoices --tariff tariff.toml --period 2025-10-20");
+        assert!(out.is_empty() && errors.contains(&format!("tariff.toml, {error}")), "{errors}");
+    }
+    assert!(town.run(3, "invoices --tariff tariff.toml").1.contains("no statement has come yet"));
+    assert!(town.run(3, "reconcile --period 2025-12-01").1.contains("no calendar includes 2025-12-01"));
+}

@@ -1,0 +1,114 @@
+//! Statements against totals, and against feeder meters.
+
+use crate::homes::{WEEK, honest, reading, statement};
+use crate::town;
+use crate::town::NIGHT_AND_DAY;
+use gridsum_protocol::{Interval, MeterId, wire};
+use serde_json::Value;
+
+on_both!(
+    honest_districts_close_and_each_liar_shows_in_its_own,
+    losses_are_what_feeders_delivered_less_what_is_billed
+);
+
+fn honest_districts_close_and_each_liar_shows_in_its_own(database: Option<String>) {
+    let districts = [
+        ("Calm", 0..60),
+        ("Hides", 100..160),
+        ("Rough", 200..260),
+        ("Shaves", 300..360),
+        ("Shifts", 400..460),
+    ];
+    let town = town(database, &districts);
+    let calendar = town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    // In Rough, meter 201 dies on Thursday, a solar home is out for a day, all are for three hours, and 1 in 100 is late.
+    let is_missed = |meter: MeterId, interval: Interval| {
+        (meter == 201 && interval > 300)
+            || (meter == 210 && interval / 96 == 2)
+            || (meter / 100 == 2
+                && ((70..82).contains(&interval) || wire::digest("late", &(meter, interval)).0[0] < 3))
+    };
+    let to_committee = |meter, interval| match meter {
+        101 => Some(reading(meter, interval) / 4),
+        _ => (!is_missed(meter, interval)).then(|| reading(meter, interval)),
+    };
+    let to_office = |meter| match meter {
+        302 => statement(&calendar, meter, WEEK, |interval| reading(meter, interval) / 2),
+        // Merged export blurs each band by some 300 kWh here, which is more than one home can shift.
+        401..=404 => {
+            let mut shifted = honest(&calendar, meter);
+            shifted.import[0].kwh += std::mem::take(&mut shifted.import[1].kwh);
+            shifted
+        }
+        _ => honest(&calendar, meter),
+    };
+    town.publish(675, to_committee);
+    let office = town.open_office();
+    town.send(
+        &office,
+        districts.iter().flat_map(|(_, meters)| meters.clone()).filter(|&it| it != 201).map(to_office),
+    );
+    assert!(town.json(1, "reconcile").iter().all(|it| it["verdict"] == "unknown"));
+    town.publish(676, to_committee);
+    town.await_office();
+
+    println!("{}", town.run(1, "reconcile").0);
+    let balances = town.json(1, "reconcile");
+    let wholes = Vec::from_iter(balances.iter().filter(|it| it["band"].is_null()));
+    let verdicts = Vec::from_iter(wholes.iter().map(|it| it["verdict"].as_str().unwrap()));
+    assert_eq!(verdicts, ["closes", "under_counted", "closes", "under_stated", "closes"]);
+    for district in [0, 2] {
+        assert!(balances[3 * district..][..2].iter().all(|it| it["verdict"] == "closes"));
+    }
+    assert_eq!([&balances[13]["band"], &balances[13]["verdict"]], ["day", "under_stated"]);
+
+    let number = |balance: &Value, field: &str| balance[field].as_i64().unwrap();
+    let readings =
+        |meters: std::ops::Range<MeterId>| meters.flat_map(|meter| (0..676).map(move |it| (meter, it)));
+    let calm: i64 = readings(0..60).map(|(meter, interval)| reading(meter, interval)).sum();
+    assert_eq!([number(wholes[0], "counted_wh"), number(wholes[0], "missed_readings")], [calm, 0]);
+    let missed = Vec::from_iter(readings(200..260).filter(|&(meter, interval)| is_missed(meter, interval)));
+    let missed_wh: i64 = missed.iter().map(|&(meter, interval)| reading(meter, interval)).sum();
+    let rough =
+        ["missed_readings", "refused_intervals", "silent_meters"].map(|field| number(wholes[2], field));
+    assert_eq!(rough, [missed.len() as i64, 12, 1]);
+    assert!((number(wholes[2], "missed_wh") - missed_wh).abs() < missed_wh / 4);
+}
+
+fn losses_are_what_feeders_delivered_less_what_is_billed(database: Option<String>) {
+    let town = town(database, &[("Harbour", 0..2), ("Hill", 2..4), ("Marsh", 4..6)]);
+    let calendar = town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    town.send(&town.open_office(), (1..6).map(|meter| statement(&calendar, meter, WEEK, |_| 1000)));
+    let (monday, thursday, end) = ("2025-10-20T00:00+02:00", "2025-10-23T12:00Z", "2025-10-27T00:00+01:00");
+    let rows = [
+        "district,feeder,start,end,kwh".into(),
+        format!("Harbour,north,{thursday},{end},500.5"),
+        format!("Harbour,north,{monday},{thursday},499.5"),
+        format!("Harbour,south,{monday},{end},408"),
+        format!("Harbour,south,{end},2025-11-03T00:00+01:00,9999"),
+        format!("Harbour,south,{thursday},{end},1"),
+        format!("Hill,east,{monday},{thursday},700"),
+        format!("Hill,east,{thursday},{end},lots"),
+        format!("Hil,east,{monday},{end},700"),
+        format!("Hill,east,2025-10-19T00:00Z,{end},700"),
+    ];
+    town.write("feeders.csv", &rows.join("\n"));
+    let (out, errors) = town.run(1, "losses feeders.csv --csv");
+    assert_eq!(
+        Vec::from_iter(out.lines()),
+        [
+            "district,fed_wh,billed_wh,estimated_wh,loss_wh,loss_percent,lacking",
+            "Harbour,1408000,1352000,676000,56000,3.98,",
+            "Hill,,1352000,0,,,\"feeder \"\"east\"\" has no row from 2025-10-23T12:00:00Z\"",
+            "Marsh,,1352000,0,,,it has no feeder meter",
+        ]
+    );
+    let places = [
+        "6: feeder \"south\" has another row",
+        "8: \"lots\" is not",
+        "9: the period has no district",
+        "10: the row lies partly",
+    ];
+    assert_eq!(errors.lines().count(), places.len());
+    assert!(places.iter().all(|place| errors.contains(&format!("feeders.csv, line {place}"))), "{errors}");
+}

@@ -1,0 +1,285 @@
+//! A real office, with everything around it played: operators that have weeks of totals to serve, and meters.
+
+#![allow(dead_code, reason = "the benchmark uses a part of this")]
+
+use axum::extract::{Path as UrlPath, RawQuery, State};
+use axum::http::StatusCode;
+use axum::{Json, Router, routing::get};
+use gridsum_client::access::Access;
+use gridsum_client::uplink::{OfficeLink, Transport};
+use gridsum_crypto::{pad::ExchangeSecret, schnorr};
+use gridsum_protocol::billing::{
+    Approval, Calendar, OfficeSecret, Request, Response, SignedCalendar, Statement,
+};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::cover::Count;
+use gridsum_protocol::keys::Endorsement;
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::roster::{Class, Enrolment, Roster};
+use gridsum_protocol::totals::{self, Outcome, Publication, SignedSummary, Summary};
+use gridsum_protocol::{Interval, MeterId, Threshold, wire};
+use rayon::prelude::*;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, RwLock};
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+
+/// Interval 0 starts on Monday, 20 October 2025 in Brussels. The clocks go back on the Sunday.
+const START_MS: u64 = 1_760_911_200_000;
+const PATIENCE: Duration = Duration::from_secs(180);
+pub const NIGHT_AND_DAY: &str = "band = [{ name = 'night', hours = '22:00-07:00' }, { name = 'day' }]";
+
+pub struct Town {
+    pub runtime: Runtime,
+    pub database: String,
+    pub office: OfficeSecret,
+    pub roster: Roster,
+    pub served: Arc<RwLock<Served>>,
+    rehearsal: Rehearsal,
+    committee: Committee,
+    folder: tempfile::TempDir,
+}
+
+/// What every operator serves.
+#[derive(Default)]
+pub struct Served {
+    roster: axum::body::Bytes,
+    calendars: Vec<SignedCalendar>,
+    pub publications: Vec<Publication>,
+}
+
+impl Town {
+    /// The database is a URL, or by default SQLite in a new folder under `parent`.
+    pub fn new(parent: &Path, database: Option<String>, meters: &[(&str, MeterId)]) -> Self {
+        let (runtime, folder) = (Runtime::new().unwrap(), tempfile::tempdir_in(parent).unwrap());
+        let enrolments: Vec<_> =
+            meters.par_iter().map(|&(district, meter)| (district, enrolment(meter))).collect();
+        let roster = Roster::new(enrolments).unwrap();
+        let served = Arc::new(RwLock::new(Served { roster: roster.encode().into(), ..Served::default() }));
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        runtime.spawn(axum::serve(listener, operators(served.clone())).into_future());
+
+        let addresses = |operator, _| (format!("127.0.0.1:{operator}"), format!("{url}/{operator}"));
+        let threshold = Threshold::new(4).unwrap();
+        let mut rehearsal = Rehearsal::new(threshold, 1, roster.digest(), addresses, &mut rand::rng());
+        rehearsal.terms.schedule.first_close_ms = START_MS + 900_000;
+        let committee = rehearsal.sign().unwrap();
+        std::fs::write(folder.path().join("committee.toml"), committee.to_toml()).unwrap();
+        let key = gridsum_ceremony::files::establish_key(&folder.path().join("office.key"), &mut rand::rng());
+        let database = database.unwrap_or_else(|| folder.path().join("our office?.db").display().to_string());
+        Self {
+            runtime,
+            database,
+            office: OfficeSecret::new(key.unwrap()),
+            roster,
+            served,
+            rehearsal,
+            committee,
+            folder,
+        }
+    }
+
+    /// Publishes a calendar.
+    pub fn calendar(&self, first_day: &str, last_day: &str, bands: &str) -> Calendar {
+        let text =
+            format!("time_zone = 'Europe/Brussels'\nfirst_day = {first_day}\nlast_day = {last_day}\n{bands}");
+        let path = self.write("calendar.toml", &text);
+        let calendar =
+            gridsum_billing::file::compile(&path, &self.committee, self.office.public()).unwrap().calendar;
+        let approvals =
+            self.rehearsal.operators.iter().map(|it| Approval::sign(&calendar, &it.signing)).collect();
+        let signed = SignedCalendar {
+            approvals,
+            ..SignedCalendar::propose(calendar.clone(), &self.rehearsal.utility)
+        };
+        self.served.write().unwrap().calendars.push(signed);
+        calendar
+    }
+
+    /// Publishes every interval before `until`. A reading of `None` is not counted.
+    pub fn publish(&self, until: Interval, reading: impl Fn(MeterId, Interval) -> Option<i64> + Sync) {
+        let publication = |interval| {
+            let tally = |district: &gridsum_protocol::roster::District| {
+                let readings = district.meters.iter().filter_map(|it| reading(it.meter, interval));
+                let (counted, wh) = readings.fold((0, 0), |(count, sum), wh| (count + 1, sum + wh));
+                (Count { counted, vouched: counted, ..district.count() }, wh)
+            };
+            let total = |name, (count, wh): (Count, i64)| {
+                let refused = Outcome::Refused { reason: totals::Refusal::TooFewMeters };
+                let outcome =
+                    if count.counted < 50 { refused } else { Outcome::Published { wh, blinding: [0; 32] } };
+                totals::Statement::new(name, outcome, count, Vec::new())
+            };
+            let mut statements =
+                Vec::from_iter(self.roster.districts().iter().map(|it| total(Some(&*it.name), tally(it))));
+            let published = || statements.iter().filter(|it| it.wh().is_some());
+            let count = Count {
+                counted: published().map(|it| it.counted).sum(),
+                ..statements.iter().map(|it| it.count()).sum()
+            };
+            statements.push(total(None, (count, published().filter_map(|it| it.wh()).sum())));
+            self.sign(interval, statements)
+        };
+        let from = self.served.read().unwrap().publications.len() as Interval;
+        let publications: Vec<_> = (from..until).into_par_iter().map(publication).collect();
+        self.served.write().unwrap().publications.extend(publications);
+    }
+
+    fn sign(&self, interval: Interval, statements: Vec<totals::Statement>) -> Publication {
+        let summary = Summary {
+            committee: self.committee.fingerprint(),
+            epoch: 0,
+            interval,
+            roster: self.roster.digest(),
+            amendment: None,
+            statements: statements.len() as u32,
+            root: totals::Statement::root(&statements),
+        };
+        let signers = self.committee.threshold().operators().zip(&self.rehearsal.operators).take(3);
+        let signatures = signers
+            .map(|(operator, it)| Endorsement { operator, signature: it.signing.sign(&summary.digest()) });
+        Publication { signed: SignedSummary { summary, signatures: signatures.collect() }, statements }
+    }
+
+    /// A statement as its meter would send it.
+    pub fn seal(&self, statement: Statement) -> Request {
+        self.seal_as(statement.meter, statement)
+    }
+
+    pub fn seal_as(&self, meter: MeterId, statement: Statement) -> Request {
+        let signed = statement.sign(&schnorr::SigningKey::from_seed(&seed(meter)));
+        Request::Statement(signed.seal(&exchange_secret(meter), &self.office.public()).unwrap())
+    }
+
+    /// Starts the office, and waits until it has all that is published.
+    pub fn open_office(&self) -> Office {
+        let office = self.start_office("");
+        self.await_office();
+        office
+    }
+
+    pub fn start_office(&self, arguments: &str) -> Office {
+        let mut command =
+            self.command(&format!("run --office-key office.key --listen 127.0.0.1:0 {arguments}"));
+        let log = std::fs::File::options().create(true).append(true).open(self.path("office.log")).unwrap();
+        let mut child = command.stdout(Stdio::piped()).stderr(log).spawn().unwrap();
+        let line = BufReader::new(child.stdout.as_mut().unwrap()).lines().next();
+        let url = line.unwrap_or_else(|| panic!("{}", self.log())).unwrap().replace("listening on ", "");
+        Office { child, link: OfficeLink::new(&url, Transport::Http, &Access::default()).unwrap() }
+    }
+
+    pub fn await_office(&self) {
+        let store = self.runtime.block_on(gridsum_office::Store::open(&self.database)).unwrap();
+        let held = async || anyhow::Ok((store.next_interval().await? as usize, store.periods().await?.len()));
+        let served = self.served.read().map(|it| (it.publications.len(), it.calendars.len())).unwrap();
+        self.eventually("the office", || self.runtime.block_on(held()).ok() == Some(served));
+        self.runtime.block_on(store.pool().close());
+    }
+
+    /// Sends statements, each of which must get a receipt.
+    pub fn send(&self, office: &Office, statements: impl IntoIterator<Item = Statement>) {
+        let requests = Vec::from_iter(statements.into_iter().map(|it| self.seal(it)));
+        for (request, response) in requests.iter().zip(self.post(office, &requests)) {
+            assert!(self.is_receipt(request, &response), "{response:?}");
+        }
+    }
+
+    pub fn post(&self, office: &Office, requests: &[Request]) -> Vec<Response> {
+        self.runtime.block_on(office.link.post(requests)).unwrap()
+    }
+
+    pub fn is_receipt(&self, request: &Request, response: &Response) -> bool {
+        matches!((request, response), (Request::Statement(sealed), Response::Receipt(receipt))
+            if receipt.verify(sealed, &self.office.public()))
+    }
+
+    /// Runs `gridsum office`, which must exit with `code`. Returns its output, and then its errors.
+    #[track_caller]
+    pub fn run(&self, code: i32, arguments: &str) -> (String, String) {
+        let output = self.command(arguments).output().unwrap();
+        let [out, errors] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert_eq!(output.status.code(), Some(code), "{arguments}\n{out}{errors}");
+        (out, errors)
+    }
+
+    #[track_caller]
+    pub fn json(&self, code: i32, arguments: &str) -> Vec<serde_json::Value> {
+        let (out, _) = self.run(code, &format!("{arguments} --json"));
+        out.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    pub fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum"));
+        command.arg("office").args(arguments.split_whitespace()).current_dir(self.folder.path());
+        command.env("GRIDSUM_COMMITTEE", "committee.toml").env("GRIDSUM_DATABASE", &self.database);
+        command
+    }
+
+    #[track_caller]
+    pub fn eventually(&self, what: &str, mut holds: impl FnMut() -> bool) {
+        let start = Instant::now();
+        while !holds() {
+            assert!(start.elapsed() < PATIENCE, "gave up waiting for {what}\n{}", self.log());
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    pub fn log(&self) -> String {
+        std::fs::read_to_string(self.path("office.log")).unwrap_or_default()
+    }
+
+    pub fn write(&self, name: &str, text: &str) -> PathBuf {
+        std::fs::write(self.path(name), text).unwrap();
+        self.path(name)
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+}
+
+/// A running office. It is killed when this is dropped.
+pub struct Office {
+    pub child: Child,
+    pub link: OfficeLink,
+}
+
+impl Drop for Office {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+pub fn exchange_secret(meter: MeterId) -> ExchangeSecret {
+    ExchangeSecret::from_seed(&seed(meter))
+}
+
+fn enrolment(meter: MeterId) -> Enrolment {
+    let signing_key = schnorr::SigningKey::from_seed(&seed(meter)).public();
+    Enrolment { meter, class: Class::Household, signing_key, exchange_key: exchange_secret(meter).public() }
+}
+
+fn seed(meter: MeterId) -> [u8; 32] {
+    wire::digest("a played meter", &meter).0
+}
+
+fn operators(served: Arc<RwLock<Served>>) -> Router {
+    type Shared = State<Arc<RwLock<Served>>>;
+    let roster = async |served: Shared| served.read().unwrap().roster.clone();
+    let totals = async |served: Shared, UrlPath((_, interval)): UrlPath<(u8, usize)>| {
+        served.read().unwrap().publications.get(interval).cloned().map(Json).ok_or(StatusCode::NOT_FOUND)
+    };
+    let calendar = async |served: Shared, RawQuery(query): RawQuery| {
+        let (from, served) = (query.unwrap().replace("from=", "").parse().unwrap(), served.read().unwrap());
+        let next = served.calendars.iter().find(|it| it.calendar.period().end > from);
+        next.map(wire::encode_versioned).ok_or(StatusCode::NOT_FOUND)
+    };
+    Router::new()
+        .route("/{operator}/v1/rosters/{digest}", get(roster))
+        .route("/{operator}/v1/intervals/{interval}", get(totals))
+        .route("/{operator}/v1/calendars", get(calendar))
+        .with_state(served)
+}
