@@ -15,6 +15,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Amendments](amendments.md): changing the roster and the committee without stopping.
 - [Vouching](vouching.md): cover that neither the utility nor the network can take away.
 - [Statements](statements.md): bills that the meter adds up itself, and what building them changed in the design.
+- [The office](office.md): one SQL for two databases, and how large a gap between bills and totals is honest.
 - [Breaking up the round](breaking-up-the-round.md): one owner for each piece of state, and how we knew that nothing changed.
 
 ## Getting in

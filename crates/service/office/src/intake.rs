@@ -8,7 +8,7 @@ use gridsum_protocol::label::Label;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
 use rayon::prelude::*;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use tokio::task::spawn_blocking;
 
 /// Signatures that are verified as one. Larger batches save no more.
@@ -80,7 +80,14 @@ impl Intake {
     fn due<'a>(&self, periods: &'a [Period], from: Interval, now: UnixMs) -> Option<&'a Period> {
         let period = periods.iter().find(|period| period.calendar.period().end > from)?;
         let from = period.calendar.period().end.saturating_add(self.call_after_intervals);
-        (period.calendar.office == self.secret.public() && now >= self.schedule.start(from)).then_some(period)
+        if period.calendar.office != self.secret.public() {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| {
+                tracing::error!(%period.first_day, "meters wait for a period whose calendar names another office key")
+            });
+            return None;
+        }
+        (now >= self.schedule.start(from)).then_some(period)
     }
 
     /// The response to each statement.
