@@ -31,7 +31,7 @@ Invoices are not stored. They follow from the statements, the moves and the tari
 Statements hold all energy, and totals only what was on time. So an honest gap is the energy of the missed readings, which is exactly what nobody may know. The hard bound, 32 kWh for each, would explain anything.
 The inclusion lists say whose readings were missed, but take 52 bytes a reading, or 310 GB a month, and are gone after two days.
 
-So a missed reading is allowed some multiple of a typical one. We drew districts from a week of 536 Swiss homes, 400 times for each row, took readings out, and counted false alarms. *Room* is the median distance from the
+So a missed reading is allowed some multiple of a typical one. [A trial](../experiments/allowance.py) drew districts from a week of 536 Swiss homes, 400 times for each row, took readings out, and counted false alarms. *Room* is the median distance from the
 gap to the upper limit under the last rule, as a share of the district's energy.
 
 | homes | missed | 1 × mean | 3 × mean | 1 × root mean square | **3 × root mean square** | room |
@@ -46,7 +46,7 @@ gap to the upper limit under the last rule, as a share of the district's energy.
 | 500 | one home, all week | 33 | 8 | 27 | **4** | 1.0% |
 
 The rule was chosen before this trial, and the trial left it standing. It has a price: scattered losses average out, and would need no factor at all, but the office cannot see that they are scattered. At 5,000 homes
-and 0.5% missed, a lie has to be that of dozens of homes before it shows. Rounding gets its worst case, and not a few standard deviations, because small figures all round the same way.
+and 0.5% missed, a lie has to be the whole use of some hundred homes before it shows. Rounding gets its worst case, and not a few standard deviations, because small figures all round the same way.
 
 **A wrong guess.** The first test had one home of 60 move all its day's energy into the night, and expected the day's row to show it. It did not. Six solar homes each state one figure of export for both bands, and that blurs
 each band by some 300 kWh, against 90 for the whole period. Hence a row for all bands, and limits that are not symmetric. The test now has four such homes.

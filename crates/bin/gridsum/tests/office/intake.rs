@@ -71,20 +71,22 @@ fn a_call_names_the_due_period_and_the_moves_that_a_meter_allows(database: Optio
                 assert!(signed.verify(&enquiry, &town.office.public()));
                 Ok((signed.call.calendar, signed.call.moves))
             }
-            other => Err(other),
+            Response::Refused(why) => Err(Some(why)),
+            Response::Wait => Err(None),
+            other => panic!("{other:?}"),
         }
     };
     assert_eq!(ask(&office, 1, 0), Ok((october.digest(), vec![10, 17])));
     assert_eq!(ask(&office, 2, november.first - 1), Ok((october.digest(), vec![])));
     assert_eq!(ask(&office, 1, november.first), Ok((november.digest(), vec![])));
-    assert_eq!(ask(&office, 1, november.period().end), Err(Response::Wait));
-    assert_eq!(ask(&office, 7, 0), Err(Response::Refused(Refusal::UnknownMeter)));
+    assert_eq!(ask(&office, 1, november.period().end), Err(None));
+    assert_eq!(ask(&office, 7, 0), Err(Some(Refusal::UnknownMeter)));
 
     town.write("moves.csv", "day,meter\n2025-10-30,1\n");
     town.run(0, "moves moves.csv --undo");
     assert_eq!(ask(&office, 1, 0), Ok((october.digest(), vec![13])));
     let patient = town.start_office("--call-after 4000000");
-    assert_eq!(ask(&patient, 1, 0), Err(Response::Wait));
+    assert_eq!(ask(&patient, 1, 0), Err(None));
 }
 
 #[test]
