@@ -28,6 +28,63 @@
 //! | a restart | replay the log, sum again what the lane has passed, and sign nothing until four peers confirm that the log is whole | `totals/`, `sync/` |
 //!
 //! Links may lose any message. One that is of no use is dropped for a named [`Misbehaviour`].
+//!
+//! # Example
+//!
+//! Seven rounds, wired together in memory, save one report. `gridsum-node` is this loop with a disk, sockets and an engine.
+//!
+//! ```
+//! use gridsum_aggregator::message::Message;
+//! use gridsum_aggregator::{Action, Arrival, Asker, Event, RequestId, Round, Seat, Tuning};
+//! use gridsum_protocol::answer::{Answer, Verdict};
+//! use gridsum_protocol::lane::Entry;
+//! use std::collections::{BTreeMap, VecDeque};
+//! # use gridsum_meter::{Dealer, MeterSecret, Recipient};
+//! # use gridsum_protocol::roster::{Class, Roster};
+//! # use gridsum_protocol::{Threshold, rehearsal::Rehearsal};
+//! # let secret = MeterSecret::from_bytes([1; 32]);
+//! # let roster = Roster::new([("Harbour", secret.enrolment(1, Class::Household))])?;
+//! # let nowhere = |_, _| Default::default();
+//! # let rehearsal = Rehearsal::new(Threshold::new(7)?, 1, roster.digest(), nowhere, &mut rand::rng());
+//! # let (committee, recipient) = (rehearsal.sign()?, Recipient::new(&rehearsal.terms)?);
+//! # let (operators, meter) = (rehearsal.operators, Dealer::new(1, Class::Household, secret, &recipient));
+//!
+//! let (interval, tuning) = (1, Tuning::default());
+//! let report = meter.report(interval, 420)?;
+//! let (mut nodes, mut events) = (Vec::new(), VecDeque::new());
+//! for (index, secrets) in operators.into_iter().enumerate() {
+//!     let seat = Seat::new(committee.clone(), &roster, secrets, 0)?;
+//!     let slot = seat.screen(interval, report.header()).or(Err("the meter is not enrolled"))?;
+//!     let (asker, entry) = (Asker::new(RequestId(0), 0), Entry { slot, id: report.id() });
+//!     let arrival = Arrival { asker, entry, report: Some(report.bytes().clone()), on_time: true, waits: true };
+//!     events.push_back((index, Event::Arrived(vec![arrival], 0)));
+//!     let me = seat.me;
+//!     nodes.push((me, Round::new(seat.into(), interval, false, tuning, &mut rand::rng()), BTreeMap::new()));
+//! }
+//!
+//! let (close, mut answers) = (committee.schedule().close(interval), Vec::new());
+//! for now in (close..close + 1_000).step_by(tuning.tick_ms as usize) {
+//!     events.extend((0..7).map(|index| (index, Event::Tick)));
+//!     while let Some((index, event)) = events.pop_front() {
+//!         let (me, round, disk) = &mut nodes[index];
+//!         round.handle(now, event);
+//!         while let Some(action) = round.poll_action() {
+//!             let (peers, message) = match action {
+//!                 Action::Send(peers, message) => (peers, message),
+//!                 Action::Announce(peers, batch) => (peers, Message::announcing(&batch)),
+//!                 Action::Store(id, chunk) => { disk.insert(id, chunk); continue }
+//!                 Action::Answer(_, given) => { answers.extend(given); continue }
+//!                 _ => continue,
+//!             };
+//!             let sent = peers.iter().map(|to| (to.operator.index(), Event::Message(*me, message.clone())));
+//!             events.extend(sent);
+//!         }
+//!         events.extend(round.poll_job(now).map(|job| (index, Event::Done(job.run(disk)))));
+//!     }
+//! }
+//! assert_eq!(answers, vec![(0, Answer::Verdict(Verdict::Saved)); 7]);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod admission;
 mod agreement;

@@ -6,6 +6,45 @@
 //! with [`schnorr`]. Operators [`check`] dealings in bulk, add them up, and [`open`] only the sums.
 //!
 //! Nothing here does I/O or needs `std`. Randomness comes in as a parameter.
+//!
+//! # Example
+//!
+//! Two meters deal their readings. Three of seven operators add up their shares, and open the sum alone.
+//!
+//! ```
+//! use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, operator_pads};
+//! use gridsum_crypto::{Commitments, Hash, Operator, Share, ShareKey, Threshold};
+//! use gridsum_crypto::{deal, open, scalar_from_i64, scalar_to_i64};
+//! # let rng = &mut <rand_chacha::ChaCha20Rng as rand_core::SeedableRng>::seed_from_u64(1);
+//!
+//! // A ceremony makes a key for each pair of operators, and gives its secret to the other five.
+//! let (threshold, keyset, interval) = (Threshold::new(7)?, Hash([7; 32]), 42);
+//! let secrets: Vec<_> = threshold.coalitions().map(|pair| (pair, ExchangeSecret::random(rng))).collect();
+//! let keys = CoalitionKeys::new(secrets.iter().map(|(pair, secret)| (*pair, secret.public())));
+//! let keys = keys.ok_or("a key is no point")?;
+//!
+//! let mut sums = [2, 5, 7].map(|number| (Operator(number), Share::default()));
+//! let mut commitments = Commitments::default();
+//! for (meter, wh, nonce) in [(1, 420, [1; 16]), (2, -120, [2; 16])] {
+//!     let secret = ExchangeSecret::random(rng);
+//!     let pads = keys.pads(&keyset, meter, &secret);
+//!     let dealing = deal(threshold, &pads, interval, &nonce, scalar_from_i64(wh));
+//!
+//!     // Only the nonce, the offset and the commitments travel. Each operator derives its share.
+//!     commitments += &Commitments::decode(&dealing.commitments).ok_or("a commitment is no point")?;
+//!     for (operator, sum) in &mut sums {
+//!         let held: Vec<_> = secrets.iter().filter(|it| !it.0.contains(*operator)).cloned().collect();
+//!         let pads = operator_pads(&keyset, meter, &secret.public(), &held).ok_or("a bad meter key")?;
+//!         *sum += &ShareKey::new(threshold, *operator).share(&pads, interval, &nonce, dealing.offset);
+//!     }
+//! }
+//!
+//! let shares: Vec<_> = sums.iter().map(|(operator, sum)| (*operator, sum)).collect();
+//! assert!(shares.iter().all(|(operator, sum)| sum.commitment() == commitments.at(*operator)));
+//! assert_eq!(scalar_to_i64(&open(&shares).value), Some(300));
+//! assert_eq!(scalar_to_i64(&open(&shares[..2]).value), None, "two shares give only noise");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 #![cfg_attr(not(feature = "openapi"), no_std)]
 

@@ -6,6 +6,25 @@
 //! one anywhere else. [`StoredBases`] serves the other extreme, a meter with a few kilobytes of RAM.
 //!
 //! Every operation is tested against `curve25519-dalek` on every engine. `docs/verifier.md` has the details.
+//!
+//! # Example
+//!
+//! Decodes a point, and checks that `2P + 3P = 5P` on every engine that this processor has.
+//!
+//! ```
+//! use curve25519_dalek::constants::RISTRETTO_BASEPOINT_COMPRESSED as BASE;
+//! use gridsum_curve::{Engine, Factor};
+//!
+//! for engine in Engine::available() {
+//!     let decoded = engine.decode(&[BASE.0, [0xff; 32]]);
+//!     assert!(decoded[1].is_none(), "bytes that are no point spoil only their own place");
+//!     let point = decoded[0].expect("the base point is a point");
+//!
+//!     // The time that this takes depends on the factors, so they must not be secret.
+//!     let sum = engine.public_sum([(Factor::from(2), &point), (Factor::from(3), &point)]);
+//!     assert_eq!(engine.encode(&[sum]), engine.encode(&engine.multiples(&point, &[Factor::from(5)])));
+//! }
+//! ```
 
 #![no_std]
 

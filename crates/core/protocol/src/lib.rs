@@ -14,6 +14,33 @@
 //! Apart from all that, a meter tells the utility's office what it needs for [`billing`].
 //!
 //! Messages are encoded with Borsh (see [`wire`]). Nothing here does I/O, and what a meter needs does without `std`.
+//!
+//! # Example
+//!
+//! Verifies an interval's totals, as a node serves them in JSON, against the committee file. Both are test vectors here.
+//!
+//! ```
+//! use gridsum_protocol::committee::Committee;
+//! use gridsum_protocol::totals::{Publication, TotalsError};
+//! # let vector = |text: &str, key: &str| {
+//! #     serde_json::from_str::<serde_json::Value>(text).map(|all| all[key].to_string())
+//! # };
+//! # let file = vector(include_str!("../../../../docs/vectors/committee.json"), "file")?;
+//! # let committee_toml = Committee::new(serde_json::from_str(&file)?)?.to_toml();
+//! # let json = vector(include_str!("../../../../docs/vectors/publication.json"), "publication")?;
+//!
+//! let committee = Committee::from_toml(&committee_toml)?;
+//! let mut publication: Publication = serde_json::from_str(&json)?;
+//! assert_eq!(publication.verify(&committee)?.len(), 5);
+//!
+//! // A district with too few meters has no total.
+//! let totals: Vec<_> = publication.districts().iter().map(|it| (it.counted, it.wh().is_some())).collect();
+//! assert!(totals.iter().all(|&(meters, has_total)| has_total == (meters >= 50)));
+//!
+//! publication.statements[0].counted += 1;
+//! assert_eq!(publication.verify(&committee), Err(TotalsError::NotCovered));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 #![cfg_attr(not(feature = "std"), no_std)]
 

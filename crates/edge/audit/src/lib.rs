@@ -4,6 +4,40 @@
 //! the lists against the statements, and each listed report against the lists, and it ends in a [`Conclusion`]
 //! that names every [`Finding`]. The data comes from the operators ([`online`]) or from a file ([`bundle`]).
 //! What only the lists of many intervals show is in [`flapping`].
+//!
+//! # Example
+//!
+//! Audits an interval of 60 meters. Then the whole committee signs a total that is 1 Wh too high, and is found out.
+//!
+//! ```
+//! use gridsum_audit::{Audit, Published};
+//! use gridsum_protocol::committee::Committee;
+//! use gridsum_protocol::report::Stub;
+//! use gridsum_protocol::totals::Outcome;
+//! # #[allow(dead_code)]
+//! # #[path = "../tests/audit/world.rs"]
+//! # mod world;
+//!
+//! fn passes(committee: &Committee, published: &Published, stubs: &[Stub]) -> bool {
+//!     let mut audit = Audit::new(committee, published.clone());
+//!     audit.add_stubs(stubs);
+//!     let conclusion = audit.conclude();
+//!     conclusion.findings.iter().for_each(|finding| println!("{finding}"));
+//!     conclusion.passed()
+//! }
+//!
+//! // A test committee, with all its keys at hand.
+//! let mut world = world::World::new(&[60]);
+//! let stubs: Vec<_> = world.stubs.values().cloned().collect();
+//! assert!(passes(&world.committee, &world.published, &stubs));
+//!
+//! if let Outcome::Published { wh, .. } = &mut world.published.publication.statements[0].outcome {
+//!     *wh += 1;
+//! }
+//! world.sign();
+//! assert!(world.published.publication.verify(&world.committee).is_ok(), "the signatures are good");
+//! assert!(!passes(&world.committee, &world.published, &stubs));
+//! ```
 
 mod audit;
 pub mod bundle;

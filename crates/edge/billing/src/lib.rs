@@ -2,6 +2,37 @@
 //!
 //! The utility writes a calendar [`file`](mod@file), which compiles to the form that is signed. [`civil`] turns that
 //! back into dates and hours. An [`invoice`] prices a statement, and a home can check it against its meter's own.
+//!
+//! # Example
+//!
+//! Compiles a week's calendar with two bands, and prices a figure exactly.
+//!
+//! ```
+//! use gridsum_billing::{Decimal, file, invoice::Flow};
+//! # use gridsum_protocol::{Threshold, billing::OfficeSecret, rehearsal::Rehearsal};
+//! # let rng = &mut <rand_chacha::ChaCha20Rng as rand_core::SeedableRng>::seed_from_u64(1);
+//! # let nowhere = |_, _| Default::default();
+//! # let mut rehearsal = Rehearsal::new(Threshold::new(7)?, 1, Default::default(), nowhere, rng);
+//! # rehearsal.terms.schedule.first_close_ms = 1_800_000_000_000;
+//! # let committee = rehearsal.sign()?;
+//! # let (office, folder) = (OfficeSecret::from_seed(&[1; 32]).public(), tempfile::tempdir()?);
+//! # let path = folder.path().join("week.toml");
+//!
+//! let text = r#"
+//!     time_zone = "Europe/Brussels"
+//!     first_day = 2027-03-01
+//!     last_day = 2027-03-07
+//!     band = [{ name = "night", hours = "22:00-07:00" }, { name = "day" }]
+//! "#;
+//! std::fs::write(&path, text)?;
+//! let calendar = file::compile(&path, &committee, office)?.calendar;
+//! assert_eq!(calendar.names, ["night", "day"]);
+//! assert_eq!(calendar.bands.iter().filter(|&band| band == 0).count(), 7 * 9 * 4);
+//!
+//! let price: Decimal = "0.185".parse()?;
+//! assert_eq!(Flow::Import.amount(62, price), Some("11.47".parse()?));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 pub mod civil;
 pub mod file;

@@ -7,6 +7,50 @@
 //!
 //! Beneath both, and all that a simulated fleet needs: a [`Dealer`] turns a reading into a report, an [`exchange`]
 //! delivers one report in datagrams, and a [`Tracker`] follows an upload of many.
+//!
+//! # Example
+//!
+//! Two samples of the registers become a report. After a reboot it is the same bytes, and no other reading is signed.
+//!
+//! ```
+//! use gridsum_meter::{Config, Entry, Meter, MeterSecret, Record, Sample, Storage, StorageError};
+//! use gridsum_protocol::roster::Class;
+//! use std::collections::BTreeMap;
+//! # use gridsum_protocol::{Threshold, rehearsal::Rehearsal};
+//! # let nowhere = |_, _| Default::default();
+//! # let rehearsal = Rehearsal::new(Threshold::new(7)?, 1, Default::default(), nowhere, &mut rand::rng());
+//! # let committee = std::sync::Arc::new(rehearsal.sign()?);
+//!
+//! #[derive(Clone, Default)]
+//! struct Flash(BTreeMap<Record, Vec<u8>>);
+//!
+//! impl Storage for Flash {
+//!     fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError> {
+//!         Ok(self.0.get(&record).cloned())
+//!     }
+//!
+//!     fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError> {
+//!         self.0.insert(record, bytes.to_vec());
+//!         Ok(())
+//!     }
+//! }
+//!
+//! let config = || Config::new(1042, Class::Household, MeterSecret::from_bytes([7; 32]));
+//! let mut flash = Flash::default();
+//! Meter::format(&mut flash, &config(), None)?;
+//! let mut meter = Meter::open(flash, config(), committee.clone())?;
+//!
+//! let (start, close) = (committee.schedule().start(5), committee.schedule().close(5));
+//! meter.sample(start, Sample { at_ms: start, import_wh: 9_000, export_wh: 100, device: 1 })?;
+//! let entries = meter.sample(close, Sample { at_ms: close, import_wh: 9_450, export_wh: 130, device: 1 })?;
+//! assert!(matches!(entries[..], [Entry::Reading { interval: 5, wh: 420 }]));
+//! let posted = meter.report(5)?;
+//!
+//! let mut rebooted = Meter::open(meter.storage().clone(), config(), committee)?;
+//! assert_eq!(rebooted.report(5)?.report, posted.report);
+//! assert!(rebooted.post(close, 5, 421).is_err());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 #![cfg_attr(not(feature = "std"), no_std)]
 
