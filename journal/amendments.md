@@ -77,6 +77,6 @@ Now each has its own queue, and the utility waits for room.
 liars, slower operators never got it and refused the next, so the command stopped with half a change handed in. Real nodes on
 loopback were too quick to show this; stand-ins with a delay of 300 ms did. Now each operator gets the whole run at its own pace.
 
-No saved reading was lost or counted twice in [the large runs](../docs/promises.md#changes-under-liars). Their first round passed too
+No saved reading was lost or counted twice in [the large runs](earlier-results.md#changes-under-liars). Their first round passed too
 easily: on a busy machine the test fell behind in making reports, and in three runs of ten it sent whole intervals late and excused
 them. The large run now excuses none. Its intervals went from 10 s to 15 with that, which made it easier, so they are now 10 s again.

@@ -253,7 +253,7 @@ One of the fleet's four machines was lost before it handed in its record. Its me
 ## After narrow links were mended
 
 At 054bbf5 another outsider listed the promises, added three lesser ones, and played the campaign, `scripts/full-links` and 14 runs of two million meters. **Nothing failed.**
-[Promises](../docs/promises.md#on-separate-machines) has the figures. The run that had missed the deadline was played three times, a number fixed beforehand: 54.9, 54.4 and 57.8 s, where 60 are allowed.
+[Earlier results](earlier-results.md#on-separate-machines) has the figures. The run that had missed the deadline was played three times, a number fixed beforehand: 54.9, 54.4 and 57.8 s, where 60 are allowed.
 Six other strategies then met the same links, once each, in case the cure fitted only `phantom`. They took 43.5 to 53.8 s. In none of these nine runs did the narrow node seal within 42 s,
 so most of the time is the link's.
 
@@ -272,7 +272,7 @@ for its first interval, against 52.0 s before. All seven are faulty in that inte
 
 ## After the limit on unanswered requests
 
-At d47ba84 another outsider played the campaign, `scripts/full-links` and [five of those 14 runs](../docs/promises.md#on-separate-machines), once each. **Nothing failed,** and the five times were within 1.2 s of the
+At d47ba84 another outsider played the campaign, `scripts/full-links` and [five of those 14 runs](earlier-results.md#on-separate-machines), once each. **Nothing failed,** and the five times were within 1.2 s of the
 first ones before. In the `phantom` run 189 honest readings were late, rightly: they left 7 ms after the cutoff. The five runs used gateways, so they show that the limit
 does no harm there, and not that it helps two million meters that send directly.
 

@@ -49,7 +49,7 @@ The liars' lanes are 288 MB, and must be had, since honest seals reach them.
 | send to fifth ack, median | 27 and 33 s | 20 and 21 s |
 
 Of the 53 s, about 41 are bytes, 5 the door's wait for a lull, and 4 to 6 the trace. An outsider's three runs of `054bbf5` took 54.4 to 57.8 s,
-so the margin is thin ([the promises](../docs/promises.md#on-separate-machines)). We do not know whether the later fixes cost that time, or the machines.
+so the margin is thin ([the promises](earlier-results.md#on-separate-machines)). We do not know whether the later fixes cost that time, or the machines.
 
 ## Options that we did not build
 

@@ -26,4 +26,4 @@ conflicts, fails, evidence and serving peers. [A review](attacking-admission.md)
 
 A gateway cannot check tickets, and so [needed a defence of its own](outside-attack.md#junk-at-a-gateway).
 
-[Performance](../docs/performance.md#one-node-under-a-flood) has the cost of a forged datagram.
+`scripts/benchmark-node` measures what a forged datagram costs, and [performance](../docs/performance.md) has the figures.
