@@ -1,4 +1,4 @@
-//! Hostile clients, to see that a committee's doors hold. They refuse to send anywhere but to this machine.
+//! Hostile clients, to see that a committee's ingress holds. They refuse to send anywhere but to this machine.
 
 mod datagrams;
 

@@ -17,7 +17,7 @@ pub enum Step {
     Prepare(Prepare),
     /// Fetch every total and list, gather the fleet's outcomes, and write the record.
     Observe(Observe),
-    /// Flood the doors of a committee on this machine with junk.
+    /// Flood a committee on this machine with junk.
     Flood(flood::Args),
     /// Besiege a committee on this machine with reads, from many addresses, and take few of the responses.
     Siege(super::siege::Args),
