@@ -46,6 +46,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## Running and using it
 
 - [Three programs](three-programs.md): no liars beside real keys, and no test that passes without running.
+- [Packages](packages.md): the same bytes twice, guides that are run, and a version for peers' messages.
 - [The door](the-door.md): keeping strangers from using up a node.
 - [Strangers](strangers.md): two sides that share nothing, and no queue that is first come, first served.
 - [Dialling](dialling.md): one of each pair calls.

@@ -20,6 +20,8 @@ METERS = 52
 @pytest.fixture
 def machines(tmp_path):
     with network(tmp_path, 8) as machines:
+        # Once, before eight threads ask for it.
+        release()
         yield machines
 
 
