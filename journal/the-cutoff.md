@@ -16,7 +16,7 @@ Datagrams are the same in both, so the comparison used uploads: two million mete
 | everyone in the last 5 s | readings called late | 99 | 0 |
 | | of those sent 3 s or more before the cutoff | 0 | 0 |
 | | cutoff to last total | 10.9 s | 12.7 s |
-| a tenth hacked, and a gateway that holds 1,024 reports back | held reports that were counted | 0 | 256 |
+| a tenth hacked, and a gateway that holds reports back | held reports that were counted | 0 | 256 |
 | | cutoff to last total | 11.1 s | 11.5 s |
 
 The times are mostly the backlog of verifying, and their differences are within what single runs show.

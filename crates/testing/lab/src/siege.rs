@@ -95,6 +95,11 @@ impl Siege {
         Self { victims, paths, past }
     }
 
+    /// Asks only the worker that listens at this port of this machine.
+    pub fn only_at(self, port: u16) -> Self {
+        Self { victims: vec![Some((Ipv4Addr::LOCALHOST, port).into())], ..self }
+    }
+
     /// Keeps one connection from each of these many addresses to each victim, for this long.
     pub async fn run(self, addresses: u16, duration: Duration) -> Result<Arc<Tally>> {
         let victims: Vec<_> =

@@ -21,13 +21,19 @@ pub struct Args {
     /// For how long
     #[arg(long, default_value_t = 30)]
     seconds: u64,
+    /// Besiege only the worker at this port of this machine, in a committee that is spread over several
+    #[arg(long, value_name = "PORT")]
+    local_port: Option<u16>,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     lab::until_interrupted(async {
         let committee = remote::committee(&args.committee).await?;
         let scenario = Scenario::load(&args.scenario_dir, committee.threshold())?;
-        let siege = Siege::of_every_route(&committee, &scenario);
+        let mut siege = Siege::of_every_route(&committee, &scenario);
+        if let Some(port) = args.local_port {
+            siege = siege.only_at(port);
+        }
         drop(scenario);
         println!("{}", siege.run(args.addresses, Duration::from_secs(args.seconds)).await?);
         Ok(ExitCode::SUCCESS)
