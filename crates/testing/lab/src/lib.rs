@@ -6,7 +6,7 @@
 //! nodes, each in its [`folder`], and strikes them; those that skew or lie are [`hooked`]. An [`observer`]
 //! fetches the totals, and what happened goes in a [`record`].
 //!
-//! [`run`] does all this on one machine, [`remote`] on many, and the [`demo`] for show.
+//! [`run`] does all this on one machine, [`remote`] on many, and the [`demo`] for show. A [`week`] is played up to its bills.
 
 pub mod cache;
 pub mod clock;
@@ -30,3 +30,4 @@ pub mod scenario;
 pub mod siege;
 pub mod testbed;
 pub mod transport;
+pub mod week;

@@ -11,6 +11,7 @@ mod run;
 mod scenario;
 mod siege;
 mod simulate;
+mod week;
 
 use std::process::ExitCode;
 
@@ -21,6 +22,8 @@ pub enum Command {
     Demo(demo::Args),
     /// Serve months of made-up signed totals, to try the API, Python and the page on.
     Past(past::Args),
+    /// Play a billing period, from meters' samples to the office's database.
+    Week(week::Args),
     /// Generate meters, their readings and behaviour, and faults.
     Scenario(scenario::Args),
     /// Play a scenario against real processes, and record it.
@@ -50,6 +53,7 @@ impl Command {
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Past(args) => past::run(&args),
+            Self::Week(args) => week::run(args),
             Self::Scenario(args) => scenario::run(args),
             Self::Run(args) => run::run(args),
             Self::Check(args) => check::run(args),

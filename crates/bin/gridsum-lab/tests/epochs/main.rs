@@ -19,6 +19,7 @@ mod town;
 mod workers;
 
 use gridsum_lab::testbed::Port;
+use std::path::Path;
 use std::process::Command;
 
 #[test]
@@ -26,11 +27,26 @@ fn the_example_takes_seven_operators_through_two_epochs_without_missing_an_inter
     let _turn = support::Turn::wait();
     let ports: Vec<_> = (0..18).map(|_| Port::reserve().unwrap()).collect();
     let numbers: Vec<_> = ports.iter().map(|port| port.address().port().to_string()).collect();
-    let mut example =
-        Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/seven-operators.sh"));
     let folder = tempfile::tempdir().unwrap();
-    let programs = gridsum_lab::demo::stand_ins(folder.path(), support::PROGRAM.as_ref()).unwrap();
-    let path = format!("{}:{}", programs.display(), std::env::var("PATH").unwrap());
-    example.env("PATH", path).env("PORTS", numbers.join(" "));
+    let mut example = example("seven-operators.sh", folder.path());
+    example.env("PORTS", numbers.join(" "));
     assert!(support::expect(0, &mut example).contains("No interval was missed."));
+}
+
+/// It plays the measured homes if they are at hand, and otherwise generated ones.
+#[test]
+fn the_example_bills_a_week_as_the_plain_readings_would() {
+    let (_turn, folder) = (support::Turn::wait(), tempfile::tempdir().unwrap());
+    let text = support::expect(0, &mut example("bills.sh", folder.path()));
+    for verdict in ["All 105 invoices are equal", "Harbour closes in every band", "Hill shows its cheat"] {
+        assert!(text.contains(verdict), "{text}");
+    }
+}
+
+/// A script in `examples/`, which finds the programs by way of `folder`.
+fn example(name: &str, folder: &Path) -> Command {
+    let mut example = Command::new(format!("{}/../../../examples/{name}", env!("CARGO_MANIFEST_DIR")));
+    let programs = gridsum_lab::demo::stand_ins(folder, support::PROGRAM.as_ref()).unwrap();
+    example.env("PATH", format!("{}:{}", programs.display(), std::env::var("PATH").unwrap()));
+    example
 }

@@ -8,6 +8,8 @@ pub use stage::{Stage, Wishes};
 pub use town::{Prepared, Town};
 pub use visitor::stand_ins;
 
+pub(crate) use town::reading;
+
 use crate::cache::Cache;
 use crate::clock::Ms;
 use crate::fleet::{Route, Sortie};

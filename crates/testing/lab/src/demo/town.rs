@@ -106,7 +106,7 @@ impl Town {
         let is_reading = |behaviour| !matches!(behaviour, Behaviour::OutOfRange | Behaviour::Forged);
         for row in scenario.rows.iter_mut().filter(|row| is_reading(row.behaviour)) {
             let meter = &scenario.meters[row.meter];
-            row.wh = reading(meter.id, meter.class, solar_shares[meter.district], row.interval);
+            row.wh = reading(meter.id, meter.class, solar_shares[meter.district], FIRST_HOUR + row.interval);
         }
         Ok(scenario)
     }
@@ -129,11 +129,12 @@ fn solar_share(district: usize) -> f64 {
     0.02 + 0.5 * ChaCha8Rng::seed_from_u64(district as u64).random::<f64>().powi(4)
 }
 
-fn reading(meter: u64, class: Class, solar_share: f64, interval: Interval) -> i64 {
-    let (day, hour) = ((FIRST_HOUR + interval) / 24, ((FIRST_HOUR + interval) % 24) as usize);
+/// A meter's net Wh in the hour that starts so many hours after the first midnight.
+pub(crate) fn reading(meter: u64, class: Class, solar_share: f64, hours: u64) -> i64 {
+    let (day, hour) = (hours / 24, (hours % 24) as usize);
     let mut rng = ChaCha8Rng::seed_from_u64(meter);
     let (appetite, has_panels) = (rng.random_range(0.4..1.6), rng.random_bool(solar_share));
-    rng.set_stream(interval + 1);
+    rng.set_stream(hours + 1);
     let use_wh = appetite * rng.random_range(0.5..1.5);
     let sunshine = [1.0, 0.55, 0.85][day as usize % 3];
     let net_wh = match class {

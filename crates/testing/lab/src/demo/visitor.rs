@@ -39,11 +39,11 @@ impl Visitor {
     }
 }
 
-/// Makes a folder for the path, whose `gridsum` and `gridsum-meter` call `program`: it may be the only one built.
+/// Makes a folder for the path, whose three programs all call `program`: it may be the only one built.
 pub fn stand_ins(folder: &Path, program: &Path) -> Result<PathBuf> {
     let bin = folder.join("bin");
     fs::create_dir(&bin)?;
-    for (name, command) in [("gridsum", ""), ("gridsum-meter", " meter")] {
+    for (name, command) in [("gridsum", ""), ("gridsum-meter", " meter"), ("gridsum-lab", "")] {
         fs::write(bin.join(name), format!("#!/bin/sh\nexec {}{command} \"$@\"\n", quoted(program)))?;
         fs::set_permissions(bin.join(name), Permissions::from_mode(0o755))?;
     }
