@@ -4,7 +4,7 @@
 //! calendars and meters' keys. And it [`serve`]s meters: it calls for their statements, and signs for each once it is on disk.
 //!
 //! Everything else is computed from the store on demand, by any process: a [`Settlement`] gives one period's invoices,
-//! reconciliation and losses.
+//! reconciliation and losses, and a [`View`] shows them in a browser.
 
 mod follow;
 mod intake;
@@ -13,6 +13,7 @@ mod rows;
 mod serve;
 pub mod settlement;
 pub mod store;
+mod view;
 
 pub use follow::follow;
 pub use intake::Intake;
@@ -21,3 +22,4 @@ pub use rows::BadRow;
 pub use serve::{Listener, serve};
 pub use settlement::Settlement;
 pub use store::{Period, Store};
+pub use view::View;

@@ -1,10 +1,13 @@
 //! The control-room page. It is the folder `static/`, as it is: any web server can serve that too.
 //!
 //! Nothing here is trusted by the page beyond its own code. It reads the public API, and verifies what it reads.
+//!
+//! The utility's settlement view is the folder `settlement/`, which borrows its look from `static/`. No node serves it.
 
 use axum::Router;
 use axum::body::Bytes;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::response::Redirect;
 use axum::routing::{MethodRouter, get};
 use gridsum_protocol::committee::{Committee, CommitteeFile};
 use include_dir::{Dir, File, include_dir};
@@ -13,6 +16,7 @@ use std::io;
 use std::path::Path;
 
 static FOLDER: Dir = include_dir!("$CARGO_MANIFEST_DIR/static");
+static SETTLEMENT: Dir = include_dir!("$CARGO_MANIFEST_DIR/settlement");
 const CONFIG_FILE: &str = "config.json";
 
 /// What the page is told by whoever serves it. The default makes it ask its own host, which must be a node.
@@ -26,13 +30,13 @@ pub struct Config {
 
 /// Serves the page at `/`.
 pub fn router(config: &Config) -> Router {
-    let mut router =
-        Router::new().route(&format!("/{CONFIG_FILE}"), serve(CONFIG_FILE.as_ref(), config.json()));
-    for file in files(&FOLDER) {
-        let path = format!("/{}", file.path().display());
-        router = router.route(path.trim_end_matches("index.html"), serve(file.path(), file.contents()));
-    }
-    router
+    mount("", &FOLDER).route(&format!("/{CONFIG_FILE}"), serve(CONFIG_FILE.as_ref(), config.json()))
+}
+
+/// Serves the settlement view's files, and leads to them from `/`.
+pub fn settlement_router() -> Router {
+    let folders = mount("/settlement", &SETTLEMENT).merge(mount("/static", &FOLDER));
+    folders.route("/", get(async || Redirect::temporary("settlement/")))
 }
 
 /// Writes the page into a folder, for another web server.
@@ -51,6 +55,13 @@ impl Config {
     fn json(&self) -> String {
         serde_json::to_string_pretty(self).expect("a committee file is served as JSON too") + "\n"
     }
+}
+
+fn mount(prefix: &str, folder: &'static Dir) -> Router {
+    files(folder).into_iter().fold(Router::new(), |router, file| {
+        let path = format!("{prefix}/{}", file.path().display());
+        router.route(path.trim_end_matches("index.html"), serve(file.path(), file.contents()))
+    })
 }
 
 fn files(folder: &'static Dir) -> Vec<&'static File<'static>> {

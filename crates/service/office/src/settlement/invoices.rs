@@ -152,6 +152,21 @@ pub struct CsvRow<'a> {
 }
 
 impl Bill {
+    /// A line of JSON for each, or else their rows of CSV, which the first of a file begins with a header.
+    pub fn render(bills: &[Self], json: bool, is_first: bool) -> anyhow::Result<Vec<u8>> {
+        let mut text = Vec::new();
+        if json {
+            for bill in bills {
+                serde_json::to_writer(&mut text, bill)?;
+                text.push(b'\n');
+            }
+            return Ok(text);
+        }
+        let mut csv = csv::WriterBuilder::new().has_headers(is_first).from_writer(text);
+        bills.iter().flat_map(Self::csv_rows).try_for_each(|row| csv.serialize(row))?;
+        Ok(csv.into_inner()?)
+    }
+
     /// A row for each line and each charge, and then one for the total.
     pub fn csv_rows(&self) -> impl Iterator<Item = CsvRow<'_>> {
         let Invoice {

@@ -37,7 +37,7 @@ pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
     let tariff = Tariff::read(&args.tariff, &period.calendar)?;
     let (mut count, mut estimates) = (0, 0);
     let mut print = |bills: Vec<Bill>| {
-        let render = |(chunk, bills)| render(bills, args.json, count == 0 && chunk == 0);
+        let render = |(chunk, bills)| Bill::render(bills, args.json, count == 0 && chunk == 0);
         for text in
             bills.par_chunks(CHUNK_BILLS).enumerate().map(render).collect::<anyhow::Result<Vec<_>>>()?
         {
@@ -60,18 +60,4 @@ pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
         period.first_day, period.last_day
     );
     Ok(ExitCode::SUCCESS)
-}
-
-fn render(bills: &[Bill], json: bool, is_first: bool) -> anyhow::Result<Vec<u8>> {
-    let mut text = Vec::new();
-    if json {
-        for bill in bills {
-            serde_json::to_writer(&mut text, bill)?;
-            text.push(b'\n');
-        }
-        return Ok(text);
-    }
-    let mut csv = csv::WriterBuilder::new().has_headers(is_first).from_writer(text);
-    bills.iter().flat_map(Bill::csv_rows).try_for_each(|row| csv.serialize(row))?;
-    Ok(csv.into_inner()?)
 }

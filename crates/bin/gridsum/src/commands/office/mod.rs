@@ -3,6 +3,7 @@
 mod invoices;
 mod run;
 mod table;
+mod view;
 
 use anstream::println;
 use gridsum_office::settlement::{ALLOWANCE_DEFAULT, Verdict};
@@ -26,6 +27,8 @@ pub struct Args {
 enum Command {
     /// Follow the committee, take meters' statements, and keep both in the database.
     Run(Box<run::Args>),
+    /// Serve the settlement view: a period's progress, reconciliation and bills, in a browser.
+    View(view::Args),
     /// List the periods, with how many totals and statements are in.
     Status(Format),
     /// Record the days on which homes changed hands.
@@ -76,6 +79,7 @@ pub fn run(Args { command, database }: Args) -> anyhow::Result<ExitCode> {
     tokio::runtime::Runtime::new()?.block_on(async {
         match command {
             Command::Run(args) => run::run(*args, &database).await,
+            Command::View(args) => view::run(args, &database).await,
             Command::Invoices(args) => invoices::run(args, &database).await,
             Command::Status(format) => {
                 format.print(&Store::open(&database).await?.progress().await?, table::progress)?;

@@ -1,0 +1,118 @@
+//! The settlement view: a page, and the JSON that it reads. It shows what homes owe, so it is the utility's alone.
+//!
+//! It only reads the store, and has a port and a process of its own, away from those that meters can reach.
+
+mod downloads;
+mod overview;
+
+use crate::settlement::Bill;
+use crate::store::{Progress, Store};
+use anyhow::ensure;
+use axum::extract::{Path, Request, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, HOST};
+use axum::http::{HeaderValue, StatusCode, uri::Authority};
+use axum::middleware::{map_request, map_response};
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Json, Router};
+use gridsum_http::{Problem, Server, Settings};
+use gridsum_protocol::label::Label;
+use jiff::civil::Date;
+use overview::{Overview, Overviews};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use tokio::sync::Semaphore;
+
+/// A bound view.
+pub struct View {
+    server: Server,
+    router: Router,
+}
+
+struct Desk {
+    store: Store,
+    overviews: Overviews,
+    downloads: Arc<Semaphore>,
+}
+
+impl View {
+    /// If the settings name any client, all data needs a token. Beyond loopback they must, and must have TLS.
+    pub fn bind(address: SocketAddr, mut settings: Settings, store: Store, tariff: PathBuf) -> anyhow::Result<Self> {
+        let needs_token = !settings.access.clients.is_empty() || !settings.access.anonymous_reads;
+        ensure!(
+            address.ip().is_loopback() || (needs_token && settings.tls.is_some()),
+            "the view shows homes' bills, so on {address} it needs a --config with a token from `gridsum token` \
+             and a certificate from `gridsum certificate`"
+        );
+        settings.access.anonymous_reads = !needs_token;
+        let (overviews, downloads) = (Overviews::new(store.clone(), tariff), Semaphore::new(downloads::AT_ONCE));
+        let mut router = Router::new()
+            .route("/v1/periods", get(periods))
+            .route("/v1/periods/{day}", get(overview))
+            .route("/v1/periods/{day}/meters/{meter}", get(bills))
+            .route("/v1/periods/{day}/files/{name}", get(downloads::file))
+            .with_state(Arc::new(Desk { store, overviews, downloads: downloads.into() }))
+            .merge(gridsum_page::settlement_router())
+            .layer(map_response(keep_private));
+        if !needs_token {
+            router = router.layer(map_request(only_this_machine));
+        }
+        Ok(Self { server: Server::bind(address, settings)?, router })
+    }
+
+    /// Where a browser finds it.
+    pub fn url(&self) -> io::Result<String> {
+        Ok(self.server.url()? + "/")
+    }
+
+    /// Serves until `stop` completes.
+    pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
+        self.server.serve(self.router, stop).await
+    }
+}
+
+async fn periods(State(desk): State<Arc<Desk>>) -> Result<Json<Vec<Progress>>, Problem> {
+    desk.store.progress().await.map(Json).map_err(failure)
+}
+
+async fn overview(State(desk): State<Arc<Desk>>, Path(day): Path<Date>) -> Result<Json<Overview>, Problem> {
+    Ok(Json(desk.overviews.get(day).await?.overview.clone()))
+}
+
+async fn bills(
+    State(desk): State<Arc<Desk>>,
+    Path((day, meter)): Path<(Date, String)>,
+) -> Result<Json<Vec<Bill>>, Problem> {
+    let meter = meter.parse::<Label>().map_err(|why| Problem::bad_request(why.to_string()))?;
+    let settled = desk.overviews.get(day).await?;
+    let bills = settled.settlement.invoices_of(meter.0, settled.tariff()?).await.map_err(failure)?;
+    match bills.is_empty() {
+        true => Err(Problem::not_found(format!("meter {meter} was not enrolled during this period"))),
+        false => Ok(Json(bills)),
+    }
+}
+
+/// Whoever gets this far runs the office, and is told the cause.
+fn failure(error: anyhow::Error) -> Problem {
+    Problem::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}"))
+}
+
+/// Any web site can point a name of its own at 127.0.0.1, and then read from there as from itself (DNS rebinding).
+async fn only_this_machine(request: Request) -> Result<Request, Problem> {
+    let header = || Authority::try_from(request.headers().get(HOST)?.as_bytes()).ok();
+    let is_local = request.uri().authority().cloned().or_else(header).is_some_and(|authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+    });
+    let refusal = || Problem::new(StatusCode::FORBIDDEN, "without a token, open this as localhost or 127.0.0.1");
+    if is_local { Ok(request) } else { Err(refusal()) }
+}
+
+async fn keep_private(mut response: Response) -> Response {
+    let headers = response.headers_mut();
+    headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    headers.insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static("frame-ancestors 'none'"));
+    response
+}

@@ -1,0 +1,63 @@
+// One meter's invoices: one for each household that lived behind it.
+
+import { count, plural } from "../static/app/view/format.js";
+import { Icon } from "../static/app/view/icon.js";
+import { html } from "../static/vendor/preact.js";
+import { save, useAnswer } from "./office.js";
+import { ESTIMATES, Tag, days, money } from "./words.js";
+
+export function Bills({ day, meter, choose }) {
+  const { value: bills, error } = useAnswer(meter && `/${day}/meters/${encodeURIComponent(meter)}`);
+  const find = (event) => {
+    event.preventDefault();
+    choose(event.target.meter.value.trim() || null);
+    event.target.reset();
+  };
+  return html`
+    <section class="card bills">
+      <div class="heading">
+        <h2>A home's bill</h2>
+        <form class="search" onSubmit=${find}>
+          <${Icon} name="search" /><input type="search" name="meter" aria-label="Meter" placeholder="Find a meter" />
+        </form>
+      </div>
+      ${error?.status && html`<p class="empty" role="status">No bill: ${error.message}.</p>`}
+      ${bills?.map((bill) => html`<${Bill} bill=${bill} />`)}
+    </section>
+  `;
+}
+
+function Bill({ bill }) {
+  const name = `${bill.first_day}-invoice-${bill.meter}.json`;
+  return html`
+    <article class="bill">
+      <div class="heading">
+        <p><b>Meter ${bill.meter}</b><br /><span class="muted">${bill.district} · ${days(bill)}</span></p>
+        ${bill.estimated
+          ? html`<${Tag} tone="warn"><${Icon} name="warning" /> Estimate<//>`
+          : html`<${Tag} tone="good"><${Icon} name="verified" /> Signed by the meter<//>`}
+      </div>
+      <p class="figure">${money(bill.total)} <span>${bill.currency}</span></p>
+      ${bill.estimated && html`<p class="caution">${ESTIMATES[bill.basis][1]}</p>`}
+      ${bill.unmetered_intervals > 0 &&
+      html`<p class="caution">The meter knows nothing of ${plural(bill.unmetered_intervals, "interval")}, which are not billed.</p>`}
+      <table>
+        <thead><tr><th>Item</th><th>kWh</th><th>Price</th><th>${bill.currency}</th></tr></thead>
+        <tbody>
+          ${bill.lines.map((line) => html`
+            <tr class=${line.flow === "export" ? "good" : ""}>
+              <th scope="row">${line.flow === "export" ? "Export" : "Import"} <span class="muted">${line.bands.join(" + ")}</span></th>
+              <td>${bill.estimated && "≈ "}${count(line.kwh)}</td><td>${money(line.price)}</td><td>${money(line.amount)}</td>
+            </tr>
+          `)}
+          ${bill.charges.map((charge) => html`
+            <tr><th scope="row" class="charge" colspan="3">${charge.name}</th><td>${money(charge.amount)}</td></tr>
+          `)}
+        </tbody>
+      </table>
+      <button class="link muted" onClick=${() => save(name, new Blob([JSON.stringify(bill)]))}>
+        Save as JSON${!bill.estimated && ", which the home can check"}
+      </button>
+    </article>
+  `;
+}

@@ -1,0 +1,87 @@
+// The settlement view: how far a period has come, whether it reconciles, and what each home owes.
+
+import { useTheme } from "../static/app/view/header.js";
+import { Icon } from "../static/app/view/icon.js";
+import { html, render, useState } from "../static/vendor/preact.js";
+import { Bills } from "./bills.js";
+import { Downloads } from "./downloads.js";
+import { Invoices } from "./invoices.js";
+import { hasToken, signIn, useAnswer } from "./office.js";
+import { Progress } from "./progress.js";
+import { Reconciliation } from "./reconciliation.js";
+import { days } from "./words.js";
+
+function App() {
+  const [theme, toggleTheme] = useTheme();
+  const [day, setDay] = useState(null);
+  const [, redraw] = useState();
+  const { value: periods, error } = useAnswer("");
+  const period =
+    periods?.find((it) => it.first_day === day) ?? periods?.findLast((it) => it.stating_meters > 0) ?? periods?.[0];
+  const needsToken = error?.status === 401;
+  return html`
+    <header>
+      <h1><img src="../static/icon.svg" alt="" />gridsum <span>Settlement</span></h1>
+      <p class="muted">For the utility only</p>
+      ${period &&
+      html`<select aria-label="Period" value=${period.first_day} onChange=${(event) => setDay(event.target.value)}>
+        ${periods.map((it) => html`<option value=${it.first_day}>${days(it)}</option>`)}
+      </select>`}
+      <button class="square" aria-label=${`Switch to the ${theme === "dark" ? "light" : "dark"} theme`} onClick=${toggleTheme}>
+        <${Icon} name=${theme === "dark" ? "sun" : "moon"} />
+      </button>
+    </header>
+    <main>
+      ${needsToken && html`<${SignIn} done=${() => redraw({})} />`}
+      ${error && !needsToken && html`<${Alarm} title="These figures may be out of date" reason=${error.message} />`}
+      ${periods?.length === 0 && html`<p class="empty">No calendar has been published yet, so there is no period to settle.</p>`}
+      ${period && html`<${Period} key=${period.first_day} period=${period} />`}
+    </main>
+  `;
+}
+
+function Period({ period }) {
+  const day = period.first_day;
+  const { value: overview, error } = useAnswer(`/${day}`);
+  const [chosen, choose] = useState(null);
+  const invoices = overview?.invoices;
+  const meter = chosen ?? (invoices?.stated.first[0] ?? invoices?.estimated.first[0])?.meter ?? null;
+  return html`
+    ${error?.status && html`<${Alarm} title="This period cannot be settled" reason=${error.message} />`}
+    ${overview?.tariff_error && html`<${Alarm} title="The tariff cannot be used" reason=${overview.tariff_error} />`}
+    <${Progress} period=${period} overview=${overview} />
+    <div class="panels">
+      <div class="side">
+        <${Reconciliation} balances=${overview?.balances} />
+        ${invoices && html`<${Invoices} invoices=${invoices} meter=${meter} choose=${choose} />`}
+      </div>
+      <div class="side">
+        ${invoices && html`<${Bills} day=${day} meter=${meter} choose=${choose} />`}
+        ${overview && html`<${Downloads} day=${day} hasInvoices=${Boolean(invoices)} />`}
+      </div>
+    </div>
+  `;
+}
+
+function SignIn({ done }) {
+  const submit = (event) => {
+    event.preventDefault();
+    signIn(event.target.token.value.trim());
+    done();
+  };
+  return html`
+    <form class="card sign-in" onSubmit=${submit}>
+      <h2>This page shows what homes owe</h2>
+      <p class="muted">Enter the token that whoever runs the office gave you.</p>
+      <input name="token" type="password" aria-label="Token" required autofocus />
+      ${hasToken() && html`<p class="bad" role="alert">That token is not known here.</p>`}
+      <button>Open</button>
+    </form>
+  `;
+}
+
+const Alarm = ({ title, reason }) => html`
+  <section class="alarm" role="alert"><${Icon} name="warning" /><div><h2>${title}</h2><p>${reason}</p></div></section>
+`;
+
+render(html`<${App} />`, document.body);

@@ -1,0 +1,23 @@
+// Money, energy and days, as people read them.
+
+import { html } from "../static/vendor/preact.js";
+
+/** Groups the office's own digits. No amount passes through a float. */
+export const money = (digits) => digits.replace(/\d+/, (whole) => BigInt(whole).toLocaleString("en-GB")).replace("-", "−");
+
+export function kwh(wh, signDisplay = "negative") {
+  return wh === null ? "–" : (wh / 1000).toLocaleString("en-GB", { maximumFractionDigits: 0, signDisplay }).replace("-", "−");
+}
+
+const DAYS = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", year: "numeric", timeZone: "UTC" });
+
+export const days = ({ first_day, last_day }) => DAYS.formatRange(new Date(first_day), new Date(last_day));
+
+/** Where an estimated invoice's energy comes from: in a word, and in a sentence. */
+export const ESTIMATES = {
+  apportioned: ["Move", "The home changed hands. The meter's one statement is shared out by days."],
+  history: ["Silent", "No statement has come. This is the meter's last one, scaled by how its peers' use has changed."],
+  peers: ["Silent", "No statement has come, and there is no earlier one. This is the mean of its class in its district."],
+};
+
+export const Tag = ({ tone, children }) => html`<span class=${`tag ${tone}`}>${children}</span>`;
