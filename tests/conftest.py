@@ -68,7 +68,7 @@ def run_demo(folder):
     """The demo, once it has published interval 0."""
     log = folder / "demo.log"
     with log.open("w") as output:
-        command = [GRIDSUM_LAB, "demo", "--keep-running", "--meters", "600"]
+        command = [GRIDSUM_LAB, "demo", "--keep-running", "--no-bills", "--meters", "600"]
         demo = subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
     try:
         deadline = time.monotonic() + PATIENCE_S

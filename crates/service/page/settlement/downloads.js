@@ -2,9 +2,9 @@ import { html, useState } from "../static/vendor/preact.js";
 import { download } from "./office.js";
 
 const FILES = {
-  "invoices.csv": "A row for each line, charge and total",
+  "invoices.csv": "A row for each line or total",
   "invoices.jsonl": "A line for each invoice",
-  "reconciliation.csv": "A row for each district and band",
+  "reconciliation.csv": "By district and band",
 };
 
 export function Downloads({ day, hasInvoices }) {

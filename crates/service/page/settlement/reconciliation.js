@@ -44,8 +44,8 @@ export function Reconciliation({ balances }) {
         ? html`<p class="empty">${balances ? "No such district." : "Reading every statement…"}</p>`
         : html`<div class="scroll" tabindex="0"><table>
             <thead><tr>
-              <th>District</th><th>Stated</th><th>Estimated</th><th>Counted</th><th>Missed</th><th>Gap</th>
-              <th class="left">Within what is explained?</th><th class="left">Verdict</th>
+              <th>District</th><th class="left">Verdict</th><th>Stated</th><th>Estimated</th><th>Counted</th><th>Missed</th>
+              <th>Gap</th><th>What is explained</th>
             </tr></thead>
             ${found.map((district) => html`<${District} key=${district.name} district=${district} isOneOfFew=${found.length <= FEW} />`)}
           </table></div>`}
@@ -77,25 +77,26 @@ function Row({ balance, children }) {
   return html`
     <tr class=${balance.band === null ? "whole" : "band"}>
       <th scope="row">${children}</th>
+      <td class="left"><${Tag} tone=${tone}>${verdict}<//></td>
       <td>${kwh(balance.stated_wh)}</td>
       <td class=${balance.estimated_wh ? "warn" : "muted"}>${kwh(balance.estimated_wh)}</td>
       <td>${kwh(balance.counted_wh)}</td>
       <td class="muted" title=${missed}>${balance.missed_readings ? `≈ ${kwh(balance.missed_wh)}` : "0"}</td>
       <td class=${tone === "bad" ? "bad" : ""}>${kwh(balance.gap_wh, "exceptZero")}</td>
       <td>${balance.verdict !== "unknown" && html`<${Range} balance=${balance} tone=${tone} />`}</td>
-      <td class="left"><${Tag} tone=${tone}>${verdict}<//></td>
     </tr>
   `;
 }
 
-/** The explained range always fills the middle of the track. A gap far outside it stops at the end. */
+/** A gap that is explained is a dot on the bar. Any other lies beyond the figure that it exceeds. */
 function Range({ balance: { gap_wh, explained_min_wh: min, explained_max_wh: max }, tone }) {
-  const percent = Math.max(0, Math.min(100, 25 + (50 * (gap_wh - min)) / Math.max(1, max - min)));
+  const share = (gap_wh - min) / Math.max(1, max - min);
+  const dot = html`<i class=${tone} style=${{ left: `${100 * share}%` }} />`;
   return html`
     <div class="range">
-      <span>${kwh(min)}</span>
-      <div><i class=${tone} style=${{ left: `${percent}%` }} /></div>
-      <span>${kwh(max, "exceptZero")}</span>
+      <span>${gap_wh < min && dot} ${kwh(min)}</span>
+      <div>${min <= gap_wh && gap_wh <= max && dot}</div>
+      <span>${kwh(max, "exceptZero")} ${gap_wh > max && dot}</span>
     </div>
   `;
 }

@@ -12,13 +12,20 @@ fn the_demo_is_right_and_leaves_nothing_behind() {
     let (_turn, temporary) = (Turn::wait(), tempfile::tempdir().unwrap());
     let text = expect(0, gridsum("demo --meters 300 --intervals 1").env("TMPDIR", temporary.path()));
     assert!(text.contains("exact") && text.contains("refused") && text.contains("Audit passed"), "{text}");
+    let (_, ending) = text.split_once("The bill of a solar home").expect(&text);
+    let verdict =
+        |district| ending.lines().find(|line| line.contains(district) && line.contains("(all)")).unwrap();
+    assert!(
+        verdict("Harbour").ends_with("closes") && verdict("Hill").ends_with("TOO LITTLE STATED"),
+        "{text}"
+    );
     assert_eq!(fs::read_dir(temporary.path()).unwrap().count(), 0);
 }
 
 #[test]
 fn a_visitors_reading_is_counted_and_ctrl_c_cleans_up() {
     let (_turn, temporary) = (Turn::wait(), tempfile::tempdir().unwrap());
-    let mut command = gridsum("demo --meters 300 --keep-running");
+    let mut command = gridsum("demo --meters 300 --keep-running --no-bills");
     command.env("TMPDIR", temporary.path()).stdout(Stdio::piped()).process_group(0);
     let mut demo = Foreground(command.spawn().unwrap());
     let mut lines = BufReader::new(demo.0.stdout.take().unwrap()).lines().map(Result::unwrap);

@@ -29,12 +29,15 @@ pub(super) async fn file(
             written.map_err(anyhow::Error::from).and_then(|()| Ok(csv.into_inner()?)).map_err(failure)?.into()
         }
         "invoices.csv" | "invoices.jsonl" => {
-            let busy = |_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "too many downloads; try again shortly");
-            let (turn, tariff) = (desk.downloads.clone().try_acquire_owned().map_err(busy)?, settled.tariff()?.clone());
+            let busy =
+                |_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "too many downloads; try again shortly");
+            let (turn, tariff) =
+                (desk.downloads.clone().try_acquire_owned().map_err(busy)?, settled.tariff()?.clone());
             let (mut sender, chunks) = mpsc::channel(1);
             // An error cuts the response off, so that half a file is not taken for the whole.
             tokio::spawn(async move {
-                let render = |(page, bills): (_, anyhow::Result<Vec<_>>)| Bill::render(&bills?, is_json, page == 0);
+                let render =
+                    |(page, bills): (_, anyhow::Result<Vec<_>>)| Bill::render(&bills?, is_json, page == 0);
                 let has_any = |bills: &Vec<_>| std::future::ready(!bills.is_empty());
                 let pages = settled.settlement.invoices(&tariff).try_filter(has_any).enumerate().map(render);
                 let _ = sender.send_all(&mut pages.map(Ok::<anyhow::Result<_>, _>).boxed()).await;

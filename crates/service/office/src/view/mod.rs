@@ -39,7 +39,12 @@ struct Desk {
 
 impl View {
     /// If the settings name any client, all data needs a token. Beyond loopback they must, and must have TLS.
-    pub fn bind(address: SocketAddr, mut settings: Settings, store: Store, tariff: PathBuf) -> anyhow::Result<Self> {
+    pub fn bind(
+        address: SocketAddr,
+        mut settings: Settings,
+        store: Store,
+        tariff: PathBuf,
+    ) -> anyhow::Result<Self> {
         let needs_token = !settings.access.clients.is_empty() || !settings.access.anonymous_reads;
         ensure!(
             address.ip().is_loopback() || (needs_token && settings.tls.is_some()),
@@ -47,7 +52,8 @@ impl View {
              and a certificate from `gridsum certificate`"
         );
         settings.access.anonymous_reads = !needs_token;
-        let (overviews, downloads) = (Overviews::new(store.clone(), tariff), Semaphore::new(downloads::AT_ONCE));
+        let (overviews, downloads) =
+            (Overviews::new(store.clone(), tariff), Semaphore::new(downloads::AT_ONCE));
         let mut router = Router::new()
             .route("/v1/periods", get(periods))
             .route("/v1/periods/{day}", get(overview))
@@ -106,7 +112,8 @@ async fn only_this_machine(request: Request) -> Result<Request, Problem> {
         let host = authority.host().trim_matches(['[', ']']);
         host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
     });
-    let refusal = || Problem::new(StatusCode::FORBIDDEN, "without a token, open this as localhost or 127.0.0.1");
+    let refusal =
+        || Problem::new(StatusCode::FORBIDDEN, "without a token, open this as localhost or 127.0.0.1");
     if is_local { Ok(request) } else { Err(refusal()) }
 }
 

@@ -78,7 +78,8 @@ impl Overviews {
         let periods = self.store.periods().await.map_err(failure)?;
         let period = periods.iter().find(|period| period.day(day).is_some());
         let day = period.ok_or_else(|| Problem::not_found(format!("no calendar includes {day}")))?.first_day;
-        let (mut kept, store, tariff) = (self.kept.clone().lock_owned().await, self.store.clone(), self.tariff.clone());
+        let (mut kept, store, tariff) =
+            (self.kept.clone().lock_owned().await, self.store.clone(), self.tariff.clone());
         kept.retain(|_, settled| settled.expires > Instant::now());
         if let Some(settled) = kept.get(&day) {
             return Ok(settled.clone());
@@ -103,7 +104,8 @@ impl Settled {
             tariff_error: tariff.as_ref().err().map(|error| format!("{error:#}")),
         };
         if let Ok(tariff) = &tariff {
-            let add = |sums, page: Vec<Bill>| std::future::ready(Ok(page.into_iter().fold(sums, Invoices::add)));
+            let add =
+                |sums, page: Vec<Bill>| std::future::ready(Ok(page.into_iter().fold(sums, Invoices::add)));
             overview.invoices = Some(settlement.invoices(tariff).try_fold(Invoices::default(), add).await?);
         }
         let expires = Instant::now() + KEEP_MIN.max(began.elapsed() * KEEP_FACTOR);

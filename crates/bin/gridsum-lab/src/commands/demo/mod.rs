@@ -1,16 +1,32 @@
 //! `gridsum-lab demo`.
 
+mod bills;
+
 use crate::lab;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridsum_lab::demo::{Demo, Prepared, Round, Stage, Town};
 use gridsum_lab::scenario::{FaultKind, Strategy, digits};
+use std::future::pending;
 use std::io::{IsTerminal, Write};
+use std::path::Path;
 use std::process::ExitCode;
+use tokio::sync::watch;
 
 /// A round that faults have slowed must not make the next one's meters late, so this many may overlap.
 const ROUNDS_OPEN_MAX: usize = 4;
 /// A round's table shows this many districts, half of them the largest and half the smallest.
 const DISTRICTS_SHOWN: usize = 8;
+/// So many rounds come before the bills, unless --intervals says otherwise.
+const ROUNDS_DEFAULT: u64 = 2;
+
+/// What has the screen.
+#[derive(Clone, Copy, PartialEq)]
+enum Act {
+    Rounds,
+    Bills,
+    /// The town plays on for the control room, in one line that leaves the bills in sight.
+    Encore,
+}
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,12 +51,15 @@ pub struct Args {
     /// Make two aggregators lie in the first interval, and in every second one after it
     #[arg(long)]
     lie: bool,
+    /// Leave out the week of billing, and print every interval's table
+    #[arg(long)]
+    no_bills: bool,
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     let is_watched = std::io::stdin().is_terminal() && std::io::stdout().is_terminal();
     if !args.keep_running && !is_watched {
-        args.intervals.get_or_insert(2);
+        args.intervals.get_or_insert(ROUNDS_DEFAULT);
     }
     lab::until_interrupted(async {
         let town = Town::new(args.meters as usize, args.districts, args.interval_s.into())?;
@@ -52,8 +71,15 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         println!("\nControl room: {}", stage.url());
         println!("Open it to watch, to crash two aggregators, or to make them lie.");
         show_settings(&demo);
+        let (act, week) = (watch::Sender::new(Act::Rounds), tempfile::TempDir::with_prefix("gridsum-week-")?);
+        let both = async {
+            tokio::try_join!(
+                play(&args, &demo, &stage, &act, first),
+                bill(&args, &demo, &stage, &act, week.path())
+            )
+        };
         let all_right = tokio::select! {
-            all_right = play(&args, &demo, &stage, first) => all_right,
+            ended = both => ended.map(|(all_right, ())| all_right),
             served = wishes.obey(&demo) => served.map(|()| false),
         };
         // If an aggregator has failed, its log says more than the error that followed.
@@ -63,9 +89,38 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     })
 }
 
-async fn play(args: &Args, demo: &Demo, stage: &Stage, first: Prepared) -> anyhow::Result<bool> {
+async fn bill(
+    args: &Args,
+    demo: &Demo,
+    stage: &Stage,
+    act: &watch::Sender<Act>,
+    folder: &Path,
+) -> anyhow::Result<()> {
+    if args.no_bills {
+        return Ok(());
+    }
+    let view =
+        bills::show(folder, async { drop(act.subscribe().wait_for(|act| *act == Act::Bills).await) }).await?;
+    if args.intervals.is_none() {
+        println!("\nSettlement view: {}", view.url()?);
+        show_ways_in(demo, stage);
+        act.send_replace(Act::Encore);
+        view.serve(pending()).await?;
+    }
+    Ok(())
+}
+
+async fn play(
+    args: &Args,
+    demo: &Demo,
+    stage: &Stage,
+    act: &watch::Sender<Act>,
+    first: Prepared,
+) -> anyhow::Result<bool> {
     let (clock, interval_ms) = (demo.testbed().clock(), i64::from(args.interval_s) * 1000);
     let close_ms = |interval: u64| interval.cast_signed() * interval_ms;
+    let is_on_stage = || *act.borrow() == Act::Rounds;
+    let say = |news: String| is_on_stage().then(|| println!("\n{news}"));
     let later = stream::iter(1..args.intervals.unwrap_or(u64::MAX)).then(async |interval| {
         clock.sleep_until(close_ms(interval - 1)).await;
         demo.town().prepare(interval).await
@@ -73,28 +128,45 @@ async fn play(args: &Args, demo: &Demo, stage: &Stage, first: Prepared) -> anyho
     let play_round = async |(interval, prepared): (usize, anyhow::Result<Prepared>)| {
         clock.sleep_until(close_ms(interval as u64) - interval_ms / 8).await;
         if args.crash && interval % 2 == 1 {
-            println!("\nAggregators 6 and 7 are killed, and will miss interval {interval}.");
+            say(format!("Aggregators 6 and 7 are killed, and will miss interval {interval}."));
             demo.disrupt(FaultKind::Kill, interval_ms);
         }
         if args.lie && interval % 2 == 0 {
-            println!(
-                "\nAggregators 6 and 7 collude in interval {interval}, and lie in every way that they know."
-            );
+            say(format!(
+                "Aggregators 6 and 7 collude in interval {interval}, and lie in every way that they know."
+            ));
             demo.disrupt(FaultKind::Lie(Strategy::All), interval_ms);
         }
-        demo.play(prepared?, show_progress).await
+        demo.play(prepared?, |saved, readings| {
+            if is_on_stage() {
+                show_progress(saved, readings)
+            }
+        })
+        .await
     };
     let show = async |all_right: bool, round: Round| {
         stage.reveal(&round);
-        show_round(&round);
-        if args.intervals.is_none() {
-            show_settings(demo);
-            println!("Control room: {}  (Ctrl-C ends the demo)\n", stage.url());
+        let (now, interval) = (*act.borrow(), round.audit.publication.interval());
+        if now == Act::Rounds || !round.is_right() {
+            show_round(&round);
+        } else if now == Act::Encore {
+            show_briefly(&round);
+        }
+        if args.no_bills && args.intervals.is_none() {
+            show_ways_in(demo, stage);
+        } else if !args.no_bills && interval + 1 == args.intervals.unwrap_or(ROUNDS_DEFAULT) {
+            act.send_replace(Act::Bills);
         }
         Ok(all_right && round.is_right())
     };
     let rounds = stream::iter([Ok(first)]).chain(later).enumerate().map(play_round);
     rounds.buffered(ROUNDS_OPEN_MAX).try_fold(true, show).await
+}
+
+fn show_ways_in(demo: &Demo, stage: &Stage) {
+    println!("Control room: {}  (Ctrl-C ends the demo)", stage.url());
+    show_settings(demo);
+    println!();
 }
 
 fn show_settings(demo: &Demo) {
@@ -109,6 +181,13 @@ fn show_progress(saved: usize, readings: usize) {
         print!("[{:40}] {saved} saved\r", "#".repeat(40 * saved / readings.max(1)));
         let _ = std::io::stdout().flush();
     }
+}
+
+fn show_briefly(Round { fleet, audit, .. }: &Round) {
+    let (interval, end) =
+        (audit.publication.interval(), if std::io::stdout().is_terminal() { "\r" } else { "\n" });
+    print!("Interval {interval}: {} readings saved, every total exact, audit passed.  {end}", fleet.saved);
+    let _ = std::io::stdout().flush();
 }
 
 fn show_round(round: &Round) {

@@ -1,0 +1,158 @@
+"""The settlement view, in a headless browser, on the week that the demo ends with."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+import requests
+from conftest import GRIDSUM, GRIDSUM_LAB, PATIENCE_S
+from playwright.sync_api import expect
+from test_page import LAN_HOST, browser, page  # noqa: F401
+
+# ruff: noqa: F811
+
+OVERVIEW = "v1/periods/2025-10-20"
+
+
+@dataclass
+class Week:
+    url: str
+    folder: Path
+
+    def gridsum(self, arguments):
+        return subprocess.run([GRIDSUM, *arguments.split()], cwd=self.folder, capture_output=True, text=True)
+
+    def meter(self, event):
+        return re.search(rf"^(\d+),\w+,{event},", (self.folder / "homes.csv").read_text(), re.M)[1]
+
+    def invoices(self, meter):
+        printed = self.gridsum(f"office invoices --tariff tariff.toml --json --meter {meter}").stdout
+        return [json.loads(line) for line in printed.splitlines()]
+
+    @contextmanager
+    def view(self, arguments):
+        command = [GRIDSUM, *f"office view --listen 127.0.0.1:0 {arguments}".split()]
+        with subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE, text=True) as view:
+            try:
+                yield view.stdout.readline().split()[-1], view
+            finally:
+                view.kill()
+
+
+@pytest.fixture(scope="module")
+def week(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("bills")
+    log, command = folder / "demo.log", [GRIDSUM_LAB, "demo", "--keep-running", "--meters", "200"]
+    with log.open("w") as output:
+        demo = subprocess.Popen(command, stdout=output, stderr=output, env={**os.environ, "TMPDIR": str(folder)})
+    try:
+        deadline = time.monotonic() + 2 * PATIENCE_S
+        while not (announced := re.search(r"Settlement view: (\S+)\s", log.read_text())):
+            assert demo.poll() is None and time.monotonic() < deadline, log.read_text()
+            time.sleep(0.1)
+        yield Week(announced[1], next(folder.glob("gridsum-week-*")))
+    finally:
+        demo.send_signal(signal.SIGINT)
+        demo.wait(timeout=60)
+    assert list(folder.iterdir()) == [log]
+
+
+def find(page, meter):
+    page.get_by_role("searchbox", name="Meter").fill(meter)
+    page.keyboard.press("Enter")
+
+
+def downloaded(page, button):
+    with page.expect_download() as download:
+        page.get_by_role("button", name=button).click()
+    return download.value.path().read_text()
+
+
+def test_progress_and_a_district_that_does_not_close_are_seen_first(page, week):
+    page.goto(week.url)
+    expect(page.get_by_label("Signed totals")).to_contain_text("169 of 169")
+    expect(page.get_by_label("Statements", exact=True)).to_contain_text("103 of 104")
+    expect(page.get_by_label("Districts that close")).to_contain_text("Hill does not")
+    expect(page.locator(".whole .tag")).to_have_text(["Too little stated", "Closes"])
+    for balance in map(json.loads, week.gridsum("office reconcile --json").stdout.splitlines()):
+        rows = page.locator(f"[data-district={balance['district']}] tr")
+        cells = rows.filter(has_text=balance["band"] or balance["district"]).locator("td").all_inner_texts()
+        for cell, field in zip(cells[1:], ["stated", "estimated", "counted", "missed", "gap"], strict=False):
+            shown = int(re.sub(r"[^-\d]", "", cell.replace("\N{MINUS SIGN}", "-")))
+            assert abs(shown * 1000 - balance[f"{field}_wh"]) <= 500, (cells, balance)
+    page.get_by_placeholder("Find a district").fill("harb")
+    expect(page.locator(".whole .tag")).to_have_text(["Closes"])
+    expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_a_bill_is_the_commands_and_only_estimates_are_marked(page, week):
+    page.goto(week.url)
+    for event, tags in [("dead", ["Estimate"]), ("move", ["Estimate"] * 2), ("solar", ["Signed by the meter"])]:
+        find(page, meter := week.meter(event))
+        expect(page.locator(".bill").first).to_contain_text(f"Meter {meter}")
+        expect(page.locator(".bill .tag")).to_have_text(tags)
+        totals = [f"{it['total']} CHF".replace("-", "\N{MINUS SIGN}") for it in week.invoices(meter)]
+        expect(page.locator(".bill .figure")).to_have_text(totals)
+    expect(page.locator(".bill")).to_contain_text("Export")
+    assert [json.loads(downloaded(page, "Save as JSON"))] == week.invoices(meter)
+
+    page.locator(".invoices").get_by_role("button", name=week.meter("dead")).click()
+    expect(page.locator(".bill")).to_contain_text("No statement has come")
+    for stranger, answer in [("7", "meter 7 was not enrolled"), ("<b>/", "<b>/")]:
+        find(page, stranger)
+        expect(page.locator(".bills")).to_contain_text(answer)
+
+
+def test_downloads_are_what_the_commands_print(page, week):
+    page.goto(week.url)
+    for name, command in [
+        ("invoices.csv", "invoices --tariff tariff.toml"),
+        ("invoices.jsonl", "invoices --tariff tariff.toml --json"),
+        ("reconciliation.csv", "reconcile --csv"),
+    ]:
+        assert downloaded(page, name) == week.gridsum(f"office {command}").stdout != ""
+
+
+def test_a_bad_tariff_costs_only_the_invoices_and_a_dead_server_is_noticed(page, week):
+    (week.folder / "draft.toml").write_text("currency = 'CHF'\nimport = { dusk = 1 }\nexport = {}")
+    with week.view("--tariff draft.toml") as (url, view):
+        page.goto(url)
+        expect(page.get_by_role("alert")).to_contain_text('draft.toml, line 2: the calendar has no band "dusk"')
+        expect(page.locator(".whole")).to_have_count(2)
+        expect(page.get_by_role("button", name="invoices.csv")).to_be_disabled()
+        shutil.copy(week.folder / "tariff.toml", week.folder / "draft.toml")
+        expect(page.locator(".bill")).to_be_visible()
+        view.kill()
+        expect(page.get_by_role("alert")).to_contain_text("the office does not answer")
+
+
+def test_without_a_token_no_other_machine_or_site_gets_a_bill(page, week):
+    refused = week.gridsum("office view --tariff tariff.toml --listen 0.0.0.0:0")
+    assert refused.returncode != 0 and "needs a --config with a token" in refused.stderr
+    # A name that its owner has pointed at this machine.
+    assert page.goto(week.url.replace("127.0.0.1", LAN_HOST) + OVERVIEW).status == 403
+    answer = requests.get(week.url + OVERVIEW, headers={"origin": "https://elsewhere.test"}, timeout=PATIENCE_S)
+    assert answer.ok and "access-control-allow-origin" not in answer.headers
+
+
+def test_with_a_token_nothing_is_shown_without_it(page, week):
+    (week.folder / "view.toml").write_text(week.gridsum("token clerk --out clerk.token").stdout)
+    with week.view("--tariff tariff.toml --config view.toml") as (url, _):
+        for path in ["v1/periods", OVERVIEW, f"{OVERVIEW}/meters/1001", f"{OVERVIEW}/files/invoices.csv"]:
+            assert requests.get(url + path, timeout=PATIENCE_S).status_code == 401
+        page.goto(url.replace("127.0.0.1", LAN_HOST))
+        page.get_by_label("Token").fill("a guess")
+        page.keyboard.press("Enter")
+        expect(page.get_by_role("alert")).to_contain_text("not known")
+        page.get_by_label("Token").fill((week.folder / "clerk.token").read_text())
+        page.keyboard.press("Enter")
+        expect(page.locator(".bill")).to_be_visible()
+        assert downloaded(page, "invoices.csv") == week.gridsum("office invoices --tariff tariff.toml").stdout
