@@ -52,7 +52,7 @@ function Period({ period }) {
     <${Progress} period=${period} overview=${overview} />
     <div class="panels">
       <div class="side">
-        <${Reconciliation} balances=${overview?.balances} />
+        <${Reconciliation} overview=${overview} />
         ${invoices && html`<${Invoices} invoices=${invoices} meter=${meter} choose=${choose} />`}
       </div>
       <div class="side">

@@ -2,7 +2,8 @@
 
 import { useEffect, useState } from "../static/vendor/preact.js";
 
-const REFRESH_MS = 5000;
+/** The pause between questions. It grows with the time that they take, which is seconds for millions of meters. */
+const REFRESH_MS = { min: 3000, max: 60_000, factor: 10 };
 
 /** Kept in memory alone, so that it ends with the page. */
 let token = null;
@@ -30,12 +31,14 @@ export function useAnswer(path) {
   useEffect(() => {
     let [timer, isWanted] = [null, true];
     const refresh = async () => {
+      const began = performance.now();
       const news = await ask(path)
         .then(async (response) => ({ value: await response.json() }))
         .catch((error) => ({ error }));
       if (!isWanted) return;
       setAnswer((old) => ({ path, value: old.path === path && !news.error?.status ? old.value : undefined, ...news }));
-      timer = setTimeout(refresh, REFRESH_MS);
+      const { min, max, factor } = REFRESH_MS;
+      timer = setTimeout(refresh, Math.min(max, Math.max(min, factor * (performance.now() - began))));
     };
     if (path !== null) refresh();
     return () => {

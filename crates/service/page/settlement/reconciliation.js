@@ -3,7 +3,7 @@
 import { count, plural } from "../static/app/view/format.js";
 import { Icon } from "../static/app/view/icon.js";
 import { html, useState } from "../static/vendor/preact.js";
-import { Tag, kwh } from "./words.js";
+import { Tag, clock, kwh } from "./words.js";
 
 const VERDICTS = {
   closes: ["good", "Closes"],
@@ -27,14 +27,15 @@ export function districtsOf(balances) {
   return districts.sort((one, other) => STATES.indexOf(one.state) - STATES.indexOf(other.state));
 }
 
-export function Reconciliation({ balances }) {
+export function Reconciliation({ overview }) {
+  const balances = overview?.balances;
   const [search, setSearch] = useState("");
   const all = districtsOf(balances ?? []);
   const found = all.filter(({ name }) => name.toLowerCase().includes(search.trim().toLowerCase()));
   return html`
     <section class="card reconciliation">
       <div class="heading">
-        <h2>Reconciliation <span>net kWh, by district and band</span></h2>
+        <h2>Reconciliation <span>net kWh${overview && `, as of ${clock(overview.as_of_ms)}`}</span></h2>
         <label class="search">
           <${Icon} name="search" />
           <input type="search" placeholder="Find a district" onInput=${(event) => setSearch(event.target.value)} />

@@ -13,6 +13,8 @@ const DAYS = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", 
 
 export const days = ({ first_day, last_day }) => DAYS.formatRange(new Date(first_day), new Date(last_day));
 
+export const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB", { timeStyle: "short" });
+
 /** Where an estimated invoice's energy comes from: in a word, and in a sentence. */
 export const ESTIMATES = {
   apportioned: ["Move", "The home changed hands. The meter's one statement is shared out by days."],

@@ -5,7 +5,7 @@
 mod downloads;
 mod overview;
 
-use crate::settlement::Bill;
+use crate::settlement::{Bill, Settlement, Tariff};
 use crate::store::{Progress, Store};
 use anyhow::ensure;
 use axum::extract::{Path, Request, State};
@@ -33,6 +33,7 @@ pub struct View {
 
 struct Desk {
     store: Store,
+    tariff: PathBuf,
     overviews: Overviews,
     downloads: Arc<Semaphore>,
 }
@@ -52,14 +53,13 @@ impl View {
              and a certificate from `gridsum certificate`"
         );
         settings.access.anonymous_reads = !needs_token;
-        let (overviews, downloads) =
-            (Overviews::new(store.clone(), tariff), Semaphore::new(downloads::AT_ONCE));
+        let downloads = Semaphore::new(downloads::AT_ONCE).into();
         let mut router = Router::new()
             .route("/v1/periods", get(periods))
             .route("/v1/periods/{day}", get(overview))
             .route("/v1/periods/{day}/meters/{meter}", get(bills))
             .route("/v1/periods/{day}/files/{name}", get(downloads::file))
-            .with_state(Arc::new(Desk { store, overviews, downloads: downloads.into() }))
+            .with_state(Arc::new(Desk { store, tariff, overviews: Overviews::default(), downloads }))
             .merge(gridsum_page::settlement_router())
             .layer(map_response(keep_private));
         if !needs_token {
@@ -79,12 +79,26 @@ impl View {
     }
 }
 
+impl Desk {
+    /// That of the period which includes this day.
+    async fn first_day(&self, day: Date) -> Result<Date, Problem> {
+        let periods = self.store.periods().await.map_err(failure)?;
+        let period = periods.iter().find(|period| period.day(day).is_some());
+        Ok(period.ok_or_else(|| Problem::not_found(format!("no calendar includes {day}")))?.first_day)
+    }
+
+    /// It is read each time, so that no bill has old prices.
+    fn tariff(&self, settlement: &Settlement) -> Result<Tariff, Problem> {
+        Tariff::read(&self.tariff, &settlement.period().calendar).map_err(failure)
+    }
+}
+
 async fn periods(State(desk): State<Arc<Desk>>) -> Result<Json<Vec<Progress>>, Problem> {
     desk.store.progress().await.map(Json).map_err(failure)
 }
 
 async fn overview(State(desk): State<Arc<Desk>>, Path(day): Path<Date>) -> Result<Json<Overview>, Problem> {
-    Ok(Json(desk.overviews.get(day).await?.overview.clone()))
+    Ok(Json(desk.settled(day).await?.overview.clone()))
 }
 
 async fn bills(
@@ -92,8 +106,8 @@ async fn bills(
     Path((day, meter)): Path<(Date, String)>,
 ) -> Result<Json<Vec<Bill>>, Problem> {
     let meter = meter.parse::<Label>().map_err(|why| Problem::bad_request(why.to_string()))?;
-    let settled = desk.overviews.get(day).await?;
-    let bills = settled.settlement.invoices_of(meter.0, settled.tariff()?).await.map_err(failure)?;
+    let settlement = &desk.settled(day).await?.settlement;
+    let bills = settlement.invoices_of(meter.0, &desk.tariff(settlement)?).await.map_err(failure)?;
     match bills.is_empty() {
         true => Err(Problem::not_found(format!("meter {meter} was not enrolled during this period"))),
         false => Ok(Json(bills)),

@@ -1,17 +1,18 @@
 //! A period at a glance. Working it out reads every statement three times, so viewers share one and keep it a while.
 
-use super::failure;
+use super::{Desk, failure};
 use crate::settlement::{ALLOWANCE_DEFAULT, Balance, Basis, Bill, Tariff};
 use crate::{Settlement, Store};
-use axum::http::StatusCode;
 use futures::TryStreamExt;
 use gridsum_billing::Decimal;
+use gridsum_client::now_ms;
 use gridsum_http::Problem;
+use gridsum_protocol::UnixMs;
 use gridsum_protocol::label::Label;
 use jiff::civil::Date;
 use serde::Serialize;
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Mutex;
@@ -24,7 +25,9 @@ const LISTED_MAX: usize = 200;
 
 #[derive(Clone, Serialize)]
 pub(super) struct Overview {
-    pub balances: Vec<Balance>,
+    /// When it was begun.
+    as_of_ms: UnixMs,
+    balances: Vec<Balance>,
     /// `None` if the tariff cannot be used.
     invoices: Option<Invoices>,
     tariff_error: Option<String>,
@@ -53,37 +56,26 @@ struct Listed {
     total: Decimal,
 }
 
-/// An overview, with what it was made from, so that a home's bill agrees with it.
+/// An overview, and the settlement that made it. That has its estimates ready, so one home's bill is quick.
 pub(super) struct Settled {
     pub settlement: Settlement,
     pub overview: Overview,
-    tariff: Option<Tariff>,
     expires: Instant,
 }
 
-pub(super) struct Overviews {
-    store: Store,
-    tariff: PathBuf,
-    /// By the period's first day.
-    kept: Arc<Mutex<BTreeMap<Date, Arc<Settled>>>>,
-}
+/// By the period's first day.
+#[derive(Default)]
+pub(super) struct Overviews(Arc<Mutex<BTreeMap<Date, Arc<Settled>>>>);
 
-impl Overviews {
-    pub fn new(store: Store, tariff: PathBuf) -> Self {
-        Self { store, tariff, kept: Arc::default() }
-    }
-
+impl Desk {
     /// That of the period which includes a day. One is worked out at a time, and is finished even if its viewer leaves.
-    pub async fn get(&self, day: Date) -> Result<Arc<Settled>, Problem> {
-        let periods = self.store.periods().await.map_err(failure)?;
-        let period = periods.iter().find(|period| period.day(day).is_some());
-        let day = period.ok_or_else(|| Problem::not_found(format!("no calendar includes {day}")))?.first_day;
-        let (mut kept, store, tariff) =
-            (self.kept.clone().lock_owned().await, self.store.clone(), self.tariff.clone());
+    pub(super) async fn settled(&self, day: Date) -> Result<Arc<Settled>, Problem> {
+        let (day, mut kept) = (self.first_day(day).await?, self.overviews.0.clone().lock_owned().await);
         kept.retain(|_, settled| settled.expires > Instant::now());
         if let Some(settled) = kept.get(&day) {
             return Ok(settled.clone());
         }
+        let (store, tariff) = (self.store.clone(), self.tariff.clone());
         let work = async move {
             let settled = Arc::new(Settled::new(&store, day, &tariff).await?);
             kept.insert(day, settled.clone());
@@ -99,6 +91,7 @@ impl Settled {
         let (began, settlement) = (Instant::now(), Settlement::open(store, Some(day)).await?);
         let tariff = Tariff::read(tariff, &settlement.period().calendar);
         let mut overview = Overview {
+            as_of_ms: now_ms(),
             balances: settlement.reconcile(ALLOWANCE_DEFAULT).await?,
             invoices: None,
             tariff_error: tariff.as_ref().err().map(|error| format!("{error:#}")),
@@ -109,12 +102,7 @@ impl Settled {
             overview.invoices = Some(settlement.invoices(tariff).try_fold(Invoices::default(), add).await?);
         }
         let expires = Instant::now() + KEEP_MIN.max(began.elapsed() * KEEP_FACTOR);
-        Ok(Self { settlement, overview, tariff: tariff.ok(), expires })
-    }
-
-    pub fn tariff(&self) -> Result<&Tariff, Problem> {
-        let mistake = || self.overview.tariff_error.clone().unwrap_or_default();
-        self.tariff.as_ref().ok_or_else(|| Problem::new(StatusCode::CONFLICT, mistake()))
+        Ok(Self { settlement, overview, expires })
     }
 }
 
