@@ -21,11 +21,11 @@ use std::sync::Arc;
 use tokio::task::spawn_blocking;
 
 /// Room for every reading that waits while the clock is wound on.
-const READINGS_MAX: usize = 256;
-const NICENESS: i32 = 10;
+const READINGS_MAX: usize = 64;
+const NICENESS: i32 = 5;
 const ERRANDS_AT_ONCE: usize = 16;
 
-/// Every meter. Their proofs are made on threads that give way to everything else.
+/// Every meter. Their proofs are made on threads of their own.
 pub(super) struct Meters {
     all: Vec<Metered>,
     threads: Arc<ThreadPool>,
@@ -40,11 +40,12 @@ pub(super) struct Letter {
 }
 
 impl Meters {
-    pub fn new(homes: &[Home], keys: Keys, committee: &Arc<Committee>) -> Result<Self> {
+    pub fn new(homes: &[Home], keys: Keys, committee: &Arc<Committee>, gives_way: bool) -> Result<Self> {
         let all =
             homes.iter().map(|home| Metered::new(home.clone(), keys, committee)).collect::<Result<_>>()?;
         // On Linux, this is the calling thread's priority.
-        let threads = ThreadPoolBuilder::new().start_handler(|_| _ = rustix::process::nice(NICENESS));
+        let threads = ThreadPoolBuilder::new()
+            .start_handler(move |_| _ = rustix::process::nice(NICENESS * i32::from(gives_way)));
         Ok(Self { all, threads: threads.build()?.into() })
     }
 

@@ -3,7 +3,7 @@
 //! The week is in the past, and nobody waits for it. Meters are told the time with each sample, as firmware tells them.
 //! The office goes by this machine's clock, and is catching up. Only the nodes need a [`WoundClock`].
 //!
-//! That clock moves half a day at a time, and the cutoff is as long. So each step opens one batch of intervals, and ends
+//! That clock moves twelve intervals at a time, and the cutoff is as long. So each step opens one batch of intervals, and ends
 //! the batch before. It waits for every verdict and total, so a slow machine takes longer and writes the same bills.
 
 mod clock;
@@ -37,7 +37,9 @@ use std::time::{Duration, Instant};
 use story::{Event, HOUR_MS, HOURS, Story};
 use utility::Utility;
 
-const STEP_HOURS: u64 = 12;
+/// As many as a committee in production may have undecided. Each open round costs a node time, even while it waits.
+const STEP_INTERVALS: Interval = 12;
+const DAY_MS: u64 = 24 * HOUR_MS;
 /// How long anything is waited for. It only turns a hang into an error.
 const PATIENCE: Duration = Duration::from_secs(300);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -53,6 +55,8 @@ pub struct Week {
     pub households: Option<PathBuf>,
     /// Whether an interval is an hour, which is a quarter of the work.
     pub is_hourly: bool,
+    /// Whether the meters' proofs give way to other work on this machine.
+    pub is_in_background: bool,
 }
 
 /// What a week leaves.
@@ -73,10 +77,10 @@ impl Week {
         let interval_ms = if self.is_hourly { HOUR_MS } else { HOUR_MS / 4 };
         let story = Story::new(Loads::new(self.households.as_deref(), interval_ms)?, interval_ms);
         std::fs::create_dir(folder.join("logs"))?;
-        let operators = Operators::found(program, folder, keys, &story, story.at_hour(STEP_HOURS))?;
+        let operators = Operators::found(program, folder, keys, &story, STEP_INTERVALS)?;
         story.write(folder, operators.first.schedule())?;
         let mut parties = Parties {
-            meters: Meters::new(&story.homes, keys, &operators.first)?,
+            meters: Meters::new(&story.homes, keys, &operators.first, self.is_in_background)?,
             utility: Utility::found(program, folder, keys, &story, &operators.first)?,
             reader: Reader::new(operators.first.clone(), &Access::default())?,
             operators,
@@ -98,12 +102,11 @@ struct Parties {
 
 impl Parties {
     async fn play(&mut self, story: &Story, tell: &mut impl FnMut(&str)) -> Result<()> {
-        let (step, end) = (story.at_hour(STEP_HOURS), story.at_hour(HOURS));
+        let (step, end) = (STEP_INTERVALS, story.at_hour(HOURS));
         let mut letters = self.meters.live(Vec::new(), self.reader.charter().clone(), step).await?;
         let (mut answered, mut late, mut closing) = (Vec::new(), Vec::new(), 0..0);
-        for hour in (0..HOURS + STEP_HOURS).step_by(STEP_HOURS as usize) {
-            let (first, news) = (story.at_hour(hour), self.direct(hour).await?);
-            news.into_iter().for_each(&mut *tell);
+        for first in (0..end + step).step_by(step as usize) {
+            self.direct(first * story.interval_ms).await?.into_iter().for_each(&mut *tell);
             self.operators.clock.set(self.operators.first.schedule().start(first + step))?;
 
             let (held, on_time) = letters.into_iter().partition(|letter| letter.is_late);
@@ -126,34 +129,37 @@ impl Parties {
         self.meters.state(&self.utility.link()?).await
     }
 
-    /// Does what the operators and the utility do in this hour, and says what the day holds.
-    async fn direct(&mut self, hour: u64) -> Result<Option<&'static str>> {
+    /// Does what the operators and the utility do so long into the week, and says what the day holds.
+    async fn direct(&mut self, elapsed_ms: u64) -> Result<Option<&'static str>> {
         let Self { operators, utility, reader, .. } = self;
-        Ok(Some(match hour {
+        if !elapsed_ms.is_multiple_of(DAY_MS) {
+            return Ok(None);
+        }
+        Ok(Some(match elapsed_ms / DAY_MS {
             0 => {
                 operators.start()?;
                 utility.start()?;
                 eventually(|| reader.publish_calendar(&utility.calendar)).await?;
                 "Monday     Five operators have signed the week's calendar, and the meters begin."
             }
-            24 => {
+            1 => {
                 let change = Change::Committee(operators.second.file().clone().into());
                 let place = History::new(operators.first.clone()).next_place();
                 let amendments = [Amendment::sign(place, change, &lab_utility())];
                 eventually(|| reader.submit(&amendments)).await?;
                 "Tuesday    Two meters are out for three hours. The utility asks for a handover to new keys."
             }
-            48 => "Wednesday  The handover is adopted, and the meters follow it.",
-            72 => "Thursday   A household moves. Eight meters' readings come late, and an hour has no total.",
-            96 => {
+            2 => "Wednesday  The operators have adopted the handover, and the meters follow it.",
+            3 => "Thursday   A household moves. Eight meters' readings come late, and an hour has no total.",
+            4 => {
                 utility.office = None;
                 "Friday     The office is killed."
             }
-            120 => {
+            5 => {
                 operators.running.retain(|operator, _| *operator < Operator(6));
                 "Saturday   So are aggregators 6 and 7."
             }
-            144 => {
+            6 => {
                 operators.start()?;
                 utility.start()?;
                 "Sunday     All three come back. Summer time ends, and a meter dies."

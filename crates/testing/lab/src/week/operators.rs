@@ -37,8 +37,8 @@ impl Operators {
         let script = Script {
             interval_ms: story.interval_ms.cast_signed(),
             cutoff_ms: (step * story.interval_ms).cast_signed(),
-            // This sets the notice. Meters must hear of a handover in time, and three steps are under way at once.
-            intervals: 3 * step,
+            // This sets the notice. Three steps are under way at once, and meters get a fourth to hear of a handover.
+            intervals: 4 * step,
             coverage_min_percent: COVERAGE_DEFAULT_PERCENT,
             faults: Vec::new(),
         };

@@ -11,8 +11,13 @@ use std::process::Command;
 
 /// Starts at once, and says nothing before its `cue`. Returns the settlement view, which is not yet being served.
 pub async fn show(folder: &Path, cue: impl Future<Output = ()>) -> anyhow::Result<View> {
-    let week =
-        Week { program: std::env::current_exe()?, folder: folder.into(), households: None, is_hourly: true };
+    let week = Week {
+        program: std::env::current_exe()?,
+        folder: folder.into(),
+        households: None,
+        is_hourly: true,
+        is_in_background: true,
+    };
     // A week has a line for each day.
     let (news, heard) = mpsc::unbounded();
     let tell = async {
