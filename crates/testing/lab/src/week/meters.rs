@@ -135,7 +135,7 @@ impl Metered {
             let response = office.ask(request).await.map_err(|why| anyhow!("the office: {why}"))?;
             errand.handle(meter, now_ms(), response)?;
         }
-        if !meter.answers()?.first().is_some_and(|answer| answer.receipt.is_some()) {
+        if meter.answers()?.first().and_then(|answer| answer.receipt).is_none() {
             bail!("meter {} has no receipt for a statement: {:?}", self.home.meter, errand.setback());
         }
         Ok(())
