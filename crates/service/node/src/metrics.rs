@@ -2,7 +2,7 @@
 //!
 //! No name, label or value is about a single meter.
 
-use crate::net::DropReason;
+use crate::net::{DropReason, Traffic};
 use gridsum_aggregator::{Counters, Misbehaviour, Phase};
 use gridsum_protocol::Operator;
 use gridsum_protocol::answer::{Answer, Notice, Verdict};
@@ -71,9 +71,9 @@ const FATES: [&str; 11] = [
 pub(crate) struct Metrics {
     pub registry: Registry,
     pub peer_sent_bytes: IntCounter,
-    pub peer_received_bytes: IntCounter,
     pub disk_errors: IntCounter,
     pub sync_seconds: Histogram,
+    received_bytes: [IntCounter; Traffic::LABELS.len()],
     answers: [IntCounter; ANSWERS.len()],
     datagrams: [IntCounter; FATES.len()],
     drops: [IntCounter; DropReason::ALL.len()],
@@ -97,16 +97,17 @@ impl Metrics {
         let datagrams = family("datagrams_total", "Datagrams read, by what became of them.", "fate");
         let events = family("round_events_total", "What has happened to reports and lanes.", "event");
         let drops = family("peer_messages_dropped_total", "Peers' messages that were of no use.", "reason");
+        let received = family("peer_received_bytes_total", "Messages from peers, once decrypted.", "kind");
         let steps = about("last_close_step_seconds", "Time after the cutoff in each step of the last close.");
         Self {
             peer_sent_bytes: counter("peer_sent_bytes_total", "Messages to peers, before encryption."),
-            peer_received_bytes: counter("peer_received_bytes_total", "Messages from peers, once decrypted."),
             disk_errors: counter("disk_errors_total", "Failures to use the data folder."),
             sync_seconds: histogram(
                 "disk_sync_seconds",
                 "Time to sync a round's writes, which every ack waits for.",
                 &[0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0],
             ),
+            received_bytes: Traffic::LABELS.map(|kind| received.with_label_values(&[kind])),
             answers: ANSWERS.map(|answer| answers.with_label_values(&[answer])),
             datagrams: FATES.map(|fate| datagrams.with_label_values(&[fate])),
             drops: DropReason::ALL.map(|(_, why)| drops.with_label_values(&[why])),
@@ -135,6 +136,10 @@ impl Metrics {
 
     pub fn note_datagram(&self, fate: DatagramFate) {
         self.datagrams[fate as usize].inc();
+    }
+
+    pub fn note_received(&self, kind: Traffic, bytes: usize) {
+        self.received_bytes[kind as usize].inc_by(bytes as u64);
     }
 
     pub fn note_drop(&self, why: DropReason) {

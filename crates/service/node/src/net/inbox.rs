@@ -2,7 +2,7 @@
 //!
 //! A peer has one queue for open intervals and one for everything else, so that its catching up never delays its votes.
 
-use super::{DropReason, Envelope};
+use super::{DropReason, Envelope, Traffic};
 use crate::Runtime;
 use crate::worker::Router;
 use bytes::Bytes;
@@ -55,9 +55,9 @@ impl<E: Runtime> Inbox<E> {
             self.context.child("peer").spawn(move |context| drain(context, router, from, receiver));
             queue
         });
-        let metrics = self.router.metrics();
-        metrics.peer_received_bytes.inc_by(bytes.len() as u64);
+        let (metrics, length) = (self.router.metrics(), bytes.len());
         if !queue.push(bytes) {
+            metrics.note_received(Traffic::Other, length);
             metrics.note_drop(DropReason::Overflow);
         }
     }
@@ -84,6 +84,7 @@ async fn drain<E: Runtime>(
     let mut budget = Budget { debt: Duration::ZERO, last: context.current() };
     while let Some((bytes, _room)) = queue.recv().await {
         let envelope = Envelope::decode(&bytes);
+        router.metrics().note_received(envelope.as_ref().map_or(Traffic::Other, Traffic::of), bytes.len());
         let cost_us = bytes.len() as u64 / 1000 + envelope.as_ref().map_or(10, Envelope::cost_us);
         if let Some(excess) = budget.spend(context.current(), cost_us) {
             context.sleep(excess).await;

@@ -4,10 +4,12 @@ mod drops;
 mod inbox;
 pub(crate) mod links;
 mod screen;
+mod traffic;
 
 pub(crate) use drops::DropReason;
 pub use inbox::Inbox;
 pub(crate) use screen::HANDSHAKES_MAX;
+pub(crate) use traffic::Traffic;
 
 use crate::FaultHook;
 use crate::metrics::Metrics;

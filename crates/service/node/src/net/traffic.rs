@@ -1,0 +1,38 @@
+//! What the bytes from peers are for, which is the first thing to ask when a link is full.
+
+use super::Envelope;
+use gridsum_aggregator::message::Message;
+
+/// The kinds of traffic that grow with the number of meters, and the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Traffic {
+    /// Batches that their authors send unasked.
+    Lanes,
+    /// Batches that were asked for.
+    Runs,
+    Ids,
+    Reports,
+    /// Peers' requests for ids and reports.
+    Requests,
+    /// Totals and lists of intervals that were missed.
+    Archive,
+    /// Statuses, votes, sums and amendments, and whatever was dropped unread.
+    Other,
+}
+
+impl Traffic {
+    /// Their names in metrics, in order.
+    pub const LABELS: [&str; 7] = ["lanes", "runs", "ids", "reports", "requests", "archive", "other"];
+
+    pub fn of(envelope: &Envelope) -> Self {
+        match envelope {
+            Envelope::Round(_, Message::Batches(_) | Message::Compact(_)) => Self::Lanes,
+            Envelope::Round(_, Message::Run { .. }) => Self::Runs,
+            Envelope::Round(_, Message::Ids { .. }) => Self::Ids,
+            Envelope::Round(_, Message::Reports { .. }) => Self::Reports,
+            Envelope::Round(_, Message::WantIds { .. } | Message::Fetch { .. }) => Self::Requests,
+            Envelope::Archive(_) => Self::Archive,
+            Envelope::Round(..) | Envelope::Engine(..) | Envelope::Amendment(_) => Self::Other,
+        }
+    }
+}
