@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 use tokio_util::io::{InspectReader, InspectWriter};
@@ -20,6 +20,11 @@ const PING_INTERVAL: Duration = Duration::from_secs(5);
 const SILENCE_MAX: Duration = Duration::from_secs(20);
 /// A connection is closed once requests of this size in all have been given up on.
 const ABANDONED_BYTES_MAX: usize = 32 << 20;
+/// How many requests `h2` is given at a time: enough that the socket never waits for the next.
+///
+/// It sends a frame of each in turn. Given a whole backlog, it would finish none until it had nearly finished all, and
+/// the server would see a lull on a full link, and fetch from its peers what is on its way.
+const SENDING_MAX: usize = 4;
 /// The most response bytes that a server can make one connection buffer.
 const CONNECTION_WINDOW: u32 = 16 << 20;
 /// Fits the longest honest response.
@@ -28,6 +33,7 @@ const STREAM_WINDOW: u32 = 512 << 10;
 #[derive(Clone)]
 pub(super) struct Connection {
     sender: SendRequest<Bytes>,
+    turns: Arc<Semaphore>,
     health: Arc<Health>,
 }
 
@@ -37,10 +43,12 @@ impl Connection {
         let mut unanswered = Unanswered { health: &self.health, bytes: request_cost(body) };
         let spent = |_: &h2::Error| self.health.spent.store(true, Relaxed);
         let response = {
+            let turn = Arc::new(self.turns.acquire_owned().await.expect("it is never closed"));
             let mut sender = self.sender.ready().await.inspect_err(spent)?;
             let (response, mut stream) = sender.send_request(request, body.is_empty()).inspect_err(spent)?;
             for (piece, number) in body.iter().zip(1..) {
-                stream.send_data(piece.clone(), number == body.len())?;
+                let piece = Unsent { bytes: piece.clone(), _turn: turn.clone() };
+                stream.send_data(Bytes::from_owner(piece), number == body.len())?;
             }
             response
         };
@@ -51,6 +59,18 @@ impl Connection {
 
     pub fn is_spent(&self) -> bool {
         self.health.spent.load(Relaxed)
+    }
+}
+
+/// A piece of a body, which keeps its request's turn until `h2` has written it to the socket or given it up.
+struct Unsent {
+    bytes: Bytes,
+    _turn: Arc<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 
@@ -132,7 +152,7 @@ async fn handshake(
         .initial_max_send_streams(100)
         .handshake(socket)
         .await?;
-    let opened = Connection { sender, health: health.clone() };
+    let opened = Connection { sender, turns: Arc::new(Semaphore::new(SENDING_MAX)), health: health.clone() };
     let pings = connection.ping_pong();
     let pinging = async move {
         let Some(mut pings) = pings else { return std::future::pending().await };

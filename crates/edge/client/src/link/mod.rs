@@ -28,8 +28,7 @@ const PROBLEM_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Requests fail at once for this long after a failed connect, so a dead server costs next to nothing.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-/// The most requests that a server has not yet begun to answer. `h2` sends every waiting request's head before any
-/// body, so without a limit a sender that falls behind fills the server with heads, and is then refused.
+/// The most requests that a server has not yet begun to answer. A sender that went on would be refused.
 const UNANSWERED_MAX: usize = 4096;
 
 /// The way to one endpoint of one server.
@@ -181,5 +180,32 @@ mod tests {
         assert!(join_all(posts).await.iter().all(Result::is_ok));
         drop(link);
         assert!(server.await.unwrap() <= UNANSWERED_MAX);
+    }
+
+    #[tokio::test]
+    async fn a_backlog_of_bodies_arrives_a_few_at_a_time() {
+        const POSTS: usize = 100;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        let unfinished = Arc::new(Mutex::new((0, 0)));
+        let count = unfinished.clone();
+        tokio::spawn(async move {
+            let mut connection = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+            while let Some(Ok((request, mut reply))) = connection.accept().await {
+                let count = count.clone();
+                tokio::spawn(async move {
+                    count.lock().0 += 1;
+                    Response(request.into_body()).whole(usize::MAX).await.unwrap();
+                    let (now, most) = &mut *count.lock();
+                    (*now, *most) = (*now - 1, *now.max(most));
+                    reply.send_response(http::Response::new(()), true).unwrap();
+                });
+            }
+        });
+        let link = Link::new(&url, &Access::default(), 1, Arc::default()).unwrap();
+        let body = [vec![0; 100_000].into(), vec![0; 1_000].into()];
+        assert!(join_all((0..POSTS).map(|_| link.post(&body))).await.iter().all(Result::is_ok));
+        let (_, most) = *unfinished.lock();
+        assert!(most < POSTS / 10, "{most} were unfinished at once");
     }
 }
