@@ -191,7 +191,7 @@ impl Round {
     fn admit(&mut self, arrivals: &[Arrival], until: UnixMs) {
         let admitted = self.admission.select(arrivals, self.stage, &mut self.table);
         self.cx.counters.admitted += admitted.len() as u64;
-        self.sync.note_admitted(admitted.iter().map(|(key, _)| *key), &self.table);
+        self.with_sync(|sync, local| sync.note_admitted(&admitted, local));
         self.store(admitted, Origin::Meter);
         for arrival in arrivals {
             self.admission.answer_or_wait(arrival, self.stage, &mut self.table, &self.cx);

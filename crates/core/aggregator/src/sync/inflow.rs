@@ -11,7 +11,7 @@ pub(super) struct Inflow {
     stored: usize,
     /// The most that any period has brought, which the link can carry at least.
     best: usize,
-    /// Those that came from their meters after a peer had mentioned them: in this period, and in the last.
+    /// Those that came from their meters after a peer had passed them: in this period, and in the last.
     overtaken: [usize; 2],
 }
 

@@ -22,6 +22,7 @@ use crate::lanes::Form;
 use crate::message::{Message, Status};
 use crate::totals::Opening;
 use crate::{Action, Context, Decision, Handled, Key, Lanes, Misbehaviour, Stage, Table, Task, Uptime};
+use bytes::Bytes;
 use fetcher::Fetcher;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::lane::{Batch, Proposal};
@@ -159,8 +160,12 @@ impl Synchronizer {
     }
 
     /// Notes the reports that meters have just brought.
-    pub fn note_admitted(&mut self, keys: impl ExactSizeIterator<Item = Key>, table: &Table) {
-        self.inflow.note(keys.len(), keys.filter(|&key| !table[key].attesters().is_empty()).count());
+    ///
+    /// On a link that is too full for the lanes, nobody is known to have passed them, though everybody has.
+    pub fn note_admitted(&mut self, reports: &[(Key, Bytes)], local: &Local) {
+        let are_lanes_late = self.late_lanes(local) > local.cx.threshold.faults();
+        let is_overtaken = |key| are_lanes_late || !local.table[key].attesters().is_empty();
+        self.inflow.note(reports.len(), reports.iter().filter(|(key, _)| is_overtaken(*key)).count());
     }
 
     pub fn next_task(&mut self) -> Option<Task> {

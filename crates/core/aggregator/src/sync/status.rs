@@ -83,6 +83,18 @@ impl Synchronizer {
         claims.into_iter().nth_back(cx.threshold.faults()).unwrap_or(0)
     }
 
+    /// How many peers are further in their own lanes than they are followed, by more than a report may be late.
+    pub(super) fn late_lanes(&self, local: &Local) -> usize {
+        let batches = (local.cx.tuning.fetch_delay_ms / local.cx.tuning.tick_ms) as u32;
+        let claim =
+            |peer: Operator| self.peers[peer.index()].status().map_or(0, |it| it.heads[peer.index()].batches);
+        local
+            .cx
+            .others()
+            .filter(|&peer| claim(peer) > local.lanes.lane(peer).head().batches + batches)
+            .count()
+    }
+
     /// What a peer's status shows that it has missed; and requests for batches that would prove a fork.
     fn reminders(&self, status: &Status, local: &Local) -> Vec<Message> {
         let decision = local.decision.filter(|_| !status.decided);

@@ -1,8 +1,10 @@
 //! When a report that a peer mentions is asked for.
 
 use crate::bench::{Bench, CUTOFF_MS};
-use gridsum_aggregator::Event;
-use gridsum_aggregator::message::Message;
+use gridsum_aggregator::message::{Message, Status};
+use gridsum_aggregator::{Event, Peer};
+use gridsum_protocol::lane::Head;
+use gridsum_protocol::{Operator, OperatorSet};
 
 #[test]
 fn a_report_is_given_a_second_to_come_from_its_meter() {
@@ -103,4 +105,37 @@ fn a_peer_whose_replies_are_slow_is_given_as_long_again_before_it_is_asked_for_i
     };
     let (prompt, slow) = (pulls_in_6_s(0), pulls_in_6_s(1_500));
     assert!(prompt >= 5 && slow == 1, "{prompt} and {slow}");
+}
+
+#[test]
+fn a_link_that_is_too_full_for_three_lanes_gets_a_trickle_of_reports_while_meters_send() {
+    let first_request = |late_lanes: u8| {
+        let mut bench = Bench::new(&[200]);
+        bench.link = |from, to, _| from <= 2 && to <= 2;
+        let heads = vec![Head { batches: 100, ..Head::default() }; 7];
+        let status = Status {
+            heads,
+            decided: false,
+            sums: OperatorSet::default(),
+            endorsements: OperatorSet::default(),
+        };
+        for operator in (3..3 + late_lanes).map(Operator) {
+            bench.tell(1, Event::Message(Peer { operator, slice: 0 }, Message::Status(status.clone())));
+        }
+        bench.send(&(0..100).map(|meter| bench.report(meter, 1)).collect::<Vec<_>>(), &[2]);
+        loop {
+            if bench.now.is_multiple_of(100) {
+                bench.send(&[bench.report(100 + bench.now as usize / 100, 1)], &[1, 2]);
+            }
+            bench.run_until(bench.now + 1);
+            if let Some((.., Message::Fetch { entries, .. })) =
+                bench.in_flight.iter().find(|it| matches!(it.2, Message::Fetch { .. }))
+            {
+                break entries.len();
+            }
+        }
+    };
+    // The peer passes three sevenths of them at once.
+    let reports = [2, 3].map(first_request);
+    assert!(matches!(reports, [40..=100, 1..30]), "{reports:?}");
 }
