@@ -38,8 +38,19 @@ const METERS_MIN: u64 = 50;
 pub struct Options {
     /// Outside tools applied the scenario's faults, so the record cannot confirm them.
     pub external_faults: bool,
-    /// The links were too slow on purpose, so sending early proves nothing about arriving on time.
-    pub slow_links: bool,
+    pub links: Links,
+}
+
+/// What the time of a send, which a record shows, says about the time of arrival, which it does not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Links {
+    /// Too slow on purpose, so sending early proves nothing.
+    Slow,
+    /// They meet the sizing table: what is sent 3 s before the cutoff is on time.
+    #[default]
+    Adequate,
+    /// Nothing lies between a meter and the nodes' machine: what is sent 250 ms before the cutoff is on time.
+    Local,
 }
 
 /// Judges the record of one run. An error means that a file could not be read, never that a promise broke.

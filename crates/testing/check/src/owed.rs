@@ -1,8 +1,8 @@
 //! What one interval is owed, worked out from the fault list alone. Safety is owed always.
 
-use crate::QUORUM;
 use crate::fault::{Fault, Kind, Nodes, STRIKE_SLACK_MS};
 use crate::scenario::{Reading, Scenario};
+use crate::{Links, QUORUM};
 use std::ops::BitOr;
 
 /// Totals are due this long after the close.
@@ -78,6 +78,7 @@ impl<'a> Owed<'a> {
         let behind_ms = Nodes::ALL.iter().map(|node| undecided.behind_ms(node)).fold(0.0, f64::max);
         let ahead_ms = Nodes::ALL.iter().map(|node| undecided.ahead_ms(node)).fold(0.0, f64::max);
         let lateness_ms = if liars.count() > 0 { f64::INFINITY } else { behind_ms + TRANSIT_MS };
+        let margin_ms = if scenario.links == Links::Local { TRANSIT_MS } else { MARGIN_MS };
 
         let gone = (scenario.faults.iter())
             .filter(|f| scenario.faults_are_timed && f.kind.silences())
@@ -92,7 +93,7 @@ impl<'a> Owed<'a> {
             closing,
             completion,
             untrusted: liars | forgetful(decided_by_ms),
-            last_send_ms: during(0.0, scenario.cutoff_ms).last_send_ms(scenario.cutoff_ms),
+            last_send_ms: during(0.0, scenario.cutoff_ms).last_send_ms(scenario.cutoff_ms, margin_ms),
             first_cutoff_ms: scenario.cutoff_ms - ahead_ms,
             countable_until_ms: scenario.cutoff_ms + lateness_ms,
             gone: gone.collect(),
@@ -161,7 +162,7 @@ impl Window<'_> {
         Nodes::ALL.filter(|node| !largest.contains(node))
     }
 
-    fn last_send_ms(&self, cutoff_ms: f64) -> [f64; 7] {
+    fn last_send_ms(&self, cutoff_ms: f64, margin_ms: f64) -> [f64; 7] {
         let liars = self.struck(|kind| kind == Kind::Lie);
         let nodes = [1, 2, 3, 4, 5, 6, 7];
         let own_end_ms = |node| if liars.contains(node) { f64::MIN } else { cutoff_ms - self.ahead_ms(node) };
@@ -175,7 +176,7 @@ impl Window<'_> {
             }
             // The margin is there to absorb delay and skew, so they excuse only what goes beyond it.
             let journey_ms = TRANSIT_MS + TRIPS_TO_DELIVER * self.delay_ms(node);
-            (own_end_ms(node).min(ends_ms[3]) - journey_ms).min(cutoff_ms - MARGIN_MS)
+            (own_end_ms(node).min(ends_ms[3]) - journey_ms).min(cutoff_ms - margin_ms)
         })
     }
 

@@ -1,5 +1,6 @@
 //! The rules about single readings: what the scenario sent, what the meter heard, and what was listed.
 
+use crate::Links;
 use crate::QUORUM;
 use crate::figures::Punctuality;
 use crate::owed::{MARGIN_MS, Owed, TRANSIT_MS};
@@ -116,7 +117,7 @@ impl Judge<'_> {
         let late = sent_ms > self.countable_until_ms;
         let countable = valid && signed_once;
         let in_good_time = |sent_ms| countable && owed.reached(reading, sent_ms).count() >= WITNESSES;
-        let must_arrive = |sent_ms| self.scenario.links_are_adequate && in_good_time(sent_ms);
+        let must_arrive = |sent_ms| self.scenario.links != Links::Slow && in_good_time(sent_ms);
         // An honest node's ack proves arrival, however late the send or slow the link.
         let witnesses = answer.ackers.filter(|node| !owed.untrusted.contains(node)).count();
         let on_time = must_arrive(sent_ms) || (countable && witnesses >= WITNESSES);

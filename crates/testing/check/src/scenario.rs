@@ -1,8 +1,8 @@
 //! A scenario folder: who the meters are, what each sends, and which faults strike.
 
-use crate::Options;
 use crate::fault::{Fault, Nodes};
 use crate::table::{for_each_row, number, read_text};
+use crate::{Links, Options};
 use anyhow::{Context, Result, bail, ensure};
 use rayon::slice::ParallelSliceMut;
 use serde::Deserialize;
@@ -16,8 +16,7 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Whether the faults' times are known well enough to say what a node cannot have done.
     pub faults_are_timed: bool,
-    /// Whether the links are meant to deliver in time whatever is sent in time.
-    pub links_are_adequate: bool,
+    pub links: Links,
     pub roster: Roster,
     /// For each interval, the distinct readings by meter, then value, then the genuine one first.
     pub readings: Vec<Vec<Reading>>,
@@ -53,7 +52,7 @@ impl Scenario {
             coverage_min_percent: settings.coverage_min_percent,
             faults: settings.fault,
             faults_are_timed: !options.external_faults,
-            links_are_adequate: !options.slow_links,
+            links: options.links,
             readings: read_readings(&dir.join("readings.csv"), &roster, intervals)?,
             roster,
         })

@@ -1,6 +1,6 @@
 //! `gridsum-lab check`: judges a run record against each promise.
 
-use gridsum_check::Options;
+use gridsum_check::{Links, Options};
 use std::io::Write;
 use std::{path::PathBuf, process::ExitCode};
 
@@ -19,10 +19,18 @@ pub struct Args {
     /// The links were too slow on purpose: a reading sent in time may be told `late`. All else must hold.
     #[arg(long)]
     slow_links: bool,
+    /// Meters sent straight to nodes on their own machine: a reading sent 250 ms before the cutoff must count.
+    #[arg(long, conflicts_with = "slow_links")]
+    local_links: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let options = Options { external_faults: args.external_faults, slow_links: args.slow_links };
+    let links = match (args.slow_links, args.local_links) {
+        (true, _) => Links::Slow,
+        (_, true) => Links::Local,
+        _ => Links::Adequate,
+    };
+    let options = Options { external_faults: args.external_faults, links };
     let verdict = gridsum_check::check(&args.scenario_dir, &args.record_dir, options)?;
     let text = if args.json { serde_json::to_string_pretty(&verdict)? } else { verdict.to_string() };
     writeln!(std::io::stdout(), "{text}")?;

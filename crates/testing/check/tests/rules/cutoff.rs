@@ -2,6 +2,7 @@
 
 use crate::run::Run;
 use crate::{OUTCOMES, TOTALS, count_the_late_reading};
+use gridsum_check::Links;
 use gridsum_check::Rule::{self, *};
 
 const LOST: [Rule; 3] = [OnTimeIsSaved, TrueReason, OnTimeIsCounted];
@@ -14,7 +15,7 @@ fn rejected(sent_ms: u32) -> Run {
 }
 
 fn on_slow_links(mut run: Run) -> Run {
-    run.options.slow_links = true;
+    run.options.links = Links::Slow;
     run
 }
 
@@ -22,6 +23,17 @@ fn on_slow_links(mut run: Run) -> Run {
 fn a_reading_sent_three_seconds_before_the_cutoff_must_be_counted() {
     assert_eq!(rejected(17_000).broken(), LOST);
     assert_eq!(rejected(17_001).broken(), []);
+}
+
+#[test]
+fn on_local_links_so_must_one_sent_a_quarter_of_a_second_before() {
+    let broken = |sent_ms| {
+        let mut run = rejected(sent_ms);
+        run.options.links = Links::Local;
+        run.broken()
+    };
+    assert_eq!(broken(19_750), LOST);
+    assert_eq!(broken(19_751), []);
 }
 
 #[test]
