@@ -38,6 +38,7 @@ const METERS_MIN: u64 = 50;
 pub struct Options {
     /// Outside tools applied the scenario's faults, so the record cannot confirm them.
     pub external_faults: bool,
+    /// What lay between the meters and the nodes.
     pub links: Links,
 }
 
@@ -49,7 +50,7 @@ pub enum Links {
     /// They meet the sizing table: what is sent 3 s before the cutoff is on time.
     #[default]
     Adequate,
-    /// Nothing lies between a meter and the nodes' machine: what is sent 250 ms before the cutoff is on time.
+    /// All ran on one machine: what is sent 250 ms before the cutoff is on time.
     Local,
 }
 

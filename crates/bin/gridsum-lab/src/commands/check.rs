@@ -19,7 +19,7 @@ pub struct Args {
     /// The links were too slow on purpose: a reading sent in time may be told `late`. All else must hold.
     #[arg(long)]
     slow_links: bool,
-    /// Meters sent straight to nodes on their own machine: a reading sent 250 ms before the cutoff must count.
+    /// Meters and nodes shared a machine: a reading sent 250 ms before the cutoff must count.
     #[arg(long, conflicts_with = "slow_links")]
     local_links: bool,
 }

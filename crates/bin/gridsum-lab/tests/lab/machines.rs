@@ -52,7 +52,7 @@ fn machines_that_share_no_disk_make_one_record() {
         expect(0, &mut played.gridsum(&observe));
     });
 
-    expect(0, &mut played.gridsum("check scenario record --external-faults"));
+    expect(0, &mut played.gridsum("check scenario record --external-faults --local-links"));
     assert_eq!(played.text("record/outcomes-1.csv"), played.text("part-1/outcomes-1.csv"));
     let rows: usize = (0..3).map(|part| played.table(&format!("record/outcomes-{part}.csv")).len()).sum();
     assert_eq!(played.summary()["gateways"].as_array().unwrap().len(), 1);

@@ -61,7 +61,7 @@ impl Played {
     /// Has the checker judge the record. It knows committees of seven only.
     #[track_caller]
     pub fn check(&self) -> &Self {
-        expect(0, &mut self.gridsum("check scenario record"));
+        expect(0, &mut self.gridsum("check scenario record --local-links"));
         self
     }
 

@@ -1,6 +1,6 @@
 //! `gridsum gateway`, and meters whose gateways fail or lie.
 
-use crate::support::{Running, expect, gridsum};
+use crate::support::{Running, expect, gridsum, status_text};
 use crate::{Daemon, Home, OTHERS_WH, committee, total};
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::wire;
@@ -77,8 +77,7 @@ fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
     rebooted.wait_for("interval 0: saved");
 
     let mut status = gridsum(&format!("status --late-after 900 --gateway {good},{dead} --committee"));
-    // Its exit code depends on whether an interval without readings has closed by now.
-    let said = String::from_utf8(status.arg(running.committee_file()).output().unwrap().stdout).unwrap();
+    let said = status_text(status.arg(running.committee_file()));
     assert!(said.contains(&format!("gateway {good}: no trouble")), "{said}");
     assert!(said.contains(&format!("gateway {dead}: ")) && said.matches("no trouble").count() == 1, "{said}");
 

@@ -1,7 +1,7 @@
 //! What an operator sees: `gridsum status`, the log, and the metrics.
 
 use crate::site::{Node, Site, until};
-use crate::support::{expect, town};
+use crate::support::{expect, status_text, town};
 use rustix::net::sockopt::Timeout;
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{Signal, kill_process};
@@ -11,12 +11,21 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 #[test]
+fn a_late_total_is_enough_to_fail_the_status() {
+    let mut site = Site::prepare("http");
+    site.nodes[..2].iter_mut().for_each(|node| node.start());
+    let output = until("the first totals are late", || {
+        let output = site.status("--late-after 1").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("LATE").then_some(output)
+    });
+    assert!(!String::from_utf8_lossy(&output.stdout).contains("OUTAGE"));
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[test]
 fn status_names_the_operators_that_a_late_total_waits_for() {
     let mut site = Site::running();
-    // No meter reports here, so the exit code soon tells of that.
-    let says =
-        |site: &Site, options| String::from_utf8(site.status(options).output().unwrap().stdout).unwrap();
-    assert!(says(&site, "--late-after 90").contains("No total is late"));
+    assert!(status_text(&mut site.status("--late-after 90")).contains("No total is late"));
 
     site.nodes[1].kill();
     site.nodes[3].kill();
@@ -29,7 +38,12 @@ fn status_names_the_operators_that_a_late_total_waits_for() {
     assert!(text.contains("LATE") && text.contains("Waiting for operators 2, 4."), "{text}");
 
     site.start_all();
-    until("the totals are out", || says(&site, "--late-after 1").find("No total is late"));
+    until("the totals are out", || {
+        String::from_utf8(site.status("--late-after 1").output().unwrap().stdout)
+            .unwrap()
+            .find("No total is late")
+    });
+    status_text(&mut site.status("--late-after 90"));
     for line in site.nodes[0].log().lines() {
         assert!(serde_json::from_str::<Value>(line).is_ok_and(|entry| entry["level"].is_string()), "{line}");
     }
@@ -58,7 +72,7 @@ fn what_the_kernel_drops_while_a_node_is_stalled_shows_in_its_status_metrics_and
 
     let datagrams = until("the datagrams are counted", || drops("datagram").filter(|&count| count > 0.0));
     until("the connection is counted", || drops("connection").filter(|&count| count > 0.0));
-    let text = String::from_utf8(site.status("").output().unwrap().stdout).unwrap();
+    let text = status_text(&mut site.status("--late-after 900"));
     assert!(text.contains(&format!("dropped {datagrams} datagrams")), "{text}");
     assert_eq!(text.matches("overloaded").count(), 1, "{text}");
     until("it is logged", || node.log().find("overloaded"));

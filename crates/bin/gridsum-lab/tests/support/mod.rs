@@ -188,3 +188,18 @@ pub fn print_logs(folder: &std::path::Path) {
         eprintln!("--- {}\n{}", log.path().display(), lines[lines.len().saturating_sub(20)..].join("\n"));
     }
 }
+
+/// What `gridsum status` prints. An idle committee is soon in outage, so the exit code must only agree with the text.
+#[track_caller]
+pub fn status_text(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    let is_alarmed = text.contains("OUTAGE") || text.contains("LATE");
+    assert_eq!(
+        output.status.code(),
+        Some(is_alarmed.into()),
+        "{text}{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    text
+}

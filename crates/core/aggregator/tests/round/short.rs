@@ -1,8 +1,8 @@
 //! Batches that travel without their ids.
 
 use crate::bench::{ALL, Bench, CUTOFF_MS};
-use gridsum_aggregator::message::Message;
-use gridsum_aggregator::{CompactBatch, Event, Record};
+use gridsum_aggregator::message::{Message, Status};
+use gridsum_aggregator::{CompactBatch, Event, Peer, Record};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
@@ -121,7 +121,8 @@ fn wrong_tags_parities_and_ids_never_change_what_is_followed() {
     bench.run_until(200);
     let passes = reports.iter().zip(0..).map(|(report, slot)| Entry { slot, id: report.id() }).collect();
     let (seat, body) = (bench.node(7).seat.clone(), Body::Attested { passes, fails: Vec::new() });
-    let (batch, _) = Batch::sign(&seat.scope(0), Operator(7), Head::default(), body, &seat.secrets.signing);
+    let (batch, head) =
+        Batch::sign(&seat.scope(0), Operator(7), Head::default(), body, &seat.secrets.signing);
 
     let mut short = CompactBatch::new(&batch, |_| true).expect("it is long enough");
     short.passes[3] ^= 1 << 31;
@@ -138,6 +139,16 @@ fn wrong_tags_parities_and_ids_never_change_what_is_followed() {
     say(&mut bench, 3, Message::Compact(short));
     say(&mut bench, 3, Message::Ids { request: 1, ids: vec![Hash([9; 32]); 20] });
     for to in [2, 3] {
+        let asks_for_it_whole = |(from, _, message): &(Peer, Peer, Message)| {
+            from.operator.0 == to && matches!(message, Message::Pull { order, .. } if order.whole)
+        };
+        let (heads, (sums, endorsements)) =
+            ([vec![Head::default(); 6], vec![head]].concat(), Default::default());
+        say(&mut bench, to, Message::Status(Status { heads, decided: false, sums, endorsements }));
+        while !bench.in_flight.iter().any(asks_for_it_whole) {
+            assert!(bench.now < 1_000, "operator {to} never asks");
+            bench.run_until(bench.now + 1);
+        }
         assert_eq!((entries_followed(&mut bench, to)[6], bench.counters(to).wrong_reconstructions), (0, 1));
         say(&mut bench, to, Message::Batches(vec![batch.clone()]));
         assert_eq!(entries_followed(&mut bench, to)[6], 20);

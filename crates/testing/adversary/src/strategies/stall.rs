@@ -40,8 +40,10 @@ impl Attack for Stall {
                 Some(Body::Attested { .. }) => just_before(tuning.patience_ms),
                 _ => just_before(tuning.patience_ms + tuning.grace_ms),
             },
-            Envelope::Round(_, Message::Reports { .. }) => just_before(2 * tuning.retry_ms),
-            Envelope::Round(_, Message::Run { .. } | Message::Ids { .. }) => just_before(tuning.retry_ms / 2),
+            // What only the liar has is awaited until the request is lost. For a run, another peer is asked sooner.
+            Envelope::Round(_, Message::Reports { .. }) => just_before(4 * tuning.retry_ms),
+            Envelope::Round(_, Message::Ids { .. }) => just_before(2 * tuning.retry_ms),
+            Envelope::Round(_, Message::Run { .. }) => just_before(tuning.retry_ms / 2),
             _ => just_before(tuning.retry_ms),
         }
     }
