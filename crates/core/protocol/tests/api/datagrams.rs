@@ -112,6 +112,19 @@ fn a_poll_without_its_padding_draws_no_verdict() {
 }
 
 #[test]
+fn all_responses_to_one_request_together_are_no_longer_than_it() {
+    let poll = Request::poll(
+        Credential { counter: 1, ticket: Default::default() },
+        (&World::new(7).parcel(1, 0)).into(),
+    );
+    let request = coap::request(0, &[], poll);
+    let (mut caller, _) = coap::read_request(&request).unwrap();
+    let responses = std::iter::from_fn(|| caller.respond_for_now(&BUSY)).take(request.len());
+    let bytes: usize = responses.map(|response| response.len()).sum();
+    assert!((request.len() / 2..=request.len()).contains(&bytes), "{bytes} for {}", request.len());
+}
+
+#[test]
 fn tickets_and_datagrams_match_their_vectors() {
     let world = World::new(7);
     let parcels = [(1, -363), (FACTORY, 250_000), (3, -289)].map(|(meter, wh)| world.parcel(meter, wh));
