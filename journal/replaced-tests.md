@@ -15,7 +15,7 @@ it compared the old tests and judges with the new, and asked of each: was the ol
 | The checker's margin, widened from 250 ms to 3 s | The lab's tests have a cutoff of 3 s, and the campaign's `rush-*` and `patchy-*` send everything in the last 2 s. There, no reading was owed a place unless three honest nodes had acked it. A node that stopped admitting 2 s early would have passed. | 3 s is right between machines. On one machine a send is an arrival, so those runs are judged with `--local-links`, which is the old rule. It now holds through gateways too. |
 | `scripts/full-links`, the rushed runs | `--slow-links` excuses every `late`, so a committee that counted nothing passed. | At least half of what the link can carry in the burst must be saved. |
 | The `stall` liar | It held reports for 750 ms and ids for 187, where it had held them for 1,500 and 375. But what only the liar has is awaited until the request is lost, after 2,000 and 1,000 ms. | 1,500 and 750 ms. |
-| `wrong_tags_parities_and_ids_never_change_what_is_followed`, and the mutant `batches-are-never-asked-for-whole` | The test stopped demanding a pull after a wrong reconstruction, and the mutant was dropped before any seed had been found for it. | The test demands a pull that asks for the batch whole. |
+| `wrong_tags_parities_and_ids_never_change_what_is_followed`, and the mutant `batches-are-never-asked-for-whole` | The test stopped demanding a pull after a wrong reconstruction, and the mutant was dropped before any seed had been found for it. | The test demands a pull that asks for the batch whole. With that bug planted by hand, it and two other tests of the round fail. |
 | Four tests that no longer require `gridsum status` to exit with 0 | An idle committee is now rightly in outage. But three of them then took any exit code, and "a late total gives 1" was satisfied by the outage. | The code must agree with the text, and a new test has a late total with no outage. The fourth only asks that a closed pipe is no error, and still does. |
 | `a_request_is_answered_in_time…` | A request may now draw two responses, and the tests held each alone to the request's length. The code was right. | `all_responses_to_one_request_together_are_no_longer_than_it` |
 
