@@ -64,7 +64,7 @@ class Call:
 class Board:
     """A powered board. Leaving its `with` block cuts the power.
 
-    The world around it has `now_ms()`, `registers()`, `send(address, datagram)` and `receive(until_ms)`.
+    The world around it has `now_ms()`, `uptime_ms()`, `registers()`, `send(address, datagram)` and `receive(until_ms)`.
     """
 
     def __init__(self, image, memory_file, factory, world):
@@ -124,6 +124,8 @@ class Board:
         match kind:
             case "T":
                 return struct.pack("<Q", self.world.now_ms())
+            case "U":
+                return struct.pack("<Q", self.world.uptime_ms())
             case "N":
                 return os.urandom(32)
             case "R":
@@ -155,6 +157,9 @@ class Outside:
 
     def now_ms(self):
         return time.time_ns() // 1_000_000
+
+    def uptime_ms(self):
+        return time.monotonic_ns() // 1_000_000
 
     def registers(self):
         return self.now_ms() // 1000, 0

@@ -146,7 +146,8 @@ impl Rig<'_> {
                 self.take(Step::AnySample(now, self.registers.0, self.registers.1, 0));
             }
             Step::AnySample(at_ms, import_wh, export_wh, device) => {
-                gridsum_sample(meter, now, Some(&GridsumSample { at_ms, import_wh, export_wh, device }));
+                let sample = GridsumSample { at_ms, uptime_ms: now, import_wh, export_wh, device };
+                gridsum_sample(meter, now, Some(&sample));
             }
             Step::Post(by, wh) => _ = gridsum_post(meter, now, close(by), i64::from(wh) >> 15),
             Step::Transmit => self.transmit(),

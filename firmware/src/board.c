@@ -110,6 +110,12 @@ uint64_t board_now_ms(void) {
     return now_ms;
 }
 
+uint64_t board_uptime_ms(void) {
+    uint64_t uptime_ms = 0;
+    ask('U', NULL, 0, &uptime_ms, sizeof uptime_ms);
+    return uptime_ms;
+}
+
 void board_entropy(uint8_t (*entropy)[32]) { ask('N', NULL, 0, entropy, sizeof *entropy); }
 
 void board_registers(uint64_t *import_wh, uint64_t *export_wh) {

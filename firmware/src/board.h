@@ -28,6 +28,8 @@ void board_start(void);
 _Noreturn void board_reset(void);
 const Factory *board_factory(void);
 uint64_t board_now_ms(void);
+// From a tick counter. Setting the clock must not move it.
+uint64_t board_uptime_ms(void);
 void board_entropy(uint8_t (*entropy)[32]);
 void board_registers(uint64_t *import_wh, uint64_t *export_wh);
 

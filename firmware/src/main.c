@@ -40,7 +40,7 @@ static GridsumMeter *open_meter(const Factory *factory) {
 }
 
 static void take_sample(GridsumMeter *meter, uint64_t now_ms) {
-    GridsumSample sample = {.at_ms = now_ms};
+    GridsumSample sample = {.at_ms = now_ms, .uptime_ms = board_uptime_ms()};
     board_registers(&sample.import_wh, &sample.export_wh);
     LOGGED(CALL_SAMPLE, gridsum_sample(meter, now_ms, &sample));
 }

@@ -79,6 +79,7 @@ class World:
 
     def __init__(self, interval, wh=420):
         self.now, self.wh, self.inbox = close(interval), wh, deque()
+        self.uptime = 0
         self.is_silent, self.committees, self.handovers = False, [FIRST], {}
         # The distinct reports that have left the meter, by interval.
         self.reports = defaultdict(set)
@@ -89,6 +90,9 @@ class World:
 
     def now_ms(self):
         return self.now
+
+    def uptime_ms(self):
+        return self.uptime
 
     def registers(self):
         energy = abs(self.wh) * max((self.now - close(-1)) // INTERVAL_MS, 0)
@@ -116,7 +120,8 @@ class World:
     def receive(self, until_ms):
         if self.inbox:
             return self.inbox.popleft()
-        self.now = max(self.now + 1, until_ms)
+        waited = max(until_ms - self.now, 1)
+        self.now, self.uptime = self.now + waited, self.uptime + waited
         return None
 
 

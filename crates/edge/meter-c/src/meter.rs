@@ -26,6 +26,10 @@ pub struct GridsumMeter {
 pub struct GridsumSample {
     /// When they were read.
     pub at_ms: u64,
+    /// The same moment by a tick counter that nothing sets, not even the network's time. It may restart at each boot.
+    ///
+    /// Never derive it from the clock: whoever sets that could then find a home's reading in a total or a bill.
+    pub uptime_ms: u64,
     /// All the energy that has been taken from the grid.
     pub import_wh: u64,
     /// All that has been given to it.
@@ -103,8 +107,8 @@ pub extern "C" fn gridsum_sample(
     sample: Option<&GridsumSample>,
 ) -> GridsumStatus {
     status(|| {
-        let &GridsumSample { at_ms, import_wh, export_wh, device } = required(sample)?;
-        let sample = Sample { at_ms, import_wh, export_wh, device };
+        let &GridsumSample { at_ms, uptime_ms, import_wh, export_wh, device } = required(sample)?;
+        let sample = Sample { at_ms, uptime_ms, import_wh, export_wh, device };
         enter(meter)?.device.meter().sample(now_ms, sample)?.into_iter().try_for_each(|entry| match entry {
             Entry::Reading { .. } => Ok(()),
             Entry::Refused(_, error) => Err(error.into()),

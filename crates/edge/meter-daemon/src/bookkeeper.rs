@@ -28,7 +28,6 @@ impl<'a> Bookkeeper<'a> {
                 self.wait_for(sample);
                 self.home.with(|meter| meter.sample(now_ms(), sample))?
             }
-            Event::ClockStepped => self.home.with(|meter| meter.clock_stepped(now_ms()))?,
             Event::Skipped(reason) => {
                 self.complain(reason);
                 Vec::new()

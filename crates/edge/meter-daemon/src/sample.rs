@@ -1,20 +1,17 @@
 //! Samples of the registers, and how a telegram earns the right to be one.
 
 use crate::p1::{Telegram, Unusable};
+use gridsum_client::now_ms;
 use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
 use std::collections::VecDeque;
+use std::sync::LazyLock;
 use std::time::Instant;
-
-/// This machine's clock counts as stepped when it moves this much more, or less, than time did.
-const STEP_MS: u64 = 2000;
 
 /// What a source has to tell.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Event {
     Sample(Sample),
-    /// Times before this and after it cannot be compared.
-    ClockStepped,
     /// Something was passed over, for this reason.
     Skipped(String),
 }
@@ -42,21 +39,32 @@ pub struct Timing {
 /// When a live telegram arrived, by the wall clock and by one that nobody can set.
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival {
-    pub wall_ms: UnixMs,
-    pub steady: Instant,
+    wall_ms: UnixMs,
+    uptime_ms: u64,
+}
+
+impl Arrival {
+    pub fn now() -> Self {
+        static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+        Self { wall_ms: now_ms(), uptime_ms: START.elapsed().as_millis() as u64 }
+    }
+
+    /// The uptime at another time, had the wall clock always stood as it does now. A delay on the line is then no step.
+    pub fn uptime_at(self, at_ms: UnixMs) -> u64 {
+        self.uptime_ms.wrapping_add(at_ms).wrapping_sub(self.wall_ms)
+    }
 }
 
 /// Turns telegrams into samples.
 pub(crate) struct Sampler {
     timing: Timing,
-    previous: Option<Arrival>,
     /// The last samples that came without a checksum.
     unconfirmed: VecDeque<Sample>,
 }
 
 impl Sampler {
     pub fn new(timing: Timing) -> Self {
-        Self { timing, previous: None, unconfirmed: VecDeque::new() }
+        Self { timing, unconfirmed: VecDeque::new() }
     }
 
     /// Takes the next telegram. Those from a recording have no `arrival`.
@@ -80,26 +88,16 @@ impl Sampler {
                 )));
             }
             (Some(stated), _) => stated,
-            (None, Some(arrival)) if self.has_stepped(arrival) => {
-                self.unconfirmed.clear();
-                return Some(Event::ClockStepped);
-            }
             (None, Some(arrival)) => arrival.wall_ms,
             (None, None) => {
                 return Some(Event::Skipped("a recorded telegram must carry its own time".into()));
             }
         };
         let Telegram { model, serial, import_wh, export_wh, checked, .. } = telegram;
-        let sample =
-            Sample { at_ms, import_wh, export_wh, device: Sample::device_of(&serial.unwrap_or(model)) };
+        let uptime_ms = arrival.map_or(at_ms, |arrival| arrival.uptime_at(at_ms));
+        let device = Sample::device_of(&serial.unwrap_or(model));
+        let sample = Sample { at_ms, uptime_ms, import_wh, export_wh, device };
         if checked { Some(Event::Sample(sample)) } else { self.confirm(sample) }
-    }
-
-    fn has_stepped(&mut self, arrival: Arrival) -> bool {
-        self.previous.replace(arrival).is_some_and(|previous| {
-            let elapsed_ms = arrival.steady.duration_since(previous.steady).as_millis() as u64;
-            arrival.wall_ms.abs_diff(previous.wall_ms + elapsed_ms) > STEP_MS
-        })
     }
 
     /// Registers only rise, so a sample that lies between its neighbours cannot have been damaged by much.
@@ -120,7 +118,6 @@ impl Sampler {
 mod tests {
     use super::*;
     use crate::p1::LocalTime;
-    use std::time::Duration;
 
     const NOON_MS: UnixMs = 1_798_801_200_000;
 
@@ -139,7 +136,7 @@ mod tests {
 
     #[test]
     fn a_live_meters_clock_is_used_only_while_this_machine_agrees() {
-        let at = |wall_ms| Some(Arrival { wall_ms, steady: Instant::now() });
+        let at = |wall_ms| Some(Arrival { wall_ms, uptime_ms: 0 });
         let time = |clock, arrival| time_of(sampler(clock).handle(Ok(telegram(1)), arrival));
         assert_eq!(time(Clock::Meter, at(NOON_MS + 900)), Some(NOON_MS));
         assert_eq!(time(Clock::Meter, at(NOON_MS + 3_600_000)), None);
@@ -148,14 +145,12 @@ mod tests {
     }
 
     #[test]
-    fn a_step_of_this_machines_clock_is_noticed() {
-        let (mut sampler, start) = (sampler(Clock::Host), Instant::now());
-        let mut stepped = |wall_s: u64, steady_s| {
-            let arrival = Arrival { wall_ms: wall_s * 1000, steady: start + Duration::from_secs(steady_s) };
-            sampler.handle(Ok(telegram(1)), Some(arrival)) == Some(Event::ClockStepped)
-        };
-        let steps = [stepped(100, 0), stepped(110, 10), stepped(420, 20), stepped(430, 30), stepped(140, 40)];
-        assert_eq!(steps, [false, false, true, false, true]);
+    fn setting_the_clocks_does_not_move_a_samples_uptime() {
+        let arrival = Some(Arrival { wall_ms: NOON_MS + 900, uptime_ms: 5000 });
+        for (clock, expected_ms) in [(Clock::Meter, 4100), (Clock::Host, 5000)] {
+            let event = sampler(clock).handle(Ok(telegram(1)), arrival);
+            assert!(matches!(event, Some(Event::Sample(it)) if it.uptime_ms == expected_ms), "{event:?}");
+        }
     }
 
     #[test]

@@ -5,13 +5,12 @@ use crate::mqtt::Topic;
 use crate::p1::Framer;
 use crate::sample::{Arrival, Event, Sampler, Timing};
 use crate::table;
-use gridsum_client::now_ms;
 use serial2::SerialPort;
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::net::TcpStream;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// Meters speak every 10 s at least. After this much silence the port or the socket is opened anew.
 const SILENCE_MAX: Duration = Duration::from_secs(35);
@@ -82,7 +81,7 @@ impl Source {
     ) -> Result<io::Result<()>, StationError> {
         let mut framer = Framer::default();
         let mut handle = |telegram| {
-            let arrival = self.is_live().then(|| Arrival { wall_ms: now_ms(), steady: Instant::now() });
+            let arrival = self.is_live().then(Arrival::now);
             sampler.handle(telegram, arrival).map_or(Ok(()), &mut *tell)
         };
         // 7E1 is as long on the wire as 8N1, so drop the parity bit here: not every port can be set to seven bits.

@@ -1,7 +1,7 @@
 //! Samples from CSV: `time,import_wh,export_wh`, and `serial` if meters may be swapped.
 
 use crate::error::StationError;
-use crate::sample::Event;
+use crate::sample::{Arrival, Event};
 use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
 use std::io::Read;
@@ -25,9 +25,12 @@ pub(crate) fn read(
             if row.len() != header.len() {
                 return Err("it has another number of fields than the header");
             }
+            let at_ms =
+                parse_time(&row[time]).ok_or("time must be like 2027-01-31T12:15:00Z, or Unix seconds")?;
             Ok(Sample {
-                at_ms: parse_time(&row[time])
-                    .ok_or("time must be like 2027-01-31T12:15:00Z, or Unix seconds")?,
+                at_ms,
+                // A script may be stamping live rows with this machine's clock.
+                uptime_ms: Arrival::now().uptime_at(at_ms),
                 import_wh: row[import].parse().map_err(|_| "import_wh must be a whole number, 0 or more")?,
                 export_wh: row[export].parse().map_err(|_| "export_wh must be a whole number, 0 or more")?,
                 device: Sample::device_of(serial.map_or("", |column| &row[column])),

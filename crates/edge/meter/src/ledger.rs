@@ -3,6 +3,9 @@
 //! A reading is the difference between two real samples, one at each boundary of its interval. Nothing is
 //! interpolated or spread over a gap. The sample that ends one interval starts the next, so no Wh is lost or
 //! counted twice, wherever near the boundary it was taken.
+//!
+//! The clock says which interval it is, and the uptime that a whole one has passed. Whoever sets the clock could otherwise
+//! shrink the neighbours' readings to nothing, and find one home's in the total.
 
 use crate::Error;
 use crate::billing::Point;
@@ -10,6 +13,9 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
+
+/// However tight the tolerance, the clock may gain or lose this much on the uptime in one interval.
+const DRIFT_MS_MIN: u64 = 2000;
 
 #[derive(Clone)]
 pub(crate) struct Ledger {
@@ -20,8 +26,8 @@ pub(crate) struct Ledger {
     last: Option<Sample>,
     /// The marks since [`Self::take_points`]. One sample can set two.
     points: Vec<Point>,
-    /// Whether the clock has been set since the last mark.
-    is_stepped: bool,
+    /// How far the clock was ahead of the uptime at the mark, unless that is from before a restart.
+    offset_ms: Option<u64>,
 }
 
 /// The registers of one meter at one moment.
@@ -29,6 +35,9 @@ pub(crate) struct Ledger {
 pub struct Sample {
     /// When they were read.
     pub at_ms: UnixMs,
+    /// The same moment by a counter that nobody can set. It may start anywhere, and anew whenever the meter is opened.
+    #[borsh(skip)]
+    pub uptime_ms: u64,
     /// All the energy that has been taken from the grid.
     pub import_wh: u64,
     /// All that has been given to it.
@@ -93,7 +102,7 @@ impl Ledger {
     pub fn new(schedule: Schedule, tolerance_ms: u64, mark: Option<Mark>) -> Self {
         // One sample must never stand for two boundaries.
         let tolerance_ms = tolerance_ms.min(schedule.interval_ms.saturating_sub(1) / 2);
-        Self { schedule, tolerance_ms, last: None, mark, points: Vec::new(), is_stepped: false }
+        Self { schedule, tolerance_ms, last: None, mark, points: Vec::new(), offset_ms: None }
     }
 
     pub fn mark(&self) -> Option<Mark> {
@@ -105,9 +114,8 @@ impl Ledger {
     }
 
     /// Forgets everything, since nothing to come can be compared with it.
-    pub fn reset(&mut self, loss: Loss) -> Option<Entry> {
+    fn reset(&mut self, loss: Loss) -> Option<Entry> {
         self.last = None;
-        self.is_stepped |= loss == Loss::Clock;
         self.mark.take().map(|_| Entry::Lost(loss))
     }
 
@@ -150,14 +158,23 @@ impl Ledger {
     }
 
     fn advance(&mut self, end: Mark) -> Option<Entry> {
-        let Sample { import_wh, export_wh, device, .. } = end.sample;
+        let Sample { at_ms, uptime_ms, import_wh, export_wh, device } = end.sample;
         let interval =
             self.schedule.last_closed(end.boundary_ms).map_or(0, |closed| closed.saturating_add(1));
-        let is_stepped = core::mem::take(&mut self.is_stepped);
-        self.points.push(Point { interval, import_wh, export_wh, device, is_stepped });
-        let start = self.mark.replace(end)?;
-        if start.boundary_ms.saturating_add(self.schedule.interval_ms) != end.boundary_ms {
+        let (start, offset_ms) = (self.mark.replace(end), at_ms.wrapping_sub(uptime_ms));
+        let is_next = start
+            .is_some_and(|it| it.boundary_ms.saturating_add(self.schedule.interval_ms) == end.boundary_ms);
+        let kept_time = self.offset_ms.replace(offset_ms).map(|before| {
+            offset_ms.wrapping_sub(before).cast_signed().unsigned_abs() <= self.tolerance_ms.max(DRIFT_MS_MIN)
+        });
+        let timed = u32::from(is_next && kept_time == Some(true));
+        self.points.push(Point { interval, import_wh, export_wh, device, timed });
+        let start = start?;
+        if !is_next {
             return Some(Entry::Lost(Loss::Gap));
+        }
+        if kept_time == Some(false) {
+            return Some(Entry::Lost(Loss::Clock));
         }
         let net = |mark: &Mark| i128::from(mark.sample.import_wh) - i128::from(mark.sample.export_wh);
         let wh = i64::try_from(net(&end) - net(&start)).ok()?;
@@ -181,7 +198,7 @@ mod tests {
     }
 
     fn sample(at_s: u64, import_wh: u64, export_wh: u64) -> Sample {
-        Sample { at_ms: at_s * 1000, import_wh, export_wh, device: 1 }
+        Sample { at_ms: at_s * 1000, uptime_ms: at_s * 1000, import_wh, export_wh, device: 1 }
     }
 
     fn play(samples: &[(u64, u64)]) -> Vec<Entry> {

@@ -5,7 +5,7 @@ use crate::book::{Book, WAIT_MS_MAX};
 use crate::epochs::Epochs;
 use crate::ledger::Ledger;
 use crate::storage::Shelf;
-use crate::{Dealer, Entry, Error, Loss, MeterSecret, Sample, Storage};
+use crate::{Dealer, Entry, Error, MeterSecret, Sample, Storage};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 use gridsum_protocol::charter::Handover;
@@ -30,7 +30,7 @@ pub struct Meter<S> {
     book: Book,
     ledger: Ledger,
     epochs: Epochs,
-    profile: Profile,
+    pub(crate) profile: Profile,
     /// That of the last report. Its pads take as long to derive as a report does to make.
     dealer: Option<Dealer>,
     /// Readings that rest, and since when.
@@ -76,13 +76,6 @@ impl<S: Storage> Meter<S> {
     pub fn sample(&mut self, now: UnixMs, sample: Sample) -> Result<Vec<Entry>, Error> {
         let mut ledger = self.ledger.clone();
         let entries = ledger.handle(sample);
-        self.enter(now, ledger, entries)
-    }
-
-    /// Notes that the samples' clock was set, so that the interval under way cannot be measured.
-    pub fn clock_stepped(&mut self, now: UnixMs) -> Result<Vec<Entry>, Error> {
-        let mut ledger = self.ledger.clone();
-        let entries = ledger.reset(Loss::Clock).into_iter().collect();
         self.enter(now, ledger, entries)
     }
 

@@ -210,6 +210,7 @@ fn live_a_week(it: &Deployment, meter: MeterId) {
     for interval in (0..=668).filter(|interval| *interval < 150 || *interval == 668) {
         let sample = Sample {
             at_ms: committee.schedule().start(interval),
+            uptime_ms: committee.schedule().start(interval),
             import_wh: 250 * interval,
             export_wh: 0,
             device: 1,

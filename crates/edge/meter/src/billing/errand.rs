@@ -118,11 +118,11 @@ impl Errand {
                 self.download = Some(download);
             }
             (Request::Statement(sealed), Response::Receipt(receipt)) => {
-                let mut answers = meter.answers().map_err(Declined::from)?;
-                let answer = answers.iter_mut().find(|answer| answer.until == self.tried_until);
+                let mut answered = meter.answered().map_err(Declined::from)?;
+                let answer = answered.answers.iter_mut().find(|answer| answer.until == self.tried_until);
                 answer.filter(|it| receipt.verify(&sealed, &it.office)).ok_or(Setback::Forged)?.receipt =
                     Some(receipt);
-                meter.keep_answers(&answers).map_err(Declined::from)?;
+                meter.keep(&answered).map_err(Declined::from)?;
             }
             (_, Response::Wait) => return Err(Setback::Busy),
             (_, Response::Refused(refusal)) => return Err(Setback::Refused(refusal)),

@@ -20,6 +20,7 @@ use gridsum_protocol::billing::{
     Calendar, CalendarError, OfficeKeys, Receipt, Sealed, SignedCalendar, Statement,
 };
 use gridsum_protocol::{Interval, UnixMs};
+use profile::Stamp;
 use serde::{Deserialize, Serialize};
 use tally::Tally;
 
@@ -43,6 +44,14 @@ pub struct Answer {
     pub receipt: Option<Receipt>,
 }
 
+/// What [`Record::Statements`] holds.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Answered {
+    answers: Vec<Answer>,
+    /// Where the last of them left the profile, which keeps the second copy.
+    stamp: Stamp,
+}
+
 impl<S: Storage> Meter<S> {
     /// Makes the statements for a period, cut into stays at the start of these days. They are stored on return.
     ///
@@ -56,11 +65,7 @@ impl<S: Storage> Meter<S> {
     ///
     /// None is given out before a second record says that its intervals are spent, so that losing one loses no guard.
     pub fn answers(&mut self) -> Result<Vec<Answer>, Error> {
-        let Found::Intact(answers) = self.shelf.read::<Vec<Answer>>(Record::Statements)? else {
-            return Ok(Vec::new());
-        };
-        Profile::spend(&mut self.shelf, answers.last().map_or(0, |answer| answer.until))?;
-        Ok(answers)
+        Ok(self.answered()?.answers)
     }
 
     /// One of [`Self::answers`] as it travels. It is the same bytes each time.
@@ -97,38 +102,44 @@ impl<S: Storage> Meter<S> {
     }
 
     fn answer_verified(&mut self, now: UnixMs, calendar: &Calendar, moves: &[u8]) -> Result<(), Declined> {
-        let (digest, mut answers) = (calendar.digest(), self.answers()?);
+        let (digest, Answered { mut answers, stamp }) = (calendar.digest(), self.answered()?);
         if answers.iter().any(|answer| answer.statement.calendar == digest) {
             let again = answers.iter_mut().filter(|answer| answer.statement.calendar == digest);
             again.for_each(|answer| answer.receipt = None);
-            return Ok(self.keep_answers(&answers)?);
+            return Ok(self.keep(&Answered { answers, stamp })?);
         }
-        let survey = Profile::survey(&mut self.shelf)?;
+        let mut survey = Profile::survey(&mut self.shelf)?;
         if calendar.first < survey.stamp.answered {
             return Err(Declined::Overlap);
         }
         let latest = self.schedule().last_opened(now).map_or(0, |interval| interval.saturating_add(1));
         for stay in calendar.stays(moves).ok_or(Declined::ShortStay)? {
             let mut tally = Tally::new(calendar, stay);
-            if !survey
-                .walk(&mut self.shelf, calendar.intervals(stay), latest, |from, to| tally.add(from, to))?
-            {
+            let (intervals, cover_min) = (calendar.intervals(stay), tally.cover_min());
+            if !survey.walk(&mut self.shelf, intervals, latest, cover_min, |from, to| tally.add(from, to))? {
                 return Err(Declined::NotOver);
             }
             if answers.len() >= ANSWERS_MAX {
                 let earlier = answers.iter().take_while(|answer| answer.statement.calendar != digest);
                 answers.remove({ earlier }.position(|answer| answer.receipt.is_some()).unwrap_or(0));
             }
-            let (statement, until) =
-                (tally.into_statement(self.config.meter, digest), calendar.intervals(stay).end);
+            let (statement, until) = (tally.into_statement(self.config.meter, digest), survey.stamp.answered);
             answers.push(Answer { statement, until, office: calendar.office, receipt: None });
         }
-        Ok(self.keep_answers(&answers)?)
+        Ok(self.keep(&Answered { answers, stamp: survey.stamp })?)
     }
 
-    fn keep_answers(&mut self, answers: &[Answer]) -> Result<(), Error> {
-        self.shelf.write(Record::Statements, &answers)?;
-        Ok(Profile::spend(&mut self.shelf, answers.last().map_or(0, |answer| answer.until))?)
+    fn answered(&mut self) -> Result<Answered, Error> {
+        let Found::Intact(answered) = self.shelf.read::<Answered>(Record::Statements)? else {
+            return Ok(Answered::default());
+        };
+        self.profile.spend(&mut self.shelf, answered.stamp)?;
+        Ok(answered)
+    }
+
+    fn keep(&mut self, answered: &Answered) -> Result<(), Error> {
+        self.shelf.write(Record::Statements, answered)?;
+        Ok(self.profile.spend(&mut self.shelf, answered.stamp)?)
     }
 
     fn exchange_secret(&self) -> ExchangeSecret {

@@ -12,7 +12,7 @@ use core::ops::Range;
 use gridsum_protocol::Interval;
 
 /// With its header and checksum, a page is 512 bytes at most.
-const POINTS_BYTES_MAX: usize = 512 - 72;
+const POINTS_BYTES_MAX: usize = 512 - 76;
 
 /// The registers at the start of one interval.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,8 +21,30 @@ pub(crate) struct Point {
     pub import_wh: u64,
     pub export_wh: u64,
     pub device: u64,
-    /// The clock has been set since the point before, so less time may have passed than it seems.
-    pub is_stepped: bool,
+    /// A register of time: how many intervals the meter has seen pass, from end to end, by its uptime.
+    pub timed: u32,
+}
+
+impl Point {
+    /// The import and the export up to a later point, if the two can be compared.
+    pub fn moved_until(self, to: Self) -> Option<(u64, u64)> {
+        let moved = to.import_wh.checked_sub(self.import_wh).zip(to.export_wh.checked_sub(self.export_wh));
+        moved.filter(|_| self.device == to.device)
+    }
+
+    /// How many timed intervals lie before a later point.
+    pub fn timed_until(self, to: Self) -> usize {
+        to.timed.saturating_sub(self.timed) as usize
+    }
+
+    /// Where the registers stood inside a gap, if its energy is spread evenly. Its timed intervals all lie behind.
+    fn cut(self, to: Self, interval: Interval) -> Self {
+        let (passed, length) = (interval - self.interval, to.interval - self.interval);
+        let share = |wh: u64| wh / length * passed + passed.min(wh % length);
+        let (import_wh, export_wh) = self.moved_until(to).unwrap_or_default();
+        let (import_wh, export_wh) = (self.import_wh + share(import_wh), self.export_wh + share(export_wh));
+        Self { interval, import_wh, export_wh, device: self.device, timed: to.timed }
+    }
 }
 
 /// A ring of pages. At four bytes a point, a household's holds 68 days of quarter hours.
@@ -35,12 +57,15 @@ pub(crate) struct Profile {
 }
 
 impl Profile {
-    pub fn push(&mut self, shelf: &mut Shelf<impl Storage>, point: Point) -> Result<(), StorageError> {
+    /// The point's count of timed intervals is taken as that since the one before.
+    pub fn push(&mut self, shelf: &mut Shelf<impl Storage>, mut point: Point) -> Result<(), StorageError> {
         let kept = self.newest.map(|sequence| Page::read(shelf, sequence)).transpose()?.flatten();
         let mut page = match kept {
             Some(page) => page,
             None => Self::survey(shelf)?.newest_page(shelf)?,
         };
+        let last = page.iter().last().or(page.stamp.anchor.map(|(_, anchor)| anchor));
+        point.timed = point.timed.saturating_add(last.map_or(0, |last| last.timed));
         page.stamp.anchor.get_or_insert(((page.sequence, 0), point));
         page.push(point);
         if page.points.len() > POINTS_BYTES_MAX {
@@ -71,20 +96,21 @@ impl Profile {
         Ok(survey)
     }
 
-    /// Notes that all before `answered` has been answered for, and empties the pages that nothing later needs.
-    pub fn spend(shelf: &mut Shelf<impl Storage>, answered: Interval) -> Result<(), StorageError> {
-        let survey = Self::survey(shelf)?;
-        if survey.stamp.answered >= answered {
+    /// Takes over a stamp that has got further, and empties the pages that nothing later needs.
+    pub fn spend(&mut self, shelf: &mut Shelf<impl Storage>, stamp: Stamp) -> Result<(), StorageError> {
+        let mut survey = Self::survey(shelf)?;
+        if survey.stamp.answered >= stamp.answered {
             return Ok(());
         }
-        let (anchor, _) = survey.bounds(shelf, &(answered..answered))?;
-        let needed = anchor.map_or(0, |((sequence, _), _)| sequence);
+        let needed = stamp.anchor.map_or(0, |((sequence, _), _)| sequence);
         for sequence in survey.sequences().take_while(|&sequence| sequence < needed) {
             if Page::read(shelf, sequence)?.is_some_and(|page| !page.points.is_empty()) {
                 Page { sequence, stamp: survey.stamp, points: Vec::new() }.write(shelf)?;
             }
         }
-        Page { stamp: Stamp { answered, anchor }, ..survey.newest_page(shelf)? }.write(shelf)
+        // If pages were lost, new points must still come after the anchor.
+        (survey.newest, self.newest) = (survey.newest.max(needed), None);
+        Page { stamp, ..survey.newest_page(shelf)? }.write(shelf)
     }
 }
 
@@ -101,8 +127,12 @@ pub(crate) struct Survey {
 pub(crate) struct Stamp {
     /// The meter will not answer again for any interval before this.
     pub answered: Interval,
-    /// A copy of the point from which energy is still to be stated.
+    /// The registers up to which energy has been stated, in the place of the last point that was used.
+    ///
+    /// Earlier points are never used again. Whatever the clock did, no two statements then share a timed interval.
     anchor: Option<Placed>,
+    /// Whether the anchor was cut from a gap that has enough timed intervals to be stated by itself.
+    is_in_timed_gap: bool,
 }
 
 /// A point, behind its page's sequence number and its position there.
@@ -111,11 +141,14 @@ type Placed = ((u32, u8), Point);
 impl Survey {
     /// Gives each pair of neighbouring points that bears on these intervals, unless there is none from their end up to
     /// `latest`. Points from a clock that was far off, or that went back, are thereby passed over.
+    ///
+    /// It moves the stamp to their end. A gap needs `cover_min` timed intervals to be stated by itself.
     pub fn walk(
-        &self,
+        &mut self,
         shelf: &mut Shelf<impl Storage>,
         intervals: Range<Interval>,
         latest: Interval,
+        cover_min: usize,
         mut step: impl FnMut(Point, Point),
     ) -> Result<bool, StorageError> {
         let (before, after) = self.bounds(shelf, &intervals)?;
@@ -126,11 +159,21 @@ impl Survey {
         self.each(shelf, |(place, point)| {
             let is_next =
                 intervals.contains(&point.interval) && last.is_none_or(|it| it.interval < point.interval);
-            if is_next && Some(place) > start && place < end {
+            if is_next && Some(place) >= start && place < end {
                 last.replace(point).into_iter().for_each(|last| step(last, point));
             }
         })?;
+        let is_same_gap = self.stamp.anchor.is_some_and(|(place, _)| place == end);
+        if let Some(last) = last.as_mut().filter(|_| is_same_gap && self.stamp.is_in_timed_gap) {
+            last.timed = after.timed.saturating_sub(cover_min as u32);
+        }
         last.into_iter().for_each(|last| step(last, after));
+        let gap = last.filter(|_| intervals.end < after.interval);
+        self.stamp = Stamp {
+            answered: intervals.end,
+            anchor: Some((end, gap.map_or(after, |last| last.cut(after, intervals.end)))),
+            is_in_timed_gap: gap.is_some_and(|last| last.timed_until(after) >= cover_min),
+        };
         Ok(true)
     }
 
@@ -143,10 +186,7 @@ impl Survey {
         intervals: &Range<Interval>,
     ) -> Result<(Option<Placed>, Option<Placed>), StorageError> {
         let (mut before, mut after) = (None::<Placed>, None::<Placed>);
-        self.each(shelf, |placed @ (place, Point { interval, .. })| {
-            if before.is_some_and(|(earlier, _)| place <= earlier) {
-                return;
-            }
+        self.each(shelf, |placed @ (_, Point { interval, .. })| {
             if interval <= intervals.start && before.is_none_or(|(_, best)| best.interval < interval) {
                 (before, after) = (Some(placed), None);
             } else if interval >= intervals.end && after.is_none_or(|(_, best)| interval < best.interval) {
@@ -156,18 +196,21 @@ impl Survey {
         Ok((before, after))
     }
 
-    /// The anchor, and then all in the order in which they were taken.
+    /// The anchor, and then the points from its place on, in the order in which they were taken.
     fn each(
         &self,
         shelf: &mut Shelf<impl Storage>,
         mut visit: impl FnMut(Placed),
     ) -> Result<(), StorageError> {
         self.stamp.anchor.into_iter().for_each(&mut visit);
+        let first = self.stamp.anchor.map(|(place, _)| place);
         for sequence in self.sequences() {
             if let Some(page) = Page::read(shelf, sequence)? {
                 page.iter()
                     .zip(0..=u8::MAX)
-                    .for_each(|(point, position)| visit(((sequence, position), point)));
+                    .map(|(point, position)| ((sequence, position), point))
+                    .filter(|&(place, _)| Some(place) >= first)
+                    .for_each(&mut visit);
             }
         }
         Ok(())
@@ -189,8 +232,7 @@ struct Page {
     stamp: Stamp,
     /// Each as its differences from the one before, in LEB128. The first is told from zeros.
     ///
-    /// A point starts with a head: 0 for the next interval on the same device, or else those two differences follow.
-    /// It is then 2 if the clock was set, and otherwise 1.
+    /// A point starts with 0 for the next interval, timed, on the same device. After a 1, those three differences follow.
     #[borsh(deserialize_with = "gridsum_protocol::wire::read_list")]
     points: Vec<u8>,
 }
@@ -220,11 +262,10 @@ impl Page {
             }
             self.points.push(number as u8);
         };
-        match (point.interval.wrapping_sub(last.interval), point.device ^ last.device) {
-            (1, 0) if !point.is_stepped => put(0),
-            (intervals, device) => {
-                [1 + u64::from(point.is_stepped), intervals, device].into_iter().for_each(&mut put)
-            }
+        let timed = point.timed.wrapping_sub(last.timed).into();
+        match [point.interval.wrapping_sub(last.interval), timed, point.device ^ last.device] {
+            [1, 1, 0] => put(0),
+            differences => [1].into_iter().chain(differences).for_each(&mut put),
         }
         put(point.import_wh.wrapping_sub(last.import_wh));
         put(point.export_wh.wrapping_sub(last.export_wh));
@@ -244,14 +285,14 @@ impl Page {
             Some(number)
         };
         core::iter::from_fn(move || {
-            let head = take()?;
-            let (intervals, device) = if head == 0 { (1, 0) } else { (take()?, take()?) };
+            let (intervals, timed, device) =
+                if take()? == 0 { (1, 1, 0) } else { (take()?, take()?, take()?) };
             point = Point {
                 interval: point.interval.wrapping_add(intervals),
                 import_wh: point.import_wh.wrapping_add(take()?),
                 export_wh: point.export_wh.wrapping_add(take()?),
                 device: point.device ^ device,
-                is_stepped: head == 2,
+                timed: point.timed.wrapping_add(timed as u32),
             };
             Some(point)
         })

@@ -5,6 +5,8 @@ use alloc::vec::Vec;
 use gridsum_protocol::billing::{BAND_INTERVALS_MIN, BANDS_MAX, Calendar, Figure, Statement, Stay};
 use gridsum_protocol::{Hash, MeterId};
 
+const DAY_MS: u64 = 24 * 3_600_000;
+
 pub(super) struct Tally<'a> {
     calendar: &'a Calendar,
     stay: Stay,
@@ -12,22 +14,31 @@ pub(super) struct Tally<'a> {
     export: Register,
     spread: [u16; BANDS_MAX],
     metered: u16,
-    /// Those of them that really passed, as far as the meter can tell.
-    elapsed: u16,
+    /// How many timed intervals the stay's energy includes that no other statement can tell apart.
+    cover: usize,
 }
 
 impl<'a> Tally<'a> {
     pub fn new(calendar: &'a Calendar, stay: Stay) -> Self {
-        let (import, export, spread, metered, elapsed) = Default::default();
-        Self { calendar, stay, import, export, spread, metered, elapsed }
+        let (import, export, spread, metered, cover) = Default::default();
+        Self { calendar, stay, import, export, spread, metered, cover }
+    }
+
+    /// The fewest timed intervals that a statement may be made of. It is a whole day, since a night and the first
+    /// interval of sunshine would give that interval's export.
+    pub fn cover_min(&self) -> usize {
+        BAND_INTERVALS_MIN.max((DAY_MS / self.calendar.interval_ms.max(1)) as usize)
     }
 
     /// Adds what the registers moved between two points, as far as that lies in the stay.
     pub fn add(&mut self, from: Point, to: Point) {
-        let moved = to.import_wh.checked_sub(from.import_wh).zip(to.export_wh.checked_sub(from.export_wh));
-        let Some((import_wh, export_wh)) = moved.filter(|_| from.device == to.device) else { return };
+        let Some((import_wh, export_wh)) = from.moved_until(to) else { return };
         let (stay, length) = (self.calendar.intervals(self.stay), to.interval - from.interval);
-        let is_gap = length > 1 || to.is_stepped;
+        let is_gap = length > 1 || from.timed_until(to) == 0;
+        // A gap covers a stay only if it holds all of it. Another stay in the gap would give its rate, and leave the rest bare.
+        if from.interval <= stay.start && stay.end <= to.interval {
+            self.cover = from.timed_until(to);
+        }
         for interval in from.interval.max(stay.start)..to.interval.min(stay.end) {
             let Some(band) = self.calendar.band(interval) else { continue };
             for (register, wh) in [(&mut self.import, import_wh), (&mut self.export, export_wh)] {
@@ -39,14 +50,14 @@ impl<'a> Tally<'a> {
             }
             self.spread[band] += u16::from(is_gap);
             self.metered += 1;
-            self.elapsed += u16::from(!to.is_stepped);
+            self.cover += usize::from(!is_gap);
         }
     }
 
     pub fn into_statement(self, meter: MeterId, calendar: Hash) -> Statement {
         let (bands, intervals) = (self.calendar.names.len(), self.calendar.intervals(self.stay));
         // A meter that was fitted just before the period's end, or had its clock put forward, would otherwise state one reading.
-        let is_blank = usize::from(self.elapsed) < BAND_INTERVALS_MIN;
+        let is_blank = self.cover < self.cover_min();
         let figures = |register: &Register| if is_blank { Vec::new() } else { register.figures(bands) };
         let (import, export, spread) =
             (figures(&self.import), figures(&self.export), self.spread[..bands].into());

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 /// The home takes 1 Wh a second, so each later sample near a boundary would give another reading.
 fn sample(at_ms: UnixMs) -> Sample {
-    Sample { at_ms, import_wh: at_ms / 1000, export_wh: 0, device: 1 }
+    Sample { at_ms, uptime_ms: at_ms, import_wh: at_ms / 1000, export_wh: 0, device: 1 }
 }
 
 #[test]

@@ -77,6 +77,19 @@ fn a_lost_page_is_only_a_gap() {
 }
 
 #[test]
+fn a_meter_that_loses_every_page_goes_on_from_its_last_statement() {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    let mut home = Home::after(&world, WEEK + 5, load);
+    home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap();
+    (0..Record::PAGES).for_each(|page| home.flash.set(Record::Page(page), None));
+    home.live(FIRST + WEEK + 5..FIRST + WEEK + 9, load);
+    home.errand(0, |_| Response::Wait);
+    home.live(FIRST + WEEK + 9..FIRST + 2 * WEEK, load);
+    let statement = home.ask(&world, &calendar(FIRST + WEEK, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+    assert_eq!((figures(&statement.import), statement.unmetered), (vec![(1, WEEK)], 0));
+}
+
+#[test]
 fn the_profile_holds_two_months_in_32_kib_and_is_emptied_once_answered_for() {
     let world = World::new();
     let mut home = Home::after(&world, 100 * 96, plain);
@@ -88,7 +101,7 @@ fn the_profile_holds_two_months_in_32_kib_and_is_emptied_once_answered_for() {
         let statement = home.ask(&world, &day_and_night(first, 31), &[]).unwrap().remove(0);
         assert_eq!((statement.spread, statement.unmetered), (vec![0, 0], 0));
     }
-    assert_eq!(pages(&home).iter().filter(|&&bytes| bytes > 72).count(), 1);
+    assert_eq!(pages(&home).iter().filter(|&&bytes| bytes > 76).count(), 1);
 }
 
 #[test]

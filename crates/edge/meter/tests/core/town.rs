@@ -3,7 +3,7 @@
 use crate::flash::Flash;
 use crate::world::{INTERVAL_MS, World, close};
 use gridsum_meter::billing::{Declined, Errand, Setback};
-use gridsum_meter::{Config, Meter, MeterSecret, Sample};
+use gridsum_meter::{Config, Entry, Meter, MeterSecret, Sample};
 use gridsum_protocol::billing::{Calendar, Call, OfficeSecret, Request, Response, SignedCalendar, Statement};
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, UnixMs, wire};
@@ -58,7 +58,7 @@ impl Home {
             flash,
             meter,
             config,
-            registers: Sample { at_ms: 0, import_wh: 7_654_321, export_wh: 98_765, device: 1 },
+            registers: Sample { at_ms: 0, uptime_ms: 0, import_wh: 7_654_321, export_wh: 98_765, device: 1 },
         }
     }
 
@@ -90,8 +90,14 @@ impl Home {
     }
 
     pub fn sample(&mut self, at_ms: UnixMs) {
+        self.sample_after(at_ms.saturating_sub(self.now()), at_ms);
+    }
+
+    /// Whatever the clock now says, so much time has really passed since the last sample.
+    pub fn sample_after(&mut self, elapsed_ms: u64, at_ms: UnixMs) -> Vec<Entry> {
         self.registers.at_ms = at_ms;
-        self.meter.sample(at_ms, self.registers).unwrap();
+        self.registers.uptime_ms += elapsed_ms;
+        self.meter.sample(at_ms, self.registers).unwrap()
     }
 
     pub fn now(&self) -> UnixMs {

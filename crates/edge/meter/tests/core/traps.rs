@@ -124,21 +124,6 @@ fn a_meter_fitted_one_interval_before_the_end() {
     );
 }
 
-/// Whoever answers the meter's time requests makes a week pass in minutes, in one step or in many.
-#[test]
-fn a_clock_that_is_put_forward() {
-    let world = World::new();
-    for step in [WEEK, 1] {
-        let mut home = Home::after(&world, 0, plain);
-        for interval in (FIRST + step - 1..FIRST + WEEK).step_by(step as usize) {
-            home.registers.import_wh += 4;
-            home.meter.clock_stepped(close(interval)).unwrap();
-            home.sample(close(interval));
-        }
-        assert!(home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap()[0].is_blank());
-    }
-}
-
 #[test]
 fn an_export_band_of_49_night_intervals_and_one_at_noon() {
     let world = World::new();

@@ -1,0 +1,182 @@
+//! Attacks by whoever sets a meter's clock: a gateway that answers its time requests, or the utility.
+//!
+//! Only the meter's uptime tells the truth. The attacker also has every operator's signature, and can cut the power.
+
+use crate::town::*;
+use crate::world::{INTERVAL_MS, World, close};
+use gridsum_meter::{Entry, Loss, Record};
+use gridsum_protocol::billing::{Calendar, Statement};
+use gridsum_protocol::{Interval, UnixMs};
+use rand::{RngExt, SeedableRng};
+
+/// The reading that the attacker wants.
+const SECRET_WH: u64 = 3000;
+
+fn start(interval: Interval) -> UnixMs {
+    close(interval - 1)
+}
+
+fn flat(first: Interval, days: usize) -> Calendar {
+    calendar(first, &vec![96; days], |_| 0)
+}
+
+fn import_kwh(statement: &Statement) -> u64 {
+    statement.import.iter().map(|figure| figure.kwh).sum()
+}
+
+#[test]
+fn a_week_that_passes_in_one_interval() {
+    let world = World::new();
+    for (steps, reboots) in [(1, false), (1, true), (WEEK, false), (WEEK, true)] {
+        let mut home = Home::after(&world, 0, plain);
+        for step in 1..=steps {
+            if reboots {
+                home.reboot(&world);
+            }
+            home.registers.import_wh += SECRET_WH / steps;
+            home.sample_after(INTERVAL_MS / steps, start(FIRST + step * WEEK / steps));
+        }
+        let statement = home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap().remove(0);
+        assert!(statement.is_blank(), "{steps} steps show {} kWh", import_kwh(&statement));
+    }
+}
+
+/// The week really passes, so no proof of the date at its two ends would stop this.
+#[test]
+fn fifty_intervals_of_a_band_that_pass_in_one() {
+    let world = World::new();
+    let mut home = Home::after(&world, 100, plain);
+    for interval in FIRST + 101..=FIRST + 150 {
+        home.registers.import_wh += SECRET_WH / 50;
+        home.sample_after(INTERVAL_MS / 50, start(interval));
+    }
+    home.sample_after(50 * INTERVAL_MS, start(FIRST + 151));
+    home.live(FIRST + 151..FIRST + WEEK, plain);
+    let calendar = calendar(FIRST, &[96; 7], |position| usize::from((100..150).contains(&position)));
+    let import = figures(&home.ask(&world, &calendar, &[]).unwrap()[0].import);
+    assert!(matches!(import[..], [(0b11, _)]), "{import:?}");
+}
+
+#[test]
+fn a_week_that_is_one_night_and_one_interval_of_sunshine() {
+    let world = World::new();
+    let mut home =
+        Home::after(&world, 64, |interval| (100, if interval == FIRST + 63 { SECRET_WH } else { 0 }));
+    home.sample_after(0, start(FIRST + WEEK));
+    assert!(home.ask(&world, &flat(FIRST, 7), &[]).unwrap()[0].is_blank());
+}
+
+/// The same 200 real intervals are shown to the meter as part of two weeks, and the target as part of only one.
+#[test]
+fn two_weeks_that_share_their_energy() {
+    let world = World::new();
+    for moves in [false, true] {
+        let (mut home, second) = (Home::new(&world, 7), FIRST + WEEK);
+        home.sample(start(second - 1));
+        home.sample_after(0, start(FIRST));
+        for first in [second + 400, FIRST + 400] {
+            home.sample_after(0, start(first));
+            home.live(first..first + 100, |_| (1000, 0));
+        }
+        home.sample_after(0, start(second + 1));
+        home.registers.import_wh += SECRET_WH;
+        home.sample_after(INTERVAL_MS, start(second + WEEK));
+        let statements = match moves {
+            true => home.ask(&world, &flat(FIRST, 14), &[7]).unwrap(),
+            false => [FIRST, second].map(|first| home.ask(&world, &flat(first, 7), &[]).unwrap()).concat(),
+        };
+        let stated = Vec::from_iter(statements.iter().map(import_kwh));
+        assert!(stated == [200, 0] && statements[1].is_blank(), "{stated:?}");
+    }
+}
+
+/// No clock is touched. The first week gives the gap's rate, and the second holds that and the target.
+#[test]
+fn a_gap_that_ends_one_interval_before_a_period_does() {
+    let world = World::new();
+    let mut home = Home::after(&world, 0, plain);
+    home.live_unseen(FIRST..FIRST + 2 * WEEK - 1, |_| (250, 0));
+    home.live(FIRST + 2 * WEEK - 1..FIRST + 2 * WEEK, |_| (SECRET_WH, 0));
+    let weeks = [FIRST, FIRST + WEEK].map(|first| home.ask(&world, &flat(first, 7), &[]).unwrap().remove(0));
+    assert!(weeks[1].is_blank(), "{:?}", weeks.each_ref().map(import_kwh));
+}
+
+/// A gap that is left by overwriting is stated, if the meter had timed enough of it. Here the attacker races the clock
+/// until the profile overflows, and again after the first answer, so that the gap has grown by the target alone.
+#[test]
+fn a_profile_that_is_made_to_overflow() {
+    let world = World::new();
+    let race = |home: &mut Home, intervals: std::ops::Range<Interval>| {
+        intervals.for_each(|interval| drop(home.sample_after(0, start(interval))))
+    };
+    for timed in [1, 100] {
+        let mut home = Home::after(&world, timed, |_| (SECRET_WH, 0));
+        race(&mut home, FIRST + 2 * WEEK..FIRST + 2 * WEEK + 1000);
+        home.live(FIRST + 2 * WEEK + 999..FIRST + 2 * WEEK + 1000, |_| (SECRET_WH, 0));
+        let mut next = FIRST + 2 * WEEK + 1001;
+        // Until the first page is gone.
+        let first_page = |home: &Home| home.flash.get(Record::Page(0));
+        let before = first_page(&home);
+        while first_page(&home) == before {
+            race(&mut home, next..next + 1);
+            next += 1;
+        }
+        let first = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+        race(&mut home, next..next + 1500);
+        let second = home.ask(&world, &flat(FIRST + WEEK, 7), &[]).unwrap().remove(0);
+        assert_eq!((first.is_blank(), second.is_blank()), (timed == 1, true), "{first:?} {second:?}");
+    }
+}
+
+/// No bill is needed. If the neighbours' intervals last a second, a district's total is one home's reading.
+#[test]
+fn neighbours_whose_interval_passes_in_a_second() {
+    let world = World::new();
+    // In one step, or in many that are each too small to notice.
+    for steps in [1, 900] {
+        let (mut home, mut entries) = (Home::after(&world, 0, plain), Vec::new());
+        for step in 1..=steps {
+            entries.extend(home.sample_after(1000 / steps, start(FIRST) + step * INTERVAL_MS / steps));
+        }
+        assert_eq!(entries, [Entry::Lost(Loss::Clock)]);
+    }
+}
+
+/// A home that can set its own clock lives through a month that it calls the past.
+#[test]
+fn energy_that_is_used_before_the_clock_returns_to_midnight_is_billed() {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    let mut home = Home::after(&world, WEEK - 1, load);
+    home.sample(start(FIRST + WEEK + 1));
+    let first = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+    home.live(5..55, load);
+    home.live(FIRST + WEEK..FIRST + 2 * WEEK, load);
+    let second = home.ask(&world, &flat(FIRST + WEEK, 7), &[]).unwrap().remove(0);
+    assert_eq!(import_kwh(&first) + import_kwh(&second), 2 * WEEK - 1 + 50);
+}
+
+/// One real interval holds 10^12 Wh, so each statement shows what share of it was billed.
+#[test]
+fn however_the_clock_jumps_no_energy_is_stated_twice() {
+    const MARKED_KWH: u64 = 1_000_000_000;
+    let (world, mut whole) = (World::new(), 0);
+    for seed in 0..40 {
+        let (mut home, mut rng) = (Home::after(&world, 0, plain), rand::rngs::StdRng::seed_from_u64(seed));
+        let (marked, mut week, mut stated) = (rng.random_range(0..6), 0, 0);
+        for spell in 0..12 {
+            let first = FIRST + rng.random_range(0..4 * WEEK);
+            home.sample_after(0, start(first));
+            home.live(first..first + rng.random_range(1..200), |k| {
+                (1 + u64::from((spell, k) == (marked, first)) * MARKED_KWH * 1000, 0)
+            });
+            if rng.random_bool(0.4)
+                && let Ok(statements) = home.ask(&world, &flat(FIRST + week * WEEK, 7), &[])
+            {
+                (week, stated) = (week + 1, stated + import_kwh(&statements[0]));
+            }
+        }
+        assert!(stated < MARKED_KWH + 10, "seed {seed}: {stated}");
+        whole += usize::from(stated >= MARKED_KWH);
+    }
+    assert!(whole >= 10, "only {whole} runs stated the marked interval at all");
+}
