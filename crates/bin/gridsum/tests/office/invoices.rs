@@ -111,6 +111,28 @@ fn moves_and_silent_meters_get_marked_estimates(database: Option<String>) {
     );
 }
 
+/// Meters 3 and 4 are hacked, and 5 and 6 are silent. Only 5 has a past, in which it fed in.
+#[test]
+fn a_hacked_meter_does_not_set_its_neighbours_estimates() {
+    let town = town(None, &[("Harbour", 1..7)]);
+    let [before, now] = [("2025-10-27", "2025-11-02"), ("2025-11-03", "2025-11-09")]
+        .map(|(first, last)| town.calendar(first, last, "band = [{ name = 'flat' }]"));
+    let of = |calendar, (meter, import, export)| Statement {
+        import: vec![Figure { bands: 1, kwh: import }],
+        export: vec![Figure { bands: 1, kwh: export }],
+        ..statement(calendar, meter, WEEK, |_| 0)
+    };
+    let office = town.open_office();
+    town.send(&office, [(1, 100, 0), (3, 100, 0), (4, 100, 1), (5, 100, 50)].map(|it| of(&before, it)));
+    town.send(
+        &office,
+        [(1, 100, 0), (2, 100, 0), (3, Figure::KWH_MAX, 0), (4, 100, 2000)].map(|it| of(&now, it)),
+    );
+    town.write("tariff.toml", "currency = 'EUR'\nimport = { flat = 1 }\nexport = { flat = 1 }");
+    let bills = town.json(0, "invoices --tariff tariff.toml");
+    assert_eq!([&bills[4]["total"], &bills[5]["total"]], ["-100.00", "100.00"]);
+}
+
 #[test]
 fn a_mistake_in_a_tariff_is_named_with_its_line() {
     let town = town(None, &[("Harbour", 1..3)]);

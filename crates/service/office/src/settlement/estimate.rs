@@ -7,11 +7,17 @@ use super::accounts::Account;
 use super::{Basis, ByBand, Settlement};
 use futures::TryStreamExt;
 use gridsum_protocol::billing::{Figure, Statement, Stay};
+use gridsum_protocol::roster::Class;
 use std::collections::HashMap;
 
 /// How many periods back a meter's last statement is looked for.
 pub(super) const LOOK_BACK: usize = 3;
 const IMPORT: usize = 0;
+/// A hacked meter can state anything, and would set its neighbours' bills. So one that averages more than this part of
+/// its class's largest reading is nobody's peer. For a household's quarter hours that is 16 kW, day and night.
+const PEER_LOAD_MAX: f64 = 1.0 / 8.0;
+/// Peers' use is believed to rise or fall by this factor at most. Where few export, one of them decides it.
+const GROWTH_MAX: f64 = 4.0;
 
 /// Each class's peers: in each district, and in all.
 #[derive(Default)]
@@ -97,6 +103,12 @@ impl Peers {
     fn add(&mut self, settlement: &Settlement, account: &Account, statement: &Statement) {
         let (kwh, intervals) = (settlement.kwh_by_band(statement), settlement.intervals(statement.stay));
         let metered = settlement.period.metered_intervals(statement) as f64;
+        let class = if account.is_industrial { Class::Industrial } else { Class::Household };
+        let rates = kwh.map(|kwh| kwh.iter().sum::<f64>() / metered);
+        let mut all_rates = account.past.iter().flatten().chain([&rates]).flatten();
+        if all_rates.any(|rate| rate * 1000.0 > class.shift() as f64 * PEER_LOAD_MAX) {
+            return;
+        }
         let share = metered / intervals.iter().sum::<u64>() as f64;
         self.intervals.iter_mut().zip(intervals).for_each(|(sum, count)| *sum += count as f64 * share);
         for (flow, kwh) in kwh.iter().enumerate() {
@@ -104,7 +116,7 @@ impl Peers {
             for (age, past) in account.past.iter().enumerate() {
                 let Some(past) = past else { continue };
                 self.then[age][flow] += past[flow];
-                self.now[age][flow] += kwh.iter().sum::<f64>() / metered;
+                self.now[age][flow] += rates[flow];
             }
         }
     }
@@ -120,7 +132,8 @@ impl Peers {
     }
 
     fn growth(&self, age: usize, flow: usize) -> f64 {
-        ratio(self.now[age][flow], self.then[age][flow]).unwrap_or(1.0)
+        ratio(self.now[age][flow], self.then[age][flow])
+            .map_or(1.0, |it| it.clamp(1.0 / GROWTH_MAX, GROWTH_MAX))
     }
 }
 
