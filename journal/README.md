@@ -74,6 +74,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [An attack from outside](outside-attack.md): eight ways to stop a gateway, a node or a handover, and what closed them.
 - [The fault campaign](fault-campaign.md), its [results before the cutoff was exact](earlier-results.md), and [rare failures of the tests](rare-failures.md).
 - [Replaced tests](replaced-tests.md): which were weaker than the old ones, and how they were mended.
+- [Attacking bills](attacking-bills.md): six ways to a reading through a meter's clock or its gaps, and why the uptime closed them.
 - [Secrets in logs](secrets-in-logs.md): a search, and eight planted leaks.
 - Reviews by others than the authors: [cryptography](cryptography-review.md), [amendments and late changes](second-review.md),
   [a second implementation](second-implementation.md), and [a newcomer](newcomer.md).

@@ -50,7 +50,7 @@ answer is sealed to the meter, since anyone can ask. That costs the office about
 - **A gap gives no cover.** Energy that is spread over a gap would count as moving in every interval of it. A band of the target and 49 intervals of a power cut would then show the target.
 - **A statement of under 50 metered intervals is blank.** Merging ends at one figure, which for a meter fitted at 23:45 on the last day is one reading.
 - **Skipped time gives no cover.** Writing the threat model showed that whoever answers a meter's time requests could make a week pass in minutes. Points after a step of the clock are now marked. A step across a reboot
-  looks like a power cut, whose energy must be billed, so that remains.
+  looks like a power cut, whose energy must be billed, so that remained until [an attack](attacking-bills.md) replaced this rule.
 - **A receipt signs the sealed bytes.** There are few plausible statements, so a signature on the figures would let a gateway try them all. All statements are padded to one length, which would otherwise show the merges.
 
 Thin bands are pooled, and not each merged with a neighbour, because that keeps the most bands priced. A pool that is still thin takes a neighbour by its number. Taking the one with the least energy would

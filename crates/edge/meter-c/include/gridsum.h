@@ -198,6 +198,10 @@ typedef struct GridsumConfig {
 typedef struct GridsumSample {
   // When they were read.
   uint64_t at_ms;
+  // The same moment by a tick counter that nothing sets, not even the network's time. It may restart at each boot.
+  //
+  // Never derive it from the clock: whoever sets that could then find a home's reading in a total or a bill.
+  uint64_t uptime_ms;
   // All the energy that has been taken from the grid.
   uint64_t import_wh;
   // All that has been given to it.
