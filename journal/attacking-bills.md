@@ -27,7 +27,8 @@ Each attack was first run against the meter's core as it was, and is now a test 
 | Report steps of the clock, from every source. | It was the third patch to that mechanism. Steps below the threshold add up, and a port that forgets the call is open and never knows. |
 | **Each sample carries the uptime.** | Chosen. It needs no message, and no attacker on a network can move it. A port that leaves it out gets no readings, and an error. |
 
-The meter compares clock and uptime from boundary to boundary, so small steps cannot add up. The call that reported steps is gone, with the daemon's detector. The profile now has a third register, which counts
+The meter compares clock and uptime from boundary to boundary, so small steps cannot add up. At first it refused a difference either way, and a firmware test that sets the clock back again and again lost a reading. A
+long interval gives nothing away, so now only a gain counts. The call that reported steps is gone, with the daemon's detector. The profile now has a third register, which counts
 *timed* intervals, and only those give cover. A page has four bytes less for points, and a point is no longer.
 
 ## Timing was not enough

@@ -14,8 +14,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
 
-/// However tight the tolerance, the clock may gain or lose this much on the uptime in one interval.
-const DRIFT_MS_MIN: u64 = 2000;
+/// However tight the tolerance, the clock may gain this much on the uptime in one interval.
+const GAIN_MS_MIN: u64 = 2000;
 
 #[derive(Clone)]
 pub(crate) struct Ledger {
@@ -164,16 +164,17 @@ impl Ledger {
         let (start, offset_ms) = (self.mark.replace(end), at_ms.wrapping_sub(uptime_ms));
         let is_next = start
             .is_some_and(|it| it.boundary_ms.saturating_add(self.schedule.interval_ms) == end.boundary_ms);
-        let kept_time = self.offset_ms.replace(offset_ms).map(|before| {
-            offset_ms.wrapping_sub(before).cast_signed().unsigned_abs() <= self.tolerance_ms.max(DRIFT_MS_MIN)
-        });
-        let timed = u32::from(is_next && kept_time == Some(true));
+        // A clock that loses only makes the interval longer, which gives nothing away.
+        let gain_ms =
+            self.offset_ms.replace(offset_ms).map(|before| offset_ms.wrapping_sub(before).cast_signed());
+        let is_whole = gain_ms.map(|ms| ms <= self.tolerance_ms.max(GAIN_MS_MIN).cast_signed());
+        let timed = u32::from(is_next && is_whole == Some(true));
         self.points.push(Point { interval, import_wh, export_wh, device, timed });
         let start = start?;
         if !is_next {
             return Some(Entry::Lost(Loss::Gap));
         }
-        if kept_time == Some(false) {
+        if is_whole == Some(false) {
             return Some(Entry::Lost(Loss::Clock));
         }
         let net = |mark: &Mark| i128::from(mark.sample.import_wh) - i128::from(mark.sample.export_wh);
