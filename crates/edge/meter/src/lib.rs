@@ -41,8 +41,10 @@
 //! let mut meter = Meter::open(flash, config(), committee.clone())?;
 //!
 //! let (start, close) = (committee.schedule().start(5), committee.schedule().close(5));
-//! meter.sample(start, Sample { at_ms: start, import_wh: 9_000, export_wh: 100, device: 1 })?;
-//! let entries = meter.sample(close, Sample { at_ms: close, import_wh: 9_450, export_wh: 130, device: 1 })?;
+//! let first = Sample { at_ms: start, uptime_ms: 0, import_wh: 9_000, export_wh: 100, device: 1 };
+//! let second = Sample { at_ms: close, uptime_ms: close - start, import_wh: 9_450, export_wh: 130, ..first };
+//! meter.sample(start, first)?;
+//! let entries = meter.sample(close, second)?;
 //! assert!(matches!(entries[..], [Entry::Reading { interval: 5, wh: 420 }]));
 //! let posted = meter.report(5)?;
 //!
