@@ -150,7 +150,7 @@ struct Core {
 impl Core {
     fn new(config: &Config, committee: &Arc<Committee>) -> Result<Self> {
         let (mut flash, registers) =
-            (Flash::default(), Sample { at_ms: 0, import_wh: 0, export_wh: 0, device: 1 });
+            (Flash::default(), Sample { at_ms: 0, uptime_ms: 0, import_wh: 0, export_wh: 0, device: 1 });
         Meter::format(&mut flash, config, None)?;
         Ok(Self { meter: Meter::open(flash, config.clone(), committee.clone())?, registers })
     }
@@ -163,6 +163,7 @@ impl Core {
     /// Returns the intervals that got a reading.
     fn sample(&mut self, boundary: Interval) -> Result<Vec<Interval>> {
         self.registers.at_ms = self.meter.schedule().start(boundary);
+        self.registers.uptime_ms = self.registers.at_ms;
         let read = |entry| match entry {
             Entry::Reading { interval, .. } => Some(Ok(interval)),
             Entry::Refused(interval, why) => Some(Err(anyhow!("interval {interval}: {why}"))),
