@@ -155,6 +155,16 @@ fn energy_that_is_used_before_the_clock_returns_to_midnight_is_billed() {
     assert_eq!(import_kwh(&first) + import_kwh(&second), 2 * WEEK - 1 + 50);
 }
 
+#[test]
+fn a_point_from_before_the_last_statement_does_not_end_the_next() {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    let mut home = Home::after(&world, WEEK - 2, load);
+    home.sample_after(0, start(FIRST + 2 * WEEK));
+    home.live(FIRST + WEEK - 2..FIRST + 2 * WEEK, load);
+    let statements = home.ask(&world, &flat(FIRST, 14), &[7]).unwrap();
+    assert_eq!(Vec::from_iter(statements.iter().map(import_kwh)), [WEEK, WEEK]);
+}
+
 /// One real interval holds 10^12 Wh, so each statement shows what share of it was billed.
 #[test]
 fn however_the_clock_jumps_no_energy_is_stated_twice() {
