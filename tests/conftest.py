@@ -1,7 +1,8 @@
-"""A live committee for the tests that need one."""
+"""A live committee and a browser, for the tests that need one."""
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -12,12 +13,16 @@ from pathlib import Path
 
 import pytest
 import requests
+from playwright.sync_api import expect, sync_playwright
 
 ROOT = Path(__file__).resolve().parent.parent
 PROGRAMS = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
 GRIDSUM, GRIDSUM_METER, GRIDSUM_LAB = (PROGRAMS / name for name in ("gridsum", "gridsum-meter", "gridsum-lab"))
 PATIENCE_S = 300
 PAST_GAP = 150
+# Browsers trust 127.0.0.1 as they do https. Under another name it is plain http, as on a control room's network.
+LAN_HOST = "control-room.test"
+expect.set_options(timeout=PATIENCE_S * 1000)
 # Every committee here is the demo's.
 os.environ["GRIDSUM_ALLOW_LAB_KEYS"] = "1"
 
@@ -84,3 +89,25 @@ def run_demo(folder):
     finally:
         demo.send_signal(signal.SIGINT)
         demo.wait(timeout=60)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    installed = filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"]))
+    program = os.environ.get("CHROMIUM") or next(installed, None)
+    assert program, "install Chromium, as scripts/test does, or name it in $CHROMIUM"
+    with sync_playwright() as playwright:
+        # Chromium's sandbox cannot run as root.
+        arguments = [f"--host-resolver-rules=MAP {LAN_HOST} 127.0.0.1"]
+        yield playwright.chromium.launch(executable_path=program, chromium_sandbox=os.geteuid() != 0, args=arguments)
+
+
+@pytest.fixture
+def page(browser):
+    page, errors = browser.new_page(viewport={"width": 1440, "height": 900}), []
+    page.set_default_timeout(PATIENCE_S * 1000)
+    page.on("pageerror", lambda error: errors.append(error))
+    yield page
+    page.unroute_all(behavior="ignoreErrors")
+    page.close()
+    assert not errors

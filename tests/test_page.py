@@ -1,8 +1,6 @@
 """The control-room page, in a headless browser, against running nodes."""
 
-import os
 import re
-import shutil
 import subprocess
 import threading
 import time
@@ -12,40 +10,14 @@ from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import requests
-from conftest import GRIDSUM, PATIENCE_S, ROOT, run_demo
+from conftest import GRIDSUM, LAN_HOST, ROOT, run_demo
 from gridsum.hashing import merkle_root
 from gridsum.totals import Statement
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 from python.support import Cabal, vector
 
-# Browsers trust 127.0.0.1 as they do https. Under another name it is plain http, as on a control room's network.
-LAN_HOST = "control-room.test"
 PUBLICATIONS = re.compile(r"/v1/intervals/\d+$")
 HISTORIES = re.compile(r"/v1/signed-totals")
-
-expect.set_options(timeout=PATIENCE_S * 1000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    installed = filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"]))
-    program = os.environ.get("CHROMIUM") or next(installed, None)
-    assert program, "install Chromium, as scripts/test does, or name it in $CHROMIUM"
-    with sync_playwright() as playwright:
-        # Chromium's sandbox cannot run as root.
-        arguments = [f"--host-resolver-rules=MAP {LAN_HOST} 127.0.0.1"]
-        yield playwright.chromium.launch(executable_path=program, chromium_sandbox=os.geteuid() != 0, args=arguments)
-
-
-@pytest.fixture
-def page(browser):
-    page, errors = browser.new_page(viewport={"width": 1440, "height": 900}), []
-    page.set_default_timeout(PATIENCE_S * 1000)
-    page.on("pageerror", lambda error: errors.append(error))
-    yield page
-    page.unroute_all(behavior="ignoreErrors")
-    page.close()
-    assert not errors
 
 
 def shown(page):

@@ -13,11 +13,8 @@ from pathlib import Path
 
 import pytest
 import requests
-from conftest import GRIDSUM, GRIDSUM_LAB, PATIENCE_S
+from conftest import GRIDSUM, GRIDSUM_LAB, LAN_HOST, PATIENCE_S
 from playwright.sync_api import expect
-from test_page import LAN_HOST, browser, page  # noqa: F401
-
-# ruff: noqa: F811
 
 OVERVIEW = "v1/periods/2025-10-20"
 
