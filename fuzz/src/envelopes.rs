@@ -15,6 +15,7 @@ use gridsum_protocol::Operator;
 pub fn run(input: &[u8]) {
     let Ok(envelope) = Envelope::decode(input) else { return };
     assert_eq!(envelope.encode(), input, "each value has one encoding");
+    let _ = envelope.cost_us();
     let operators = FOUR.seats.len();
     match envelope {
         Envelope::Round(_, Message::Certificate(bytes)) => {
@@ -22,7 +23,6 @@ pub fn run(input: &[u8]) {
         }
         // The interval's number picks the sender, so that messages come from the right one and the wrong ones.
         Envelope::Round(sender, message) => {
-            let _ = message.cost_us();
             let mut stage = Stage::new(&FOUR);
             stage.deliver(Operator(sender as u8), Operator(2), message);
             stage.step();

@@ -6,9 +6,10 @@
 use crate::stage::Stage;
 use crate::world::{FOUR, METERS, PLAYERS, SEVEN};
 use arbitrary::{Arbitrary, Unstructured};
+use gridsum_aggregator::Event;
 use gridsum_aggregator::message::{Message, Order, Status};
-use gridsum_aggregator::{Event, Form};
 use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head, Proposal};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::sums::PartialSums;

@@ -6,6 +6,7 @@ use gridsum_aggregator::*;
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::lane::Entry;
+use gridsum_protocol::list::List;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::upload::Upload;

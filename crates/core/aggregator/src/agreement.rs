@@ -1,6 +1,6 @@
 //! What the consensus engine needs from a round: proposals to make, and opinions on those of others.
 
-use crate::lanes::{Lanes, sealed_heads};
+use crate::lanes::Lanes;
 use crate::sync::Backfill;
 use crate::{Action, Context, Decision, Handled, Message, Misbehaviour, Record, ensure};
 use bytes::Bytes;
@@ -30,7 +30,7 @@ impl Agreement {
     /// Any `2f + 1` seals include one of the `f + 1` honest operators that acked a saved report.
     pub fn check(
         proposal: &Proposal,
-        lanes: &Lanes,
+        meters: usize,
         cx: &Context,
         signed_by: impl Fn(Operator, &Hash, &Signature) -> bool,
     ) -> Handled {
@@ -39,7 +39,9 @@ impl Agreement {
         let is_well_formed = seals.len() == cx.threshold.quorum()
             && sealers.len() == seals.len()
             && (amendment.is_none() || cx.scope.slice == 0)
-            && seals.iter().all(|seal| lanes.is_well_formed(seal) && !sealed_heads(seal).is_empty());
+            && seals
+                .iter()
+                .all(|seal| seal.is_well_formed(cx.threshold, meters) && !seal.sealed_heads().is_empty());
         ensure(is_well_formed, Misbehaviour::MalformedProposal)?;
         let is_signed = |seal: &Batch| signed_by(seal.author, &seal.head(&cx.scope).digest, &seal.signature);
         ensure(seals.iter().all(is_signed), Misbehaviour::ForgedSeal)
@@ -187,7 +189,7 @@ mod tests {
 
     fn is_approved(proposal: Proposal, amendments: Vec<Hash>) -> bool {
         let (mut agreement, mut cx) = (Agreement::default(), context());
-        let (mut backfill, lanes) = (Backfill::new(cx.threshold), Lanes::new(METERS, &cx));
+        let (mut backfill, lanes) = (Backfill::new(cx.threshold), Lanes::new(&cx));
         agreement.consider(None, amendments);
         agreement.examine(proposal.digest(&cx.scope));
         agreement.adopt(proposal, &mut backfill, &lanes, &mut cx);
@@ -199,10 +201,10 @@ mod tests {
 
     #[test]
     fn a_proposal_is_the_signed_seals_of_five_different_members() {
-        let (cx, lanes) = (context(), Lanes::new(METERS, &context()));
+        let cx = context();
         let check = |authors: &[u8]| {
             let is_signed = |author: Operator, _: &_, _: &_| author.0 != 7;
-            Agreement::check(&proposal(authors, Head::default(), None), &lanes, &cx, is_signed)
+            Agreement::check(&proposal(authors, Head::default(), None), METERS, &cx, is_signed)
         };
         assert_eq!(check(&[1, 2, 3, 4, 5]), Ok(()));
         assert_eq!(check(&[1, 2, 3, 4, 7]), Err(Misbehaviour::ForgedSeal));

@@ -1,11 +1,12 @@
 //! What a round is told, and what it asks for.
 
-use crate::{Chunk, ChunkId, Done, List, Message};
+use crate::{Chunk, ChunkId, Done, Message};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::{Batch, Entry, Proposal};
+use gridsum_protocol::list::List;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Operator, Slice, UnixMs};
 use std::num::NonZeroU16;

@@ -14,11 +14,11 @@
 //! | its turn, or three passes for it | verify this operator's share; and the signature and range proof, unless three have passed it | `verify/` |
 //! | a good report | add it to the running sums, and *pass* it in the lane: one for each meter, ever | `verify/` |
 //! | a bad report that another lane passed | *fail* it in the lane | `verify/` |
-//! | a peer's next batch | follow it; fetch and verify the reports that it names and no meter brings | `lanes/`, `sync/` |
+//! | a peer's next batch | follow it; fetch and verify the reports that it names and no meter brings | `lanes.rs`, `sync/` |
 //! | five passes, which *certify* a report | ack it, unless this operator has sealed | `admission/` |
 //! | two batches in one place of a lane | follow that lane no further, and publish the proof | `sync/` |
 //! | the cutoff, with all that came by then verified | *end* the lane | `round.rs` |
-//! | five ended lanes, whose every pass is certified, invalid or in conflict | *seal*: sign the head of every lane | `lanes/` |
+//! | five ended lanes, whose every pass is certified, invalid or in conflict | *seal*: sign the head of every lane | `lanes.rs` |
 //! | a seal | backfill the batches that it reaches | `sync/` |
 //! | five such seals, with those batches | propose them, or vote for them, in the consensus engine | `agreement.rs` |
 //! | the decision | list each report with five passers in those batches, correct the sums to match, and answer all who wait | `totals/` |
@@ -109,14 +109,12 @@ mod verify;
 pub use interface::{Action, Arrival, Asker, Counted, Decision, Event, Origin, Peer, Record, RequestId};
 pub use job::{Done, Job};
 pub use keyring::Keyring;
-pub use lanes::{CompactBatch, Form};
 pub use misbehaviour::Misbehaviour;
 pub use params::Tuning;
 pub use progress::{Counters, Phase, Progress};
 pub use reports::{Chunk, ChunkId};
 pub use round::Round;
 pub use seat::{Seat, SliceRoster};
-pub use totals::List;
 
 // What nearly every part is handed.
 use clock::{Clock, Uptime};

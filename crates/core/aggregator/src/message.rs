@@ -1,11 +1,11 @@
 //! What workers say to each other about one interval.
 
-use crate::{CompactBatch, Form};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_crypto::Point;
+use gridsum_protocol::compact::{CompactBatch, Form};
 use gridsum_protocol::keys::Signature;
-use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Entry, Head, Link, Proposal};
+use gridsum_protocol::lane::{Batch, Entry, Head, Link, Proposal};
 use gridsum_protocol::list::Part;
 use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::totals::Summary;
@@ -118,34 +118,6 @@ impl Message {
     pub fn announcing(batch: &Batch) -> Self {
         CompactBatch::new(batch, |_| true).map_or_else(|| Self::Batches(vec![batch.clone()]), Self::Compact)
     }
-
-    /// Roughly how many microseconds of the round's thread this message takes, at worst.
-    ///
-    /// The node gives each peer a budget of these, so that a liar cannot crowd out the others.
-    pub fn cost_us(&self) -> u64 {
-        const SIGNATURE: usize = 60;
-        let cost = match self {
-            Self::Batches(batches) => batches.iter().map(|batch| SIGNATURE + batch.body.entries() / 8).sum(),
-            Self::Compact(compact) => SIGNATURE + (compact.passes.len() + compact.fails.len()) / 4,
-            Self::Run { batches, .. } => batches.iter().map(|form| SIGNATURE + form.entries() / 4).sum(),
-            Self::WantIds { gaps, .. } => gaps.iter().map(Vec::len).sum::<usize>() / 8,
-            Self::Ids { ids, .. } => ids.len() / 64,
-            Self::Pull { order, .. } | Self::Backfill { order, .. } => {
-                BATCH_ENTRIES_MAX / 8 + RUN_BYTES_MAX.min(order.bytes as usize) / 32
-            }
-            Self::Fetch { entries, .. } => 4 * entries.len(),
-            Self::Reports { reports, .. } => reports.len(),
-            Self::Proposal(proposal) => {
-                proposal.seals.iter().map(|seal| SIGNATURE + seal.body.entries()).sum()
-            }
-            Self::Certificate(_) => 10 * SIGNATURE,
-            Self::Sums(sums) => SIGNATURE + 20 * sums.shares.len(),
-            Self::Tally(tally) => 20 * tally.0.len(),
-            Self::Fork(_) | Self::Endorsed(..) => 2 * SIGNATURE,
-            Self::Status(_) | Self::WantProposal(_) => 0,
-        };
-        20 + cost as u64
-    }
 }
 
 /// As many of these batches, from the first, as go in one message.
@@ -188,6 +160,13 @@ pub(crate) struct DistrictTally {
     pub share: [[u8; 32]; 2],
     #[zeroize(skip)]
     pub commitments: Vec<Point>,
+}
+
+impl Tally {
+    /// How many districts it covers.
+    pub fn districts(&self) -> usize {
+        self.0.len()
+    }
 }
 
 impl std::fmt::Debug for Tally {

@@ -63,7 +63,7 @@ impl Round {
             table: Table::new(meters),
             log: ReportIndex::default(),
             verifier: Verifier::new(&cx),
-            lanes: Lanes::new(meters, &cx),
+            lanes: Lanes::new(&cx),
             sync: Synchronizer::new(restarted, &cx),
             agreement: Agreement::default(),
             totals: Totals::new(&seat),
@@ -83,7 +83,7 @@ impl Round {
                     self.shelve(key, place, origin, due);
                 }
             }
-            Record::Followed(batch) if self.lanes.is_well_formed(&batch) => {
+            Record::Followed(batch) if batch.is_well_formed(self.cx.threshold, self.table.meters()) => {
                 if self.lanes.lane(batch.author).head() == batch.previous {
                     let head = batch.head(&self.cx.scope);
                     self.lanes.apply(head, &batch, &mut self.table);
@@ -91,7 +91,7 @@ impl Round {
                     self.spread_news();
                 }
             }
-            Record::Backfilled(batch) if self.lanes.is_well_formed(&batch) => {
+            Record::Backfilled(batch) if batch.is_well_formed(self.cx.threshold, self.table.meters()) => {
                 self.lanes.keep(batch.head(&self.cx.scope), &batch);
             }
             Record::Proposed(proposal) if self.check_proposal(&proposal).is_ok() => {
@@ -286,7 +286,7 @@ impl Round {
     }
 
     fn check_proposal(&self, proposal: &Proposal) -> Handled {
-        Agreement::check(proposal, &self.lanes, &self.cx, |author, digest, signature| {
+        Agreement::check(proposal, self.table.meters(), &self.cx, |author, digest, signature| {
             self.seat.committee.signed_by(author, digest, signature)
         })
     }

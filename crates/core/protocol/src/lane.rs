@@ -2,7 +2,7 @@
 
 use crate::committee::Committee;
 use crate::keys::{Signature, SigningKey};
-use crate::{Hash, Interval, Operator, Slice, wire};
+use crate::{Hash, Interval, Operator, Slice, Threshold, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The most entries in one batch.
@@ -74,11 +74,41 @@ impl Batch {
         }
     }
 
+    /// The rules that a batch must keep on any branch. They bound how much a liar can make others store.
+    pub fn is_well_formed(&self, threshold: Threshold, meters: usize) -> bool {
+        let entries = self.body.entries();
+        let body = match &self.body {
+            Body::Attested { passes, fails } => are_distinct(passes, meters) && are_distinct(fails, meters),
+            Body::End => true,
+            Body::Seal(heads) => heads.len() == threshold.size(),
+        };
+        // One pass and one fail for each meter, the end and the seal.
+        let fits = self.previous.entries as usize + entries <= 2 * meters + 2;
+        // Every batch has an entry. So the count of batches cannot saturate either.
+        let is_counted = self.previous.batches <= self.previous.entries;
+        body && fits && is_counted && threshold.has(self.author) && (1..=BATCH_ENTRIES_MAX).contains(&entries)
+    }
+
+    /// The heads that it seals: none, if it is not a seal.
+    pub fn sealed_heads(&self) -> &[Head] {
+        match &self.body {
+            Body::Seal(heads) => heads,
+            _ => &[],
+        }
+    }
+
     /// The batch with its body reduced to a hash.
     pub fn link(&self, scope: &Scope) -> Link {
         let body = wire::digest("gridsum/1 batch body", &self.body);
         Link { scope: *scope, author: self.author, previous: self.previous, body, signature: self.signature }
     }
+}
+
+/// Whether the entries name different meters, of so many.
+fn are_distinct(entries: &[Entry], meters: usize) -> bool {
+    let mut slots: Vec<_> = entries.iter().map(|entry| entry.slot as usize).collect();
+    slots.sort_unstable();
+    slots.is_sorted_by(|a, b| a < b) && slots.last().is_none_or(|&last| last < meters)
 }
 
 /// What a batch says.

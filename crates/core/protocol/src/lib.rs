@@ -2,7 +2,7 @@
 //!
 //! In the order that a reading meets them: the [`committee`] and the [`roster`] set the terms; a meter signs a
 //! [`report`], which travels with a [`ticket`] in a [`datagram`], or as a [`parcel`] to a gateway and on in an
-//! [`upload`]; operators vouch for it in their [`lane`]s and send an
+//! [`upload`]; operators vouch for it in their [`lane`]s, which travel in [`compact`] form, and send an
 //! [`answer`], which the meter keeps as a [`receipt`]; a decision fixes the inclusion [`list`]; operators
 //! exchange the [`sums`] that have [`cover`], and sign the [`totals`]. Whoever cheats on the way leaves [`evidence`].
 //!
@@ -52,6 +52,8 @@ pub mod billing;
 pub mod charter;
 pub mod coap;
 pub mod committee;
+#[cfg(feature = "std")]
+pub mod compact;
 pub mod consent;
 pub mod cover;
 pub mod datagram;

@@ -3,7 +3,8 @@
 //! A district's list has one [`Part`] for each slice, and each part is sorted by meter and cut into pages.
 //! Pages, not entries, are the Merkle leaves: hashing is ten times faster, and a page is what readers fetch.
 
-use crate::{Hash, MeterId, wire};
+use crate::totals::Publication;
+use crate::{Hash, MeterId, Slice, wire};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::merkle;
@@ -80,6 +81,48 @@ impl Page {
             entries: page.to_vec(),
             path: merkle::path(&page_leaves(entries), index as usize),
         })
+    }
+}
+
+/// The reports that one worker counted, district by district.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct List {
+    districts: Vec<(Part, Vec<Listed>)>,
+}
+
+impl List {
+    /// Adds the next district's entries, which are sorted by meter.
+    pub fn push(&mut self, entries: Vec<Listed>) {
+        self.districts.push((Part::of(&entries), entries));
+    }
+
+    /// Takes entries whose summaries have been worked out already.
+    pub fn from_districts(districts: Vec<(Part, Vec<Listed>)>) -> Self {
+        Self { districts }
+    }
+
+    /// Each district's entries, with their summary.
+    pub fn districts(&self) -> &[(Part, Vec<Listed>)] {
+        &self.districts
+    }
+
+    /// Whether this is the list that was published for a slice.
+    pub fn matches(&self, publication: &Publication, slice: Slice) -> bool {
+        let published =
+            publication.districts().iter().map(|statement| statement.list.get(usize::from(slice)));
+        published.eq(self.districts.iter().map(|(part, _)| Some(part)))
+    }
+
+    /// A meter's position among all the entries, and the id of its report. It searches each district.
+    pub fn find(&self, meter: MeterId) -> Option<(usize, Hash)> {
+        let mut before = 0;
+        for (_, entries) in &self.districts {
+            if let Ok(position) = entries.binary_search_by_key(&meter, |listed| listed.meter) {
+                return Some((before + position, entries[position].report));
+            }
+            before += entries.len();
+        }
+        None
     }
 }
 

@@ -1,7 +1,7 @@
 //! A lane of the liar's own making.
 
-use gridsum_aggregator::Form;
 use gridsum_aggregator::message::{Message, Order, run};
+use gridsum_protocol::compact::Form;
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::lane::{Batch, Body, Head, Scope};
 use gridsum_protocol::{Hash, Operator};

@@ -35,16 +35,14 @@ impl Waiters {
 
     /// Answers those of a meter's waiters for whom there now is a final answer.
     pub fn review(&mut self, slot: Slot, table: &mut Table, stage: Stage, cx: &Context) {
-        let mut next = table.keys_of(slot).next();
-        while let Some(key) = next {
+        table.update(slot, |table, key| {
             if let Some(asker) = table[key].waiter
                 && let Some(answer) = final_answer(&table[key].entry(), stage, table, cx)
             {
                 table[key].waiter = None;
                 self.answer(asker, answer);
             }
-            next = table.after(key);
-        }
+        });
         for (asker, id) in self.extras.remove(&slot).unwrap_or_default() {
             match final_answer(&Entry { slot, id }, stage, table, cx) {
                 Some(answer) => self.answer(asker, answer),

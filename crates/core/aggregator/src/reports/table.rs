@@ -212,12 +212,16 @@ impl Table {
     /// The keys of one meter's candidates.
     pub fn keys_of(&self, slot: Slot) -> impl Iterator<Item = Key> + Clone {
         let first = self.firsts.get(slot as usize).filter(|first| first.known).map(|_| Key(slot));
-        std::iter::successors(first, |&key| self.after(key))
+        std::iter::successors(first, |&key| self[key].next.map(|next| Key(next.get())))
     }
 
-    /// The same meter's next candidate.
-    pub fn after(&self, key: Key) -> Option<Key> {
-        self[key].next.map(|next| Key(next.get()))
+    /// Visits each of one meter's candidates, with leave to change the table.
+    pub fn update(&mut self, slot: Slot, mut visit: impl FnMut(&mut Self, Key)) {
+        let mut next = self.keys_of(slot).next();
+        while let Some(key) = next {
+            visit(self, key);
+            next = self[key].next.map(|next| Key(next.get()));
+        }
     }
 
     /// One meter's candidates.

@@ -2,7 +2,7 @@
 //!
 //! A branch is fetched newest batch first, since only its head is vouched for.
 
-use crate::lanes::{Lanes, sealed_heads};
+use crate::lanes::Lanes;
 use crate::{Context, Uptime};
 use gridsum_protocol::lane::{Batch, Head};
 use gridsum_protocol::{Operator, OperatorSet, Threshold};
@@ -64,7 +64,7 @@ impl Backfill {
         self.seals.insert(name, Reach { seal: seal.clone(), strays: false, is_void: false });
         let sealers = [seal.author].into_iter().collect();
         let trail = |(author, &head)| Trail { author, head, sealers, seals: [name].into(), depth: 0 };
-        self.trails.extend(self.threshold.operators().zip(sealed_heads(seal)).map(trail));
+        self.trails.extend(self.threshold.operators().zip(seal.sealed_heads()).map(trail));
         self.advance(lanes);
     }
 

@@ -2,10 +2,11 @@
 
 use super::scheduler::Ask;
 use super::{Local, Synchronizer};
-use crate::lanes::{Form, Kept};
+use crate::lanes::Kept;
 use crate::message::{Message, Order, RUN_BATCHES_MAX, Status, run};
 use crate::{Action, Handled, Misbehaviour, Record, ensure};
 use gridsum_protocol::Operator;
+use gridsum_protocol::compact::Form;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::{Batch, Entry, Head, Link};
 
@@ -106,7 +107,7 @@ impl Synchronizer {
 
     /// The signature is checked only if the batch is of use. Returns whether it was.
     pub(super) fn receive_batch(&mut self, batch: &Batch, local: &mut Local) -> Result<bool, Misbehaviour> {
-        ensure(local.lanes.is_well_formed(batch), Misbehaviour::MalformedBatch)?;
+        ensure(batch.is_well_formed(local.cx.threshold, local.table.meters()), Misbehaviour::MalformedBatch)?;
         let (head, lane) = (batch.head(&local.cx.scope), local.lanes.lane(batch.author));
         let extends = lane.head() == batch.previous && self.may_follow(batch.author, local);
         let rival = lane.head_after(head.batches).filter(|followed| *followed != head && !lane.convicted);

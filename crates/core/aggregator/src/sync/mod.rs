@@ -18,13 +18,13 @@ mod waiting;
 
 pub(crate) use backfill::Backfill;
 
-use crate::lanes::Form;
 use crate::message::{Message, Status};
 use crate::totals::Opening;
 use crate::{Action, Context, Decision, Handled, Key, Lanes, Misbehaviour, Stage, Table, Task, Uptime};
 use bytes::Bytes;
 use fetcher::Fetcher;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::{Batch, Proposal};
 use gridsum_protocol::report::REPORT_BYTES_MAX;
 use gridsum_protocol::{Hash, Operator};

@@ -4,9 +4,9 @@
 
 use super::scheduler::Ask;
 use super::{Local, Synchronizer};
-use crate::lanes::{Form, Reconstruction};
 use crate::message::{RUN_BATCHES_MAX, RUN_BYTES_MAX};
 use crate::{Handled, Message, Misbehaviour, ensure};
+use gridsum_protocol::compact::{Form, Reconstruction};
 use gridsum_protocol::{Hash, Operator};
 
 impl Synchronizer {
@@ -56,7 +56,13 @@ impl Synchronizer {
     /// A liar can invent a report to fit a tag. So once a lane has come out wrong, few passes no longer make one credible.
     pub(super) fn reconstruct(&self, form: &Form, local: &Local) -> Option<Reconstruction> {
         let wary = local.cx.threshold.has(form.place().0).then(|| self.peers[form.place().0.index()].wary)?;
-        form.reconstruct(local.table, if wary { local.cx.threshold.witnesses() } else { 0 })
+        let passes_min = if wary { local.cx.threshold.witnesses() } else { 0 };
+        if let Form::Compact(compact) = form {
+            local.table.prefetch(compact.slots());
+        }
+        let credible =
+            |slot| local.table.of(slot).filter(|it| it.is_stored() || it.passes.len() >= passes_min);
+        form.reconstruct(|slot| credible(slot).map(|candidate| candidate.id))
     }
 
     /// Lanes name the same reports. So they take turns, and one's ids serve the others.

@@ -1,9 +1,9 @@
 //! A peer's batches that cannot be followed yet: they lack ids, or come after one that does.
 
-use crate::lanes::Form;
 use crate::params::WAITING_BYTES_MAX;
 use crate::{Handled, Misbehaviour, ensure};
 use gridsum_protocol::Hash;
+use gridsum_protocol::compact::Form;
 use std::collections::BTreeMap;
 
 /// Batches as they came, by how many precede them in their lane.

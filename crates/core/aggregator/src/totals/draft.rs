@@ -5,9 +5,9 @@
 //! and each district that differs is drawn again.
 
 use crate::params::DRAFT_STEP_METERS;
-use crate::{Key, List, SliceRoster, Table};
+use crate::{Key, SliceRoster, Table};
 use gridsum_protocol::lane::Slot;
-use gridsum_protocol::list::{Listed, Part};
+use gridsum_protocol::list::{List, Listed, Part};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -71,11 +71,7 @@ impl Draft {
             // Only more than `f` faults can give a meter two such reports. Even then, everyone picks the same.
             let winner =
                 table.keys_of(slot).filter(|&key| certified(table, key)).min_by_key(|&key| &table[key].id);
-            let mut next = table.keys_of(slot).next();
-            while let Some(key) = next {
-                table.marks_mut(key).listed = Some(key) == winner;
-                next = table.after(key);
-            }
+            table.update(slot, |table, key| table.marks_mut(key).listed = Some(key) == winner);
             if let Some(key) = winner {
                 district.entries.push(Listed { meter: roster.meter(slot).meter, report: table[key].id });
                 district.shift += roster.meter(slot).class.shift();

@@ -5,23 +5,21 @@
 
 mod accumulator;
 mod draft;
-mod list;
 mod opening;
 mod reconciliation;
 mod recount;
 
 pub(crate) use accumulator::{Accumulator, Sum};
-pub use list::List;
 pub(crate) use opening::Opening;
 
-use crate::lanes::{Lanes, sealed_heads};
+use crate::lanes::Lanes;
 use crate::message::{Message, Tally};
 use crate::params::DRAFT_LEAD_MS;
 use crate::reports::{Key, ReportIndex, Table};
 use crate::{Action, Context, Counted, Misbehaviour, Peer, Phase, Seat, SliceRoster, Task, Uptime};
 use accumulator::Accumulators;
 use draft::Draft;
-use gridsum_protocol::lane::Proposal;
+use gridsum_protocol::lane::{Batch, Proposal};
 use gridsum_protocol::{Hash, OperatorSet};
 use rand_chacha::ChaCha20Rng;
 use reconciliation::Reconciliation;
@@ -105,7 +103,7 @@ impl Totals {
         assert!(self.reconciliation.is_none(), "an interval has one list");
         let sums = self.accumulators.gather()?;
         self.recount = Recount::default();
-        let passers = lanes.passers(decided.seals.iter().flat_map(sealed_heads).copied(), table);
+        let passers = lanes.passers(decided.seals.iter().flat_map(Batch::sealed_heads).copied(), table);
         let certified = |key: Key| passers[key.0 as usize].len() >= cx.threshold.quorum();
         let (list, shifts) = self.draft.finish(table, certified);
         let mismatched = table.mismatched().map(|key| (key, passers[key.0 as usize])).collect();

@@ -1,11 +1,12 @@
 //! Correcting the running sums until they cover exactly the inclusion list.
 
-use super::{Accumulator, List, Sum};
+use super::{Accumulator, Sum};
 use crate::message::{DistrictTally, Tally};
 use crate::params::JOB_REPORTS;
 use crate::reports::{Key, Marks, Table};
 use crate::{SliceRoster, Task};
 use gridsum_protocol::Threshold;
+use gridsum_protocol::list::List;
 use gridsum_protocol::roster::vouched_among;
 use std::sync::Arc;
 

@@ -156,11 +156,7 @@ impl Verifier {
     /// this pass, fetch the report, and so have the conflict that settles them.
     fn choose(&mut self, key: Key, table: &mut Table) {
         table[key].verification = Verification::Passed;
-        let mut next = table.keys_of(table[key].slot).next();
-        while let Some(key) = next {
-            self.excuse(key, table);
-            next = table.after(key);
-        }
+        table.update(table[key].slot, |table, key| self.excuse(key, table));
     }
 
     /// Up to `f` shares can fit a bad report, and their holders need to hear from the others that it is bad.

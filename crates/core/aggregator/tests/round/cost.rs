@@ -2,7 +2,8 @@
 
 use crate::bench::{ALL, Bench, CUTOFF_MS};
 use gridsum_aggregator::message::Message;
-use gridsum_aggregator::{Event, Form, Round, Tuning};
+use gridsum_aggregator::{Event, Round, Tuning};
+use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::{Hash, Operator};
 use rand::SeedableRng;

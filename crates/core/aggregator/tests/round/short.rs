@@ -2,8 +2,9 @@
 
 use crate::bench::{ALL, Bench, CUTOFF_MS};
 use gridsum_aggregator::message::{Message, Status};
-use gridsum_aggregator::{CompactBatch, Event, Peer, Record};
+use gridsum_aggregator::{Event, Peer, Record};
 use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::compact::CompactBatch;
 use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::{Hash, Operator};

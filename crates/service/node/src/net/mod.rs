@@ -1,5 +1,6 @@
 //! Messages between workers, and the links that carry them.
 
+mod cost;
 mod drops;
 mod inbox;
 pub(crate) mod links;
@@ -66,19 +67,6 @@ impl Envelope {
     /// Whether these bytes claim to be a [`Self::Round`] or an [`Self::Engine`], without decoding them.
     fn is_for_open_interval(bytes: &[u8]) -> bool {
         matches!(bytes, [_version, 0 | 1, ..])
-    }
-
-    /// Roughly how many microseconds it takes to deal with, at worst.
-    fn cost_us(&self) -> u64 {
-        match self {
-            Self::Round(_, message) => message.cost_us(),
-            Self::Engine(..) => 300,
-            Self::Archive(ArchiveMessage::Holdings { .. } | ArchiveMessage::ListPiece { .. }) => 100,
-            Self::Archive(ArchiveMessage::WantTotals(_) | ArchiveMessage::Totals(_)) => 1_000,
-            Self::Archive(ArchiveMessage::WantList { .. }) => 5_000,
-            Self::Amendment(AmendmentMessage::Waiting { .. }) => 500,
-            Self::Amendment(AmendmentMessage::Want(_) | AmendmentMessage::Amendment(_)) => 10_000,
-        }
     }
 
     /// Votes run against timeouts, so they do not queue behind bulk.

@@ -12,8 +12,7 @@
 use super::blocks::Blocks;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_runtime::{Blob, Error};
-use gridsum_aggregator::List;
-use gridsum_protocol::list::{Listed, PAGE_ENTRIES, page_leaves};
+use gridsum_protocol::list::{List, Listed, PAGE_ENTRIES, page_leaves};
 use gridsum_protocol::wire::{self, DecodeError};
 use gridsum_protocol::{Hash, MeterId};
 use std::ops::Range;

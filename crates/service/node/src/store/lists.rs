@@ -6,8 +6,7 @@
 use super::list_file::{ListFile, Unreadable};
 use super::{StoreError, files};
 use crate::Runtime;
-use gridsum_aggregator::List;
-use gridsum_protocol::list::{Listed, page_leaves};
+use gridsum_protocol::list::{List, Listed, page_leaves};
 use gridsum_protocol::wire::DecodeError;
 use gridsum_protocol::{Hash, Interval, MeterId};
 use parking_lot::RwLock;

@@ -1,8 +1,8 @@
 //! What a message between peers would cost at full scale.
 
-use gridsum_aggregator::Form;
 use gridsum_aggregator::message::Message;
 use gridsum_node::net::Envelope;
+use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body};
 
 /// What a batch takes besides its entries.

@@ -1,20 +1,14 @@
 //! The batches that a round holds: one followed branch of each lane, and whatever else seals reach.
 
-mod compact;
-
-pub(crate) use compact::Reconstruction;
-pub use compact::{CompactBatch, Form};
-
 use crate::{Context, Key, Record, Table, Uptime};
 use gridsum_protocol::keys::{Signature, SigningKey};
-use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head};
+use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::{Operator, OperatorSet, Threshold};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(crate) struct Lanes {
     me: Operator,
     threshold: Threshold,
-    meters: usize,
     batches: BTreeMap<Head, Kept>,
     lanes: Vec<Lane>,
     news: VecDeque<News>,
@@ -93,43 +87,16 @@ pub(crate) struct Kept {
 }
 
 impl Lanes {
-    pub fn new(meters: usize, &Context { me, threshold, .. }: &Context) -> Self {
+    pub fn new(&Context { me, threshold, .. }: &Context) -> Self {
         Self {
             me,
             threshold,
-            meters,
             batches: BTreeMap::new(),
             lanes: vec![Lane::default(); threshold.size()],
             news: VecDeque::new(),
             certified: 0,
             settled_at: None,
         }
-    }
-
-    /// The rules that a batch must keep on any branch. They bound how much a liar can make others store.
-    pub fn is_well_formed(&self, batch: &Batch) -> bool {
-        let entries = batch.body.entries();
-        let body = match &batch.body {
-            Body::Attested { passes, fails } => {
-                self.are_distinct_meters(passes) && self.are_distinct_meters(fails)
-            }
-            Body::End => true,
-            Body::Seal(heads) => heads.len() == self.threshold.size(),
-        };
-        // One pass and one fail for each meter, the end and the seal.
-        let fits = batch.previous.entries as usize + entries <= 2 * self.meters + 2;
-        // Every batch has an entry. So the count of batches cannot saturate either.
-        let is_counted = batch.previous.batches <= batch.previous.entries;
-        body && fits
-            && is_counted
-            && self.threshold.has(batch.author)
-            && (1..=BATCH_ENTRIES_MAX).contains(&entries)
-    }
-
-    fn are_distinct_meters(&self, entries: &[Entry]) -> bool {
-        let mut slots: Vec<_> = entries.iter().map(|entry| entry.slot as usize).collect();
-        slots.sort_unstable();
-        slots.is_sorted_by(|a, b| a < b) && slots.last().is_none_or(|&last| last < self.meters)
     }
 
     /// The caller has checked that the operator is a member.
@@ -324,14 +291,6 @@ impl Lanes {
     pub fn branch(&self, head: Head) -> impl Iterator<Item = (Head, &Kept)> {
         let step = |head: Head| Some((head, self.batches.get(&head)?));
         std::iter::successors(step(head), move |(_, batch)| step(batch.previous))
-    }
-}
-
-/// The heads that a batch seals: none, if it is not a seal.
-pub(crate) fn sealed_heads(batch: &Batch) -> &[Head] {
-    match &batch.body {
-        Body::Seal(heads) => heads,
-        _ => &[],
     }
 }
 

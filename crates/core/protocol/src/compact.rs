@@ -5,11 +5,10 @@
 //! reconstruction. The author's signature is on the whole batch, and says whether it is right. The idea is that of
 //! Bitcoin's compact blocks (BIP 152).
 
-use crate::Table;
+use crate::keys::Signature;
+use crate::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head, Slot};
+use crate::{Hash, Operator};
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_protocol::keys::Signature;
-use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head};
-use gridsum_protocol::{Hash, Operator};
 
 /// Each of the three rows of parities has one for about this many passes. That adds 1.3 bytes to a pass, and
 /// makes up for 2 or 3 unknown ids in 100.
@@ -51,10 +50,16 @@ impl Form {
         size_of_val(&it.passes[..]) + size_of_val(&it.ids[..]) + size_of_val(&it.fails[..])
     }
 
-    pub(crate) fn reconstruct(&self, table: &Table, passes_min: usize) -> Option<Reconstruction> {
+    /// Puts back as many ids as can be worked out from the receiver's `candidates` for each meter.
+    ///
+    /// Returns `None` if the sizes are impossible.
+    pub fn reconstruct<I: Iterator<Item = Hash>>(
+        &self,
+        candidates: impl Fn(Slot) -> I,
+    ) -> Option<Reconstruction> {
         match self {
             Self::Whole(batch) => Some(Reconstruction { batch: batch.clone(), gaps: Vec::new() }),
-            Self::Compact(compact) => compact.reconstruct(table, passes_min),
+            Self::Compact(compact) => compact.reconstruct(candidates),
         }
     }
 }
@@ -100,10 +105,15 @@ impl CompactBatch {
         Some(Self { author, previous, slot_mask, passes, ids, parities, fails: fails.clone(), signature })
     }
 
-    /// Puts back as many ids as can be worked out. Returns `None` if the sizes are impossible.
-    ///
-    /// A report that is not stored may be a liar's invention, and is considered only if it has `passes_min` passes.
-    fn reconstruct(&self, table: &Table, passes_min: usize) -> Option<Reconstruction> {
+    /// The meter of each pass.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.passes.iter().map(|pass| pass & self.slot_mask)
+    }
+
+    fn reconstruct<I: Iterator<Item = Hash>>(
+        &self,
+        candidates: impl Fn(Slot) -> I,
+    ) -> Option<Reconstruction> {
         let Self { author, previous, slot_mask, passes: shortened, ids, mut parities, fails, signature } =
             self.clone();
         let grid = Grid::new(shortened.len());
@@ -114,14 +124,13 @@ impl CompactBatch {
         for (position, id) in ids {
             *given.get_mut(usize::from(position))? = Some(id);
         }
-        table.prefetch(shortened.iter().map(|pass| pass & slot_mask));
         let (mut passes, mut gaps) = (Vec::with_capacity(shortened.len()), Vec::new());
         for (position, pass) in shortened.into_iter().enumerate() {
             let slot = pass & slot_mask;
-            let credible = table.of(slot).filter(|it| it.is_stored() || it.passes.len() >= passes_min);
-            let mut fitting = credible.filter(|it| shorten(&it.entry(), slot_mask, &signature) == pass);
+            let mut fitting =
+                candidates(slot).filter(|&id| shorten(&Entry { slot, id }, slot_mask, &signature) == pass);
             // Where two fit, the parities say which.
-            let only = || fitting.next().filter(|_| fitting.next().is_none()).map(|candidate| candidate.id);
+            let only = || fitting.next().filter(|_| fitting.next().is_none());
             let id = given.get(position).copied().flatten().or_else(only);
             match id {
                 Some(id) => grid.toggle(&mut parities, position, id),
@@ -138,7 +147,8 @@ impl CompactBatch {
 }
 
 /// What a batch probably is. Nothing in it is believed until its signature has been checked.
-pub(crate) struct Reconstruction {
+pub struct Reconstruction {
+    /// With zeros for the ids that are unknown.
     pub batch: Batch,
     /// The positions of the passes whose ids are still unknown.
     pub gaps: Vec<u16>,
@@ -206,8 +216,8 @@ impl Grid {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use gridsum_protocol::wire;
-    use rand::{RngExt, SeedableRng};
+    use crate::wire;
+    use rand_core::{Rng, SeedableRng};
 
     const METERS: usize = 1 << 16;
 
@@ -227,16 +237,24 @@ mod tests {
         passes
     }
 
+    /// The reports that a receiver knows of.
+    type Table = Vec<Entry>;
+
     fn table(entries: impl Iterator<Item = Entry>) -> Table {
-        let mut table = Table::new(METERS);
-        for entry in entries {
-            table.intern(&entry);
-        }
+        let mut table: Table = entries.collect();
+        table.sort_by_key(|entry| entry.slot);
         table
     }
 
+    fn guess(compact: &CompactBatch, table: &Table) -> Option<Reconstruction> {
+        compact.reconstruct(|slot| {
+            let rest = &table[table.partition_point(|entry| entry.slot < slot)..];
+            rest.iter().take_while(move |entry| entry.slot == slot).map(|entry| entry.id)
+        })
+    }
+
     fn reconstruct(batch: &Batch, table: &Table) -> Reconstruction {
-        CompactBatch::new(batch, |_| true).unwrap().reconstruct(table, 0).unwrap()
+        guess(&CompactBatch::new(batch, |_| true).unwrap(), table).unwrap()
     }
 
     #[test]
@@ -267,18 +285,18 @@ mod tests {
             let (table, mut compact) = (table(known.copied()), CompactBatch::new(&batch, |_| true).unwrap());
             let gaps = reconstruct(&batch, &table).gaps;
             compact.ids.extend(gaps.into_iter().map(|gap| (gap, passes(&batch)[usize::from(gap)].id)));
-            let guess = compact.reconstruct(&table, 0).unwrap();
+            let guess = guess(&compact, &table).unwrap();
             assert_eq!((&guess.batch, guess.gaps), (&batch, Vec::new()));
         }
     }
 
     #[test]
     fn impossible_sizes_are_refused() {
-        let (table, mut compact) = (Table::new(METERS), CompactBatch::new(&batch(100), |_| true).unwrap());
+        let (table, mut compact) = (Table::new(), CompactBatch::new(&batch(100), |_| true).unwrap());
         compact.parities.pop();
-        assert!(compact.reconstruct(&table, 0).is_none());
+        assert!(guess(&compact, &table).is_none());
         let compact = CompactBatch::new(&batch(BATCH_ENTRIES_MAX as u32), |_| true).unwrap();
-        assert!(compact.reconstruct(&table, 0).is_none());
+        assert!(guess(&compact, &table).is_none());
     }
 
     #[test]
@@ -287,12 +305,12 @@ mod tests {
         let table = table(passes(&batch).iter().copied());
         for _ in 0..2000 {
             let mut bytes = wire::encode(&CompactBatch::new(&batch, |_| true).unwrap());
-            for _ in 0..rng.random_range(1..30) {
-                let position = rng.random_range(0..bytes.len());
-                bytes[position] = rng.random();
+            for _ in 0..=rng.next_u32() % 29 {
+                let position = rng.next_u32() as usize % bytes.len();
+                bytes[position] = rng.next_u32() as u8;
             }
             let compact = wire::decode::<CompactBatch>(&bytes).ok();
-            drop(compact.and_then(|compact| compact.reconstruct(&table, 0)));
+            drop(compact.and_then(|compact| guess(&compact, &table)));
         }
     }
 }

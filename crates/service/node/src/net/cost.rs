@@ -1,0 +1,46 @@
+//! What a peer's message costs its receiver. Each peer has a budget, so that a liar cannot crowd out the others.
+
+use super::{AmendmentMessage, ArchiveMessage, Envelope};
+use gridsum_aggregator::message::{Message, RUN_BYTES_MAX};
+use gridsum_protocol::lane::BATCH_ENTRIES_MAX;
+
+impl Envelope {
+    /// Roughly how many microseconds it takes to deal with, at worst.
+    pub fn cost_us(&self) -> u64 {
+        match self {
+            Self::Round(_, message) => round_cost_us(message),
+            Self::Engine(..) => 300,
+            Self::Archive(ArchiveMessage::Holdings { .. } | ArchiveMessage::ListPiece { .. }) => 100,
+            Self::Archive(ArchiveMessage::WantTotals(_) | ArchiveMessage::Totals(_)) => 1_000,
+            Self::Archive(ArchiveMessage::WantList { .. }) => 5_000,
+            Self::Amendment(AmendmentMessage::Waiting { .. }) => 500,
+            Self::Amendment(AmendmentMessage::Want(_) | AmendmentMessage::Amendment(_)) => 10_000,
+        }
+    }
+}
+
+/// Roughly how many microseconds of the round's thread this message takes, at worst.
+fn round_cost_us(message: &Message) -> u64 {
+    const SIGNATURE: usize = 60;
+    let cost = match message {
+        Message::Batches(batches) => batches.iter().map(|batch| SIGNATURE + batch.body.entries() / 8).sum(),
+        Message::Compact(compact) => SIGNATURE + (compact.passes.len() + compact.fails.len()) / 4,
+        Message::Run { batches, .. } => batches.iter().map(|form| SIGNATURE + form.entries() / 4).sum(),
+        Message::WantIds { gaps, .. } => gaps.iter().map(Vec::len).sum::<usize>() / 8,
+        Message::Ids { ids, .. } => ids.len() / 64,
+        Message::Pull { order, .. } | Message::Backfill { order, .. } => {
+            BATCH_ENTRIES_MAX / 8 + RUN_BYTES_MAX.min(order.bytes as usize) / 32
+        }
+        Message::Fetch { entries, .. } => 4 * entries.len(),
+        Message::Reports { reports, .. } => reports.len(),
+        Message::Proposal(proposal) => {
+            proposal.seals.iter().map(|seal| SIGNATURE + seal.body.entries()).sum()
+        }
+        Message::Certificate(_) => 10 * SIGNATURE,
+        Message::Sums(sums) => SIGNATURE + 20 * sums.shares.len(),
+        Message::Tally(tally) => 20 * tally.districts(),
+        Message::Fork(_) | Message::Endorsed(..) => 2 * SIGNATURE,
+        Message::Status(_) | Message::WantProposal(_) => 0,
+    };
+    20 + cost as u64
+}
