@@ -40,6 +40,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Liars beside narrow links](narrow-links.md): a missed deadline, three things that did not mend it, and counting before guessing.
 - [Long lanes](long-lanes.md): liars that show theirs to all but one.
 - [One scheduler](one-scheduler.md): one window for all that is asked of peers, liars' lanes at an honest price, and polls that starved the close.
+- [A full link that looked idle](uploads-in-order.md): why a narrow node fetched what was on its way, and what a liar can still push.
 - [Restarts](restarts.md): rebuild the sums on idle cores, and wait for nobody after the cutoff.
 - [Sending](sending.md) two million reports to seven operators.
 - [Gateways that speak datagrams](gateways.md): send the receipt and do not predict it, and make room for newcomers.

@@ -54,3 +54,17 @@ imports and accessors. The aim was the 5,164 lines of a3596da, and this step mis
 
 Overflow is now checked in this crate's release builds. On one thread, storing a million reports and following six lanes'
 passes for them took 0.62 s without the checks and 0.59 s with them (the best of 28 runs each, on a busy machine).
+
+## The length, a second time
+
+After [the scheduler](one-scheduler.md) and an example in its documentation, the crate had 5,714 lines. It now has 5,402, so **the aim is still missed, by 238**. Nearly all of the difference was moved, and not deleted:
+
+| what | where to | why there |
+|---|---|---|
+| the compact form of a batch | `protocol::compact` | It is an encoding, and needs only a meter's candidates, not the round's table. |
+| the rules that any batch must keep | `protocol::lane` | They depend on no state. |
+| a worker's inclusion list | `protocol::list` | The archive and catching up use it, long after the round. |
+| what each message costs | the node's `net/cost.rs` | Only the node's budget for each peer reads it. |
+
+We looked for a mechanism to drop, and found none of any size that is not there for safety or for a measured cost. Moving the seat, its roster and its pads to a crate of their own would take out 222 more.
+But nothing would use that crate without this one, so it would only improve the count.

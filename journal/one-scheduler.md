@@ -59,7 +59,7 @@ The two new liars were finished after the old code was measured. The old figures
 | narrow, `shun`, datagrams sent within 30 s | 1.26 | 94 | |
 
 The targets for time, 4 s and 10 s, are met. **That of 100 bytes is missed.** Under `phantom` the narrow node takes 54 more than its peers, about what the model gives for ids and a trickle of
-reports, and the rest is mostly the liars' own lanes, sent whole. Under `ambush` it takes 56 more than the model says, and we have not found out where they go.
+reports, and the rest is mostly the liars' own lanes, sent whole. Under `ambush` it takes 56 more than the model says, for [two reasons that were found later](uploads-in-order.md).
 
 ## Each part, left out
 
