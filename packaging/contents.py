@@ -108,7 +108,8 @@ class Release:
 
 
 def guides() -> Tree:
-    paths = output("git", "ls-files", "README.md", "CHANGELOG.md", "SECURITY.md", "deploy", "docs", "examples")
+    pages = ["README.md", "CHANGELOG.md", "SECURITY.md", "python/README.md"]
+    paths = output("git", "ls-files", *pages, "deploy", "docs", "examples")
     return {path: read(path, 0o755 if path.endswith(".sh") else 0o644) for path in paths.splitlines()}
 
 
