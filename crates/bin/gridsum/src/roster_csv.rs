@@ -1,15 +1,16 @@
 //! Rosters and changes to them as CSV: `meter,district,class,signing_key,exchange_key`.
 
 use anyhow::{Context, anyhow, bail, ensure};
-use csv::StringRecord;
 use gridsum_crypto::Point;
 use gridsum_protocol::MeterId;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, District, Enrolment, Roster};
+use gridsum_sheet::{Row as Record, Sheet};
 use rayon::prelude::*;
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
 use serde::de::value::Error;
+use std::fs::File;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -20,7 +21,7 @@ const BATCH_LINES: usize = 50_000;
 /// One line. In a change, an empty field keeps what the roster has.
 pub struct Row {
     pub meter: MeterId,
-    district: Option<String>,
+    pub district: Option<String>,
     class: Option<Class>,
     signing_key: Option<Point>,
     exchange_key: Option<Point>,
@@ -46,7 +47,7 @@ impl Row {
         self.district.is_some() && self.signing_key.is_some() && self.exchange_key.is_some()
     }
 
-    fn parse(record: &StringRecord, columns: &[&str]) -> anyhow::Result<Self> {
+    fn parse(record: &Record, columns: &[&str]) -> anyhow::Result<Self> {
         let line = Line { record, columns };
         let district = |name: &str| {
             ensure!(name.len() <= DISTRICT_NAME_MAX, "a name has at most {DISTRICT_NAME_MAX} bytes");
@@ -74,20 +75,23 @@ impl Row {
 }
 
 struct Line<'a> {
-    record: &'a StringRecord,
+    record: &'a Record,
     columns: &'a [&'a str],
 }
 
 impl Line<'_> {
     /// None if the cell is empty or absent.
     fn cell<T>(&self, column: &str, parse: impl Fn(&str) -> anyhow::Result<T>) -> anyhow::Result<Option<T>> {
-        let text =
-            self.columns.iter().zip(self.record).find(|(name, text)| **name == column && !text.is_empty());
+        let text = self
+            .columns
+            .iter()
+            .zip(&self.record.cells)
+            .find(|(name, text)| **name == column && !text.is_empty());
         text.map(|(_, text)| parse(text).with_context(|| self.place(column))).transpose()
     }
 
     fn place(&self, column: &str) -> String {
-        format!("line {}, column `{column}`", self.record.position().map_or(0, csv::Position::line))
+        format!("line {}, column `{column}`", self.record.line)
     }
 }
 
@@ -104,9 +108,7 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
 /// A first line that names columns is optional. With one, they may come in any order, and only `meter` must.
 pub fn read_rows(path: &Path) -> anyhow::Result<Vec<Row>> {
     let read = || {
-        let mut format = csv::ReaderBuilder::new();
-        let mut csv = format.has_headers(false).flexible(true).trim(csv::Trim::All).from_path(path)?;
-        let mut records = csv.records().peekable();
+        let mut records = Sheet::new(File::open(path)?)?.peekable();
         let header = records.next_if(|first| first.as_ref().is_ok_and(is_header)).transpose()?;
         let columns = header.as_ref().map_or(Ok(COLUMNS.into()), columns)?;
         let mut rows = Vec::new();
@@ -122,15 +124,18 @@ pub fn read_rows(path: &Path) -> anyhow::Result<Vec<Row>> {
 }
 
 /// Every meter's id has a digit.
-fn is_header(record: &StringRecord) -> bool {
-    record.get(0).is_some_and(|first| !first.is_empty() && !first.contains(|c: char| c.is_ascii_digit()))
+fn is_header(record: &Record) -> bool {
+    record
+        .cells
+        .get(0)
+        .is_some_and(|first| !first.is_empty() && !first.contains(|c: char| c.is_ascii_digit()))
 }
 
-fn columns(header: &StringRecord) -> anyhow::Result<Vec<&'static str>> {
+fn columns(header: &Record) -> anyhow::Result<Vec<&'static str>> {
     let mut columns = Vec::new();
-    for name in header {
-        let Some(column) = COLUMNS.into_iter().find(|column| column.eq_ignore_ascii_case(name)) else {
-            bail!("there is no column {name:?}; the columns are {}, between commas", COLUMNS.join(","));
+    for name in &header.cells {
+        let Some(column) = COLUMNS.into_iter().find(|column| gridsum_sheet::names(name, column)) else {
+            bail!("there is no column {name:?}; the columns are {}", COLUMNS.join(","));
         };
         ensure!(!columns.contains(&column), "column `{column}` is there twice");
         columns.push(column);

@@ -22,7 +22,7 @@ fn an_error_in_a_csv_names_its_line_and_column() {
         ("Signing_key,Meter\nabc,7", "line 2, column `signing_key`: expected 64 hex digits"),
         ("district,meter\nNorth,", "line 2, column `meter` is empty"),
         ("meter,distrikt\n7,North", "there is no column \"distrikt\""),
-        ("meter;district\n7;North", "between commas"),
+        ("Meter;Signing key\r\n;\r\n7;abc\r\n", "line 3, column `signing_key`: expected 64 hex digits"),
         ("district\nNorth", "column `meter` is missing"),
     ];
     for (csv, complaint) in cases {

@@ -1,8 +1,10 @@
 //! Bands of similar price, from a CSV of spot prices.
 
 use crate::file::FileError;
+use gridsum_sheet::{Sheet, SheetError};
 use jiff::{SignedDuration, Timestamp, ZonedDateTime};
 use rust_decimal::Decimal;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 /// Markets quote by the hour at the coarsest. A price is never stretched further, to hide a missing row.
@@ -24,12 +26,13 @@ struct Row {
 
 impl Prices {
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        let broken =
-            |error: csv::Error| FileError::new(path, error.position().map(csv::Position::line), error);
-        let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path).map_err(broken)?;
-        let header = reader.headers().map_err(broken)?;
-        let column = |name| header.iter().position(|column| column == name);
-        let (Some(start), Some(price)) = (column("start"), column("price")) else {
+        let broken = |error| match error {
+            SheetError::Io(error) => FileError::new(path, None, error),
+            SheetError::Row { line, why } => FileError::new(path, Some(line), why),
+        };
+        let mut sheet = File::open(path).and_then(Sheet::new).map_err(SheetError::Io).map_err(broken)?;
+        let header = sheet.next().transpose().map_err(broken)?.unwrap_or_default();
+        let (Some(start), Some(price)) = (header.column("start"), header.column("price")) else {
             return Err(FileError::new(
                 path,
                 Some(1),
@@ -37,10 +40,9 @@ impl Prices {
             ));
         };
         let mut rows = Vec::<Row>::new();
-        for record in reader.records() {
-            let record = record.map_err(broken)?;
-            let (start, price, line) =
-                (&record[start], &record[price], record.position().map(csv::Position::line));
+        for row in sheet {
+            let row = row.and_then(|row| row.under(&header)).map_err(broken)?;
+            let (start, price, line) = (&row.cells[start], &row.cells[price], Some(row.line));
             let wrong = |what| FileError::new(path, line, what);
             let start = start.parse().map_err(|_| {
                 wrong(format!("{start:?} is not a time with an offset, like 2027-03-01T00:00+01:00"))

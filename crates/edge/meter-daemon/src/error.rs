@@ -40,6 +40,9 @@ pub enum StationError {
     /// The CSV lacks a column.
     #[error("the first line of the CSV must name the columns time, import_wh and export_wh")]
     Header,
+    /// The CSV has rows, and all are bad.
+    #[error("no row of the CSV could be used")]
+    NoUsableRow,
     /// Nobody takes readings any more.
     #[error("the meter was stopped")]
     Stopped,

@@ -4,6 +4,7 @@ use crate::error::StationError;
 use crate::sample::{Arrival, Event};
 use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
+use gridsum_sheet::{Row, Sheet, SheetError};
 use std::io::Read;
 
 /// Tells of each row as soon as it is whole. A bad row is skipped, like a bad telegram.
@@ -11,20 +12,16 @@ pub(crate) fn read(
     input: impl Read,
     mut tell: impl FnMut(Event) -> Result<(), StationError>,
 ) -> Result<(), StationError> {
-    let unreadable = |error: csv::Error| StationError::Input("standard input".into(), error.into());
-    let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(input);
-    let header = reader.headers().map_err(unreadable)?.clone();
-    let column = |name| header.iter().position(|title| title == name);
+    let unreadable = |error| StationError::Input("standard input".into(), error);
+    let mut sheet = Sheet::new(input).map_err(unreadable)?;
+    let header = sheet.next().and_then(Result::ok).unwrap_or_default();
+    let column = |name| header.column(name);
     let [Some(time), Some(import), Some(export)] = ["time", "import_wh", "export_wh"].map(column) else {
         return Err(StationError::Header);
     };
     let serial = column("serial");
-    for row in reader.byte_records() {
-        let row = csv::StringRecord::from_byte_record_lossy(row.map_err(unreadable)?);
-        let sample = || {
-            if row.len() != header.len() {
-                return Err("it has another number of fields than the header");
-            }
+    let sample = |Row { line, cells: row }| {
+        let parse = || {
             let at_ms =
                 parse_time(&row[time]).ok_or("time must be like 2027-01-31T12:15:00Z, or Unix seconds")?;
             Ok(Sample {
@@ -36,10 +33,19 @@ pub(crate) fn read(
                 device: Sample::device_of(serial.map_or("", |column| &row[column])),
             })
         };
-        let line = row.position().map_or(0, csv::Position::line);
-        tell(sample().map_or_else(|why| Event::Skipped(format!("line {line}: {why}")), Event::Sample))?;
+        parse().map_err(|why: &str| SheetError::Row { line, why: why.into() })
+    };
+    let (mut good, mut bad) = (0u64, 0u64);
+    for row in sheet {
+        let (event, count) = match row.and_then(|row| sample(row.under(&header)?)) {
+            Ok(sample) => (Event::Sample(sample), &mut good),
+            Err(SheetError::Io(error)) => return Err(unreadable(error)),
+            Err(why) => (Event::Skipped(why.to_string()), &mut bad),
+        };
+        *count += 1;
+        tell(event)?;
     }
-    Ok(())
+    if good == 0 && bad > 0 { Err(StationError::NoUsableRow) } else { Ok(()) }
 }
 
 fn parse_time(text: &str) -> Option<UnixMs> {
@@ -70,5 +76,11 @@ mod tests {
         read(text.as_bytes(), tell).unwrap();
         assert_eq!(told, ["5000 20 1", "line 3", "line 4", "8000 30 2"]);
         assert!(matches!(read(&b"when,wh\n"[..], |_| Ok(())), Err(StationError::Header)));
+    }
+
+    #[test]
+    fn a_file_of_nothing_but_bad_rows_is_no_success() {
+        let text = "Time;Import Wh;Export Wh\r\n31/01/2027 12:00;20;0\r\n";
+        assert!(matches!(read(text.as_bytes(), |_| Ok(())), Err(StationError::NoUsableRow)));
     }
 }

@@ -1,7 +1,9 @@
 //! Reading a CSV file in which a bad row costs nothing but itself.
 
 use anyhow::{Context, bail};
+use gridsum_sheet::{Row, Sheet, SheetError};
 use std::fmt;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 /// A row that was left out, and why.
@@ -28,25 +30,23 @@ pub(crate) fn read<const N: usize>(
     mut take: impl FnMut(u64, [&str; N]) -> Result<(), String>,
 ) -> anyhow::Result<Vec<BadRow>> {
     let unreadable = || format!("cannot read {}", path.display());
-    let reader = csv::ReaderBuilder::new().flexible(true).trim(csv::Trim::All).from_path(path);
-    let mut reader = reader.with_context(unreadable)?;
-    let header = reader.byte_headers().with_context(unreadable)?.clone();
-    let positions = columns.map(|name| header.iter().position(|field| field == name.as_bytes()));
+    let mut sheet = File::open(path).and_then(Sheet::new).with_context(unreadable)?;
+    let header = sheet.next().transpose().with_context(unreadable)?.unwrap_or_default();
+    let positions = columns.map(|name| header.column(name));
     if positions.contains(&None) {
         bail!("{}, line 1: the header must name the columns {}", path.display(), columns.join(","));
     }
     let mut bad = Vec::new();
-    for record in reader.byte_records() {
-        let record = record.with_context(unreadable)?;
-        let line = record.position().map_or(0, csv::Position::line);
-        let outcome = match csv::StringRecord::from_byte_record(record) {
-            Err(_) => Err("the row is not UTF-8".into()),
-            Ok(row) if row.len() != header.len() => {
-                Err(format!("the row has {} values, and the header {}", row.len(), header.len()))
-            }
-            Ok(row) => take(line, positions.map(|at| at.and_then(|at| row.get(at)).unwrap_or_default())),
-        };
-        bad.extend(outcome.err().map(|why| BadRow { path: path.into(), line, why }));
+    let mut take = |Row { line, cells }| {
+        let values = positions.map(|at| at.and_then(|at| cells.get(at)).unwrap_or_default());
+        take(line, values).map_err(|why| SheetError::Row { line, why })
+    };
+    for row in sheet {
+        match row.and_then(|row| take(row.under(&header)?)) {
+            Ok(()) => {}
+            Err(SheetError::Row { line, why }) => bad.push(BadRow { path: path.into(), line, why }),
+            Err(SheetError::Io(error)) => return Err(error).with_context(unreadable),
+        }
     }
     Ok(bad)
 }
