@@ -49,17 +49,27 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
         f"for m in $(seq {METERS}); do gridsum-meter init --dir m$m --meter $m --district Harbour; done >>meters.csv"
     )
 
+    utility.run("gridsum-meter init --dir slip --meter 99 --district Habour >>meters.csv")
+
     first_close = hold_the_ceremony(utility, operators)
+    assert 'is it "Harbour"?' in (utility.home / "host.log").read_text()
+    for as_root in (JOIN, "gridsum node --check --config /etc/gridsum/node.toml"):
+        assert "as the node's user" in operators[0].run(as_root.replace("runuser -u gridsum -- ", ""), code=3)
     at_once(lambda it, host: it.run(filled_in(START, {HOSTS[1]: host}) + READY), operators, HOSTS[1:])
 
     authorities = [(operator.files / "etc/gridsum/tls/ca.pem").read_text() for operator in operators]
     (utility.home / "authorities.pem").write_text("".join(authorities))
     utility.run("cp epoch0/committee.toml .")
+    assert "as --ca" in utility.run("gridsum totals --committee committee.toml", code=3)
     trusting = "export GRIDSUM_COMMITTEE=committee.toml GRIDSUM_CA=authorities.pem\n"
+    change = f"{trusting}echo 99,Harbuor >slip.csv; gridsum roster change --enrol slip.csv --dry-run --utility-key"
+    assert 'new district; is it "Harbour"?' in utility.run(f"{change} utility.key")
+    assert "utilty.key" in utility.run(f"{change} utilty.key", code=3)
     # Any key will do for an office that has no calendar.
     utility.run("cp utility.key office.key")
-    for heading in ("A gateway", "An office"):
-        utility.run(*commands("docs/installing.md", heading))
+    utility.run(*commands("docs/installing.md", "A gateway"))
+    start_office, office_status = commands("docs/installing.md", "An office")
+    utility.run(start_office)
     utility.run(start_meter)
 
     interval = int(time.time() - first_close) // 2 + 2
@@ -69,7 +79,7 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
     assert f'"net_wh":{METERS * (METERS + 1) // 2},' in total.replace(" ", "")
     for service in ("gateway", "office", "meter"):
         utility.run(f"systemctl is-active gridsum-{service}")
-    utility.run("cd /var/lib/gridsum-office && runuser -u gridsum-office -- gridsum office status")
+    utility.run(office_status)
 
 
 def hold_the_ceremony(utility, operators):

@@ -169,3 +169,8 @@ TRUE_HANDOVER = FIRST.hand_over(SECOND, 5)
 def test_a_false_handover_is_refused(complaint, handover):
     with pytest.raises(Invalid, match=complaint):
         Epochs(FIRST.committee).follow(Handover.parse(handover))
+
+
+def test_a_missing_file_of_authorities_is_not_taken_for_an_outage():
+    with pytest.raises(FileNotFoundError, match=r"absent\.pem"):
+        Client.from_url("https://localhost:1", fingerprint="00" * 32, ca="absent.pem")

@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import chain
-from os import PathLike, fspath
+from os import PathLike, fspath, stat
 from typing import Literal, Self, get_args
 from zoneinfo import ZoneInfo
 
@@ -286,6 +286,7 @@ def _key_of(operator: int | str, committee: Committee) -> bytes:
 def _trusting(ca: File | None, session: requests.Session | None) -> requests.Session:
     session = session or requests.Session()
     if ca is not None:
+        stat(ca)  # Or else a slip in the path would read as seven unreachable operators.
         session.verify = fspath(ca)
     return session
 

@@ -3,6 +3,7 @@
 use anyhow::{Context, ensure};
 use gridsum_billing::civil;
 use gridsum_billing::invoice::{Flow, Invoice, band_names};
+use gridsum_meter::Identity;
 use gridsum_meter::billing::Answer;
 use gridsum_meter::home::statements;
 use gridsum_protocol::billing::{Calendar, Figure};
@@ -27,6 +28,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    Identity::load(&args.folder.dir)?;
     let all = statements(&args.folder.dir)?;
     let (_, last) = all.last().with_context(|| {
         let folder = args.folder.dir.display();
@@ -43,7 +45,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn check(path: &Path, all: &[(Answer, Calendar)], json: bool) -> anyhow::Result<ExitCode> {
     let read = || anyhow::Ok(serde_json::from_slice::<Invoice>(&std::fs::read(path)?)?);
-    let invoice = read().with_context(|| format!("cannot use the invoice {}", path.display()))?;
+    let invoice = read()
+        .with_context(|| format!("cannot use {}, which must be one invoice as JSON", path.display()))?;
     let covers = |(answer, calendar): &&(Answer, Calendar)| {
         civil::dates(calendar, answer.statement.stay).is_ok_and(|dates| dates.contains(&invoice.first_day))
     };

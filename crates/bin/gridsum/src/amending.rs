@@ -18,7 +18,7 @@ const SPREAD_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Amending {
-    /// The utility's key, from `gridsum ceremony plan`
+    /// The utility's key, from `gridsum ceremony host` or `plan`
     #[arg(long, value_name = "FILE", env = "GRIDSUM_UTILITY_KEY")]
     utility_key: PathBuf,
     #[command(flatten)]
@@ -38,6 +38,12 @@ pub struct Adoption {
 }
 
 impl Amending {
+    /// Whether the committee would take what this key signs.
+    pub fn is_the_utility(&self, history: &History) -> anyhow::Result<bool> {
+        Ok(files::read_secrets(&self.utility_key)?.signing.public()
+            == history.charter().newest().terms().utility)
+    }
+
     /// Signs the changes to follow `history`, hands them in, and waits.
     pub async fn amend(
         &self,

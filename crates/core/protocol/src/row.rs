@@ -75,14 +75,16 @@ impl UnknownDistrict {
     /// Looks among an interval's districts for the one that was meant.
     pub fn new(name: &str, publication: &Publication) -> Self {
         let name: String = name.chars().take(DISTRICT_NAME_MAX).collect();
-        let lowered = name.to_lowercase();
-        let known = publication.districts().iter().flat_map(|statement| &statement.district);
-        let nearest = known.map(|known| (strsim::osa_distance(&lowered, &known.to_lowercase()), known)).min();
-        Self {
-            nearest: nearest.filter(|(slips, _)| 3 * slips <= name.len()).map(|(_, known)| known.clone()),
-            name,
-        }
+        let known = publication.districts().iter().flat_map(|statement| statement.district.as_deref());
+        Self { nearest: nearest_district(&name, known).map(Into::into), name }
     }
+}
+
+/// The known name that another is most likely a slip for, if any is close.
+pub fn nearest_district<'a>(name: &str, known: impl IntoIterator<Item = &'a str>) -> Option<&'a str> {
+    let lowered = name.to_lowercase();
+    let slips = |known: &'a str| (strsim::osa_distance(&lowered, &known.to_lowercase()), known);
+    known.into_iter().map(slips).min().filter(|(slips, _)| 3 * slips <= name.len()).map(|(_, known)| known)
 }
 
 /// A moment as a date and time. Those after the year 9999 become its end.

@@ -3,6 +3,7 @@
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,4 +91,19 @@ pub enum AccessError {
     /// The HTTP library refused.
     #[error("cannot set up an HTTP client: {0}")]
     Client(String),
+}
+
+pub(crate) const UNKNOWN_ISSUER: &str =
+    "its certificate is from an unknown authority; clients take its ca.pem as --ca or GRIDSUM_CA";
+
+/// Whether that is why a connection failed.
+pub(crate) fn is_unknown_issuer(error: &(dyn Error + 'static)) -> bool {
+    // An `io::Error` does not give what it wraps as its source.
+    let mut causes =
+        std::iter::successors(Some(error), |&error| match error.downcast_ref::<std::io::Error>() {
+            Some(wrapper) => wrapper.get_ref().map(|inner| inner as _),
+            None => error.source(),
+        });
+    let unknown = rustls::Error::from(rustls::CertificateError::UnknownIssuer);
+    causes.any(|cause| cause.downcast_ref() == Some(&unknown))
 }

@@ -47,7 +47,7 @@ fn five_operators_publish_a_calendar_that_still_holds_after_a_handover() {
     };
     assert!(consent(&it, 1, "rival", "week", 1).contains("another fingerprint"));
     (1..=4).for_each(|operator| drop(consent(&it, 0, "week", "week", operator)));
-    assert_eq!(it.run(0, "calendar list"), "");
+    assert!(it.run(0, "calendar list").starts_with("No calendar is published."));
     assert_eq!(hand_in(&it, 1, "week", &[1, 2, 3, 4, 4]), 422);
 
     // Two operators are down for the fifth signature. One that has the calendar then restarts.
@@ -60,12 +60,30 @@ fn five_operators_publish_a_calendar_that_still_holds_after_a_handover() {
     assert_eq!(it.json("calendar list --operator 1")["last_interval"], 667);
     assert!(it.run(1, "calendar review --exchange rival").contains("overlaps"));
     assert_eq!([hand_in(&it, 1, "rival", &SEVEN), hand_in(&it, 1, "week", &SEVEN)], [409, 204]);
+    a_slip_in_the_path_of_the_office_key_is_noticed(&it);
 
     it.ceremony("epoch1", &SEVEN, 1, "--after epoch0");
     it.amend("epoch propose epoch1/committee.toml");
     let reader = Reader::new(it.committee("epoch1"), &Access::default()).unwrap();
     let signed = it.runtime.block_on(reader.calendars(0)).unwrap().remove(0);
     assert_eq!(signed.verify(&it.committee("epoch1")), Ok(()));
+}
+
+fn a_slip_in_the_path_of_the_office_key_is_noticed(it: &Deployment) {
+    let next = CALENDAR.replace("03-22", "03-29").replace("03-28", "04-04").replace("= 0", "= 668");
+    it.write("next.toml", next);
+    let slip = format!("{} next.toml --exchange slip", PROPOSE.replace("office.key", "ofice.key"));
+    assert!(it.run(3, &slip).contains("not the last calendar's office key"));
+    assert!(!it.path("ofice.key").exists());
+    assert!(it.run(0, &format!("{slip} --new-office-key")).contains("Made the office's key"));
+    it.run(3, &slip);
+    it.run(0, &format!("{PROPOSE} next.toml --exchange next"));
+
+    let mut office = it.command("office run --office-key ofice.key --listen 127.0.0.1:0");
+    let _office =
+        Guarded(office.stderr(std::fs::File::create(it.path("office.log")).unwrap()).spawn().unwrap());
+    let log = || std::fs::read_to_string(it.path("office.log")).unwrap();
+    eventually("the office's complaint", || log().contains("no calendar names the key in ofice.key"));
 }
 
 #[test]
@@ -103,6 +121,7 @@ fn statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice() {
     }
     assert_eq!(it.json("office status")["stating_meters"], 4);
 
+    assert!(it.run(3, "meter statement --dir hone1").contains("holds no meter's key"));
     let printed = it.run(0, "meter statement --dir home1");
     for line in [
         "2027-03-22 to 2027-03-28",

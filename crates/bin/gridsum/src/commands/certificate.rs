@@ -36,7 +36,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let tls = create(&args.host, &args.out, args.days)?;
-    eprintln!("Give {} to clients, and add this to the server's settings:", tls.authority().display());
+    eprintln!(
+        "Give {} to clients, let the server's user read {}, and see that its settings have this:",
+        tls.authority().display(),
+        tls.key.display()
+    );
     let quoted = |file| std::path::absolute(file).map(|file| toml::Value::from(file.display().to_string()));
     println!("\n[tls]\ncertificate = {}\nkey = {}", quoted(tls.certificate)?, quoted(tls.key)?);
     Ok(ExitCode::SUCCESS)
@@ -53,7 +57,11 @@ pub fn create(hosts: &[String], folder: &Path, days: u16) -> anyhow::Result<Tls>
         (tls.certificate.clone(), &issued.certificate, 0o644),
     ];
     for (file, ..) in &files {
-        ensure!(!file.exists(), "{} exists already; use --renew, or another folder", file.display());
+        ensure!(
+            !file.exists(),
+            "{} exists already; use --renew, or for other hosts an empty folder",
+            file.display()
+        );
     }
     fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
     files.iter().try_for_each(|(file, text, mode)| crate::files::create(file, text, *mode))?;

@@ -30,6 +30,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn check(config: &Config) -> anyhow::Result<ExitCode> {
+    crate::files::refuse_root_in(&config.key_file)?;
     let findings = gridsum_node::check(config)?;
     for Finding { claim, outcome } in &findings {
         match outcome {

@@ -1,6 +1,6 @@
 //! How a request fails.
 
-use crate::access::AccessError;
+use crate::access::{AccessError, UNKNOWN_ISSUER, is_unknown_issuer};
 use http::StatusCode;
 use std::sync::Arc;
 
@@ -16,6 +16,9 @@ pub enum LinkError {
     /// No connection.
     #[error("cannot connect: {0}")]
     Connect(Arc<std::io::Error>),
+    /// The usual first mistake on a private network.
+    #[error("{UNKNOWN_ISSUER}")]
+    UnknownIssuer,
     /// The connection broke, or the server broke the protocol.
     #[error("the request broke off: {0}")]
     Broken(Arc<h2::Error>),
@@ -35,7 +38,7 @@ pub enum LinkError {
 
 impl From<std::io::Error> for LinkError {
     fn from(error: std::io::Error) -> Self {
-        Self::Connect(error.into())
+        if is_unknown_issuer(&error) { Self::UnknownIssuer } else { Self::Connect(error.into()) }
     }
 }
 

@@ -66,10 +66,12 @@ pub enum IdentityError {
     #[error(transparent)]
     Store(#[from] StoreError),
     /// No key file.
-    #[error("{0} holds no meter's key; make one with `gridsum-meter init`")]
+    #[error(
+        "the folder {0} holds no meter's key; name the right one with --dir, or make one with `gridsum-meter init`"
+    )]
     Missing(PathBuf),
     /// Another meter's key file.
-    #[error("{0} already holds the key of meter {id}, with other details; choose another folder", id = Label(*.1))]
+    #[error("the folder {0} already holds the key of meter {id}, with other details; choose another with --dir", id = Label(*.1))]
     Taken(PathBuf, MeterId),
     /// Readable by others.
     #[error("other users can open {0}, and it opens every reading of this meter; run `chmod 600` on it")]

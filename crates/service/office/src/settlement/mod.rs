@@ -46,9 +46,9 @@ impl Settlement {
             Some(day) => periods.iter().position(|period| period.day(day).is_some()).with_context(|| {
                 format!("no calendar includes {day}; `gridsum office status` lists the periods")
             }),
-            None => {
-                periods.iter().position(|period| period.key() == latest).context("no statement has come yet")
-            }
+            None => periods.iter().position(|period| period.key() == latest).context(
+                "no statement has come yet; meters that bill send them a while (--call-after) after a period",
+            ),
         }?;
         let earlier = periods[..position].iter().rev().take(estimate::LOOK_BACK).map(Period::key).collect();
         let period = periods.swap_remove(position);

@@ -160,7 +160,12 @@ impl Engine {
 
 fn sqlite_url(path: &Path) -> anyhow::Result<String> {
     ensure!(!path.to_string_lossy().contains("://"), "--database must be a file, or start with postgres://");
-    let path = path.canonicalize().with_context(|| format!("there is no database {}", path.display()))?;
+    let path = path.canonicalize().with_context(|| {
+        format!(
+            "there is no database {}; name the office's with --database, or run this in its folder",
+            path.display()
+        )
+    })?;
     let escape = |&byte: &u8| if byte == b'/' { "/".into() } else { format!("%{byte:02x}") };
     Ok(format!("sqlite://{}", path.as_os_str().as_bytes().iter().map(escape).collect::<String>()))
 }

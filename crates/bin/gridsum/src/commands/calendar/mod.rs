@@ -14,10 +14,11 @@ use gridsum_billing::file::{Compiled, compile};
 use gridsum_ceremony::files::{establish_key, read_secrets};
 use gridsum_client::reader::Reader;
 use gridsum_protocol::Hash;
-use gridsum_protocol::billing::{Approval, OfficeSecret, SignedCalendar};
+use gridsum_protocol::billing::{Approval, Calendar, OfficeSecret, SignedCalendar};
 use gridsum_protocol::committee::CommitteeError;
+use gridsum_protocol::keys::SigningKey;
 use serde_json::json;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -35,12 +36,15 @@ enum Command {
     Propose {
         /// The calendar, as docs/billing.md describes it
         file: PathBuf,
-        /// The utility's key, from `gridsum ceremony plan`
+        /// The utility's key, from `gridsum ceremony host` or `plan`
         #[arg(long, value_name = "FILE", env = "GRIDSUM_UTILITY_KEY")]
         utility_key: PathBuf,
-        /// The key of the office that is to get the statements. It is made if there is none
+        /// The key of the office that is to get the statements. For the first calendar, it is made if there is none
         #[arg(long, value_name = "FILE", env = "GRIDSUM_OFFICE_KEY")]
         office_key: PathBuf,
+        /// Allow another office key than the last calendar's. An office has one key, and can open no other's statements
+        #[arg(long)]
+        new_office_key: bool,
         #[command(flatten)]
         step: Step,
     },
@@ -87,9 +91,11 @@ impl Step {
 pub fn run(Args { command, json }: Args) -> anyhow::Result<ExitCode> {
     tokio::runtime::Runtime::new()?.block_on(async {
         match command {
-            Command::Propose { file, utility_key, office_key, step } => {
+            Command::Propose { file, utility_key, office_key, new_office_key, step } => {
                 let ((exchange, reader), utility) = (step.open().await?, read_secrets(&utility_key)?.signing);
-                let office = establish_key(&office_key, &mut rand::rng())?;
+                let published = reader.calendars(0).await.context("cannot fetch the calendars")?;
+                let last = published.iter().map(|signed| &signed.calendar).max_by_key(|it| it.first);
+                let office = office_secret(&office_key, last.filter(|_| !new_office_key))?;
                 ensure!(office.public() != utility.public(), "the office needs a key of its own");
                 let Compiled { calendar, mean_prices } =
                     compile(&file, reader.charter().newest(), OfficeSecret::new(office).public())?;
@@ -99,6 +105,10 @@ pub fn run(Args { command, json }: Args) -> anyhow::Result<ExitCode> {
                 }
                 exchange.put_proposal(&proposal)?;
                 table::print(&proposal.calendar, mean_prices.as_deref(), json)?;
+                eprintln!(
+                    "Send {} to the operators, for `gridsum calendar review` and `consent`.",
+                    exchange.0.display()
+                );
             }
             Command::Review { against, intervals, step } => {
                 let (exchange, reader) = step.open().await?;
@@ -122,7 +132,11 @@ pub fn run(Args { command, json }: Args) -> anyhow::Result<ExitCode> {
             }
             Command::List(connection) => {
                 let reader = connection.reader()?.follow().await;
-                for signed in reader.calendars(0).await.context("cannot fetch the calendars")? {
+                let published = reader.calendars(0).await.context("cannot fetch the calendars")?;
+                if published.is_empty() {
+                    eprintln!("No calendar is published. A proposed one is, once enough operators consent.");
+                }
+                for signed in published {
                     table::print(&signed.calendar, None, json)?;
                     if let Err(error) = signed.verify(reader.charter().newest()) {
                         eprintln!("Since the handover, meters refuse it until it is signed again: {error}.");
@@ -131,6 +145,30 @@ pub fn run(Args { command, json }: Args) -> anyhow::Result<ExitCode> {
             }
         }
         Ok(ExitCode::SUCCESS)
+    })
+}
+
+/// A mistyped path must not make a new key: a published calendar cannot be withdrawn, and its meters would wait for
+/// an office that has that key.
+fn office_secret(path: &Path, last: Option<&Calendar>) -> anyhow::Result<SigningKey> {
+    let Some(last) = last else {
+        let is_new = !path.exists();
+        let key = establish_key(path, &mut rand::rng())?;
+        if is_new {
+            eprintln!(
+                "Made the office's key, {}. Keep a copy, and give it to `gridsum office run`.",
+                path.display()
+            );
+        }
+        return Ok(key);
+    };
+    let is_last = |key: &SigningKey| OfficeSecret::new(key.clone()).public() == last.office;
+    let key = path.exists().then(|| read_secrets(path)).transpose()?.map(|secrets| secrets.signing);
+    key.filter(is_last).with_context(|| {
+        format!(
+            "{} is not the last calendar's office key; name that file, or add --new-office-key",
+            path.display()
+        )
     })
 }
 

@@ -18,6 +18,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    crate::files::refuse_root_in(&args.folder.dir)?;
     let keys = args.folder.keys();
     let (name, addresses) = args.details.resolve(&keys)?;
     let card = keys.begin_ceremony(&mut rand::rng())?.card(name, addresses);

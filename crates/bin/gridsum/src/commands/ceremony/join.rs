@@ -37,6 +37,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    crate::files::refuse_root_in(&args.folder.dir)?;
     let ca_pem = args.relay_ca.as_deref().map(gridsum_cli::read_ca).transpose()?;
     let link = Link::new(&args.relay, &Access { ca_pem, token: None })?;
     let join = Join { link, folder: args.folder, patience: args.patience, output: args.output };

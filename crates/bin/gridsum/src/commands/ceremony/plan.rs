@@ -7,7 +7,8 @@ use gridsum_ceremony::{Card, CeremonyError, Exchange, Flaw, Plan, files};
 use gridsum_client::now_ms;
 use gridsum_protocol::committee::{Committee, Member};
 use gridsum_protocol::cover::{COVERAGE_DEFAULT_PERCENT, METERS_MIN};
-use gridsum_protocol::roster::Roster;
+use gridsum_protocol::roster::{District, Roster};
+use gridsum_protocol::row::nearest_district;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Hash, Interval};
 use jiff::{SignedDuration, Timestamp};
@@ -102,6 +103,7 @@ impl Terms {
         let (meters, first_close) =
             self.meters.as_ref().zip(self.first_close).context("--meters is needed")?;
         let roster = roster_csv::read_roster(meters)?;
+        warn_of_slips(&roster);
         let plan = Plan {
             epoch: 0,
             previous: Hash::default(),
@@ -121,6 +123,17 @@ impl Terms {
             schedule = Schedule::new(schedule.first_close_ms, schedule.interval_ms, ms(cutoff)?);
         }
         Ok(Schedule { window_ms: self.window.map_or(Ok(schedule.window_ms), ms)?, ..schedule })
+    }
+}
+
+/// A district that is too small for a total, and is spelt much like one that is not, is probably a slip.
+fn warn_of_slips(roster: &Roster) {
+    let (small, large): (Vec<_>, Vec<_>) =
+        roster.districts().iter().partition(|district| district.meters.len() < METERS_MIN as usize);
+    for District { name, meters, .. } in small {
+        if let Some(near) = nearest_district(name, large.iter().map(|district| district.name.as_str())) {
+            eprintln!("warning: {name:?} has only {} meter(s); is it {near:?}?", meters.len());
+        }
     }
 }
 

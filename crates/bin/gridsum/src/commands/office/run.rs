@@ -4,9 +4,10 @@ use crate::remote::Connection;
 use anyhow::Context;
 use gridsum_ceremony::files::read_secrets;
 use gridsum_cli::Log;
+use gridsum_client::reader::Reader;
 use gridsum_http::Settings;
 use gridsum_office::{Intake, Listener, Store};
-use gridsum_protocol::billing::OfficeSecret;
+use gridsum_protocol::billing::{OfficeKeys, OfficeSecret};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -46,6 +47,7 @@ pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
 
+    tokio::spawn(check_key(reader.clone(), secret.public(), args.office_key));
     let store = Store::create(database).await?;
     store.claim(reader.committee().terms().first_roster).await?;
     let intake = Intake {
@@ -62,4 +64,15 @@ pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
         never = gridsum_office::follow(store, reader, args.time_zone) => match never {},
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Only logs, since the calendar for a new key may be still to come.
+async fn check_key(reader: Reader, key: OfficeKeys, path: PathBuf) {
+    let published = reader.follow().await.calendars(0).await.unwrap_or_default();
+    if !published.is_empty() && published.iter().all(|signed| signed.calendar.office != key) {
+        tracing::error!(
+            "no calendar names the key in {}, so no statement will come; use the one that `gridsum calendar propose` was given",
+            path.display()
+        );
+    }
 }

@@ -1,13 +1,14 @@
 //! `gridsum roster change`.
 
-use crate::amending::Amending;
+use crate::amending::{Amending, refused};
 use crate::roster_csv::{self, Row};
 use anyhow::{bail, ensure};
-use gridsum_protocol::amendment::{Change, RosterChange};
+use gridsum_protocol::amendment::{AmendmentError, Change, RosterChange};
 use gridsum_protocol::cover::{Count, Fate, Rule};
 use gridsum_protocol::label::Label;
 use gridsum_protocol::registry::Registry;
 use gridsum_protocol::roster::{District, Roster, RosterError};
+use gridsum_protocol::row::nearest_district;
 use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -43,9 +44,18 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if !changes.is_empty() {
         eprintln!("Moves wait, and new or changed meters give no cover, until the operators consent.");
     }
+    let known = || before.districts().iter().map(|district| district.name.as_str());
+    let named: BTreeSet<_> = enrol.iter().filter_map(|row| row.district.as_deref()).collect();
+    for name in named.difference(&known().collect()) {
+        let guess = nearest_district(name, known()).map(|near| format!("; is it {near:?}?"));
+        eprintln!("warning: {name:?} would be a new district{}", guess.unwrap_or_default());
+    }
     let rule = history.charter().newest().terms().rule();
     for name in without_cover(rule, &after).difference(&without_cover(rule, &before)) {
         eprintln!("warning: until then {name:?} is in no total, however many of its meters report");
+    }
+    if !args.amending.is_the_utility(&history)? {
+        return refused(&AmendmentError::Unsigned);
     }
     if args.dry_run || changes.is_empty() {
         if args.amending.adoption.json {
