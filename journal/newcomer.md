@@ -36,6 +36,33 @@ The meter, the ceremony, the pad cache, `export` and `token` each had their own 
 folder. They now share `crates/service/files`. It has one odd corner: the pad cache's draft has a fixed name and is never simply removed, because
 it is a secret, which the node finds by that name and overwrites.
 
+## The third time: from the packages to a bill
+
+This visit used only the packages and the documents, on eight throwaway machines, as the utility, seven operators, the homes and an analyst.
+It made the usual mistakes on purpose. Intervals of 500 ms made a week last 336 s. It reached an audited total of 51 meters, and an invoice of
+34.62 EUR that the home's meter confirmed. The visitor had looked at how `tests/packages` makes its machines, which shows the order of the first steps.
+
+Most mistakes already met a good error. The ones that mattered met none.
+
+| what went wrong | fix |
+|---|---|
+| **A slip in `--office-key` made a new key without a word,** and the calendar named it. Once signed it cannot be withdrawn, and the running office cannot open its statements. | Another key than the last calendar's needs `--new-office-key`, and making one is said. |
+| **A home that followed the Raspberry Pi guide was never billed,** and had no way to the operators' certificates. | The guide has both. |
+| An office started happily with the utility's key, and said nothing until a meter asked. | It logs an error at the start. |
+| "Habour" became a district of one home, and "Harbuor" passed a dry run. So did a utility key that did not exist. | Each gets a warning that names the nearest district, and a dry run checks the key. |
+| `ceremony join` as root worked, and left keys that the node could not read. `node --check` as root passed although the node could not read its certificate's key. | Both refuse root in another user's folder. |
+| `UnknownIssuer`, seven times. No step had told anyone to collect the `ca.pem` files. | The error names `--ca`, and the guides have the step. |
+| A spreadsheet's CSV failed in five ways: semicolons, `Signing key`, a last row of commas, UTF-16 and Latin-1. Four readers each had their own rules. | They share `crates/edge/sheet`, which reads the first three and explains the others. |
+| `gridsum-meter run --csv` exited with 0 when every row was bad. | It exits with 3. |
+| In Python, a slip in `ca=` read as seven unreachable operators. | It raises `FileNotFoundError`. |
+| The steps were on six pages, and none had their order. `march.toml` was both a calendar and a tariff. | [One page](../docs/pilot.md) has the order, and who sends what. |
+| `scripts/package` failed in a checkout that had moved, and the package lacked the Python guide. | Both are mended. |
+
+Semicolons could have been refused with a clearer message, which is less code. But where they are the default, a spreadsheet offers no easy way
+to save commas. Reading them brings a risk: there, `798.113` kWh may mean 798,113. Such a cell is refused, and not guessed at.
+
+A mistyped district is only a warning, since "Hill 1" and "Hill 2" are a slip apart too. The office only logs a strange key, since its calendar may be still to come.
+
 ## The test that raced
 
 `each_offence_leaves_evidence_...` wants every kind of proof against both liars. It failed with "no longer keeps the
