@@ -17,6 +17,9 @@ const PERIOD: Duration = Duration::from_millis(200);
 const LINGER_MS: u64 = 10_000;
 /// How long a round that failed waits before it is opened again.
 const REOPEN_MS: u64 = 1_000;
+/// For this long after a start, an ended epoch's unfinished rounds are still opened: after a blackout, their lists may
+/// be on no disk. One that has no round by then has lost its secrets or cannot write, and must not put off the erasing.
+const RESUME_MS: u64 = 30_000;
 
 pub(super) struct RoundSupervisor<E: Runtime> {
     services: Arc<Services<E>>,
@@ -27,6 +30,7 @@ pub(super) struct RoundSupervisor<E: Runtime> {
     oldest_live: watch::Sender<Interval>,
     /// An earlier run, or an earlier round, may have taken part in any interval up to this one.
     doubtful: Option<Interval>,
+    started_ms: UnixMs,
     open: BTreeMap<Interval, OpenRound>,
     /// Intervals that have a write-ahead log and no round, and when to open them.
     unfinished: BTreeMap<Interval, UnixMs>,
@@ -47,7 +51,8 @@ impl<E: Runtime> RoundSupervisor<E> {
     ) -> Self {
         let unfinished =
             services.archive.unfinished().await.into_iter().map(|interval| (interval, 0)).collect();
-        let (doubtful, open) = (membership.last_opened(services.now()), BTreeMap::new());
+        let started_ms = services.now();
+        let (doubtful, open) = (membership.last_opened(started_ms), BTreeMap::new());
         let supervisor = Self {
             services,
             membership,
@@ -56,6 +61,7 @@ impl<E: Runtime> RoundSupervisor<E> {
             rounds,
             oldest_live,
             doubtful,
+            started_ms,
             open,
             unfinished,
         };
@@ -118,7 +124,9 @@ impl<E: Runtime> RoundSupervisor<E> {
         };
         let end = membership.last_opened(now).map_or(0, |last| last + 1);
         let window = held.below..end.min(membership.configuration().horizon());
-        self.unfinished.retain(|interval, _| !is_of_ended_epoch(membership, *interval));
+        if now.abs_diff(self.started_ms) >= RESUME_MS {
+            self.unfinished.retain(|interval, _| !is_of_ended_epoch(membership, *interval));
+        }
         let fresh = window.filter(|interval| !is_over(*interval) && !self.unfinished.contains_key(interval));
         let resumed = self.unfinished.iter().filter(|(_, due)| **due <= now).map(|(interval, _)| *interval);
         for interval in
