@@ -64,8 +64,8 @@ the registrar. It found the first two of these; the third needs only an operator
 
 **Two rival committees stopped the totals for good.** "A leader proposes only what five back" took the liars' word. With two
 committees waiting, each approved by four of the five honest operators, every honest leader proposed one, and the liars never
-voted. The interval was still undecided after three minutes and 36 views. Now a leader leaves the amendment out of every other
-proposal after its first. Leaving it out of all later ones would be simpler, but on links so slow that the first views always
+voted. The interval was still undecided after three minutes and 36 views. Now the amendment is left out of every other
+view after the first ([it was once every other turn of each leader](simulator.md#handovers)). Leaving it out of all later ones would be simpler, but on links so slow that the first views always
 fail, nothing would ever be adopted. A change of the roster is now proposed before any committee, so that it can displace
 them. My first test passed on the broken code: it asked for the next interval's totals, which are published around the stuck one.
 

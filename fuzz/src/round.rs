@@ -152,7 +152,7 @@ impl Play {
                 }
             }
             Move::Restart(operator) => stage.restart(anyone(operator)),
-            Move::Lead(operator) => stage.tell(anyone(operator), Event::Lead),
+            Move::Lead(operator) => stage.tell(anyone(operator), Event::Lead { view: 1 }),
             Move::Vote => {
                 stage.vote(true);
                 stage.announce();

@@ -128,7 +128,8 @@ impl Stage {
             self.step();
             self.announce();
             if self.decision.is_none() && (self.ballot.is_none() || self.now % 1_000 == 0) {
-                self.tell(Operator(1 + (self.now / 1_000 % self.nodes.len() as u64) as u8), Event::Lead);
+                let leader = Operator(1 + (self.now / 1_000 % self.nodes.len() as u64) as u8);
+                self.tell(leader, Event::Lead { view: 1 });
             }
             self.vote(false);
         }

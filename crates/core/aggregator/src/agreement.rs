@@ -16,8 +16,6 @@ pub(crate) struct Agreement {
     /// The amendments to vote for, and the one to propose.
     amendments: Vec<Hash>,
     motion: Option<Hash>,
-    /// How often this worker has led.
-    leads: u64,
     /// The leaders that the engine has been told to refuse.
     deposed: OperatorSet,
     /// Proposals on disk, each with the heads of its seals.
@@ -93,12 +91,11 @@ impl Agreement {
         (self.motion, self.amendments) = (motion, amendments);
     }
 
-    pub fn lead(&mut self, backfill: &mut Backfill, lanes: &Lanes, cx: &mut Context) {
+    pub fn lead(&mut self, view: u64, backfill: &mut Backfill, lanes: &Lanes, cx: &mut Context) {
         let Some(seals) = choose_seals(backfill, lanes, cx) else { return };
-        // Liars can promise a motion their votes and withhold them, so after its first try a leader leaves it out
-        // every other time. Which times depends on the interval, or slow links could keep it out for ever.
-        let moves = self.leads == 0 || (self.leads + cx.scope.interval % 2).is_multiple_of(2);
-        self.leads += 1;
+        // Liars can promise a motion their votes and withhold them, so after the first view it is left out of
+        // every other one. Which ones depends on the interval, or slow links could keep it out for ever.
+        let moves = view == 1 || view % 2 == cx.scope.interval % 2;
         let proposal = Proposal { seals, amendment: self.motion.filter(|_| moves && cx.scope.slice == 0) };
         let digest = proposal.digest(&cx.scope);
         self.adopt(proposal.clone(), backfill, lanes, cx);

@@ -24,7 +24,10 @@ pub enum Event {
     /// A job has finished.
     Done(Done),
     /// The engine wants a proposal from this operator. The reply is [`Action::Propose`].
-    Lead,
+    Lead {
+        /// The view that it leads. The first is 1.
+        view: u64,
+    },
     /// The engine wants a vote on this proposal. The reply, if there ever is one, is [`Action::Approve`].
     Examine(Hash),
     /// The engine has finalized a proposal, or has checked a peer's certificate.

@@ -124,7 +124,9 @@ impl Round {
                 self.receive(from, message).unwrap_or_else(|why| self.cx.blame(why))
             }
             Event::Done(done) => self.finish(done),
-            Event::Lead => self.agreement.lead(&mut self.sync.backfill, &self.lanes, &mut self.cx),
+            Event::Lead { view } => {
+                self.agreement.lead(view, &mut self.sync.backfill, &self.lanes, &mut self.cx)
+            }
             Event::Examine(digest) => self.agreement.examine(digest),
             Event::Decided(decision) => self.agreement.decide(decision, &mut self.cx),
             Event::Amendments { propose, accept } => self.agreement.consider(propose, accept),

@@ -13,7 +13,10 @@ use tokio::sync::{mpsc, oneshot};
 
 /// What an instance asks or reports.
 pub(super) enum Signal {
-    Lead(oneshot::Sender<Digest>),
+    Lead {
+        view: u64,
+        reply: oneshot::Sender<Digest>,
+    },
     Examine(Examination),
     Finalized(Box<Finalization<Scheme, Digest>>),
     /// A quorum has left this view. Restarts and peers repeat these, in any order.
@@ -54,7 +57,7 @@ impl Automaton for Application {
         let (reply, receiver) = oneshot::channel();
         match inherited(&context) {
             Some(digest) => drop(reply.send(digest)),
-            None => drop(self.0.send(Signal::Lead(reply)).await),
+            None => drop(self.0.send(Signal::Lead { view: context.round.view().get(), reply }).await),
         }
         receiver
     }

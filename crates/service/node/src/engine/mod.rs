@@ -168,9 +168,9 @@ impl<E: Runtime> ConsensusEngine<E> {
 
     async fn react(&mut self, signal: Signal) -> Option<Event> {
         match signal {
-            Signal::Lead(reply) => {
+            Signal::Lead { view, reply } => {
                 self.proposing = Some(reply);
-                Some(Event::Lead)
+                Some(Event::Lead { view })
             }
             Signal::Examine(examination) => {
                 self.examining = Some(examination);
