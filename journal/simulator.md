@@ -60,6 +60,35 @@ The first 65,000 seeds of the long run, at `6574ae2`, failed four times, for two
 Before admission went by tickets, seeds 0 to 99,999 passed at `054bbf5`, and 1,000,000 to 1,099,999 at `93c2aa3`.
 [What came after](attacking-admission.md) has a page of its own.
 
+## Handovers
+
+The simulator had a change of roster, but no handover and no `filibuster`. Those ran only on real processes, a few runs at a time.
+
+**A range of seeds, not one more theme.** A theme is drawn by weight, so another would have changed what many seeds mean, and `tests/mutants.toml` records
+over fifty. A flag would have made a seed alone too little to replay a run. So the seeds from 1,000,000,000 draw from their own themes.
+
+**Meters change committee at a fixed interval.** Reports are made once for all seeds, before the run knows when its handover will be adopted. Having them follow the
+real boundary would mean making them during the run. We kept the fixed one, and so also test reports to the wrong committee.
+That has one artefact: a meter can address a committee before its time, and if its datagrams are lost until the round is over, it gets verdicts that it cannot verify. 2 of the first 250 seeds
+failed so. No real meter can be early, so the judge owes that one no answer. It still must not be counted.
+
+**A notice of three intervals.** With the usual twelve, most of a run only passes the time, and no fault is long enough to reach the
+rule that a node opens no interval beyond the notice.
+
+The first 1,000 seeds found two bugs:
+
+7. **A blackout at the end of an epoch could lose its last list and reports.** An ended epoch's unfinished rounds were dropped, so that they could not keep its secrets
+   alive. But that also hit a node that restarted with the last totals on disk, or fetched them at once, before it had saved the list. It erased
+   its secrets 0.4 s after starting, and never served that interval's reports to auditors. In seed 1,000,000,005 five of seven nodes took the list from a peer. Had the
+   cut come before any node saved it, there could have been signed totals and no list. 2 of 250 seeds. Now a node reopens such rounds for 30 s after it starts.
+8. **Two liars and two rival committees could hold an interval's totals past the deadline (P6).** Each leader left its amendment out of every other proposal
+   *of its own*, and in odd intervals began with two that had it. So fourteen views could fail in a row, with the timeouts doubling after each seven. Seed 1,000,000,957 closed
+   51 s after the cutoff. In 1,000,000,602 a restart also set the leaders' counts back, and the interval was undecided after 86 s. 2 of 1,000 seeds. Now the
+   view's number decides, so an honest leader proposes without the amendment by view `2f + 3`, and a restart changes nothing.
+
+Three more of those seeds adopted a rival, and the plan was at fault. A `filibuster` that leads votes for its own proposal, which with two honest backers of four operators is a true quorum.
+Now, of four, no rival is backed by both of the operators that such a proposal goes to.
+
 ## Wrong guesses
 
 - We took the runtime's determinism for granted, and the replay test passed. It failed once two tasks waited on one

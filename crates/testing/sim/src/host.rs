@@ -14,7 +14,7 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use gridsum_aggregator::{Counters, Phase, Progress};
 use gridsum_node::net::Inbox;
-use gridsum_node::worker::{Parts, Seating, Worker};
+use gridsum_node::worker::{Parts, Seating, Worker, WorkerIdentity};
 use gridsum_node::{Aside, Cores, Retention};
 use gridsum_protocol::Interval;
 use gridsum_protocol::keys::PublicKey;
@@ -35,8 +35,8 @@ pub(crate) const SPOOLED: Duration = Duration::from_millis(800);
 pub(crate) struct Host {
     pub index: usize,
     pub disk: Arc<Mutex<Disk>>,
-    plan: Arc<Plan>,
-    stock: Arc<Stock>,
+    pub plan: Arc<Plan>,
+    pub stock: Arc<Stock>,
     pub network: Arc<Network>,
     state: Mutex<State>,
 }
@@ -51,6 +51,8 @@ struct State {
     upset: bool,
     /// It has lost its pads with its disk.
     cold: bool,
+    /// The first epoch's secrets are gone. They were with the operator's keys, so no fault of the disk brings them back.
+    erased: bool,
     lag_ms: u64,
     /// Until then something may lie unread for longer than an idle reader leaves it.
     busy_until_ms: u64,
@@ -110,8 +112,8 @@ impl Host {
         if down {
             return state.stop();
         }
-        let cold = state.cold;
-        let (process, _) = state.run.get_or_insert_with(|| self.start(cold));
+        let (cold, erased) = (state.cold, state.erased);
+        let (process, _) = state.run.get_or_insert_with(|| self.start(cold, erased));
         process.set_frozen(paused);
         process.set_skew(skew_ms);
     }
@@ -122,6 +124,14 @@ impl Host {
 
     pub fn lose_pads(&self) {
         self.state.lock().cold = true;
+    }
+
+    pub fn has_first_secrets(&self) -> bool {
+        !self.plan.is_newcomer(self.index) && !self.state.lock().erased
+    }
+
+    pub fn erase_first_secrets(&self) {
+        self.state.lock().erased = true;
     }
 
     pub fn deliver(&self, from: PublicKey, bytes: Bytes) {
@@ -182,14 +192,19 @@ impl Host {
         (!state.upset).then_some(state.upsets)
     }
 
-    /// What the worker still owes its readers, unless it is down.
+    /// What the worker still owes its readers, unless it is down, or has left the committee and is no longer heard.
     pub fn debt(&self) -> Option<String> {
+        let (boundary, has_first_secrets) = (self.network.judge.boundary(), self.has_first_secrets());
         let state = self.state.lock();
-        state.run.as_ref()?;
+        state.run.as_ref().filter(|_| boundary.is_none() || self.plan.is_member(self.index, 1))?;
         let Some(Serving { worker, served, .. }) = &state.serving else {
             return Some("it has not started".into());
         };
-        let interval = (0..self.plan.intervals).find(|interval| !served.contains(interval))?;
+        let end = boundary.map_or(0, |first| first + 1).max(self.plan.intervals);
+        let Some(interval) = (0..end).find(|interval| !served.contains(interval)) else {
+            return (boundary.is_some() && has_first_secrets)
+                .then(|| "it keeps the old epoch's secrets".into());
+        };
         let lacks = if worker.archive().is_published(interval) { "list" } else { "totals" };
         let round = worker.progress().get(&interval).map(|progress| {
             let awaited: Vec<_> = progress.waiting_for.iter().map(|operator| operator.0).collect();
@@ -201,18 +216,13 @@ impl Host {
         ))
     }
 
-    fn start(self: &Arc<Self>, cold: bool) -> (Arc<Process>, Handle<()>) {
+    fn start(self: &Arc<Self>, cold: bool, erased: bool) -> (Arc<Process>, Handle<()>) {
         let peer = self.plan.hosts[self.index];
         let (process, context) =
             (Arc::new(Process::new(self.index, self.disk.clone())), &self.network.context);
         let machine = Machine::new(context.child("host").with_attribute("host", self.index), process.clone());
         let parts = Parts {
-            identity: if cold {
-                Arc::new(self.stock.cold_seat(peer, Term::First))
-            } else {
-                self.stock.seat(peer, Term::First)
-            }
-            .into(),
+            identity: self.identity(cold, erased),
             transport: Arc::new(Port { network: self.network.clone(), host: self.index }),
             cores: Cores::inline(),
             aside: Aside::inline(),
@@ -236,6 +246,23 @@ impl Host {
         (process, task)
     }
 
+    fn identity(&self, cold: bool, erased: bool) -> WorkerIdentity {
+        let (peer, stock) = (self.plan.hosts[self.index], &self.stock);
+        if erased || self.plan.is_newcomer(self.index) {
+            let key = stock.epochs[usize::from(self.plan.is_newcomer(self.index))].secrets
+                [peer.operator.index()]
+            .signing
+            .clone();
+            return WorkerIdentity {
+                first: stock.committee(Term::First).clone(),
+                key,
+                slice: peer.slice,
+                seat: None,
+            };
+        }
+        if cold { Arc::new(stock.cold_seat(peer, Term::First)) } else { stock.seat(peer, Term::First) }.into()
+    }
+
     /// Opens the worker to peers and meters, and shows the judge all that a reader could fetch from it.
     async fn serve(
         self: &Arc<Self>,
@@ -252,7 +279,7 @@ impl Host {
             counters: BTreeMap::new(),
         });
         if self.plan.amendment_to.is_some() {
-            amending::start(machine, &self.plan, &self.stock, self.index, &worker, seating);
+            amending::start(machine, self, &worker, seating);
         }
         // As a real node does, in the background. Until then it cannot check tickets.
         let deriver = worker.clone();
@@ -275,7 +302,9 @@ impl Host {
                 let Some(totals) = archive.totals(interval).await else { continue };
                 let list = archive.lists().whole(interval).await.ok();
                 judge.read(self.index, &totals, list.as_ref());
-                served.extend(list.map(|_| interval));
+                // A newcomer owes the totals from before its epoch, but not their lists.
+                let owes_list = self.plan.is_member(self.index, judge.term(interval).epoch());
+                served.extend((list.is_some() || !owes_list).then_some(interval));
             }
             for interval in served.difference(&audited).copied().collect::<Vec<_>>() {
                 if !archive.has_reports(interval) {

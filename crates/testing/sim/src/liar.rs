@@ -22,7 +22,8 @@ const FISHING_PERIOD: Duration = Duration::from_millis(400);
 pub(crate) fn hook(machine: &Machine, plan: &Plan, stock: &Stock, operator: Operator) -> Arc<dyn FaultHook> {
     let Role::Liar(strategy) = plan.role(operator) else { return Arc::new(NoFaults) };
     let liars = plan.operators(|role| matches!(role, Role::Liar(_)));
-    let keys = liars.iter().map(|liar| (liar, stock.secrets[liar.index()].signing.clone())).collect();
+    let keys =
+        liars.iter().map(|liar| (liar, stock.epochs[0].secrets[liar.index()].signing.clone())).collect();
     let liar = Arc::new(Liar::new(plan.seed));
     let hook = liar.clone();
     machine.child("liar").spawn(move |machine| lie(machine, liar, Orders { strategy, keys }));
@@ -43,7 +44,7 @@ pub(crate) fn fish(machine: &Machine, plan: &Plan, stock: &Stock, network: &Arc<
     if requests.is_empty() || !matches!(plan.role(peer.operator), Role::Liar(_)) {
         return;
     }
-    let workers = seat.counterparts().filter_map(|peer| stock.committee.worker(peer.operator, peer.slice));
+    let workers = seat.counterparts().filter_map(|peer| seat.committee.worker(peer.operator, peer.slice));
     let keys: Vec<_> = workers.map(|worker| worker.link_key).collect();
     machine.child("fisher").spawn(async move |machine| {
         for request in requests.iter().cycle() {
@@ -69,8 +70,9 @@ pub(crate) async fn lie(machine: Machine, liar: Arc<Liar>, orders: Orders) {
         Strategy::Smuggle => "lies.smuggle",
         Strategy::All => "lies.all",
     };
-    // A flood at full rate would cost more than all the other seeds together.
-    let period_ms = gridsum_adversary::TICK_MS * if orders.strategy == Strategy::Flood { 25 } else { 2 };
+    // At full rate, those that crowd a queue would cost more than all the other seeds together.
+    let is_crowding = matches!(orders.strategy, Strategy::Flood | Strategy::Filibuster);
+    let period_ms = gridsum_adversary::TICK_MS * if is_crowding { 25 } else { 2 };
     loop {
         let score = liar.tick(ORIGIN_MS + elapsed_ms(machine.world()), Some(&orders));
         log::count(name, score.sent);

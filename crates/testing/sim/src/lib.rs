@@ -3,7 +3,7 @@
 //! A seed makes a [`Plan`]: the committee, what its meters do, who lies, and which faults strike. The `world`
 //! plays it. Each worker runs on a `host`, whose `machine` and `disk` can fail; a `network` joins them, and
 //! `meters` send them reports from a `stock` that all seeds share, in uploads or to a `socket`. Some get a `liar` around them, and now and
-//! then the utility is `amending` the roster. A `judge` watches from outside and holds what it sees against
+//! then the utility is `amending` the roster, or brings about a `succession` of committees. A `judge` watches from outside and holds what it sees against
 //! the promises. The `log` counts the rare paths that were reached.
 //!
 //! Nothing depends on the real time, on threads or on the system's randomness, so a seed replays exactly.
@@ -22,6 +22,7 @@ mod network;
 mod plan;
 mod socket;
 mod stock;
+mod succession;
 mod town;
 mod waking;
 mod world;
@@ -29,7 +30,7 @@ mod world;
 pub use campaign::{Failure, Summary, campaign};
 pub use judge::{Rule, Violation};
 pub use log::Counts;
-pub use plan::Plan;
+pub use plan::{HANDOVER_SEEDS, Plan};
 
 use commonware_runtime::{Runner as _, deterministic};
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -4,13 +4,13 @@ use crate::judge::Judge;
 use crate::machine::elapsed_ms;
 use crate::meters::Datagram;
 use crate::plan::{Cue, Effect, Plan, Start};
+use crate::stock::Stock;
 use crate::{Rng, log};
 use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
 use gridsum_aggregator::message::Message;
 use gridsum_node::net::{EngineChannel, Envelope};
 use gridsum_protocol::Interval;
-use gridsum_protocol::committee::Committee;
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::lane::{Batch, Body};
@@ -66,7 +66,7 @@ struct State {
 }
 
 impl Network {
-    pub fn new(context: Context, plan: Arc<Plan>, committee: &Committee, judge: Arc<Judge>) -> Self {
+    pub fn new(context: Context, plan: Arc<Plan>, stock: &Stock, judge: Arc<Judge>) -> Self {
         let mut rng = Rng::seed_from_u64(!plan.seed);
         let mut links_from =
             |_| plan.hosts.iter().map(|_| (rng.random_range(1..=plan.links.delay_ms), 0)).collect();
@@ -74,7 +74,9 @@ impl Network {
         let uncued =
             (0..plan.faults.len()).filter(|&index| matches!(plan.faults[index].start, Start::On { .. }));
         let (agenda, active, uncued) = (BTreeMap::new(), BTreeSet::new(), uncued.collect());
-        let workers = plan.hosts.iter().filter_map(|peer| committee.worker(peer.operator, peer.slice));
+        let workers = plan.hosts.iter().enumerate().filter_map(|(host, peer)| {
+            stock.epochs[usize::from(plan.is_newcomer(host))].committee.worker(peer.operator, peer.slice)
+        });
         let keys = workers.map(|worker| worker.link_key).collect();
         let state = Mutex::new(State { rng, agenda, added: 0, links, active, uncued, traffic: 0 });
         Self { context, judge, keys, bell: Notify::new(), plan, state }
@@ -135,7 +137,7 @@ impl Network {
         let (plan, now_ms) = (&self.plan, elapsed_ms(&self.context));
         // A twin's workers talk to their own copy's, and every message for a twin goes to both.
         let addressed = |&host: &usize| {
-            let sibling = plan.hosts[host].operator == plan.hosts[from].operator;
+            let sibling = plan.are_siblings(host, from);
             to.contains(&self.keys[host]) && (!sibling || plan.is_second(host) == plan.is_second(from))
         };
         let mut hosts: Vec<_> = (0..plan.hosts.len()).filter(addressed).collect();

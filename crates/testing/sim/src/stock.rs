@@ -1,15 +1,17 @@
 //! What all seeds share, because it costs more to make than a run does: keys, pads and reports.
 
 use crate::machine::ORIGIN_MS;
+use crate::plan::Plan;
+use crate::succession::{self, BOUNDARY, Epoch};
 use crate::town::{DISTRICTS, LEAVER, METERS, MOVER, NEWCOMER, RETURNERS, SILENT, SILENT_LEAVERS, Term};
 use gridsum_aggregator::{Peer, Seat};
 use gridsum_crypto::{Scalar, Share, ShareKey};
-use gridsum_lab::fleet::{Flaw, Maker, Reading, Signed};
+use gridsum_lab::fleet::{Flaw, Reading, Signed};
 use gridsum_lab::keys::Keys;
 use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange, Warrant};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::consent::Consent;
-use gridsum_protocol::keys::OperatorSecrets;
+use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::registry::Registry;
 use gridsum_protocol::report::Report;
@@ -20,7 +22,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-/// How many intervals after its adoption an amendment holds.
+/// How many intervals after its adoption an amendment holds, in a run without a handover.
 pub(crate) const NOTICE_INTERVALS: Interval = 12;
 
 /// In a run's own time.
@@ -29,14 +31,16 @@ pub(crate) const SCHEDULE: Schedule =
 
 /// A committee of one shape.
 pub(crate) struct Stock {
-    pub committee: Arc<Committee>,
-    /// The utility's change, and the operators' consent to it.
-    pub amendments: [Amendment; 2],
-    pub secrets: Vec<OperatorSecrets>,
-    /// By term.
+    /// One, or two if there is a handover.
+    pub epochs: Vec<Epoch>,
+    /// The utility's change, the operators' consent to it, and then any handover.
+    pub amendments: Vec<Amendment>,
+    /// Committees that could follow the first, and must not.
+    pub rivals: Vec<Arc<Committee>>,
+    utility: SigningKey,
+    /// By term. A handover leaves the last as it is.
     rosters: [Roster; 3],
     seats: Memo<(Peer, Term), Seat>,
-    maker: Maker,
     reports: Memo<Pick, Made>,
 }
 
@@ -88,28 +92,30 @@ pub(crate) struct Made {
 }
 
 impl Stock {
-    pub fn get(threshold: Threshold, workers: Slice) -> Arc<Self> {
-        static STOCKS: Memo<(usize, Slice), Stock> = Memo::new();
-        STOCKS.get((threshold.size(), workers), || Self::new(threshold, workers))
+    pub fn get(&Plan { threshold, workers, handover, .. }: &Plan) -> Arc<Self> {
+        static STOCKS: Memo<(usize, Slice, bool), Stock> = Memo::new();
+        let hands_over = handover.is_some();
+        STOCKS.get((threshold.size(), workers, hands_over), || Self::new(threshold, workers, hands_over))
     }
 
-    fn new(threshold: Threshold, workers: Slice) -> Self {
+    fn new(threshold: Threshold, workers: Slice, hands_over: bool) -> Self {
         let keys = Keys { seed: 0, threshold };
         let enrol = |meter| keys.meter(meter).enrolment(meter, class(meter));
         let row = |term: Term, meter| (DISTRICTS[term.district_of(meter)].0, enrol(meter));
         let first = Roster::new((0..METERS).chain(SILENT).map(|meter| row(Term::First, meter)));
         let first = first.expect("the districts share no meter");
         let mut rehearsal = keys.rehearsal(first.digest(), workers, |_, _| Default::default());
-        rehearsal.terms.notice_intervals = NOTICE_INTERVALS;
+        rehearsal.terms.notice_intervals =
+            if hands_over { succession::NOTICE_INTERVALS } else { NOTICE_INTERVALS };
         rehearsal.terms.schedule =
             Schedule { first_close_ms: ORIGIN_MS + SCHEDULE.first_close_ms, ..SCHEDULE };
-        let committee = Arc::new(rehearsal.sign().expect("the terms keep every rule"));
+        let mut epochs = vec![Epoch::new(keys, &rehearsal)];
 
         let remove: Vec<_> = SILENT_LEAVERS.chain([LEAVER]).chain(RETURNERS).collect();
         let rows = RETURNERS.into_iter().chain([MOVER, NEWCOMER]).map(|meter| row(Term::Consented, meter));
         let change = Change::Roster(RosterChange::split(&remove, rows).remove(0));
         let amendment = Amendment::sign(
-            Place { sequence: 0, previous: committee.fingerprint() },
+            Place { sequence: 0, previous: rehearsal.terms.fingerprint() },
             change,
             &rehearsal.utility,
         );
@@ -125,19 +131,52 @@ impl Stock {
         let consent = Amendment::new(place, Change::Consent(consent), Warrant::Operators(signatures));
         registry.apply(consent.change());
         let consented = registry.roster();
+
+        let (mut amendments, mut rivals) = (vec![amendment, consent], Vec::new());
+        if hands_over {
+            let successor = |seed| succession::successor(&rehearsal, Keys { seed, threshold });
+            epochs.push(Epoch::new(keys, &successor(1)));
+            amendments.push(propose(&epochs[1].committee, amendments[1].next_place(), &rehearsal.utility));
+            rivals.extend([2, 3].map(|seed| succession::sign(&successor(seed))));
+        }
         Self {
-            committee,
-            amendments: [amendment, consent],
-            secrets: rehearsal.operators,
+            epochs,
+            amendments,
+            rivals,
+            utility: rehearsal.utility,
             rosters: [first, amended, consented],
             seats: Memo::new(),
-            maker: Maker::new(keys).expect("the terms keep every rule"),
             reports: Memo::new(),
         }
     }
 
+    pub fn committee(&self, term: Term) -> &Arc<Committee> {
+        &self.epochs[term.epoch()].committee
+    }
+
+    /// The epoch that meters take an interval to be in.
+    pub fn addressed(&self, interval: Interval) -> usize {
+        usize::from(self.epochs.len() > 1 && interval >= BOUNDARY)
+    }
+
+    /// The committee that they send it to.
+    pub fn addressee(&self, interval: Interval) -> &Arc<Committee> {
+        &self.epochs[self.addressed(interval)].committee
+    }
+
+    /// The same in every epoch.
+    pub fn slice_of(&self, meter: MeterId) -> Slice {
+        self.committee(Term::First).slice_of(meter)
+    }
+
+    /// The rivals, signed for the place of one of the amendments.
+    pub fn rival_amendments(&self, sequence: usize) -> Vec<Amendment> {
+        let place = self.amendments[sequence].place();
+        self.rivals.iter().map(|rival| propose(rival, place, &self.utility)).collect()
+    }
+
     pub fn roster(&self, term: Term) -> &Roster {
-        &self.rosters[term as usize]
+        &self.rosters[term.min(Term::Consented) as usize]
     }
 
     /// A seat with every pad derived.
@@ -151,8 +190,12 @@ impl Stock {
 
     /// A seat without pads, as after the loss of their cache.
     pub fn cold_seat(&self, peer: Peer, term: Term) -> Seat {
-        let secrets = self.secrets[peer.operator.index()].clone();
-        Seat::new(Committee::clone(&self.committee), self.roster(term), secrets, peer.slice)
+        self.seat_under(peer, term.epoch(), self.roster(term))
+    }
+
+    fn seat_under(&self, peer: Peer, epoch: usize, roster: &Roster) -> Seat {
+        let Epoch { committee, secrets, .. } = &self.epochs[epoch];
+        Seat::new(Committee::clone(committee), roster, secrets[peer.operator.index()].clone(), peer.slice)
             .expect("the peer is a member")
     }
 
@@ -164,7 +207,7 @@ impl Stock {
         if matches!(kind, Kind::Unsigned | Kind::Damaged) {
             return self.spoil(pick);
         }
-        let (threshold, class) = (self.committee.threshold(), class(meter));
+        let (threshold, class) = (self.committee(Term::First).threshold(), class(meter));
         let dice = wire::digest("gridsum/1 simulated reading", &(interval, meter, format!("{kind:?}"))).0;
         let wh = match kind {
             Kind::OutOfRange => class.range().end() + 1 + i64::from(dice[0]),
@@ -179,7 +222,8 @@ impl Stock {
             Kind::Forged => Flaw::Forged,
             _ => Flaw::None,
         };
-        let signed = self.maker.signed(&Reading { meter, class, interval, wh, flaw });
+        let signed =
+            self.epochs[self.addressed(interval)].maker.signed(&Reading { meter, class, interval, wh, flaw });
         let signed = signed.expect("the maker makes every kind of report");
         let report = Report::decode(signed.parcel.report().clone()).expect("a parcel holds a report");
         let shares = threshold.operators().map(|operator| self.share(operator, &report)).collect();
@@ -194,8 +238,12 @@ impl Stock {
         let start = bytes.windows(field.len()).position(|bytes| bytes == field);
         bytes[start.expect("a report holds its fields")] ^= 1;
         let report = Report::decode(bytes.into()).expect("any bits will do there");
-        let shares =
-            self.committee.threshold().operators().map(|operator| self.share(operator, &report)).collect();
+        let shares = self
+            .committee(Term::First)
+            .threshold()
+            .operators()
+            .map(|operator| self.share(operator, &report))
+            .collect();
         Made {
             signed: Signed { parcel: Parcel::new(&report, keys), keys: keys.clone() },
             report,
@@ -206,12 +254,24 @@ impl Stock {
 
     fn share(&self, operator: Operator, report: &Report) -> Share {
         let header = report.header();
-        let term = if header.meter == NEWCOMER { Term::Amended } else { Term::First };
-        let seat = self.seat(Peer { operator, slice: self.committee.slice_of(header.meter) }, term);
-        let pads = seat.roster.slot(header.meter).and_then(|slot| seat.keyring.get(slot)).unwrap_or_default();
+        let peer = Peer { operator, slice: self.slice_of(header.meter) };
+        let seat = match (header.epoch, header.meter) {
+            (0, NEWCOMER) => self.seat(peer, Term::Amended),
+            (0, _) => self.seat(peer, Term::First),
+            // It goes on reporting, though no seat of the second epoch has it.
+            (_, LEAVER) => Arc::new(self.seat_under(peer, 1, self.roster(Term::First))),
+            _ => self.seat(peer, Term::HandedOver),
+        };
+        let slot = seat.roster.slot(header.meter).expect("that roster has the meter");
+        seat.warm(slot);
+        let pads = seat.keyring.get(slot).unwrap_or_default();
         let offset = Scalar::from_bytes_mod_order(header.offset);
         ShareKey::new(seat.threshold(), operator).share(pads, header.interval, &header.nonce, offset)
     }
+}
+
+fn propose(committee: &Committee, place: Place, utility: &SigningKey) -> Amendment {
+    Amendment::sign(place, Change::Committee(Box::new(committee.file().clone())), utility)
 }
 
 fn class(meter: MeterId) -> Class {

@@ -24,18 +24,24 @@ pub(crate) const RETURNERS: [MeterId; 2] = [2, 55];
 /// It asks to move this one to Abbey.
 pub(crate) const MOVER: MeterId = 84;
 
-/// Which roster holds.
+/// Which roster and which committee hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Term {
     First,
     Amended,
     Consented,
+    /// The same roster, under the second committee.
+    HandedOver,
 }
 
 impl Term {
     /// The term once so many adoptions hold.
     pub fn after(adoptions: usize) -> Self {
-        [Self::First, Self::Amended, Self::Consented][adoptions.min(2)]
+        [Self::First, Self::Amended, Self::Consented, Self::HandedOver][adoptions.min(3)]
+    }
+
+    pub fn epoch(self) -> usize {
+        usize::from(self == Self::HandedOver)
     }
 
     pub fn enrols(self, meter: MeterId) -> bool {
@@ -44,7 +50,7 @@ impl Term {
 
     /// A position in [`DISTRICTS`].
     pub fn district_of(self, meter: MeterId) -> usize {
-        let moved = self == Self::Consented && meter == MOVER;
+        let moved = self >= Self::Consented && meter == MOVER;
         DISTRICTS.iter().position(|(_, meters)| meters.contains(&meter) && !moved).unwrap_or(0)
     }
 
@@ -63,11 +69,11 @@ impl Term {
         match self {
             Self::First => true,
             Self::Amended => meter != NEWCOMER && !RETURNERS.contains(&meter),
-            Self::Consented => meter != RETURNERS[0],
+            Self::Consented | Self::HandedOver => meter != RETURNERS[0],
         }
     }
 
     fn sizes(self) -> [usize; DISTRICTS.len()] {
-        if self == Self::Consented { [182, 30, 22, 2] } else { [202, 30, 23, 1] }
+        if self >= Self::Consented { [182, 30, 22, 2] } else { [202, 30, 23, 1] }
     }
 }

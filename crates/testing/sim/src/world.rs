@@ -65,10 +65,9 @@ impl World {
             1,
         );
         log::count("plan.three_workers", u64::from(plan.workers == 3));
-        let stock = Stock::get(plan.threshold, plan.workers);
+        let stock = Stock::get(&plan);
         let judge = Arc::new(Judge::new(plan.clone(), stock.clone()));
-        let network =
-            Arc::new(Network::new(context.child("network"), plan.clone(), &stock.committee, judge.clone()));
+        let network = Arc::new(Network::new(context.child("network"), plan.clone(), &stock, judge.clone()));
         let host = |index| Host::new(index, plan.clone(), stock.clone(), network.clone());
         let hosts: Vec<_> = (0..plan.hosts.len()).map(host).collect();
         hosts.iter().for_each(Host::adjust);

@@ -2,7 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
-use gridsum_sim::{Plan, campaign, run};
+use gridsum_sim::{HANDOVER_SEEDS, Plan, campaign, run};
+use std::ops::Range;
 use std::path::Path;
 
 /// A run of seeds that never reaches one of these has stopped testing it.
@@ -65,15 +66,33 @@ const PATHS: &[&str] = &[
     "totals.under_a_new_roster",
 ];
 
+const HANDOVER_PATHS: &[&str] = &[
+    "epochs.rivals_taken",
+    "epochs.secrets_erased",
+    "lies.filibuster",
+    "meter.wrong_epoch",
+    "totals.after_a_consent",
+    "totals.opened_after_a_handover",
+];
+
 #[test]
 fn three_hundred_seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let summary = campaign(0..300, 5);
+    play(0..300, PATHS);
+}
+
+#[test]
+fn handovers_keep_every_promise_and_come_to_pass() {
+    play(HANDOVER_SEEDS.start..HANDOVER_SEEDS.start + 12, HANDOVER_PATHS);
+}
+
+fn play(seeds: Range<u64>, paths: &[&str]) {
+    let summary = campaign(seeds, 5);
     assert!(
         summary.failures.is_empty(),
         "replay with `gridsum-lab simulate --replay SEED`: {:#?}",
         summary.failures
     );
-    for path in PATHS {
+    for path in paths {
         assert!(summary.counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
     }
 }

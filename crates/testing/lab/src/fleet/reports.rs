@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use gridsum_crypto::schnorr::SigningKey;
 use gridsum_meter::{Dealer, Recipient};
+use gridsum_protocol::committee::Terms;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
 use gridsum_protocol::roster::Class;
@@ -103,11 +104,16 @@ pub struct Maker {
 impl Maker {
     /// Prepares the committee's keys.
     pub fn new(keys: Keys) -> Result<Self> {
-        let recipient = keys.recipient()?;
+        Self::with_terms(keys, &keys.terms())
+    }
+
+    /// The same meters' reports for another committee of the same size, such as a later epoch's.
+    pub fn with_terms(keys: Keys, terms: &Terms) -> Result<Self> {
+        let recipient = Recipient::new(terms)?;
         let model = |class| Dealer::new(0, class, keys.forger(0), &recipient).report(0, 0);
         let models = [model(Class::Household)?, model(Class::Industrial)?];
         let stray_key = SigningKey::from_seed(keys.forger(0).as_bytes());
-        Ok(Self { keys, keyset: keys.keyset(), recipient, models, stray_key })
+        Ok(Self { keys, keyset: terms.keyset(), recipient, models, stray_key })
     }
 
     /// Makes one report.

@@ -48,7 +48,7 @@ pub enum Rule {
     Answer,
     /// Each total is signed by a quorum and is the exact sum of its list. Small sets are refused.
     Total,
-    /// An interval has one roster, one decision and one set of totals.
+    /// An interval has one committee, one roster, one decision and one set of totals.
     Agreement,
     /// No share leaves an operator, but its sums over the decided sets once the decision is on its disk.
     Privacy,

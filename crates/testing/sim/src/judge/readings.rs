@@ -98,7 +98,7 @@ impl Judge {
             return;
         };
         fate.outcomes.insert(outcome);
-        let proven = |receipt: Option<Receipt>| receipt?.verify(&self.stock.committee).ok();
+        let proven = |receipt: Option<Receipt>| receipt?.verify(self.stock.addressee(pick.interval)).ok();
         if receipt.is_some_and(|receipt| proven(receipt) != Some(outcome)) {
             self.fail(Rule::Answer, format!("the receipt for {pick:?} does not prove {outcome:?}"));
         }
@@ -129,7 +129,9 @@ impl Judge {
             let saved = fate.outcomes.contains(&Verdict::Saved) || fate.ackers.len() >= witnesses;
             let rejected =
                 fate.outcomes.iter().any(|outcome| *outcome != Verdict::Saved) || !fate.rejecters.is_empty();
-            let genuine = pick.kind.is_signed() && term.enrols(pick.meter);
+            let is_misdirected = self.stock.addressed(interval) != term.epoch();
+            log::count("meter.wrong_epoch", u64::from(is_misdirected));
+            let genuine = pick.kind.is_signed() && term.enrols(pick.meter) && !is_misdirected;
             let good = genuine && pick.kind.is_good();
             let owed =
                 good && fate.reached.len() >= witnesses && !readings.signed_twice(interval, pick.meter);

@@ -3,7 +3,7 @@
 use super::{Judge, Rule};
 use crate::log;
 use crate::plan::{REPORTS_KEPT_FOR_GOOD, Role};
-use crate::stock::{NOTICE_INTERVALS, Pick};
+use crate::stock::Pick;
 use crate::town::{DISTRICTS, Term};
 use gridsum_aggregator::Peer;
 use gridsum_protocol::evidence::{Culprit, Evidence};
@@ -39,11 +39,20 @@ impl Judge {
         let (mut totals, interval, slice) =
             (self.totals.lock(), served.interval(), self.plan.hosts[host].slice);
         if !totals.signatures.contains(&served.signed) {
-            if let Err(error) = served.verify(&self.stock.committee) {
+            // Whether that committee was in charge is checked at the end, when all earlier totals are known.
+            let verdicts = self.stock.epochs.iter().map(|epoch| served.verify(&epoch.committee));
+            if let Some(Err(error)) = verdicts.reduce(Result::or) {
                 return self
                     .fail(Rule::Total, format!("host {host} serves totals for {interval}, but {error}"));
             }
             totals.signatures.push(served.signed.clone());
+        }
+        let is_planned = |digest| self.stock.amendments.iter().any(|planned| planned.digest() == digest);
+        if !served.signed.summary.amendment.is_none_or(is_planned) {
+            return self.fail(
+                Rule::Agreement,
+                format!("interval {interval} adopts what lacks the operators' approval"),
+            );
         }
         let first = totals.publications.entry(interval).or_insert_with(|| served.clone());
         if (first.signed.summary, &first.statements) != (served.signed.summary, &served.statements) {
@@ -74,7 +83,7 @@ impl Judge {
         }
     }
 
-    /// What is still owed: to the utility its change and the consent to it, and to auditors `f + 1` honest operators that serve
+    /// What is still owed: to the utility each of its amendments, and to auditors `f + 1` honest operators that serve
     /// every listed report.
     pub fn debt(&self) -> Option<String> {
         let totals = self.totals.lock();
@@ -100,7 +109,10 @@ impl Judge {
             Culprit::Operator(operator) => self.plan.role(operator) != Role::Honest,
             Culprit::Meter(meter) => self.readings.lock().signed_twice(evidence.interval(), meter),
         };
-        if !guilty || evidence.verify(&self.stock.committee, Some(self.stock.roster(Term::First))).is_none() {
+        let roster = Some(self.stock.roster(Term::First));
+        if !guilty
+            || self.stock.epochs.iter().all(|epoch| evidence.verify(&epoch.committee, roster).is_none())
+        {
             self.fail(Rule::Evidence, format!("host {host} wrongly accuses {accused} of {kind}"));
         }
         let name = match evidence {
@@ -112,9 +124,18 @@ impl Judge {
         log::count(name, 1);
     }
 
+    /// The second committee's first interval, once its handover is adopted.
+    pub fn boundary(&self) -> Option<Interval> {
+        self.totals.lock().adoptions().nth(Term::Consented as usize).map(|adopted| self.holds_from(adopted))
+    }
+
+    fn holds_from(&self, adopted: Interval) -> Interval {
+        adopted + self.stock.committee(Term::First).terms().notice_intervals
+    }
+
     /// Which roster holds in an interval, by the totals before it.
-    pub(super) fn term(&self, interval: Interval) -> Term {
-        let holds = |adopted: &Interval| adopted + NOTICE_INTERVALS <= interval;
+    pub fn term(&self, interval: Interval) -> Term {
+        let holds = |adopted: &Interval| self.holds_from(*adopted) <= interval;
         Term::after(self.totals.lock().adoptions().filter(holds).count())
     }
 
@@ -170,6 +191,14 @@ impl Judge {
                 format!("interval {interval}'s roster does not follow from the adoptions"),
             );
         }
+        if signed.verify(self.stock.committee(term)).is_err() {
+            self.fail(Rule::Agreement, format!("interval {interval} is signed by another epoch's committee"));
+        }
+        log::count("totals.after_a_handover", u64::from(term == Term::HandedOver));
+        log::count(
+            "totals.opened_after_a_handover",
+            u64::from(term == Term::HandedOver && !opened.is_empty()),
+        );
         log::count("totals.under_a_new_roster", u64::from(term == Term::Amended));
         log::count("totals.after_a_consent", u64::from(term == Term::Consented));
         let published: Vec<_> =

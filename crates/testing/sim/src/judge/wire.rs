@@ -54,7 +54,7 @@ impl Judge {
         if !self.plan.role(operator).follows_protocol() {
             return;
         }
-        let leaves = to.iter().any(|&host| self.plan.hosts[host].operator != operator);
+        let leaves = to.iter().any(|&host| !self.plan.are_siblings(host, from));
         if leaves {
             self.wire.lock().released.insert(bytes.clone());
         }
@@ -151,9 +151,7 @@ impl Judge {
             let (term, Some(counted)) = (self.term(interval), self.counted(interval)) else { continue };
             let allowed = openable(term, &counted);
             for district in by_district(term, &counted) {
-                let on = |slice| {
-                    district.iter().filter(move |pick| self.stock.committee.slice_of(pick.meter) == slice)
-                };
+                let on = |slice| district.iter().filter(move |pick| self.stock.slice_of(pick.meter) == slice);
                 let parts = (0..self.plan.workers).map(|slice| on(slice).copied().collect::<Vec<_>>());
                 sets.extend(
                     parts.chain([district.clone()]).filter(|set| set.len() > 1 && !allowed.contains(set)),

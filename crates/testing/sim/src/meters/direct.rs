@@ -37,7 +37,8 @@ impl Fleet {
             let now = ORIGIN_MS + sending.at_ms;
             for &pick in &sending.reports {
                 let (signed, token) = (&stock.report(pick).signed, (meters.len() as u32).to_le_bytes());
-                let (committee, sent_ms) = (stock.committee.clone(), if sending.candid { now } else { 0 });
+                let (committee, sent_ms) =
+                    (stock.addressee(pick.interval).clone(), if sending.candid { now } else { 0 });
                 let exchange = Direct::new(committee, &signed.parcel, &signed.keys, token, sent_ms, now);
                 network.schedule(sending.at_ms, Event::Alarm(meters.len()));
                 meters.push(Meter {
@@ -88,9 +89,12 @@ impl Fleet {
         crate::log::count("datagrams.exchanges_finished", 1);
     }
 
-    /// The first meter that still waits.
+    /// The first meter that still waits. None is owed an answer from a committee whose time had not come: a real
+    /// meter has the handover, which says when that is, before it has the committee.
     pub fn debt(&self) -> Option<String> {
-        let Meter { sending, pick, .. } = self.meters.iter().find(|meter| meter.exchange.is_some())?;
+        let is_owed = |interval| self.stock.addressed(interval) <= self.network.judge.term(interval).epoch();
+        let mut waiting = self.meters.iter().filter(|meter| meter.exchange.is_some());
+        let Meter { sending, pick, .. } = waiting.find(|meter| is_owed(meter.pick.interval))?;
         Some(format!(
             "{pick:?}, sent direct at {} ms, has no final answer",
             self.plan.sendings[*sending].at_ms
@@ -100,10 +104,13 @@ impl Fleet {
     fn send(&mut self, now_ms: u64, index: usize, operator: Operator, bytes: Bytes) {
         let Meter { sending, pick, .. } = self.meters[index];
         let Sending { at_ms, to, others_after_ms, .. } = self.plan.sendings[sending];
-        let peer = Peer { operator, slice: self.stock.committee.slice_of(pick.meter) };
+        let peer = Peer { operator, slice: self.stock.slice_of(pick.meter) };
         let origin = Origin { meter: Some(index), pick, request_bytes: bytes.len() };
         let has_report = bytes.ends_with(self.stock.report(pick).report.bytes());
-        for host in (0..self.plan.hosts.len()).filter(|&host| self.plan.hosts[host] == peer) {
+        let (plan, epoch) = (&self.plan, self.stock.addressed(pick.interval));
+        for host in
+            (0..plan.hosts.len()).filter(|&host| plan.hosts[host] == peer && plan.is_member(host, epoch))
+        {
             let Some(after_ms) = (if to.contains(host) { Some(0) } else { others_after_ms }) else {
                 continue;
             };

@@ -48,7 +48,7 @@ pub(crate) fn ship(
     for (sending, slice) in sendings.flat_map(|s| (0..plan.workers).map(move |slice| (s, slice))) {
         let Sending { at_ms, interval, persistent, candid, .. } = *sending;
         let mut reports = sending.reports.clone();
-        reports.retain(|pick| stock.committee.slice_of(pick.meter) == slice);
+        reports.retain(|pick| stock.slice_of(pick.meter) == slice);
         let names: Vec<_> =
             reports.iter().map(|pick| (pick.meter, stock.report(*pick).report.id())).collect();
         let shipment = Arc::new(Shipment {
@@ -57,11 +57,13 @@ pub(crate) fn ship(
             persistent,
             late: candid && at_ms > SCHEDULE.cutoff(interval),
             reports,
-            tracker: Mutex::new(Tracker::new(stock.committee.clone(), interval, &names)),
+            tracker: Mutex::new(Tracker::new(stock.addressee(interval).clone(), interval, &names)),
             stock: stock.clone(),
             judge: judge.clone(),
         });
-        for host in hosts.iter().filter(|host| plan.hosts[host.index].slice == slice) {
+        let serves =
+            |host: usize| plan.hosts[host].slice == slice && plan.is_member(host, stock.addressed(interval));
+        for host in hosts.iter().filter(|host| serves(host.index)) {
             let after_ms = if sending.to.contains(host.index) { Some(0) } else { sending.others_after_ms };
             let Some(after_ms) = after_ms.filter(|_| !names.is_empty()) else { continue };
             let (shipment, host, operator) =

@@ -8,7 +8,7 @@ use gridsum_adversary::Strategy;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-type Theme = (&'static str, fn(&mut Draft));
+pub(super) type Theme = (&'static str, fn(&mut Draft));
 
 /// Each with its weight.
 pub(super) const THEMES: &[(Theme, u32)] = &[

@@ -1,16 +1,19 @@
 //! What a seed stands for: a committee, what its meters do, who lies, and which faults strike when.
 
 mod attacks;
+mod changes;
 mod faults;
 mod hacks;
 mod sendings;
 mod weather;
 
+pub(crate) use changes::Handover;
 pub(crate) use faults::{Cue, Effect, Fault, Loss, Start};
 pub(crate) use sendings::{Path, Sending};
 
 use crate::Rng;
 use crate::stock::SCHEDULE;
+use crate::succession::REPLACED;
 use gridsum_adversary::Strategy;
 use gridsum_aggregator::{Peer, Tuning};
 use gridsum_protocol::{Interval, Operator, OperatorSet, Slice, Threshold};
@@ -18,6 +21,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use std::fmt;
 use std::ops::Range;
+
+/// The seeds whose runs have a handover. All others have one committee throughout.
+pub const HANDOVER_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
 
 /// No run lasts this many intervals.
 pub(crate) const REPORTS_KEPT_FOR_GOOD: u64 = 1_000;
@@ -44,10 +50,11 @@ pub struct Plan {
     pub(crate) sync_ms: u64,
     /// By operator. At most `f` are other than honest.
     pub(crate) roles: Vec<Role>,
-    /// The worker that each host runs. Twins' second copies come last.
+    /// The worker that each host runs. A newcomer's come after the first committee's, and twins' second copies last.
     pub(crate) hosts: Vec<Peer>,
     /// The host to which the utility hands a change of roster, if it makes one.
     pub(crate) amendment_to: Option<usize>,
+    pub(crate) handover: Option<Handover>,
     pub(crate) faults: Vec<Fault>,
     pub(crate) sendings: Vec<Sending>,
 }
@@ -139,11 +146,13 @@ impl Plan {
             roles: vec![Role::Honest; size],
             hosts: threshold.operators().flat_map(|operator| peers(operator, workers)).collect(),
             amendment_to: None,
+            handover: None,
             faults: Vec::new(),
             sendings: Vec::new(),
         };
         let mut draft = Draft { plan, rng, quiet: 0..0 };
-        let (theme, compose) = weighted(&mut draft.rng, attacks::THEMES);
+        let themes = if HANDOVER_SEEDS.contains(&seed) { changes::THEMES } else { attacks::THEMES };
+        let (theme, compose) = weighted(&mut draft.rng, themes);
         draft.plan.theme = theme;
         compose(&mut draft);
         draft.choose_paths();
@@ -164,7 +173,23 @@ impl Plan {
 
     /// Whether a host belongs to a twin's second copy.
     pub(crate) fn is_second(&self, host: usize) -> bool {
-        host >= self.threshold.size() * usize::from(self.workers)
+        host / usize::from(self.workers) >= self.threshold.size() + usize::from(self.handover.is_some())
+    }
+
+    /// Whether a host belongs to the operator that a handover brings in.
+    pub(crate) fn is_newcomer(&self, host: usize) -> bool {
+        self.handover.is_some() && host / usize::from(self.workers) == self.threshold.size()
+    }
+
+    /// Whether a host is in an epoch's committee.
+    pub(crate) fn is_member(&self, host: usize, epoch: usize) -> bool {
+        self.hosts[host].operator != REPLACED || self.is_newcomer(host) == (epoch > 0)
+    }
+
+    /// The operator that leaves and the one that takes its number are not the same.
+    pub(crate) fn are_siblings(&self, one: usize, other: usize) -> bool {
+        self.hosts[one].operator == self.hosts[other].operator
+            && self.is_newcomer(one) == self.is_newcomer(other)
     }
 
     /// Every host of these operators.
@@ -181,6 +206,7 @@ impl fmt::Display for Plan {
         for (host, Peer { operator, slice }) in self.hosts.iter().enumerate() {
             writeln!(f, "host {host}: operator {operator}, worker {slice}, {:?}", self.role(*operator))?;
         }
+        self.handover.iter().try_for_each(|handover| writeln!(f, "{handover:?}"))?;
         self.faults.iter().try_for_each(|fault| writeln!(f, "{fault:?}"))?;
         self.sendings.iter().try_for_each(|sending| writeln!(f, "{sending}"))
     }
@@ -206,7 +232,10 @@ impl Draft {
 
     /// Gives a role to an operator that is honest so far.
     fn cast(&mut self, role: Role) -> Operator {
-        let operator = self.shuffled(self.plan.operators(|role| role == Role::Honest))[0];
+        let mut honest = self.shuffled(self.plan.operators(|role| role == Role::Honest));
+        // Colluders know each other by one key for each number, and twins share one.
+        honest.retain(|it| *it != REPLACED || self.plan.handover.is_none() || role.follows_protocol());
+        let operator = honest[0];
         self.plan.roles[operator.index()] = role;
         if role == Role::Twins {
             self.plan.hosts.extend(peers(operator, self.plan.workers));
