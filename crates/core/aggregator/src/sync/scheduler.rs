@@ -160,7 +160,8 @@ impl Scheduler {
             let own_ms = source.map_or(0, |source| 2 * source.reply_ms).min(turns * PATIENCE_MS_MAX);
             // Reports take longer, as they must wait for a core. Once they have come, their check closes the request.
             let is_reports = matches!(request.ask, Ask::Reports(_));
-            let lost_ms = own_ms.max((turns * self.patience_ms) << u8::from(is_reports));
+            let queue_ms = if is_reports { 2 * cx.tuning.retry_ms } else { 0 };
+            let lost_ms = own_ms.max(turns * self.patience_ms + queue_ms);
             cx.now() >= request.sent + lost_ms && !(is_reports && request.bytes == 0)
         };
         let lost: Vec<_> = self.open.extract_if(.., is_lost).collect();
@@ -237,6 +238,21 @@ mod tests {
         assert!(matches!(patience_ms, [250, 250, 1_700..2_000]), "{patience_ms:?}");
         (0..500).for_each(|_| drop(scheduler.tick(&cx)));
         assert_eq!(scheduler.patience_ms(), 250);
+    }
+
+    #[test]
+    fn slow_links_do_not_make_a_dropped_request_for_reports_cost_half_the_close() {
+        let mut cx = context();
+        let mut scheduler = Scheduler::new(&cx);
+        for peer in 2..=4 {
+            exchange(&mut scheduler, peer, 1, PATIENCE_MS_MAX * u64::from(peer - 1), &mut cx);
+        }
+        scheduler.send(Operator(5), Ask::Reports(Vec::new()), 1, &mut cx, |_| Message::Batches(Vec::new()));
+        let lost = [16_999, 17_000].map(|after_ms| {
+            cx.clock.set(3 * PATIENCE_MS_MAX + after_ms);
+            scheduler.tick(&cx).len()
+        });
+        assert_eq!((scheduler.patience_ms(), lost), (PATIENCE_MS_MAX, [0, 1]));
     }
 
     #[test]
