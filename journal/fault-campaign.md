@@ -6,7 +6,7 @@ The results are in [Promises](../docs/promises.md).
 
 **Result.** No promise was broken, in 103 runs with 50,000 meters and 8 with two million, nor in [the repeat](#the-repeat). One attack slowed the large committee
 badly, one scenario was wrong, and two older tests were looser than they should be. [Later passes](#three-more-passes), under more load, did lose
-readings, though never a saved one, and twice missed the deadline. [9368f83](#every-run-passes) passed every run, but [a new scenario](#after-the-last-change-to-the-door) made its successor miss the deadline. [054bbf5](#after-narrow-links-were-mended) meets it, narrowly.
+readings, though never a saved one, and twice missed the deadline. [9368f83](#every-run-passes) passed every run, but [a new scenario](#after-the-last-change-to-the-door) made its successor miss the deadline. [054bbf5](#after-narrow-links-were-mended) meets it, narrowly. [Version 0.2.0](#after-the-cutoff-became-exact) missed it once on very slow links, and was mended.
 
 ## Choices
 
@@ -275,6 +275,55 @@ for its first interval, against 52.0 s before. All seven are faulty in that inte
 At d47ba84 another outsider played the campaign, `scripts/full-links` and [five of those 14 runs](earlier-results.md#on-separate-machines), once each. **Nothing failed,** and the five times were within 1.2 s of the
 first ones before. In the `phantom` run 189 honest readings were late, rightly: they left 7 ms after the cutoff. The five runs used gateways, so they show that the limit
 does no harm there, and not that it helps two million meters that send directly.
+
+## After the cutoff became exact
+
+Another outsider [checked the tests that had been replaced](replaced-tests.md), held the list in [Promises](../docs/promises.md) against the checker's rules, and played
+the runs below, once each. A record can judge P1 to P3 and P5 to P10, and P4 only by what was published. Of the lesser promises these runs try four: the cutoff is exact,
+no sender moves the deadline, a cutoff that fits the link loses nothing, and a gateway changes no answer. **No saved reading was lost, and no total was wrong. One run missed the deadline.**
+
+**Two million meters, with real power cuts** (4389648). Seven machines with 8 cores were 50 ms apart, and eight more played meters. These sent over 37 s, with the cutoff at 40 s;
+0.5% died mid-send, and 0.2% were late. Both runs passed both judges.
+
+| path | faults, in seconds after the close | saved | of those, lost | cutoff to last total |
+|---|---|--:|--:|--:|
+| direct | power cut to all seven from 11 to 14, and from 37 to 43 | 1,968,294 | 0 | 10.6 s |
+| gateways | `ack-and-drop`, and a power cut to three others from 13 to 17 | 1,986,384 | 0 | 0.5 s |
+
+In the first, 19,698 readings sent from 36 to 37 s were told `late`, rightly: the power went before they were on a disk, and came back after the cutoff. In the second, another cut was meant for the close, and came after the totals.
+
+**Two more runs were spoilt by their timetable,** a split on the direct path and the first run again with uploads. The later began while the earlier's meters still waited for answers, and handed its outcomes to the wrong observer.
+The checker failed that record on six rules, as it should. We know that it was mixed because it counts no datagram, and ended 184 s after its close, when the later run did. Neither says anything about the committee.
+
+**`scripts/full-links`** passed all 12 runs at 7cf1c20. With the cutoff that the rate calls for, no reading was late, and totals came within 0.4 s. The floor on saved readings was added meanwhile; each rushed run saved at least 1.8 times as many.
+
+| rushed: saved of 50,075, and cutoff to total | 200 Mbit/s | 70 Mbit/s | 45 Mbit/s |
+|---|--:|--:|--:|
+| uploads | 21,728; 3.2 s | 9,873; 4.6 s | 5,716; 5.6 s |
+| datagrams | 39,499; 9.0 s | 20,450; 18.9 s | 15,588; 29.3 s |
+
+**Part of the campaign** was played with the margin of 250 ms restored, on seven cores of a machine whose load was 40 to 160. The builds were those of 0.2.0, a few commits apart.
+
+| scenario | workers | worst cutoff to total, s: gateways | direct | batched |
+|---|--:|--:|--:|--:|
+| `rush-phantom-slow` | 1, and 3 for batched | 19.2 | 18.9 | 19.4 |
+| `rush-censor-pause` | 1 | 13.1 | 10.0 | |
+| `patchy-equivocate-cut` | 3 | 8.6 | 18.4 | 8.5 |
+| `ack-and-drop-kill-three` | 3 | 30.6 | 7.4 | 7.1 |
+| `far-all-restart`, the two intervals that have a deadline | 3 | 44.3 | **61.3, failed** | |
+| the same, after the fix | 3 | 42.9 | 39.5 | |
+
+**One dropped request cost 32 s.** In the failed run, one honest node sealed 35 s after the cutoff and the others after 11 s, and two liars made it necessary. A build that logged every request that was given up showed why, and took 82 s.
+Requests for reports had gone unanswered by honest peers, probably because their links had not formed yet. The [scheduler](one-scheduler.md) gave such a request eight times its patience, which on these links is 4 s.
+It now gives four times, and a second: 17 s here, and 2 s on ordinary links, as before. With that change the logging build took 32 s, though the machine was also less busy.
+
+We first guessed that stale replies to pulls barred peers from being asked again, and then that a peer's full queue had dropped the requests. A count of the second found none.
+
+**What is left.** On such links 19 to 23 s go in failed views. And a branch is asked of every peer in turn, where each liar can hold it up for 4 s: in the logging build that once cost 14 s. With the 17 s, all three together would come close to the deadline.
+Before the scheduler, the slowest interval that had a deadline took 35.3 s.
+
+**One figure is not explained.** The first interval of `far-all-restart` has no deadline, since all seven are faulty in it, and took 46 to 74 s in five runs. Through gateways, after the fix, it took **151.8 s.**
+The run passed, so its logs were deleted. Both runs through gateways also saved 10,000 to 20,000 fewer readings than the direct ones, all of which the rules excuse.
 
 ## Wrong guesses
 
