@@ -311,7 +311,7 @@ The checker failed that record on six rules, as it should. We know that it was m
 | `patchy-equivocate-cut` | 3 | 8.6 | 18.4 | 8.5 |
 | `ack-and-drop-kill-three` | 3 | 30.6 | 7.4 | 7.1 |
 | `far-all-restart`, the two intervals that have a deadline | 3 | 44.3 | **61.3, failed** | |
-| the same, after the fix | 3 | 42.9 | 39.5 | |
+| the same, after the fix | 3 | 42.9 | 39.5 | 36.9 |
 
 **One dropped request cost 32 s.** In the failed run, one honest node sealed 35 s after the cutoff and the others after 11 s, and two liars made it necessary. A build that logged every request that was given up showed why, and took 82 s.
 Requests for reports had gone unanswered by honest peers, probably because their links had not formed yet. The [scheduler](one-scheduler.md) gave such a request eight times its patience, which on these links is 4 s.
@@ -322,8 +322,8 @@ We first guessed that stale replies to pulls barred peers from being asked again
 **What is left.** On such links 19 to 23 s go in failed views. And a branch is asked of every peer in turn, where each liar can hold it up for 4 s: in the logging build that once cost 14 s. With the 17 s, all three together would come close to the deadline.
 Before the scheduler, the slowest interval that had a deadline took 35.3 s.
 
-**One figure is not explained.** The first interval of `far-all-restart` has no deadline, since all seven are faulty in it, and took 46 to 74 s in five runs. Through gateways, after the fix, it took **151.8 s.**
-The run passed, so its logs were deleted. Both runs through gateways also saved 10,000 to 20,000 fewer readings than the direct ones, all of which the rules excuse.
+**One figure is not explained.** The first interval of `far-all-restart` has no deadline, since all seven are faulty in it, and took 46 to 74 s in seven runs. Through gateways, after the fix, it took **151.8 s.**
+The run passed, so its logs were deleted, and a repeat that kept them took 57.2 s. The campaign's two runs through gateways also saved 10,000 to 20,000 fewer readings than the direct ones, all of which the rules excuse.
 
 ## Wrong guesses
 
