@@ -1,4 +1,4 @@
-//! What one meter's statement costs the office, on one core: `cargo run --release -p gridsum-billing --example costs`.
+//! What one meter's statement costs the office, on one core: `cargo run --release -p gridsum-billing --example statement_costs`.
 
 use gridsum_crypto::pad::ExchangeSecret;
 use gridsum_crypto::schnorr::{self, SigningKey};
