@@ -45,6 +45,10 @@ The counters of the machines' interfaces showed where they went:
 The second hardly shows while five of seven acks are enough, and costs seconds when two operators lie. Both now spread what is due over a tenth of a second or so. Our first pacing counted sleeps of 1 ms, which
 doubled the median wait for an ack on those machines. It now goes by the clock.
 
+That left 1 or 2 such readings lost in each of two runs. To be sure of the cause, we changed one thing: the queues of the machines that play meters went from 2,000 packets to 30,000.
+The same two scenarios then lost none, and the one without planted loss needed no resend in 14 million datagrams. So the datagrams had never left their machine, and the checker, which
+takes a dying meter's word for whom it reached, was right to fail those runs. A real meter has a link of its own, and one that dies after a lost datagram is simply not counted.
+
 ## Not built: the proof only to those who check it
 
 Only three operators check a report's proof, so the other four could get a stub, which would save about 2 kB of a meter's 7. But then only three
