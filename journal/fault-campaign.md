@@ -325,6 +325,26 @@ Before the scheduler, the slowest interval that had a deadline took 35.3 s.
 **One figure is not explained.** The first interval of `far-all-restart` has no deadline, since all seven are faulty in it, and took 46 to 74 s in seven runs. Through gateways, after the fix, it took **151.8 s.**
 The run passed, so its logs were deleted, and a repeat that kept them took 57.2 s. The campaign's two runs through gateways also saved 10,000 to 20,000 fewer readings than the direct ones, all of which the rules excuse.
 
+## On the final code
+
+These are runs of 9dcf6e3, once each. Earlier, at ee1a301, 83 of the campaign's 88 runs with one worker were played on the direct and batched paths, each on 8 cores of its own, and all passed.
+
+**Through gateways, 26 of 27 scenarios passed,** with six at a time on 32 cores. `lie-probe` failed. In its third interval 2,176 readings, sent in the last second or so before the cutoff but outside the margin of 250 ms, were told `late`.
+None had been saved, every total was exact, and none that was sent 3 s or more before the cutoff was lost. So the promise as it is worded held, and the campaign's stricter rule did not.
+We suspect that a starved gateway was slow, perhaps in [asking about tickets first](outside-attack.md#junk-at-a-gateway), which adds a round trip. That is not confirmed, nothing was changed, and the run was not repeated.
+
+**Two million meters on separate machines,** set up as in the last section, were played by yet another outsider. All four runs passed the checker. The second judge passed the first three, and did not finish the last.
+
+| path | faults, in seconds after the close | saved | of those, lost | cutoff to last total |
+|---|---|--:|--:|--:|
+| direct | `equivocate`; three split from four, from 12 to 48; a power cut to one from 25 to 28 | 1,987,018 | 0 | 18.8 s, which is 11 s after the healing |
+| batched | power cut to all seven from 10 to 13, and from 36 to 42 | 1,936,651 | 0 | 9.3 s |
+| direct | one loses its power and its disk from 12 to 15; another is paused from 30 to 46 | 1,988,249 | 0 | 0.66 s |
+| direct | power cut to all seven, as above | 1,935,934 | 0 | 10.1 s |
+
+In each run that cut all seven, about 52,000 readings sent from 36 to 37 s were rightly told `late`, as no node was up until after the cutoff.
+With more than two faults, direct meters waited long for their acks: 84 s (p99) in the split, and 37 s after the power cuts, against 10 s in uploads. We suspect their slow polls after the cutoff.
+
 ## Wrong guesses
 
 - We expected a committee that loses one worker at each of six operators to go on, since no slice had lost more than two. Readings are

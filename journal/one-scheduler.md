@@ -113,3 +113,7 @@ The same run then took **31 s**, and kept every promise. Each figure is one run 
 - With datagrams a narrow node fetches what its link dropped whenever the meters pause, which is well over 100 bytes a reading. It costs no time.
 - Hacked meters give a liar real reports to name that honest lanes do not, and those ids travel whole. No strategy here plays that.
 - The code for all this is about 200 lines longer than what it replaced.
+
+## Later, at two million
+
+After [uploads were sent in order](uploads-in-order.md), the narrow node took 60 bytes a reading under `ambush` and 53 under `shun`, and the closes took 3.4 and 1.1 s. `phantom` was not played again.

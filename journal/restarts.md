@@ -47,3 +47,6 @@ roster now takes 0.08 s and the rest, with the pads, 0.14 to 0.18 s.
 
 **What is left** is the replay, which is half decoding and hashing and half waiting for memory, and the summing beside it. Both
 should take about 3 s at two million. Going below that needs the checkpoints, and a snapshot of the table of reports.
+
+**At two million** on separate machines, the time fell from 17.5, 18.2 and 18.0 s to 7.5, 11.5 and 11.3 s. The cutoff was 20 s. The slower two were on
+slower machines, which were still verifying when they were killed, so meters had to send some reports again.

@@ -1,81 +1,67 @@
 # Where things stand
 
-The code is that of `d47ba84`, but for one refactoring, after which 1,500 simulator seeds gave the same counts. [Promises](../docs/promises.md) has its results, and [performance](../docs/performance.md) its figures.
-Most runs on separate machines are of `d95ffaf` or `054bbf5`, a few small fixes earlier.
+This is the state of version 0.2.0. [Promises](../docs/promises.md#latest-results) has its results, and [performance](../docs/performance.md) its figures.
 
 ## What was found and fixed
 
-No test or review found a wrong total or a leaked reading. These could lose a reading or a total, or stop the committee.
+No test or review found a wrong total. These could give away a reading, lose one, or stop totals.
 
 | what | found by |
 |---|---|
-| A pass could reach the disk before its report, and leave a lane unsettled for ever. | reading the writer again |
-| After a restart, an operator never took over the proofs of two that were down. | reading the agenda again |
-| Overload, or a gateway's earlier forgeries, had on-time readings turned away: [three times over](overload.md), then [once more](second-review.md). | two million meters; the attackers; a review |
-| Unbatched uploads [collapsed a node](overload.md). | 14 million requests |
-| Liars could [stall a close](liars.md) for minutes, in two ways, and choose the reason for a rejection. | the attackers |
-| An on-time reading dropped, totals lost in a blackout, a live ledger pruned, timeouts that leapt, a meter left waiting, too few reports served. | [the simulator](simulator.md) |
-| A full disk was [taken for damage](disks.md), and the ledger cut. | reading the store |
-| A wholly new committee that started late stalled for good. | [a review](second-review.md) |
-| Six ways for keys to stay on disk, or be left readable. | [two cryptography reviews](cryptography-review.md) |
-| On a full link [four readings in five were called late](full-links.md), and then fetching collapsed. | a throttled network |
-| A starved node shut its door on uploads in its own queue, and was slow to get reports to disk. | [the campaign](fault-campaign.md#three-more-passes) |
-| Two liars could [delay the totals by 10 s](serving-peers.md) by asking for reports. | two million meters |
-| Liars could stop all totals while two committees were proposed, or keep a roster change out. | [the `filibuster` liar](amendments.md) |
-| The page stayed on its last total after a handover to new addresses. | a review |
-| Two honest nodes on a slow link could [refuse each other for ever](dialling.md), which beside two liars stopped all totals. | the campaign |
-| On a full link, nodes [wasted up to two thirds of it](full-links.md#a-seventh-where-the-bytes-went) on each other, and [the slowest gave up first](full-links.md#an-eighth-the-slowest-node). | a throttled network |
-| On very slow links, agreement [spent 40 s in failed views](agreement.md#how-soon-to-lengthen-the-timeouts). | a review |
-| Four addresses could [keep all other strangers' uploads out](the-door.md#when-memory-runs-short). | reading the door |
-| Nodes whose committee files differed called themselves ready. The lab struck late when starved, and recorded `late` for `conflict`. | [the campaign](fault-campaign.md#mended-afterwards) |
-| Two liars beside a narrow link [missed the deadline](narrow-links.md), as honest peers sent the same lanes again and again. | two million meters |
-| Two liars could delay the totals by half a minute, with [long lanes shown to all but one](long-lanes.md). Their seals could waste a link in other ways too. | a review, and the `shun` liar |
-| Totals could be seen a moment before their list, and a change before most operators had it. | [rare failures of the tests](rare-failures.md) |
-| A sender of unbatched reports that fell behind [was then refused too](sending.md#a-sender-that-falls-behind). | 14 million requests |
+| The utility could move a home among invented meters, and a jam could single one out. | [attacks on 0.1](vouching.md) |
+| Strangers could take a node to 13 GB, or keep an interval's readings out. | [the same](strangers.md) |
+| One liar could pass off an old total as the latest. | [the same](staleness.md) |
+| Senders could hold the close for 200 s. | [review](the-cutoff.md) |
+| A late replay could take an on-time report's place, and four lesser faults of admission. | [a review](attacking-admission.md) |
+| Meters' polls collapsed a full link, [before the cutoff](datagrams.md) and [after it](one-scheduler.md#polls-starved-the-close). | two million meters; a throttled network |
+| Eight attacks on availability, by forged addresses, crowds and the utility's key. | [an outsider](outside-attack.md) |
+| Whoever set meters' clocks could read a home, from a total or from a bill, in several ways. | [an outsider](attacking-bills.md) |
+| A restart could abandon an epoch's last round. Liars and rival committees could miss the deadline. | [the simulator](simulator.md) |
+| On very slow links a lost request was given up too late, and a total missed the deadline. | [the campaign](fault-campaign.md#after-the-cutoff-became-exact) |
+| Six rewritten fault tests were weaker than the old. | [a review](replaced-tests.md) |
+| Expired certificates lost every reading, in silence. | [a trial](silent-outages.md) |
 
 ## Where the design changed
 
-A report's id covers its signature; fails go in the lane; a forked lane is followed no further; acks are signed by the upload's groups
-([lanes](lanes.md)). The door shuts at a lull and not at the cutoff ([overload](overload.md), [full links](full-links.md)).
-Passes travel without their ids ([short lanes](short-lanes.md)), and a lane may grow only so fast ([long lanes](long-lanes.md)). There is one instance of the engine for each
-interval ([agreement](agreement.md)). The curve arithmetic, prover and verifier are our own, held to the libraries by tests ([verifier](verifier.md)).
+| change | why |
+|---|---|
+| A meter's number belongs to the district in which it was last approved. | [vouching](vouching.md) |
+| The utility may change 500,000 rows between consents. | [an outside attack](outside-attack.md) |
+| A meter has one place at an operator, and ticket keys go with their epoch. | [tickets](tickets.md) |
+| A slow verdict is sent unasked. | [datagrams](datagrams.md) |
+| Meters answer after a period, and the office signs the moves. | [statements](statements.md) |
+| A sample carries the meter's uptime, and only intervals that it confirms give cover. | [attacking bills](attacking-bills.md) |
 
-## Targets missed
-
-Every "must" is met with two million meters on separate machines, whose processors had AVX-512 IFMA.
+## Musts missed
 
 | target | wanted | got |
-|---|---|---|
-| CPU for a reading, without IFMA, at light load | 3.5 units | 4.1 at 50,000 meters; 2.8 at 200,000 and 2.3 at a million |
-| the same with IFMA, seven nodes on one machine | 3.5 units | 3.15 to 4.03 at 50,000 meters, in four runs of this and earlier code; 1.75 at 200,000 |
-| aim: cutoff to last total, the worst two liars | 3 s | 7.2 s under `shun`; 1.6 to 2.5 s under the others tried, and 4.1 s with four workers |
-| aim: fifth ack in the 10 s burst, p99 | 10 s | 7.8 to 10.0 s, and up to 20 s with two faulty |
-| aim: the same spread over 50 s | 0.5 s | 0.80 s; 0.34 s on other machines |
-| aim: CPU with hostile meters | 1.1x | 1.11 to 1.16x, and 1.3x for the cryptography with a full 1% bad |
-| aim: peak memory | 2 GiB | up to 2.5 GiB under `shun` and `phantom` |
-| aim: bytes of a meter's upload | 600 | 701 |
+|---|--:|--:|
+| bytes from peers into a narrow node, for a reading | 100 | 190 under `phantom`, whose liars push most of them unasked; 60 under `ambush` |
+| lines in the aggregator, tests aside | 5,164 | about 5,400 |
+
+[Performance](../docs/performance.md) and [porting](../docs/porting.md) list the aims that were missed.
 
 ## Not run
 
-The machines for these could not be had.
-
-- Two million meters spread over 1,000 machines. They did run as 320 gateways on four.
-- Twenty million meters, which is a projection from [eight million on 28 machines](../docs/scaling.md#measured).
+- Two million meters on close to 1,000 machines. Neither 500 nor 100 could be had. They ran on eight, and 200,000 ran on 50.
+- The whole campaign through gateways, or with three workers. Some forty of those runs were played.
+- Several workers, or a change of roster or committee, with two million meters on this version.
+- A million seeds of the simulator, and long runs of the fuzzers.
+- The units under systemd, the image under Docker, the workflows on a forge, and any physical meter.
 
 ## Still open
 
-- **Two liars beside a narrow link leave little of the deadline.** With two million meters in the last 5 s and one honest operator at 300 Mbit/s, [as little as 2.2 s](narrow-links.md).
-- **A sender that is half a minute behind** can have [on-time readings called late](sending.md#a-sender-that-falls-behind), though it is still delivering.
-- A link that carries less than 1% of the meters a second [makes on-time readings late](full-links.md#an-eighth-the-slowest-node), and one a little faster can miss the deadline.
-- The door's rule has gained a clause for each failure. It now reads as three rules over one measure of the inflow, but its constants come from trials.
-- A node that starts waits for its whole filesystem to sync, so the tests can fail [beside heavy writing](rare-failures.md#what-remains).
-- **A reading that has no ack can be lost** if its meter has died and every honest node that it reached crashes before writing it. On a starved machine that
-  window is seconds long, and three scenarios of the campaign [then fail](fault-campaign.md#three-more-passes). A fix helped two of them, and we do not know why not the third.
-- **A wiped node beside two dead ones** can hold up an interval until one of those returns.
-- After a power cut to all seven across the cutoff, totals take 25 to 27 s. It was 16 s before the door became more patient.
-- A few readings inside a flood of forgeries from the same sender can be refused; a meter that retries gets through.
-- Anonymous uploads are on by default. By the limits, some 250 addresses can fill the memory set aside for them. Meters cannot show a token to a gateway.
-- Changes of roster and committee have run only on one machine, with 35,000 meters, and never across a partition. The simulator covers only the roster's.
-- The image and the units were never run by Docker or systemd, and the dashboard never opened in Grafana. No physical meter was attached.
-- Two stalling leaders cost 1.8 s of timeouts. Shorter ones would gain perhaps 0.6 s, and fail more views on slow links; not tried.
-- There has been no outside audit, and our own curve arithmetic and verifier need one.
+- **One campaign run fails.** Through gateways on an overloaded machine, [2,176 readings sent just before the cutoff were told `late`](fault-campaign.md#on-the-final-code). The cause is not established.
+- **Whoever can cut the power of a home's neighbours** can [read that home in a total](attacking-bills.md), since they truly use nothing.
+- **Two liars and two rival committees can delay a handover.** In the simulator's seed 1,000,001,602 it [waited twelve intervals](simulator.md), and that seed fails. Every total was on time. We have not shown a bound.
+- **The utility's key can still stop about a third of the districts,** by [changing their rows](outside-attack.md).
+- Whoever sets a meter's clock can blank its bill, or get one day's figures. Invented moves give weekly ones.
+- With a second each way between all nodes, and two liars, totals take 37 to 43 s of the 60 allowed. One interval with all seven down took 152 s, and we do not know why.
+- After a partition heals, direct meters can wait over a minute for their acks, though the totals are out.
+- A reading that has no ack is lost if its meter has died and no honest node wrote it down.
+- A wiped node beside two dead ones can hold up an interval until one of those returns.
+- A meter can sign twice for an interval if all its records are wiped or rolled back together.
+- Reconciliation is coarse where readings were missed: 0.5% of them leave room for a lie of about 2% of a district's energy.
+- A meter skips a period whose calendar comes after the next one's, and is estimated.
+- Report ids and proposals' digests share a type, several parts write the table of reports, and `seat`, `slice` and `slot` keep their names.
+- There has been no outside audit. Our curve arithmetic, our verifier and the ceremony's roll call need one.
