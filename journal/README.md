@@ -3,6 +3,9 @@
 One entry for each key decision: the problem, the options with their numbers, the choice, and what went wrong on the way.
 [Where things stand](where-things-stand.md) is the place to start.
 
+An entry is not rewritten when the design moves on. Its first line says whether it is **current**, or what has **replaced** it in whole or in part, or that it is **a record** of
+runs or of a review. Even a current entry keeps the figures and the names of its day.
+
 ## The protocol
 
 - [Dealing](dealing.md): one pseudorandom report, or seven encrypted shares.
@@ -17,7 +20,6 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Clocks](clocks.md): one monotonic runtime, and when to believe a jump.
 - [Amendments](amendments.md): changing the roster and the committee without stopping.
 - [Certified changes](certified-changes.md): five signatures before any proposal, and what a node signs by itself.
-- [Vouching](vouching.md): cover that neither the utility nor the network can take away.
 - [Vouching](vouching.md): cover that neither the utility nor the network can take away. It has since been removed.
 - [One count](one-count.md): why vouching went, why a node keeps one roster, and how a home learns its district.
 - [Statements](statements.md): bills that the meter adds up itself, and what building them changed in the design.

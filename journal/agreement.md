@@ -1,5 +1,7 @@
 # Agreement: one Simplex instance for each interval
 
+**Partly replaced.** There is still one instance for each interval, but its timeouts no longer double: [they go by measured delays and the time waited](timeouts.md).
+
 ## The problem
 
 The engine must decide one small value every 15 minutes, as fast as possible, with two leaders dead or stalling.

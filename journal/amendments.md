@@ -1,5 +1,7 @@
 # Changing the roster and the committee without stopping
 
+**Partly replaced.** The chain of amendments and the rule for adopting them stand. The utility no longer changes rows alone, and leaders no longer go by what peers say they would vote for: [a change needs five signatures first](certified-changes.md).
+
 Every report, batch and total is bound to one roster and one committee, and up to twelve intervals can be undecided at
 once. All operators must switch at the same interval, and a meter that was offline must be able to verify the switch from
 the first committee file. An interval's decision can name one amendment, and five signatures on its summary cover that name.

@@ -1,5 +1,7 @@
 # Answers that an analyst cannot misread
 
+**Current.**
+
 A newcomer who tried gridsum as an analyst got two wrong answers, and no error with either. `pd.read_csv(url)` for a month gave 25 hours, because
 the next page was named only in a header. And the obvious daily sum turned a refused district into 0.
 

@@ -1,5 +1,7 @@
 # Attacking the new admission
 
+**A record** of a review of version 0.2. Its fixes stand. Meters have since come to send [through relays](relaying.md), and [vouching is gone](one-count.md).
+
 **Problem.** Tickets, datagrams and the exact cutoff replaced the node's whole way in. The simulator knew only uploads,
 and its forgeries now stopped at the ticket, so it no longer reached the check of a signature. This is a review by
 someone who did not write that change.

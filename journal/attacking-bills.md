@@ -1,5 +1,7 @@
 # Attacking bills: the clock was the way in
 
+**Current.** A later attack found [more ways past the check of the uptime](meter-clocks.md), and that entry has their fixes.
+
 Someone who had written none of [billing](statements.md) played the utility, two operators and a gateway, and tried to learn one home's reading. The calendars' rules held. But they
 all count intervals, and the meter took its clock's word for what an interval is. A gateway may answer its time requests, and the utility sets the clock in a P1 meter. The daemon
 looked for steps only with `--clock host`, which is not the default, and the C library had no way to be told of one.

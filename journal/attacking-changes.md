@@ -1,5 +1,7 @@
 # Modelling changes, and attacking them
 
+**Current.**
+
 **Problem.** [The rules for changes](../docs/epochs.md) were new, and earlier designs for them had holes that were built faithfully. So someone who wrote none of their code modelled them, and then read
 the code as the utility, a register that it feeds, and two operators would. The aim was to read a home, stop a district or the totals, or keep a change out for good.
 

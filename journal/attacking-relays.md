@@ -1,5 +1,7 @@
 # Attacking the relays
 
+**Current.**
+
 A meter [sends one datagram to a relay](../docs/protocol.md#relaying), which passes it on and brings back the receipt. This entry is about an attack on that route by someone who had not
 written it. The attacker was two operators, a tenth of the meters, and a stranger who sees, replays and forges datagrams but cannot drop them.
 

@@ -1,5 +1,7 @@
 # Auditing two million reports, served by operators who may lie
 
+**Current.** Its sizes and times are from before [stubs](stubs.md) and [the faster verifier](verifier.md).
+
 **Problem.** An audit of 2 million meters should take 15 s on 8 cores. The reports are 524 MB even without their range
 proofs, and they come from an operator who may be one of the liars.
 

@@ -1,5 +1,7 @@
 # The baseline, and what was gained on it
 
+**A record** of the first working version. [Performance](../docs/performance.md) has today's figures.
+
 ## The problem
 
 A gain means something only against a fixed version that does the whole job. The tag `baseline` (`66aae47`) is that

@@ -1,5 +1,7 @@
 # Breaking up the round
 
+**Current.** Its counts of lines and fields are of that time. [The architecture](../docs/architecture.md#inside-a-round) lists today's parts.
+
 ## The problem
 
 `Round`, the state machine of one interval, had 37 fields and 113 methods in 11 files, and any method could touch any

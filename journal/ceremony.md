@@ -1,5 +1,7 @@
 # Making 21 keys among seven operators who trust nobody
 
+**Partly replaced.** The keys are still made and sealed in this way. Operators now run one command, and compare short codes in [a roll call](roll-call.md). Passing files by hand remains for keys that are kept offline.
+
 Each pair of operators needs a key whose secret the other five hold. The operators are separate companies, so the
 ceremony has to work by passing files over days, and has to say whose fault it is when it fails.
 

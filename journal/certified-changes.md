@@ -1,5 +1,7 @@
 # Five signatures before any proposal
 
+**Current.**
+
 The utility is both the roster's keeper and the party that most wants the readings. [Until now](amendments.md) it changed rows alone, and each of its powers had a guard of its own. Attackers still
 enrolled a new meter among 50 of the utility's and read it. A leader also took its peers' word that they would vote for a change, so liars could delay a handover with no bound shown:
 in the simulator's seed 1,000,001,602, by twelve intervals. And nothing looked at the clock, so an outage could leave a change with a negative notice.

@@ -1,5 +1,7 @@
 # A checker that cannot agree with the system by accident
 
+**Current.**
+
 **Problem.** A fault test is only as good as its judge. One that reuses the system's parsers or its rule for the
 inclusion list repeats the system's mistakes. One that demands too much under faults teaches people to ignore it.
 

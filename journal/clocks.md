@@ -1,5 +1,7 @@
 # Clocks
 
+**Current.**
+
 ## The problem
 
 Three accidents were shown from outside, each by stepping a process's wall clock.

@@ -1,5 +1,7 @@
 # Closing under liars
 
+**Partly replaced.** A leader that was caught is still refused. Lanes are now pulled from any peer, by [one scheduler](one-scheduler.md), and [the timeouts](timeouts.md) are new.
+
 **Problem.** With two million meters to a worker and two `all` liars, the last total came 3.2, 4.1 and 5.7 s after the cutoff. The aim is 3 s.
 `stall` alone costs 2.4 s. We took a quarter of a second off each leader that has been caught. [Three later runs](#with-two-million-meters) met the aim, narrowly.
 

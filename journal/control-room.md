@@ -1,5 +1,7 @@
 # A page that believes no node
 
+**Current.**
+
 A dashboard that draws what its server says would undo the point of seven operators: one of them could show a control
 room any load it liked. So the browser verifies, and most decisions here follow from that.
 

@@ -1,5 +1,7 @@
 # A second reading of the cryptography
 
+**A record** of a review from within the project. It covers the code of that time, and is no audit.
+
 Someone who wrote none of the code read it as an attacker, starting from the promises and the docs. This is a review from
 within the project, of one sitting. **No outside audit has been done.**
 

@@ -1,6 +1,6 @@
 # Datagrams: answer at once, and then do not wait to be asked
 
-**Partly replaced** by [relaying](relaying.md). Meters now send to all operators only as a last resort, and a slow verdict comes as a CoAP notification.
+**Partly replaced.** Meters now send [through a relay](relaying.md), and to all operators only as a last resort. A slow verdict comes as a CoAP notification.
 
 **Problem.** With a connection for each meter, a reading cost a node 683 µs and the meter's link 23 kB. A report fits in one datagram and needs
 no secrecy, so meters now speak CoAP over UDP. What remained open was how a meter gets an ack that is not ready within its timeout.

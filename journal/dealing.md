@@ -1,5 +1,7 @@
 # Dealing: one pseudorandom report, or seven encrypted shares
 
+**Current.**
+
 ## The problem
 
 A reading is saved on five acks, and two of those may be lies. So as few as three honest operators may have

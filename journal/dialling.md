@@ -1,5 +1,7 @@
 # Dialling: one of each pair calls
 
+**Current.**
+
 **Problem.** `rush-phantom-slow`, with two liars and two honest nodes 300 ms away, twice broke P6: no totals in one pass of
 [the campaign](fault-campaign.md#the-last-pass), and totals 124.5 s after the close in the next. With two liars all five honest nodes are needed,
 so one missing link between them stops everything. Both records look like that. In the first, nodes 1 and 3 stuck with the same counts in every interval.

@@ -1,5 +1,7 @@
 # Three things look like a damaged file, and only one is
 
+**Partly replaced.** The three kinds of error stand. A read that fails is no longer taken for a loss, and a node [sits out what it has forgotten](forgetful-disks.md).
+
 The store's rule is that whatever cannot be read is missing, and is fetched again. That is simple, and right for damage. Tests
 on real processes (`crates/bin/gridsum-lab/tests/operating/disk.rs`) were written first and run against it: every file of a node torn,
 bit-flipped or replaced by noise; a full 8 MB tmpfs; a file size limit of zero; a file of a newer version.

@@ -1,5 +1,7 @@
 # Results before the cutoff was exact
 
+**A record** of runs on version 0.1. [The promises](../docs/promises.md#latest-results) and [performance](../docs/performance.md) have today's.
+
 These runs were on [the promises page](../docs/promises.md) until that was cut down to the system as it is. "The final code" below is d47ba84.
 At that time a reading was on time if it had been *sent* by the cutoff, nodes went on admitting while their links were full, and meters had no datagrams.
 [The cutoff](the-cutoff.md), [datagrams](datagrams.md) and [one scheduler](one-scheduler.md) say what changed. Do not read these as today's figures.

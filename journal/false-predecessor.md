@@ -1,5 +1,7 @@
 # A false predecessor
 
+**Current.**
+
 ## The problem
 
 The utility could take over the committee alone. It invented an epoch 1 with operators of its own, and invited the real operators to a routine rotation "after" it.

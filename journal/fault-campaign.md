@@ -1,5 +1,7 @@
 # Attacking the promises from outside
 
+**A record** of the campaigns on versions 0.1 and 0.2. The "door" in it has been [removed](the-cutoff.md). [A later check](fault-check-relayed.md) covers relays.
+
 **Problem.** The node, the liars and their tests were written together, and could share blind spots. So someone who had
 written none of them listed the promises from the documents, wrote new scenarios, and read the node's code only to explain a result.
 The results are in [Promises](../docs/promises.md).

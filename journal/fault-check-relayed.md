@@ -1,5 +1,7 @@
 # Checking the promises under faults, through relays
 
+**A record** of runs on builds before the release of 0.3.0. [The promises](../docs/promises.md#latest-results) has the latest results.
+
 **Problem.** Meters now send through relays, a node with a lost disk sits out, and the timeouts of the vote are new. Earlier power cuts on separate machines had tested none of that.
 So someone who wrote none of it listed the promises, recorded what two million meters sent and got back while nodes failed, and held each record to the list.
 

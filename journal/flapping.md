@@ -1,5 +1,7 @@
 # Naming meters that flap
 
+**Current.**
+
 **Problem.** No rule on one interval stops someone who keeps a home out of every other interval and averages the steps in
 the total. It can only be noticed, and only across intervals.
 

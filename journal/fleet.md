@@ -1,5 +1,7 @@
 # Playing millions of separate meters on a few cores
 
+**Current.** By default its meters now send one datagram [to a relay](relaying.md), and no longer seven.
+
 The lab's meters used to share uploads, and with them the checking of signatures. A real meter sends seven datagrams,
 keeps its own timers and verifies five acks. The fleet now does the same for each, with the meter library's own state machines.
 Every figure below is from a 32-core machine that had other work, so the load average is given. None is a benchmark.

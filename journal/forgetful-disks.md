@@ -1,5 +1,7 @@
 # A disk that forgets or fills
 
+**Current.**
+
 Three attacks from outside worked on version 0.2.0, and none needed more than an accident at the honest nodes.
 
 | accident | result |

@@ -1,5 +1,7 @@
 # Full links: a pause is not the end
 
+**Replaced.** Admission no longer waits for a lull, but [ends exactly at the cutoff](the-cutoff.md). What a node on a full link fetches is decided by [one scheduler](one-scheduler.md).
+
 **Problem.** [The door](overload.md) shut at the first 200 ms without new reports, and after 20 s at the latest. That was tried only where
 processors were the limit. With two `probe` liars and two million meters in the last 5 s, two nodes were still reading at 16 s and
 hit the 20 s. Nothing was lost, but a little slower and on-time readings would have been called late.

@@ -1,5 +1,7 @@
 # Gateways that speak datagrams
 
+**Partly replaced.** Receipts are still sent unasked, and a full gateway still makes room. [Vetting](outside-attack.md#junk-at-a-gateway) has taken the place of the shares by address.
+
 **Problem.** With a connection for each meter, a reading cost a gateway 454 to 650 µs, about ten units, and a waiting meter 45 kB.
 A unit is one Ed25519 verification, 34 to 40 µs here. The targets were 1.5 units and 2.4 kB on the meter's wire, and the aims 0.7 and 1.4.
 

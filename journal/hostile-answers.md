@@ -1,5 +1,7 @@
 # Hostile answers: the limit belongs on the socket
 
+**Current.**
+
 **Problem.** The Python client limited the body of each answer. An operator that answered `302` with an endless body still filled a reader's memory, and went on doing so after
 `totals()` had returned. `requests` reads a redirect's body before it hands over the response, even when it is told not to follow redirects.
 

@@ -1,5 +1,7 @@
 # Running scenarios without distorting them
 
+**Current.** [The fleet](fleet.md) has since added meters that each send their own datagrams.
+
 The lab plays up to two million meters and seven aggregators on one machine, without root. Whatever it adds to a
 measurement is blamed on the committee, and whatever it hides is a promise that was never tested.
 

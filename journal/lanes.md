@@ -1,5 +1,7 @@
 # Lanes, ids and acks: four changes to the design that we started from
 
+**Current.** Passes have since come to travel [without their ids](short-lanes.md).
+
 These were decided on paper, before the code. The figures for options that were not built are arithmetic.
 
 ## A report's id covers its signature

@@ -1,5 +1,7 @@
 # Late through a gateway
 
+**Current.**
+
 ## The problem
 
 One run of the campaign, `lie-probe` through gateways, told 2,176 readings `late` that had been sent over 250 ms before the cutoff. The machine was overloaded.

@@ -1,5 +1,7 @@
 # Attacking the committee
 
+**Partly replaced.** The liars are still built in this way. The defences against forgeries at the "door" have given way to [tickets](tickets.md), and the fixed timers to [measured timeouts](timeouts.md).
+
 The design's argument covers what liars can make honest operators *believe*. It says little of what they can make
 them *do*. Every attack that worked was of the second kind, but one. None gave a wrong total or named an honest node.
 

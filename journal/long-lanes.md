@@ -1,5 +1,7 @@
 # Long lanes, shown to all but one
 
+**Partly replaced.** The bound on a lane's batches stands. Pages and turns among sealers have given way to [one scheduler](one-scheduler.md).
+
 **Problem.** An operator votes only with every batch that the five seals reach, and an honest seal reaches whatever its author followed of the liars' lanes. So two liars can
 make their lanes as long as the rules allow, show them to all honest operators but one, and then withhold their votes. The one left out is needed, and must first trace both lanes.
 We saw this while working on [narrow links](narrow-links.md), and a reviewer who had not written that code built it as the `shun` strategy.

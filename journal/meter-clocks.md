@@ -1,5 +1,7 @@
 # A meter's clocks: restarts, held-up telegrams, and a clock that is wrong for a moment
 
+**Current.**
+
 [The uptime check](attacking-bills.md) was meant to keep whoever sets the neighbours' clocks from shrinking their readings, which leaves one home's in the total.
 An attack from outside got past it, and reading the code found three more ways.
 

@@ -1,5 +1,7 @@
 # One core for every meter
 
+**Partly replaced.** The core, and its record of what was signed, stand. There are no longer two senders, but [one for every meter](one-device.md).
+
 **Problem.** A meter needed Linux. What it decided was spread over three crates, between files, threads and sockets, so a vendor would
 have had to write it all again in C, and with it the rule that matters most: never two readings for one interval. It also kept
 each reading in the clear for ever, because that file was what stopped a second one.

@@ -1,5 +1,7 @@
 # Liars beside narrow links
 
+**Replaced.** Its rules for what to ask of peers have given way to [one scheduler](one-scheduler.md). Admission no longer waits for a lull, but [ends exactly at the cutoff](the-cutoff.md).
+
 **Problem.** Two million meters send in the last 5 s. Two operators lie (`phantom`), so all five honest ones are needed, and one of those has 300 Mbit/s, a fifth of what
 [the sizing table](../docs/scaling.md#sizing) asks for. The other four have 600. The totals came 66.8 s after the cutoff, where P6 allows 60
 ([the run](fault-campaign.md#after-the-last-change-to-the-door)).

@@ -1,5 +1,7 @@
 # A newcomer's first hour
 
+**A record** of trials by newcomers, and of what was mended after each. Its times are of earlier versions.
+
 **The question.** Can someone with a fresh clone and only the README run the demo and the tests, send a reading, and
 verify a total? Each part had been tested by its author, but nobody had run `scripts/test` or `.ci/run` whole.
 

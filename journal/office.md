@@ -1,5 +1,7 @@
 # The office
 
+**Partly replaced.** The database and the allowance for missed readings stand. The office now [believes less of what meters state](wrong-bills.md), and allows less for silent ones.
+
 Meters could make statements, and nothing took them. The utility needed a server that loses none, a database that its analysts can query, and a way to tell whether bills and totals agree.
 [The manual](../docs/office.md) describes the result. Options without numbers below were reasoned about, and not built.
 

@@ -1,5 +1,7 @@
 # One count: every enrolled meter gives cover
 
+**Current.**
+
 ## The problem
 
 While the utility could change rows alone, the roster could not be trusted, so [vouching](vouching.md) kept a second roster inside it: a flag for each

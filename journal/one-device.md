@@ -1,5 +1,7 @@
 # One sender for every meter
 
+**Current.**
+
 `gridsum-meter` had a sender of its own, beside the `Device` that firmware runs. Both chose routes, retried, followed handovers and went to the office, and they had drifted apart: only one moved on at once from a closed
 port, and only the other asked for handovers at a boot. With the default route about to change, that would have been written twice again.
 

@@ -1,5 +1,7 @@
 # One owner for each piece of a worker's state
 
+**Current.**
+
 **Problem.** `Worker` had 15 fields, and six files added methods to it. Every task held the whole of it, so the only way to learn who changed
 something was to search for its lock. The search showed that most state had one natural writer, and a few stray ones.
 

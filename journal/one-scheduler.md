@@ -1,5 +1,7 @@
 # One scheduler, and lanes at an honest price
 
+**Current.** Its bytes on a narrow link were [cut further](uploads-in-order.md).
+
 **Problem.** With two million meters the totals came 0.7 s after the cutoff without faults, [7.2 s under `shun`](long-lanes.md), and after
 [52 to 58 s](narrow-links.md) when a late burst met a 300 Mbit/s link, which took 218 bytes a reading from peers. Each fix had added a rule, until five retry loops
 (lanes, ids, reports, backfill, the proposal) competed for one link. When the cutoff was fixed, the signal that a link is behind went too, and nothing showed what that cost.

@@ -1,5 +1,7 @@
 # An attack from outside
 
+**Partly replaced.** Vetting and credit stand. The limits on the utility's key are gone, since [it changes nothing without five operators](certified-changes.md).
+
 Someone who had not written the system attacked it, from its documents, its source and running committees. The attacker could be the
 utility, a gateway, a hacked meter, or strangers on thousands of addresses. A win was to read a home, keep readings out, stop the totals, take a
 node's memory or threads, move the deadline, or fool a reader.

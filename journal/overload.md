@@ -1,5 +1,7 @@
 # Overload: slow the senders, and refuse nobody
 
+**Replaced.** Admission no longer waits for a lull, but [ends exactly at the cutoff](the-cutoff.md). [Tickets](tickets.md) have made it needless to suspect senders, or to slow them.
+
 Every failure here was found by a run with 2 million meters on separate machines, judged by `gridsum-lab check`. None showed
 at 100,000 on one machine.
 

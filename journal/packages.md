@@ -1,5 +1,7 @@
 # Packages that seven operators can agree on
 
+**Current.** Its sizes and times are of version 0.2.
+
 ## The problem
 
 A newcomer needed Rust, a C compiler and 25 core-minutes before anything ran, and then copied eight files into place by hand.

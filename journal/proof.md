@@ -1,5 +1,7 @@
 # A proof, and keeping it true of the code
 
+**Current.**
+
 **Problem.** The arguments for saving and closing were a few sentences each, and the simulator tries only the runs that a seed happens to draw. A first model of version 0.2
 proved the main claims, and showed seven of those sentences to be incomplete or too strong. But it was dense, nothing ran it, and a model that nobody holds to the code is soon
 a proof of something else. Two new rules, [lost reports and forced seals](stalls.md), were about to be added to the part that it describes.

@@ -1,5 +1,7 @@
 # A range proof that is checked on shares
 
+**Current.**
+
 ## The question
 
 The range proof was most of an operator's work: 4.2 of the 5.6 units of CPU that a fully checked reading took (see

@@ -1,5 +1,7 @@
 # Rare failures of the tests
 
+**A record** of one search for tests that fail rarely, and of what it mended.
+
 The suite once failed on a race of a few milliseconds, which several runs before it had not shown. So we looked for more.
 
 | how the suites of real processes and sockets ran, on 16 cores | runs | failed |

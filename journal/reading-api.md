@@ -1,5 +1,7 @@
 # The reading API: what is signed, and what is merely convenient
 
+**Partly replaced.** What is signed, and what is not, stands. The rule for "latest" now [fails closed](staleness.md), and [other bounds](strangers.md) have replaced the limit on downloads.
+
 **Problem.** Analysts want a flat table. But a table is one operator's word, and that operator may lie.
 
 **Choice.** Both, and never mixed up: `/v1/totals` has rows and no proof; `/v1/signed-totals` and the event stream put

@@ -1,5 +1,7 @@
 # From a P1 port to readings, without inventing one
 
+**Partly replaced.** The rules for boundaries and checksums stand. The outbox of files has given way to [the meter's core](meter-core.md), and the detection of a clock's steps to [the uptime](attacking-bills.md).
+
 A real meter sends cumulative registers every 1 to 10 s, on its own clock, over a line that drops and damages bytes. A signed
 reading cannot be taken back, and a wrong one spoils a total that claims to be exact. A missing one is honest: totals say how many meters
 they count. So every choice below prefers silence. None of this was tried on a physical meter.

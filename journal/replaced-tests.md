@@ -1,5 +1,7 @@
 # Checking the tests that were replaced
 
+**A record** of the reviews of fault tests that were changed.
+
 **Problem.** Between `a3596da` and version 0.2.0, "on time" came to mean arrival, and admission, fetching and the meter's storage were rewritten. Many fault tests
 changed with them, each by the author of the code that it tests. A test that is loosened in that way passes for ever and tells nobody. So someone who wrote none of
 it compared the old tests and judges with the new, and asked of each: was the old one wrong or obsolete, and is the new one as strict?

@@ -1,5 +1,7 @@
 # Restarts: rebuild the sums on idle cores, and wait for nobody after the cutoff
 
+**Current.**
+
 **Problem.** With two million meters and a power cut to all seven operators from 4 s before the cutoff to 2 s after, the totals
 came [25 to 27 s](fault-campaign.md) after the cutoff. Nodes were back at 8 s, kept admitting until 20 s, and then counted for 4 s.
 The long admission went when it was made to end at the cutoff. This entry is about the rest.

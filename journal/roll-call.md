@@ -1,5 +1,7 @@
 # One command for each operator, and a code short enough to read aloud
 
+**Current.**
+
 Tried as a newcomer would, [the ceremony](ceremony.md) took 51 commands and four rounds of files, and every rotation repeated most of
 it. Its one safeguard was 64 hex digits that nobody wants to read out. Worse, a wrong `--fingerprint` printed the plan with its own
 fingerprint and asked for it, so an operator under attack was told how to get past the check.

@@ -1,5 +1,7 @@
 # Rotation without a meeting
 
+**Current.**
+
 ## The problem
 
 Keys that are never renewed make every old report a target. But a rotation took the utility as host, a telephone call and 42 typed codes, so it would seldom have happened, and

@@ -1,5 +1,7 @@
 # A second implementation, from the documents alone
 
+**Current.** What it says of vouched meters and consents is of a design that was [removed](one-count.md).
+
 **Problem.** "Anyone can verify a total" is only true if someone can do it without the Rust source. Code that checks
 itself cannot show that: a field hashed in the wrong order passes every test. So the Python package was written from
 `docs/`, the vectors and a running committee, without opening a Rust file.

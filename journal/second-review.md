@@ -1,5 +1,7 @@
 # A second review: amendments, and the round's late changes
 
+**A record** of a review of version 0.1. [Tickets](tickets.md) have replaced its suspects and samples, and [certified changes](certified-changes.md) its way of adopting amendments.
+
 A reader who wrote none of it looked for ways to lose a reading, give a wrong answer, leak a reading, or stall for good.
 
 **Read:** amendments, the charter and the history; the node's registrar, docket, tenure, clerk, catch-up, usher and

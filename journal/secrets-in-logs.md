@@ -1,5 +1,7 @@
 # Looking for secrets in what the programs say
 
+**Current.**
+
 Secrets print as placeholders, but nothing showed that no line gets round that, in our code or in a library's at `trace`.
 
 `logs_metrics_pages_and_errors_hold_no_secret` runs four nodes with TLS and tokens, a gateway and two homes, all logging at

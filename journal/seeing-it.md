@@ -1,5 +1,7 @@
 # Saying why a total is late, when two of the witnesses may lie
 
+**Current.**
+
 `gridsum status` reads each worker's `/v1/status`, which is unsigned. The first rule was simple: name an operator if it does
 not answer, or if `f + 1` others say that they do not hear it or are waiting for it. Two liars then cannot frame anyone.
 

@@ -1,5 +1,7 @@
 # Sending two million reports to seven operators, two of them hostile
 
+**Current.** It describes uploads over HTTP, as gateways make them. Meters send [datagrams to a relay](relaying.md), and a sender that falls behind now meets [an exact cutoff](the-cutoff.md).
+
 A gateway or a fleet must send every report to all seven operators and verify five signed acks for each, while any
 two may hang, lie or flood it. The aim was 400,000 reports a second from one process, with 2 million outstanding.
 

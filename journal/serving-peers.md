@@ -1,5 +1,7 @@
 # Serving peers: make them wait for what they cost
 
+**Current.**
+
 **Problem.** Two `probe` liars ask for reports without end, each from another chunk on disk. With two million meters they put the totals
 11.0 s after the cutoff, against a limit of 10. [The first fix](fault-campaign.md#two-liars-can-slow-a-large-committee) gave a peer one job at a time, on a
 guess from the code. Measured at last, with everyone sending in the last 5 s, **it was not enough**: the totals took 33.7 s, where two dead nodes

@@ -1,5 +1,7 @@
 # Short lanes
 
+**Partly replaced.** Passes still travel in this form. Whom to ask for what is lacking, and when, is now decided by [one scheduler](one-scheduler.md).
+
 **Problem.** A pass is a 4-byte slot and a 32-byte id, sent to six peers: 218 bytes a reading, against an aim of 40, which allows
 6.7 bytes a pass. Peers mostly hold the reports already. But some meters die mid-send or sign two reports, and in a burst nodes admit
 reports seconds apart. A lane is followed in order, so one unknown id holds up every pass behind it.

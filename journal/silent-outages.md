@@ -1,5 +1,7 @@
 # Losing every reading, with every light green
 
+**Current.**
+
 Someone trying gridsum as a new operator let the certificates expire. To repeat it I ran four nodes with certificates that had just expired,
 and 60 meters that sent over HTTPS. The same run is now a test, with Prometheus and Alertmanager on the shipped files.
 

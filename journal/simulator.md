@@ -1,5 +1,7 @@
 # A simulator that runs the real node, and what it found
 
+**Current.** [A later entry](what-the-simulator-missed.md) adds the real links and accidents. The "door" and the doubling timeouts of its bugs are gone.
+
 **Problem.** Runs on real processes take many seconds each and cannot be repeated exactly, while the protocol's traps
 need several coincidences at once. We wanted 100,000 runs of the production code, each replayable from a seed.
 

@@ -1,5 +1,7 @@
 # A meter in 35 KB of RAM
 
+**Current.**
+
 **The problem.** A meter is a Cortex-M4 with firmware in C. A trial built our cryptography for one unchanged. It gave the right bytes, but took 1.6 MB of RAM,
 291 KB of flash and 195 million instructions a report, since its tables were made for a fleet. The limits were 96 KB, 256 KB and 240 million,
 and the aims 32 KB, 128 KB and 100 million. Nodes and the lab's fleet were not to get slower, and no byte of a report could change.

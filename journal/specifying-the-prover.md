@@ -1,5 +1,7 @@
 # Specifying the prover: a valid report can still give its reading away
 
+**Current.**
+
 **Problem.** The wire format gave the range proof's verifier, and of the prover said only that it may draw its randomness differently, as long as a repeated reading gives the same bytes.
 The easiest way to meet that is a generator that starts from one secret for every proof. Every such report verifies. But two of them then share the mask of `A`, so their difference
 is a sum of known points, one for each bit in which the readings differ. [A test](../tests/python/test_prover.py) finds it with two tables of 6,561 points, from the reports alone.

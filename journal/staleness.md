@@ -1,5 +1,7 @@
 # Readers that fail closed
 
+**Current.**
+
 **Problem.** The reader took "the newest of the first five answers", and if five never came, the newest of whatever did.
 We jammed six nodes from one address and let the seventh lie. After 10 s `gridsum totals` printed interval 0 as
 "Verified", with exit code 0, when interval 2 was out. The jam was a bug of its own, but a network can always be jammed.

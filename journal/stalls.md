@@ -1,5 +1,7 @@
 # Stalls: totals in pieces, lost reports, and a seal on command
 
+**Current.**
+
 **Problem.** Rounds open only within `notice_intervals` of the oldest unpublished interval, and only that interval can adopt an amendment. So one interval that never
 ends stops all the others three hours later, and the handover that might repair things with them. An attack from outside found two ways there in version 0.2.
 

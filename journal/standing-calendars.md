@@ -1,5 +1,7 @@
 # Standing calendars
 
+**Current.**
+
 ## The problem
 
 Each billing period took 11 commands among five organisations, and a folder passed from hand to hand. Nothing recorded what an operator had signed, so

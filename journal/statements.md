@@ -1,5 +1,7 @@
 # Statements: bills that the meter adds up itself
 
+**Current.** [An attack](attacking-bills.md) has since added timed intervals and the anchor, and nodes now sign calendars from [a standing file](standing-calendars.md).
+
 Operators want totals to balance load and to settle bills, and nothing served the second. A utility would have gone on collecting every reading.
 [Billing](../docs/billing.md) describes what was built. This entry is about the calendar and the meter's side.
 

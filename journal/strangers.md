@@ -1,5 +1,7 @@
 # Strangers: two sides, and no queue that is first come, first served
 
+**Current.**
+
 **Problem.** Two attacks from one anonymous address, run against `a3596da` with seven nodes and 10,000 meters:
 
 | attack | sent | result |

@@ -1,5 +1,7 @@
 # Stubs that no keys can open
 
+**Current.**
+
 **Problem.** An audit needs each listed report's `C_0`, and its meter's signature on it. The first stub was the whole
 report less its proof, so it also had the nonce and the offset. With those and three operators' keys, the reading falls
 out. Anyone may download stubs, and a bundle is meant to be kept for years, so one later theft would have opened every

@@ -1,5 +1,7 @@
 # The cutoff: exact, or with a drain
 
+**Current.**
+
 **Problem.** "On time" used to be judged at the meter's send. To honour that, a node kept admitting until a lull, and earned overtime while
 its link was full ([full links](full-links.md)). That took some 30 tuned numbers, let senders hold the close for up to 200 s, and still called readings late.
 The promise is now about arrival. What was left to choose is the fate of an upload that is under way at the cutoff.

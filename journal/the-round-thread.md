@@ -1,5 +1,7 @@
 # The round's thread, and the work after the decision
 
+**Current.** Only the wait for a lull is gone, since admission [ends exactly at the cutoff](the-cutoff.md).
+
 ## The problem
 
 Once [the verifier](verifier.md) was four times cheaper, a 10 s burst of 2 million reports left one to two and a half of

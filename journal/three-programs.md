@@ -1,5 +1,7 @@
 # Three programs
 
+**Current.**
+
 One program held everything. An operator's node, with real keys, also held the liars, the simulator and the code that
 makes keys from a public seed: 29% of the source, by a review's count. A household installed all of that, and a node and
 a gateway too. And nothing stopped a node from serving a committee whose keys anyone could derive.

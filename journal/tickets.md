@@ -1,5 +1,7 @@
 # Tickets: admission that needs no reputation
 
+**Current.**
+
 **Problem.** A node could not tell a real report from junk without a curve operation, about one unit (one Ed25519 verification).
 So admission was dear, and everything around it existed to ration that: debts for senders of bad reports, suspects, sampling,
 and pushing back on senders when the queue was long. With a datagram's address forgeable, none of it could be carried over to UDP.

@@ -1,5 +1,7 @@
 # Timeouts that liars cannot inflate
 
+**Current.**
+
 **Problem.** Timeouts [doubled at every fourth view](agreement.md#how-soon-to-lengthen-the-timeouts), on the reasoning that four failed views prove slow links. But the count was of views, not of failures, and neither is
 evidence while an honest operator is behind. Two liars vote in its place, so views pass at the speed of the network, and never vote to finalize. Within 18 s a view was given 48 s. Then the liars led two.
 An outside attack got totals 205 s after the close that way, where 120 are allowed.

@@ -1,5 +1,7 @@
 # Checking reports: our own arithmetic and verifier
 
+**Current.**
+
 ## The problem
 
 The aim for a whole node is 1.2 units of CPU a reading, and 1.1 times that with 1% bad reports. A unit is one

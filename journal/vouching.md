@@ -1,6 +1,6 @@
 # Vouching: cover that neither the utility nor the network can take away
 
-This design has been [removed](one-count.md), now that no row changes without five operators.
+**Replaced.** No row changes without five operators now, so [every enrolled meter gives cover](one-count.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # What the simulator missed
 
+**Current.**
+
 **Problem.** Someone who had not written the simulator planted ten bugs, and it caught five. Plain accidents had also stopped real nodes in ways that no seed had shown:
 a clock that was wrong for two seconds, one failed read, a disk that was full for five seconds, and a roster with the most districts. Our own mutants had all been caught,
 because we had chosen them knowing the judge. All times here are from a very busy machine.

@@ -1,5 +1,7 @@
 # Who checks each proof
 
+**Current.** Against its last paragraph, signatures are now skipped in the same way, since [tickets](tickets.md) keep junk out.
+
 ## The problem
 
 A range proof costs four times the rest of a report's checks. Three passes include an honest one, so only three of seven

@@ -1,5 +1,7 @@
 # Workers: a committee for each slice, and one opening
 
+**Current.**
+
 ## The problem
 
 A node judges about 120,000 reports a second on 8 cores, so 20 million would take nearly three minutes. Meters must be split over

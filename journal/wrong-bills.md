@@ -1,5 +1,7 @@
 # Wrong bills: the office believed what meters said of themselves
 
+**Current.**
+
 **Problem.** [The first attack on bills](attacking-bills.md) tried to read a home. The second tried to get a bill wrong, and succeeded in six ways. In each, something that only a meter or the utility's key says
 went into the settlement as a fact.
 
