@@ -11,7 +11,7 @@ from dsmr_parser import telegram_specifications as specifications
 from dsmr_parser.exceptions import InvalidChecksumError
 from dsmr_parser.parsers import TelegramParser
 
-RECORDINGS = ROOT.parent / "shared/data/p1"
+RECORDINGS = ROOT / "tests/data/p1"
 
 # For each of dsmr-parser's dialects: the registers that its meters send, and how they write a value.
 DIALECTS = {
@@ -39,8 +39,6 @@ DIALECTS = {
     ],
 )
 def test_real_telegrams_read_the_same(name, dialect):
-    if not (RECORDINGS / name).exists():
-        pytest.skip(f"there is no {RECORDINGS / name}")
     text = (RECORDINGS / name).read_bytes().decode()
     assert ours(text) == theirs(text, dialect)
 
