@@ -1,12 +1,13 @@
 """The control-room page, in a headless browser, against running nodes."""
 
 import re
+import ssl
 import subprocess
 import threading
 import time
 from datetime import date, timedelta
 from functools import partial
-from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler, SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import requests
@@ -120,6 +121,59 @@ def test_a_pinned_link_outlives_a_handover(page, committee):
     page.goto(f"{committee.urls[0]}/healthz?fingerprint={first['fingerprint']}")
     trust = "async () => (await (await import('/app/data/trust.js')).establishTrust()).committee.fingerprint"
     assert page.evaluate(trust) == first["fingerprint"]
+
+
+def test_a_page_that_is_not_pinned_keeps_its_history_through_a_handover(page, committee):
+    old, statements = Cabal(), vector("publication")["publication"]["statements"]
+    new = old.successor(schedule=old.file["terms"]["schedule"])
+
+    def answer(route):
+        # The handover holds from interval 17.
+        body = {
+            "committee": new.file,
+            "committee?epoch=0": old.file,
+            "status": {"next": 18, "now_ms": 0, "intervals": [], "peers": []},
+            "intervals/16": old.publish(statements, interval=16),
+            "intervals/17": new.publish(statements, interval=17),
+            "epochs/1": old.hand_over(new, 5),
+        }.get(route.request.url.split("/v1/")[1])
+        route.fulfill(status=200 if body else 404, json=body or {}, headers={"Access-Control-Allow-Origin": "*"})
+
+    page.route("**/v1/**", answer)
+    page.goto(committee.urls[0])
+    expect(page.locator(".system")).to_have_attribute("data-interval", "17")
+    page.locator(".system").get_by_role("slider").press("ArrowLeft")
+    expect(page.locator(".system")).to_have_attribute("data-interval", "16")
+
+
+def test_the_page_leads_to_each_operator_whose_certificate_the_browser_refuses(page, committee, tmp_path):
+    subprocess.run([GRIDSUM, "certificate", "--host", "127.0.0.1", "--out", tmp_path], check=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")
+
+    class Node(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200 if self.path in ("/healthz", "/v1/status") else 404)
+            self.send_header("Access-Control-Allow-Origin", "*")
+            self.end_headers()
+            self.wfile.write(b'{"next": 0, "now_ms": 0, "intervals": [], "peers": []}')
+
+    server = ThreadingHTTPServer(("127.0.0.1", 0), Node)
+    server.socket = tls.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    members = vector("committee")["file"]["terms"]["members"]
+    for member in members:
+        member["workers"][0]["url"] = f"https://127.0.0.1:{server.server_port}"
+    page.route("**/config.json", lambda route: route.fulfill(json={"committee": Cabal(members=members).file}))
+    page.goto(committee.page)
+    links = page.locator(".certificates").get_by_role("link")
+    expect(links).to_have_count(7)
+    with page.context.expect_page() as opened:
+        links.first.click()
+    opened.value.locator("#details-button").click()
+    opened.value.locator("#proceed-link").click()
+    expect(links).to_have_count(0)
+    server.shutdown()
 
 
 def test_the_page_goes_over_to_a_committee_at_other_addresses(page, committee):

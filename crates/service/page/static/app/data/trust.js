@@ -38,9 +38,13 @@ export async function establishTrust() {
   throw new Error(reasons.join("; "));
 }
 
-/** The file in charge, unless the pin is an earlier epoch's. Each file has the fingerprint of the one before. */
+/**
+ * The committee file that the pin names, which is found by following each file's fingerprint of the one before.
+ * With no pin it is the first one, since the page can verify no total from before the committee that it trusts.
+ */
 async function fetchCommittee(source, pin) {
   const current = await source.get("/v1/committee");
+  if (!pin && current?.terms?.epoch > 0) return (await source.get("/v1/committee?epoch=0")) ?? current;
   if (!current || !pin || new Committee(current).fingerprint === pin) return current;
   let file = current;
   for (let steps = 0; steps < EARLIER_EPOCHS_MAX && file?.terms?.epoch > 0; steps++) {

@@ -44,6 +44,7 @@ export function App({ feed, demo, timeline, pin }) {
       ${fresh.state === "stale" && html`<${Stale} ...${fresh} label=${timeline.label(latest.interval)} />`}
       ${loss?.isOutage && html`<${Outage} ...${loss} label=${timeline.label(latest.interval)} />`}
       ${fresh.state !== "live" && html`<${Locked} feed=${feed} />`}
+      ${["stale", "waiting"].includes(fresh.state) && html`<${Certificates} feed=${feed} />`}
       <${Forgeries} feed=${feed} />
       ${demo && html`<${DemoBar} feed=${feed} demo=${demo} />`}
       <div class="panels">
@@ -118,6 +119,22 @@ function Locked({ feed }) {
     <div class="alarm" role="alert">
       <${Icon} name="key" />
       <div><h2>A token is needed</h2><p>${plural(locked, "operator")} will not answer without one. Enter yours under Tokens, above.</p></div>
+    </div>
+  `;
+}
+
+/** A browser does not tell a script that it has refused a certificate, and asks the viewer only about a page that is opened. */
+function Certificates({ feed }) {
+  const silent = feed.members.filter(({ url, status, silence, isLocked }) => url.startsWith("https:") && !status && silence && !isLocked);
+  const link = ({ url, name }) => html`${" "}<a key=${url} href=${`${url}/healthz`} target="_blank" rel="noreferrer">${name}</a>`;
+  return silent.length > feed.committee.faults && html`
+    <div class="alarm certificates" role="note">
+      <${Icon} name="key" />
+      <div>
+        <h2>This browser may be refusing the operators' certificates</h2>
+        <p>If they make their own, open each link and accept the browser's warning. Totals are checked by their signatures, so
+          they are as safe either way. Enter no token after that.${silent.map(link)}</p>
+      </div>
     </div>
   `;
 }
