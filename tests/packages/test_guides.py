@@ -11,7 +11,7 @@ import pytest
 from machines import HOSTS, at_once, commands, filled_in, network
 from release import VERSION, compatibility, release
 
-INSTALL, JOIN, START = commands("docs/operating.md", "Setting up")
+INSTALL, JOIN, START, TRUST = commands("docs/operating.md", "Setting up")
 (UPGRADE,) = commands("docs/operating.md", "Upgrades and formats")
 READY = "curl --fail --silent --retry 200 --retry-delay 1 --retry-all-errors http://127.0.0.1:7390/readyz"
 METERS = 52
@@ -62,6 +62,8 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
 
     authorities = [(operator.files / "etc/gridsum/tls/ca.pem").read_text() for operator in operators]
     (utility.home / "authorities.pem").write_text("".join(authorities))
+    (operators[0].home / "authorities.pem").write_text("".join(authorities))
+    operators[0].run(TRUST)
     utility.run("cp epoch0/committee.toml .")
     assert "as --ca" in utility.run("gridsum totals --committee committee.toml", code=3)
     trusting = "export GRIDSUM_COMMITTEE=committee.toml GRIDSUM_CA=authorities.pem\n"
