@@ -74,6 +74,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Hostile answers](hostile-answers.md): why a reader's limit is on the socket, and not on the body.
 - [Flapping](flapping.md): naming meters that keep dropping out.
 - [Real meters](real-meters.md): from a P1 port to readings.
+- [Readings from Home Assistant](home-assistant.md): telling a frozen sensor from a quiet home.
 - [One core for every meter](meter-core.md): no second signature on flash that fails, and handovers in datagrams.
 - [One sender for every meter](one-device.md): Linux drives the firmware's device, with HTTP underneath it.
 - [A meter in 35 KB of RAM](small-meters.md): tables in flash, full words, power cuts, and two aims that were missed.

@@ -3,7 +3,8 @@
 use clap::value_parser;
 use gridsum_cli::Log;
 use gridsum_meter::Address;
-use gridsum_meter_daemon::{Clock, Framing, Source, Timing, Topic};
+use gridsum_meter_daemon::{Clock, Framing, HomeAssistant, Source, Timing, Topic};
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,8 +28,10 @@ pub struct Args {
     /// A file that holds that user's password
     #[arg(long, value_name = "FILE", requires = "mqtt_user")]
     mqtt_password_file: Option<PathBuf>,
+    #[command(flatten)]
+    sensors: Sensors,
     /// Whose clock places a live telegram in time. Telegrams that carry no time go by the host's
-    #[arg(long, default_value = "meter", value_parser = ["meter", "host"], conflicts_with_all = ["file", "csv"])]
+    #[arg(long, default_value = "meter", value_parser = ["meter", "host"], conflicts_with_all = ["file", "csv", "home_assistant"])]
     clock: String,
     /// How many hours the meter's winter time is ahead of UTC: 1 in most of Europe, 0 in Ireland, 2 in Finland
     #[arg(long, value_name = "HOURS", default_value_t = 1, allow_negative_numbers = true)]
@@ -61,12 +64,55 @@ struct Input {
     /// Read live telegrams from an MQTT broker, where a P1 dongle publishes them
     #[arg(long, value_name = "HOST[:PORT]", requires = "mqtt_topic", value_parser = parse_broker)]
     mqtt: Option<Address>,
+    /// Read a meter's sensors from the Home Assistant at this address (http:// or https://, with the port)
+    #[arg(long, value_name = "URL", value_parser = parse_url)]
+    #[arg(requires_all = ["home_assistant_token_file", "import_sensor", "power_sensor"])]
+    home_assistant: Option<String>,
     /// Read recorded telegrams from a file, to its end
     #[arg(long)]
     file: Option<PathBuf>,
     /// Read cumulative registers from standard input, with the columns time, import_wh and export_wh
     #[arg(long)]
     csv: bool,
+}
+
+/// What to read from Home Assistant.
+#[derive(clap::Args)]
+#[group(multiple = true, requires = "home_assistant")]
+struct Sensors {
+    /// A file that holds a long-lived access token for Home Assistant
+    #[arg(long, value_name = "FILE")]
+    home_assistant_token_file: Option<PathBuf>,
+    /// The sensor for all the energy taken from the grid; repeat it if the meter has one for each tariff
+    #[arg(long, value_name = "ENTITY", value_parser = parse_entity)]
+    import_sensor: Vec<String>,
+    /// The sensor for all the energy given to the grid, if the home gives any; it may be repeated too
+    #[arg(long, value_name = "ENTITY", value_parser = parse_entity)]
+    export_sensor: Vec<String>,
+    /// The same meter's sensor for the power taken from the grid. It tells an energy sensor that is frozen from one with nothing to count
+    #[arg(long, value_name = "ENTITY", value_parser = parse_entity)]
+    power_sensor: Option<String>,
+    /// The sensor for the power given to the grid, unless --power-sensor shows that as negative
+    #[arg(long, value_name = "ENTITY", value_parser = parse_entity)]
+    export_power_sensor: Option<String>,
+}
+
+impl Sensors {
+    fn at(self, url: String) -> anyhow::Result<HomeAssistant> {
+        let mut seen = HashSet::new();
+        if let Some(twice) = self.import_sensor.iter().chain(&self.export_sensor).find(|it| !seen.insert(*it))
+        {
+            anyhow::bail!("{twice} is given twice, so its energy would be counted twice or cancel out");
+        }
+        Ok(HomeAssistant {
+            url,
+            token_file: self.home_assistant_token_file.unwrap_or_default(),
+            import_energy: self.import_sensor,
+            export_energy: self.export_sensor,
+            power: self.power_sensor.unwrap_or_default(),
+            export_power: self.export_power_sensor,
+        })
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -80,6 +126,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 (args.mqtt_topic.unwrap_or_default(), args.mqtt_user.zip(args.mqtt_password_file));
             Source::Mqtt(Topic { host, port, name, login })
         }
+        Input { home_assistant: Some(url), .. } => Source::HomeAssistant(args.sensors.at(url)?),
         Input { file: Some(path), .. } => Source::File(path),
         Input { .. } => Source::Csv,
     };
@@ -108,6 +155,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Ok(worst.into())
     })
+}
+
+fn parse_url(text: &str) -> Result<String, &'static str> {
+    let is_url = text.starts_with("http://") || text.starts_with("https://");
+    if is_url { Ok(text.into()) } else { Err("expected an address that starts with http:// or https://") }
+}
+
+fn parse_entity(text: &str) -> Result<String, &'static str> {
+    let is_plain = |it: char| it.is_ascii_lowercase() || it.is_ascii_digit() || "._".contains(it);
+    let is_entity = text.contains('.') && text.chars().all(is_plain);
+    if is_entity { Ok(text.into()) } else { Err("expected an entity id, such as sensor.energy_import") }
 }
 
 fn parse_broker(text: &str) -> Result<Address, &'static str> {

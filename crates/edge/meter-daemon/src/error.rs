@@ -27,7 +27,7 @@ pub enum StationError {
     /// Another process runs this meter.
     #[error("another `gridsum-meter run` is using {0}")]
     InUse(PathBuf),
-    /// A recording cannot be read.
+    /// A recording, or the token for Home Assistant, cannot be read.
     #[error("cannot read {0}: {1}")]
     Input(String, std::io::Error),
     /// The CSV lacks a column.

@@ -6,6 +6,7 @@
 mod backlog;
 mod clock;
 mod error;
+mod home_assistant;
 mod mqtt;
 pub mod p1;
 mod reader;
@@ -15,6 +16,7 @@ mod station;
 mod table;
 
 pub use error::StationError;
+pub use home_assistant::HomeAssistant;
 pub use mqtt::Topic;
 pub use sample::{Clock, Timing};
 pub use source::{Framing, Source};

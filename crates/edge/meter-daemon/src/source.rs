@@ -3,6 +3,7 @@
 use crate::backlog::{Age, Backlog};
 use crate::clock::{self, Moment};
 use crate::error::StationError;
+use crate::home_assistant::HomeAssistant;
 use crate::mqtt::Topic;
 use crate::p1::{Framer, Telegram};
 use crate::sample::{Event, Sampler, Timing};
@@ -34,6 +35,8 @@ pub enum Source {
     Tcp(String),
     /// Live telegrams from an MQTT broker, which is dialled again whenever it fails.
     Mqtt(Topic),
+    /// The sensors of a Home Assistant, which are polled.
+    HomeAssistant(HomeAssistant),
     /// Recorded telegrams, each with its own time.
     File(PathBuf),
     /// CSV on standard input.
@@ -69,8 +72,10 @@ impl Source {
         timing: Timing,
         mut tell: impl FnMut(Event) -> Result<(), StationError>,
     ) -> Result<(), StationError> {
-        if let Self::Csv = self {
-            return table::read(io::stdin().lock(), tell);
+        match self {
+            Self::Csv => return table::read(io::stdin().lock(), tell),
+            Self::HomeAssistant(sensors) => return sensors.read(timing.tolerance_ms, tell),
+            Self::Serial { .. } | Self::Tcp(_) | Self::Mqtt(_) | Self::File(_) => {}
         }
         let mut sampler = Sampler::new(timing);
         loop {
@@ -156,7 +161,7 @@ impl Source {
             }
             Self::Mqtt(topic) => Ok(Box::new(topic.subscribe()?)),
             Self::File(path) => Ok(Box::new(File::open(path)?)),
-            Self::Csv => Ok(Box::new(io::stdin())),
+            Self::Csv | Self::HomeAssistant(_) => Err(io::Error::other("it sends no telegrams")),
         }
     }
 
@@ -171,6 +176,7 @@ impl std::fmt::Display for Source {
             Self::Serial { path, .. } | Self::File(path) => path.display().fmt(f),
             Self::Tcp(address) => address.fmt(f),
             Self::Mqtt(Topic { host, port, name, .. }) => write!(f, "{name} at {host}:{port}"),
+            Self::HomeAssistant(sensors) => write!(f, "Home Assistant at {}", sensors.url),
             Self::Csv => f.write_str("standard input"),
         }
     }

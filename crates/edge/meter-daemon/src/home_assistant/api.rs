@@ -1,0 +1,132 @@
+//! Fetches sensors' values by Home Assistant's REST API, <https://developers.home-assistant.io/docs/api/rest>.
+//!
+//! No error quotes a sensor's state, since errors are logged and a state may be a reading.
+
+use super::HomeAssistant;
+use gridsum_client::access::Access;
+use reqwest::StatusCode;
+use serde_json::Value;
+use std::error::Error;
+use std::io;
+use std::time::Duration;
+use tokio::runtime::Runtime;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A sensor's state takes about 500 bytes.
+const RESPONSE_BYTES_MAX: usize = 64 << 10;
+/// No meter shows as many Wh or W. Sums of values up to this cannot overflow.
+const VALUE_MAX: f64 = 1e13;
+
+/// The units that a sensor may have, each with its worth in Wh or in W.
+type Units = &'static [(&'static str, f64)];
+const ENERGY_UNITS: Units = &[("Wh", 1.0), ("kWh", 1e3), ("MWh", 1e6)];
+const POWER_UNITS: Units = &[("W", 1.0), ("kW", 1e3)];
+
+/// What the sensors showed in one poll.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Values {
+    /// One value for each of [`HomeAssistant::import_energy`].
+    pub import_wh: Vec<u64>,
+    /// One value for each of [`HomeAssistant::export_energy`].
+    pub export_wh: Vec<u64>,
+    /// The net power, which is negative during export.
+    pub power_w: f64,
+}
+
+/// A blocking client.
+pub(super) struct Api<'a> {
+    source: &'a HomeAssistant,
+    client: reqwest::Client,
+    runtime: Runtime,
+}
+
+impl<'a> Api<'a> {
+    pub fn new(source: &'a HomeAssistant) -> io::Result<Self> {
+        let token = std::fs::read_to_string(&source.token_file)
+            .map_err(|error| io::Error::other(format!("{}: {error}", source.token_file.display())))?;
+        let access = Access { ca_pem: None, token: Some(token.trim().into()) };
+        let builder = access.client().map_err(io::Error::other)?;
+        let client = builder.timeout(REQUEST_TIMEOUT).build().map_err(io::Error::other)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(Self { source, client, runtime })
+    }
+
+    /// Fetches every sensor once. The power comes first, so that the energy is at least as new as it is.
+    pub fn fetch(&self) -> Result<Values, ApiError> {
+        let HomeAssistant { import_energy, export_energy, power, export_power, .. } = self.source;
+        let mut power_w = self.value(power, POWER_UNITS)?;
+        if let Some(sensor) = export_power {
+            power_w -= self.value(sensor, POWER_UNITS)?;
+        }
+        let all_wh = |sensors: &[String]| sensors.iter().map(|it| self.wh(it)).collect::<Result<_, _>>();
+        Ok(Values { import_wh: all_wh(import_energy)?, export_wh: all_wh(export_energy)?, power_w })
+    }
+
+    fn wh(&self, sensor: &str) -> Result<u64, ApiError> {
+        let wh = self.value(sensor, ENERGY_UNITS)?.round() as i64;
+        wh.try_into().map_err(|_| ApiError::Negative(sensor.into()))
+    }
+
+    fn value(&self, sensor: &str, units: Units) -> Result<f64, ApiError> {
+        let entity = self.runtime.block_on(self.entity(sensor))?;
+        let number = entity["state"].as_str().and_then(|state| state.parse::<f64>().ok());
+        let number = number.ok_or_else(|| ApiError::Unavailable(sensor.into()))?;
+        let unit = units.iter().find(|(name, _)| entity["attributes"]["unit_of_measurement"] == *name);
+        let Some((_, worth)) = unit else {
+            let names: Vec<_> = units.iter().map(|(name, _)| *name).collect();
+            return Err(ApiError::Unit(sensor.into(), names.join(" or ")));
+        };
+        let value = number * worth;
+        if value.abs() <= VALUE_MAX { Ok(value) } else { Err(ApiError::Unavailable(sensor.into())) }
+    }
+
+    async fn entity(&self, sensor: &str) -> Result<Value, ApiError> {
+        let url = format!("{}/api/states/{sensor}", self.source.url.trim_end_matches('/'));
+        let mut response = self.client.get(url).send().await?;
+        match response.status() {
+            StatusCode::OK => {}
+            StatusCode::UNAUTHORIZED => return Err(ApiError::Token),
+            StatusCode::NOT_FOUND => return Err(ApiError::NoSuchSensor(sensor.into())),
+            status => return Err(ApiError::Status(status)),
+        }
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await? {
+            body.extend_from_slice(&chunk);
+            if body.len() > RESPONSE_BYTES_MAX {
+                return Err(ApiError::NotHomeAssistant);
+            }
+        }
+        serde_json::from_slice(&body).or(Err(ApiError::NotHomeAssistant))
+    }
+}
+
+/// Why a poll brought no values.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum ApiError {
+    #[error("{0}")]
+    Connection(String),
+    #[error(
+        "it refuses the token; make a long-lived access token on your profile's page, and restart this program"
+    )]
+    Token,
+    #[error("it has no {0}; look the entity id up under Developer tools, States")]
+    NoSuchSensor(String),
+    #[error("it answers {0}")]
+    Status(StatusCode),
+    #[error("its answer is not a sensor's state; give Home Assistant's address, with no path")]
+    NotHomeAssistant,
+    #[error("{0} is unavailable, or shows no number; check the meter's integration")]
+    Unavailable(String),
+    #[error("{0} must be in {1}; check which sensor was given for what")]
+    Unit(String, String),
+    #[error("{0} is negative; give separate sensors for import and for export, which only rise")]
+    Negative(String),
+}
+
+impl From<reqwest::Error> for ApiError {
+    /// Only the innermost cause says what went wrong, such as that the connection was refused.
+    fn from(error: reqwest::Error) -> Self {
+        let causes = std::iter::successors(Some(&error as &dyn Error), |&cause| cause.source());
+        Self::Connection(causes.last().unwrap_or(&error).to_string())
+    }
+}

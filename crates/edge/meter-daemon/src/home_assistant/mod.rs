@@ -1,0 +1,78 @@
+//! Samples from the sensors of a Home Assistant.
+//!
+//! Home Assistant goes on serving a sensor's last value when the device behind it has hung. A reading made from such
+//! values would be too small, which falsifies the total and leaves the neighbours' readings less well hidden in it. So
+//! [`api`] only fetches values, and [`freshness`] decides which of them may be used as samples.
+
+mod api;
+mod freshness;
+#[cfg(test)]
+mod tests;
+
+use crate::clock::{self, Moment};
+use crate::error::StationError;
+use crate::sample::Event;
+use api::Api;
+use freshness::Freshness;
+use gridsum_meter::Sample;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// The pause between two polls. A change is dated by the poll that sees it, so this is how wrong its time may be.
+const POLL_PAUSE: Duration = Duration::from_millis(500);
+/// The pause after a poll that failed. Home Assistant logs every request that has a wrong token.
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
+
+/// A Home Assistant, and the entity ids of one meter's sensors in it.
+#[derive(Clone, Debug)]
+pub struct HomeAssistant {
+    /// Its address, such as `http://homeassistant.local:8123`.
+    pub url: String,
+    /// The file that holds a long-lived access token.
+    pub token_file: PathBuf,
+    /// The energy that has been taken from the grid. A meter may have one sensor for each tariff, and they are added up.
+    pub import_energy: Vec<String>,
+    /// The energy that has been given to the grid, likewise.
+    pub export_energy: Vec<String>,
+    /// The power that is being taken from the grid. It may be negative during export.
+    pub power: String,
+    /// The power that is being given to the grid, if the meter has a separate sensor for that.
+    pub export_power: Option<String>,
+}
+
+impl HomeAssistant {
+    /// Polls the sensors and tells of every sample, until `tell` fails.
+    pub(crate) fn read(
+        &self,
+        tolerance_ms: u64,
+        mut tell: impl FnMut(Event) -> Result<(), StationError>,
+    ) -> Result<(), StationError> {
+        let api = Api::new(self).map_err(|error| StationError::Input(self.url.clone(), error))?;
+        let mut freshness = Freshness::new(self, tolerance_ms);
+        // Other sensors have other values, so the ledger must take a change of the names for a change of meter.
+        let device = Sample::device_of(&format!("{:?} {:?}", self.import_energy, self.export_energy));
+        loop {
+            let asked_ms = clock::uptime_ms();
+            let values = match api.fetch() {
+                Ok(values) => values,
+                Err(error) => {
+                    freshness.forget();
+                    tell(Event::Skipped(format!("cannot read {}: {error}; trying again", self.url)))?;
+                    std::thread::sleep(RETRY_PAUSE);
+                    continue;
+                }
+            };
+            let Moment { now_ms, uptime_ms, .. } = Moment::now();
+            let (import_wh, export_wh) = (values.import_wh.iter().sum(), values.export_wh.iter().sum());
+            match freshness.check(values, asked_ms, uptime_ms) {
+                Ok(true) => {
+                    let sample = Sample { at_ms: now_ms, uptime_ms, import_wh, export_wh, device };
+                    tell(Event::Sample(sample, Duration::ZERO))?;
+                }
+                Ok(false) => {}
+                Err(fault) => tell(Event::Skipped(format!("no readings are made: {fault}")))?,
+            }
+            std::thread::sleep(POLL_PAUSE);
+        }
+    }
+}
