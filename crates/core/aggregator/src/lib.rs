@@ -111,6 +111,7 @@ mod sync;
 mod totals;
 mod verify;
 
+pub use gridsum_protocol::slice_roster::SliceRoster;
 pub use interface::{
     Action, Arrival, Asker, Counted, Decision, Event, Origin, Peer, Record, Relaying, RequestId,
 };
@@ -121,7 +122,7 @@ pub use params::Tuning;
 pub use progress::{Counters, Phase, Progress};
 pub use reports::{Chunk, ChunkId};
 pub use round::Round;
-pub use seat::{Seat, SliceRoster};
+pub use seat::Seat;
 
 // What nearly every part is handed.
 use clock::{Clock, Uptime};

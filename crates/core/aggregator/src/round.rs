@@ -58,7 +58,7 @@ impl Round {
         tuning: Tuning,
         rng: &mut impl CryptoRng,
     ) -> Self {
-        let (schedule, meters) = (seat.committee.schedule(), seat.roster.len());
+        let (schedule, meters) = (seat.committee.schedule(), seat.roster.meters().len());
         let clock = Clock::new(schedule.opening(interval), schedule.cutoff(interval));
         let cx = Context::new(seat.scope(interval), seat.me.operator, seat.threshold(), tuning, clock);
         Self {
@@ -177,7 +177,8 @@ impl Round {
     pub fn progress(&self) -> Progress {
         let (phase, done) = self.phase();
         // After the cutoff, any meter may be waiting to hear that it is late.
-        let asking = if self.admission.is_open() { self.table.stored() } else { self.seat.roster.len() };
+        let asking =
+            if self.admission.is_open() { self.table.stored() } else { self.seat.roster.meters().len() };
         Progress {
             phase,
             waiting_for: self.cx.threshold.operators().filter(|&operator| !done.contains(operator)).collect(),

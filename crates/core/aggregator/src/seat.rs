@@ -1,18 +1,15 @@
 //! Who this worker is, and whom it serves.
 
 use crate::{Keyring, Peer};
-use foldhash::fast::FixedState;
 use gridsum_crypto::{Scalar, Share, ShareKey};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::committee::{Committee, CommitteeError};
-use gridsum_protocol::cover::Count;
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::lane::{Scope, Slot};
 use gridsum_protocol::report::Header;
-use gridsum_protocol::roster::{Enrolment, Roster};
-use gridsum_protocol::{Hash, Interval, MeterId, Slice, Threshold};
-use std::collections::HashMap;
-use std::ops::Range;
+use gridsum_protocol::roster::Roster;
+use gridsum_protocol::slice_roster::SliceRoster;
+use gridsum_protocol::{Interval, MeterId, Slice, Threshold};
 use std::sync::Arc;
 
 /// One worker's place under one committee and one roster. Rounds and their jobs share it.
@@ -38,12 +35,22 @@ impl Seat {
         secrets: OperatorSecrets,
         slice: Slice,
     ) -> Result<Self, CommitteeError> {
+        let roster = SliceRoster::new(roster, |meter| committee.slice_of(meter) == slice);
+        Self::with_slice(committee, roster, secrets, slice)
+    }
+
+    /// The same, given this worker's meters.
+    pub fn with_slice(
+        committee: Committee,
+        roster: SliceRoster,
+        secrets: OperatorSecrets,
+        slice: Slice,
+    ) -> Result<Self, CommitteeError> {
         let operator = committee.identify(&secrets)?;
         if slice >= committee.slices() {
             return Err(CommitteeError::Rule("the committee file lists no worker with this number"));
         }
-        let roster = Arc::new(SliceRoster::new(roster, |meter| committee.slice_of(meter) == slice));
-        let keyring = Keyring::new(roster.len());
+        let (keyring, roster) = (Keyring::new(roster.meters().len()), Arc::new(roster));
         let share_key = ShareKey::new(committee.threshold(), operator);
         Ok(Self { committee, me: Peer { operator, slice }, secrets, roster, keyring, share_key })
     }
@@ -63,7 +70,7 @@ impl Seat {
     /// Names this worker's lanes for an interval.
     pub fn scope(&self, interval: Interval) -> Scope {
         let committee = self.committee.fingerprint();
-        Scope { committee, roster: self.roster.digest, interval, slice: self.me.slice }
+        Scope { committee, roster: self.roster.digest(), interval, slice: self.me.slice }
     }
 
     /// Finds the meter of a report that belongs here, by the checks that need no cryptography.
@@ -98,68 +105,5 @@ impl Seat {
         }
         let offset = Option::from(Scalar::from_canonical_bytes(header.offset))?;
         Some(self.share_key.share(self.keyring.pads(self, slot)?, header.interval, &header.nonce, offset))
-    }
-}
-
-/// The meters of one slice, in roster order, so that each district is one range of slots.
-pub struct SliceRoster {
-    digest: Hash,
-    meters: Vec<Enrolment>,
-    slots: HashMap<MeterId, Slot, FixedState>,
-    districts: Vec<SliceDistrict>,
-}
-
-pub(crate) struct SliceDistrict {
-    pub name: String,
-    /// Its enrolled meters, in all slices together.
-    pub count: Count,
-    pub slots: Range<Slot>,
-}
-
-impl SliceRoster {
-    /// Takes from the roster the meters that `serves` accepts.
-    pub fn new(roster: &Roster, serves: impl Fn(MeterId) -> bool) -> Self {
-        let (mut meters, mut districts) = (Vec::new(), Vec::new());
-        for district in roster.districts() {
-            let start = meters.len() as Slot;
-            meters.extend(district.meters.iter().filter(|enrolment| serves(enrolment.meter)));
-            let (name, count) = (district.name.clone(), district.count());
-            districts.push(SliceDistrict { name, count, slots: start..meters.len() as Slot });
-        }
-        meters.shrink_to_fit();
-        let slots = meters.iter().map(|it: &Enrolment| it.meter).zip(0..).collect();
-        Self { digest: roster.digest(), meters, slots, districts }
-    }
-
-    /// The digest of the whole roster.
-    pub fn digest(&self) -> Hash {
-        self.digest
-    }
-
-    /// The meters, by slot.
-    pub fn meters(&self) -> &[Enrolment] {
-        &self.meters
-    }
-
-    /// Finds a meter.
-    pub fn slot(&self, meter: MeterId) -> Option<Slot> {
-        self.slots.get(&meter).copied()
-    }
-
-    /// The index of a slot's district.
-    pub fn district_of(&self, slot: Slot) -> usize {
-        self.districts.partition_point(|district| district.slots.end <= slot)
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.meters.len()
-    }
-
-    pub(crate) fn meter(&self, slot: Slot) -> &Enrolment {
-        &self.meters[slot as usize]
-    }
-
-    pub(crate) fn districts(&self) -> &[SliceDistrict] {
-        &self.districts
     }
 }

@@ -95,8 +95,13 @@ impl History {
 
     /// The roster of an interval, given the first.
     pub fn roster_at(&self, first: Roster, interval: Interval) -> Roster {
-        let count = self.in_force(interval).iter().map(|adoption| adoption.amendments.len() as u64).sum();
+        let count = self.amendments_at(interval).count() as u64;
         if count == 0 { first } else { self.registry(&first, count).roster() }
+    }
+
+    /// The amendments that hold in an interval, oldest first.
+    pub fn amendments_at(&self, interval: Interval) -> impl DoubleEndedIterator<Item = &Arc<Amendment>> {
+        self.in_force(interval).iter().flat_map(|adoption| &adoption.amendments)
     }
 
     /// What the first `count` amendments make of the first roster.

@@ -92,6 +92,8 @@ pub mod row;
 pub mod schedule;
 mod shared;
 #[cfg(feature = "std")]
+pub mod slice_roster;
+#[cfg(feature = "std")]
 pub mod status;
 #[cfg(feature = "std")]
 pub mod sums;

@@ -20,6 +20,8 @@ pub const DISTRICT_NAME_MAX: usize = 100;
 /// The most meters in a roster. It keeps any total far inside a signed 64-bit number.
 pub const METERS_MAX: usize = 1 << 27;
 
+pub(crate) const DISTRICT_TAG: &str = "gridsum/1 district";
+
 /// Districts in order of name, each with its meters in rising order, and no meter twice.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Roster {
@@ -92,8 +94,12 @@ impl Roster {
     }
 
     pub(crate) fn named(districts: Vec<District>) -> Self {
-        let digests: Vec<_> = districts.iter().map(|d| wire::digest("gridsum/1 district", d)).collect();
-        Self { digest: wire::digest("gridsum/1 roster", &digests), districts }
+        let digests: Vec<_> = districts.iter().map(|d| wire::digest(DISTRICT_TAG, d)).collect();
+        Self { digest: Self::digest_of(&digests), districts }
+    }
+
+    pub(crate) fn digest_of(districts: &[Hash]) -> Hash {
+        wire::digest("gridsum/1 roster", districts)
     }
 }
 

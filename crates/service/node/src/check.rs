@@ -1,6 +1,7 @@
 //! `gridsum node --check`: all that can be known about a node's set-up without running it.
 
 use crate::epochs::Epochs;
+use crate::first_roster::FirstRoster;
 use crate::reach::{Endpoint, NAME_HEADER, Probe};
 use crate::register_source::RegisterSource;
 use crate::{Config, data_dir};
@@ -72,6 +73,7 @@ impl Findings {
 /// The card in the newest committee file that this operator has approved, or else in the first.
 fn card(config: &Config) -> anyhow::Result<Card> {
     let (_, identity) = Epochs::new(config, NonZeroUsize::MIN)?;
+    FirstRoster::new(config, &identity.first).check()?;
     let approved = KeyFolder::around(&config.key_file).approved(0);
     let cards = approved.iter().chain([&*identity.first]).filter_map(|committee| {
         let card = committee.worker(committee.operator_of(&identity.key.public())?, config.worker)?;

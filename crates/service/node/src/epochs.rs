@@ -6,6 +6,7 @@
 use crate::first_roster::FirstRoster;
 use crate::pads::{self, PadCache};
 use crate::runtime::Context;
+use crate::slice_file::{self, SliceFile};
 use crate::worker::{Seating, Worker, WorkerIdentity};
 use crate::{Config, cores};
 use anyhow::{Context as _, ensure};
@@ -13,7 +14,6 @@ use gridsum_aggregator::Seat;
 use gridsum_ceremony::KeyFolder;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
-use gridsum_protocol::roster::Roster;
 use gridsum_protocol::{Interval, Slice};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -31,8 +31,6 @@ const KEYS_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) struct Epochs {
     keys: KeyFolder,
     roster_file: FirstRoster,
-    /// The first roster, from when it is checked until the first seat is made of it.
-    first_roster: Option<Roster>,
     data_dir: PathBuf,
     derivers: Arc<rayon::ThreadPool>,
     /// By term.
@@ -55,6 +53,7 @@ pub(crate) struct Epochs {
 
 struct PreparedSeat {
     seat: Arc<Seat>,
+    slice_file: Option<SliceFile>,
     /// The thread that derives and caches its pads, if the cache lacked any.
     deriving: Option<JoinHandle<()>>,
 }
@@ -78,9 +77,11 @@ impl Epochs {
         let key = keys.check(&first, config.worker)?;
         let outgoing = keys.outgoing()?.map(Arc::new);
         let roster_file = FirstRoster::new(config, &first);
+        // A worker that has a copy of its slice has checked the whole roster before, and will at the next change.
+        let has_slice = slice_file::list(&config.data_dir).is_ok_and(|copies| !copies.is_empty());
+        if has_slice { roster_file.check_present() } else { roster_file.check() }?;
         let epochs = Self {
             keys,
-            first_roster: Some(roster_file.read()?),
             roster_file,
             data_dir: config.data_dir.clone(),
             derivers: Arc::new(cores::pool("pads", threads, 19)?),
@@ -107,7 +108,6 @@ impl Epochs {
         seating: Seating,
     ) -> std::io::Result<oneshot::Receiver<()>> {
         self.step(worker, &seating);
-        self.first_roster = None;
         let worker = Arc::downgrade(worker);
         let (running, stopped) = oneshot::channel();
         let work = move || {
@@ -174,9 +174,12 @@ impl Epochs {
         let committee = Committee::clone(history.charter().committee_at(term));
         let (epoch, began) = (committee.terms().epoch, Instant::now());
         let secrets = self.keys.secrets(&committee).with_context(|| format!("cannot serve epoch {epoch}"))?;
-        let first = self.first_roster.take().map_or_else(|| self.roster_file.read(), Ok)?;
-        let roster = history.roster_at(first, term);
-        let seat = Arc::new(Seat::new(committee, &roster, secrets, slice)?);
+        let amendment = history.amendments_at(term).next_back().map(|amendment| amendment.digest());
+        let slice_file = SliceFile::new(&committee, amendment, slice);
+        let copy = slice_file.and_then(|file| file.read(&self.data_dir, &secrets.signing.public()));
+        let scanned = copy.is_none();
+        let roster = copy.map_or_else(|| self.roster_file.scan(history, term, &committee, slice), Ok)?;
+        let seat = Arc::new(Seat::with_slice(committee, roster, secrets, slice)?);
         let (cache, meters) = (PadCache::of(&seat), seat.roster.meters().len());
         let carry_over = || self.seats.values().map(|old| pads::carry_over(&old.seat, &seat)).max();
         let carried = if cache.path(&self.data_dir).exists() { 0 } else { carry_over().unwrap_or(0) };
@@ -185,8 +188,13 @@ impl Epochs {
         let is_cached = cache.load(&self.data_dir, &seat);
         let deriving = if is_cached { None } else { Some(self.derive(cache, &seat, carried)?) };
         let took_ms = began.elapsed().as_millis();
-        tracing::info!(from = term, epoch, operator = %seat.me.operator, meters, took_ms, "seated");
-        self.seats.insert(term, PreparedSeat { seat, deriving });
+        tracing::info!(from = term, epoch, operator = %seat.me.operator, meters, scanned, took_ms, "seated");
+        if let Some(file) = slice_file.filter(|_| scanned)
+            && let Err(error) = file.write(&self.data_dir, &seat.roster, &seat.secrets.signing)
+        {
+            tracing::warn!(%error, "cannot keep a copy of the slice, so the next start will scan the roster too");
+        }
+        self.seats.insert(term, PreparedSeat { seat, slice_file, deriving });
         Ok(())
     }
 
@@ -203,13 +211,15 @@ impl Epochs {
         })
     }
 
-    /// Erases the pad caches that no seat uses. Within an epoch, each stays until the next one is written.
+    /// Erases the pad caches and slices that no seat uses. Within an epoch, each stays until the next one is written.
     fn sweep(&mut self, is_seated: bool) -> anyhow::Result<()> {
         self.leaving.retain(|deriving| !deriving.is_finished());
         let is_quiet = is_seated && self.leaving.is_empty() && self.pads_ready.load(Ordering::Relaxed);
         if self.sweep_now || (self.unswept && is_quiet) {
             let in_use: Vec<_> = self.seats.values().map(|prepared| PadCache::of(&prepared.seat)).collect();
             pads::erase_except(&self.data_dir, &in_use)?;
+            let in_use = self.seats.values().filter_map(|prepared| prepared.slice_file);
+            slice_file::remove_except(&self.data_dir, &Vec::from_iter(in_use))?;
             self.sweep_now &= !self.leaving.is_empty();
             self.unswept = !is_quiet;
         }

@@ -4,11 +4,14 @@
 //! for each would let one changed row cost a whole roster, and deriving one on request would let a stranger keep a core busy.
 
 use crate::Config;
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use gridsum_ceremony::files;
-use gridsum_protocol::Hash;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::history::History;
 use gridsum_protocol::roster::Roster;
+use gridsum_protocol::slice_roster::{self, ScanError, SliceRoster};
+use gridsum_protocol::{Hash, Interval, Slice};
+use std::fs::File;
 use std::path::PathBuf;
 
 pub(crate) struct FirstRoster {
@@ -21,7 +24,29 @@ impl FirstRoster {
         Self { path: config.roster.clone(), digest: first.terms().first_roster }
     }
 
-    /// Reads it. It is needed too seldom to keep 150 MB of it in memory.
+    /// Checks that it is there, and can be opened.
+    pub fn check_present(&self) -> anyhow::Result<()> {
+        self.with_file(|_| Ok(()))
+    }
+
+    /// Checks that it is the one that the committee signed.
+    pub fn check(&self) -> anyhow::Result<()> {
+        self.with_file(|file| slice_roster::check_file(file, self.digest))
+    }
+
+    /// Makes one of a committee's slices of an interval's roster. It reads the whole file, but holds only that slice.
+    pub fn scan(
+        &self,
+        history: &History,
+        interval: Interval,
+        committee: &Committee,
+        slice: Slice,
+    ) -> anyhow::Result<SliceRoster> {
+        let changes = history.amendments_at(interval).map(|amendment| amendment.change());
+        self.with_file(|file| slice_roster::scan(file, changes, committee, slice))
+    }
+
+    /// Reads all of it into memory, as only the judging of rows must.
     pub fn read(&self) -> anyhow::Result<Roster> {
         let (path, roster) = (self.path.display(), files::read_roster(&self.path)?);
         ensure!(roster.digest() == self.digest, "{path} is not the roster that the committee file names");
@@ -31,5 +56,10 @@ impl FirstRoster {
     /// Its file, if this is its digest.
     pub fn find(&self, digest: &Hash) -> Option<PathBuf> {
         (*digest == self.digest).then(|| self.path.clone())
+    }
+
+    fn with_file<T>(&self, read: impl FnOnce(File) -> Result<T, ScanError>) -> anyhow::Result<T> {
+        let outcome = File::open(&self.path).map_err(ScanError::Io).and_then(read);
+        outcome.with_context(|| format!("cannot use {}", self.path.display()))
     }
 }

@@ -36,6 +36,7 @@ mod rejoin;
 mod room;
 mod runtime;
 mod serve;
+pub mod slice_file;
 pub mod store;
 mod udp;
 pub mod worker;

@@ -1,0 +1,137 @@
+//! One slice of a roster: all that a worker, or the audit of its list, needs to know of the meters.
+
+mod district_hasher;
+mod reader;
+mod scan;
+
+pub use reader::ScanError;
+pub use scan::{check_file, scan};
+
+use crate::cover::Count;
+use crate::lane::Slot;
+use crate::roster::{Enrolment, Roster, RosterError};
+use crate::{Hash, MeterId};
+use borsh::{BorshDeserialize, BorshSerialize, io};
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+/// The meters of one slice, in roster order, so that each district is one range of slots.
+#[derive(Clone, Debug)]
+pub struct SliceRoster {
+    digest: Hash,
+    districts: Vec<SliceDistrict>,
+    meters: Vec<Enrolment>,
+    /// Each slot, under the hash of its meter's number. Keeping the numbers here too would take three times the room.
+    slots: HashTable<Slot>,
+}
+
+/// A district of the whole roster, which may have no meter in the slice.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SliceDistrict {
+    /// Its name.
+    pub name: String,
+    /// Its enrolled meters, in all slices together.
+    pub count: Count,
+    /// Those of this slice.
+    pub slots: Range<Slot>,
+}
+
+/// A district's name, how many meters it has in all, and how many of them are in the slice.
+pub type Extent = (String, u64, u32);
+
+impl SliceRoster {
+    /// Takes from a roster that is in memory the meters that `serves` accepts. [`scan`] does the same for a file.
+    pub fn new(roster: &Roster, serves: impl Fn(MeterId) -> bool) -> Self {
+        let (mut meters, mut extents) = (Vec::new(), Vec::new());
+        for district in roster.districts() {
+            let start = meters.len();
+            meters.extend(district.meters.iter().filter(|enrolment| serves(enrolment.meter)));
+            extents.push((district.name.clone(), district.count().enrolled, (meters.len() - start) as u32));
+        }
+        meters.shrink_to_fit();
+        Self::assemble(roster.digest(), extents, meters).expect("a roster has no meter twice")
+    }
+
+    /// The digest of the whole roster.
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    /// Every district of the roster, in the order of their statements.
+    pub fn districts(&self) -> &[SliceDistrict] {
+        &self.districts
+    }
+
+    /// The meters, by slot.
+    pub fn meters(&self) -> &[Enrolment] {
+        &self.meters
+    }
+
+    /// The meter in a slot, which must be one of this slice's.
+    pub fn meter(&self, slot: Slot) -> &Enrolment {
+        &self.meters[slot as usize]
+    }
+
+    /// Finds a meter.
+    pub fn slot(&self, meter: MeterId) -> Option<Slot> {
+        self.slots.find(hash(meter), |&slot| self.meter(slot).meter == meter).copied()
+    }
+
+    /// The index of a slot's district.
+    pub fn district_of(&self, slot: Slot) -> usize {
+        self.districts.partition_point(|district| district.slots.end <= slot)
+    }
+
+    /// Puts a slice together, on the caller's word that the roster with this digest has it. The extents must cover the meters.
+    ///
+    /// A meter that is listed twice is in one slice both times, so the slices together check the whole roster for that.
+    pub fn assemble(digest: Hash, extents: Vec<Extent>, meters: Vec<Enrolment>) -> Result<Self, RosterError> {
+        let mut end = 0;
+        let district = |(name, enrolled, here): Extent| {
+            let start = end;
+            end += here;
+            SliceDistrict { name, count: Count { enrolled, counted: 0 }, slots: start..end }
+        };
+        let districts = extents.into_iter().map(district).collect();
+        let (mut slots, number) =
+            (HashTable::with_capacity(meters.len()), |slot| meters[slot as usize].meter);
+        for (&Enrolment { meter, .. }, slot) in meters.iter().zip(0..) {
+            match slots.entry(hash(meter), |&other| number(other) == meter, |&other| hash(number(other))) {
+                Entry::Vacant(vacant) => vacant.insert(slot),
+                Entry::Occupied(_) => return Err(RosterError::Twice(meter)),
+            };
+        }
+        Ok(Self { digest, districts, meters, slots })
+    }
+}
+
+impl BorshSerialize for SliceRoster {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let extents = self.districts.iter().map(|it| (&it.name, it.count.enrolled, it.slots.len() as u32));
+        (self.digest, Vec::from_iter(extents), &self.meters).serialize(writer)
+    }
+}
+
+/// A slice cannot be held against the roster's digest, so whoever reads one must know who wrote it.
+impl BorshDeserialize for SliceRoster {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (digest, extents, count) = <(Hash, Vec<Extent>, u32)>::deserialize_reader(reader)?;
+        if extents.iter().map(|(.., here)| u64::from(*here)).sum::<u64>() != u64::from(count) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "its districts do not add up"));
+        }
+        // Room that is set aside and never filled costs nothing, whereas growing would copy.
+        let mut meters = Vec::new();
+        meters.try_reserve_exact(count as usize)?;
+        for _ in 0..count {
+            meters.push(Enrolment::deserialize_reader(reader)?);
+        }
+        Self::assemble(digest, extents, meters).map_err(io::Error::other)
+    }
+}
+
+fn hash(meter: MeterId) -> u64 {
+    FixedState::default().hash_one(meter)
+}
