@@ -1,12 +1,12 @@
-//! Tables in RAM, made on first use: up to 660 KiB for the bases, and 30 KiB for each exchange key.
+//! Tables in RAM, made on first use: up to 660 KiB for the bases, and 10 KiB for each exchange key.
 
 use super::BITS_MAX;
 use crate::Point;
+use crate::group::to_factor;
 use crate::hash::hash_wide;
 use alloc::{boxed::Box, vec::Vec};
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::ristretto::RistrettoBasepointTable;
-use curve25519_dalek::traits::IsIdentity;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use gridsum_curve::{Bases, Element, Engine, Factor};
 use once_cell::race::OnceBox;
@@ -33,23 +33,26 @@ pub(crate) fn commit(value: &Scalar, blinding: &Scalar) -> RistrettoPoint {
 }
 
 /// Public keys, ready for Diffie-Hellman with any number of secrets.
-pub(crate) struct ExchangeKeys(Vec<RistrettoBasepointTable>);
+pub(crate) struct ExchangeKeys {
+    bases: Bases,
+    count: usize,
+}
 
 impl ExchangeKeys {
     /// Returns `None` unless every key is [usable](Point::is_usable).
     pub fn new(keys: &[Point]) -> Option<Self> {
-        let table = |key: &Point| {
-            Some(RistrettoBasepointTable::create(&key.decode().filter(|key| !key.is_identity())?))
-        };
-        keys.iter().map(table).collect::<Option<_>>().map(Self)
+        let doubled = |key: Option<Element>| Some(key.filter(|key| !key.is_identity())?.doubled(1));
+        let doubled: Option<Vec<_>> =
+            Point::decode_all(keys.iter().copied()).into_iter().map(doubled).collect();
+        Some(Self { bases: Bases::new(Engine::fastest(), &doubled?), count: keys.len() })
     }
 
     /// The encoding of `2 secret key`, for each key.
     pub fn shared(&self, secret: &Scalar) -> Zeroizing<Vec<[u8; 32]>> {
-        let shared = Zeroizing::new(self.0.iter().map(|key| key * secret).collect::<Vec<_>>());
-        // Encoding the doubles lets all the points share one field inversion.
-        let encoded = Zeroizing::new(RistrettoPoint::double_and_compress_batch(shared.iter()));
-        Zeroizing::new(encoded.iter().map(|point| point.0).collect())
+        let secret = Zeroizing::new(to_factor(secret));
+        let share = |key| self.bases.sum(&*Zeroizing::new([(key, *secret)]));
+        let shared = Zeroizing::new((0..self.count).map(share).collect::<Vec<_>>());
+        Zeroizing::new(Engine::fastest().encode(&shared))
     }
 }
 
