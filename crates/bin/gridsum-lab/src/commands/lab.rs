@@ -104,7 +104,7 @@ pub fn run(step: Step) -> anyhow::Result<ExitCode> {
 fn prepare(args: Prepare) -> anyhow::Result<ExitCode> {
     lab::log();
     let keys = args.keys.keys()?;
-    let scenario = Scenario::load(&args.scenario_dir, keys.threshold)?;
+    let scenario = Scenario::load_without_rows(&args.scenario_dir, keys.threshold)?;
     let placement = Placement { hosts: args.hosts, position: args.index };
     let provisions = placement.provision(&scenario, keys, &Cache::open(&args.state)?)?;
     if let Some((zero, dir)) = args.zero_at.zip(args.dir) {

@@ -59,9 +59,16 @@ impl Scenario {
     /// Reads a folder, for a committee of the given size.
     pub fn load(folder: &Path, threshold: Threshold) -> Result<Self> {
         let script = Script::load(&folder.join("scenario.toml"), threshold)?;
-        let (districts, meters) = tables::read_meters(&folder.join("meters.csv"))?;
-        let rows = tables::read_rows(&folder.join("readings.csv"), &meters, script.intervals, threshold)?;
-        Ok(Self { script, districts, meters, rows })
+        let table = tables::read_meters(&folder.join("meters.csv"))?;
+        let rows = tables::read_rows(&folder.join("readings.csv"), &table, script.intervals, threshold)?;
+        Ok(Self { script, districts: table.districts, meters: table.meters, rows })
+    }
+
+    /// Reads all but the readings, which nodes are not told.
+    pub fn load_without_rows(folder: &Path, threshold: Threshold) -> Result<Self> {
+        let script = Script::load(&folder.join("scenario.toml"), threshold)?;
+        let table = tables::read_meters(&folder.join("meters.csv"))?;
+        Ok(Self { script, districts: table.districts, meters: table.meters, rows: Vec::new() })
     }
 
     /// Writes a folder.

@@ -3,52 +3,61 @@
 use super::behaviour::milliseconds;
 use super::{Behaviour, Meter, Row, Scenario};
 use anyhow::{Context, Result, bail, ensure};
+use foldhash::HashMap;
 use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, DISTRICTS_MAX};
-use gridsum_protocol::{Interval, Threshold};
-use std::collections::{HashMap, HashSet};
+use gridsum_protocol::{Interval, MeterId, Threshold};
 use std::path::Path;
 use std::str::FromStr;
 
 const METERS: [&str; 3] = ["meter", "district", "class"];
 const READINGS: [&str; 5] = ["meter", "interval", "wh", "send_ms", "behaviour"];
 
-pub(super) fn read_meters(path: &Path) -> Result<(Vec<String>, Vec<Meter>)> {
+/// `meters.csv`.
+pub(super) struct MeterTable {
+    pub districts: Vec<String>,
+    pub meters: Vec<Meter>,
+    positions: HashMap<MeterId, usize>,
+}
+
+pub(super) fn read_meters(path: &Path) -> Result<MeterTable> {
     let (mut names, mut meters) = (Vec::new(), Vec::new());
-    let mut positions = HashMap::new();
-    let mut seen = HashSet::new();
+    let (mut districts, mut positions) = (HashMap::default(), HashMap::default());
     read_table(path, METERS, |[meter, name, class]| {
         let id = number("meter", meter)?;
-        ensure!(seen.insert(id), "meter {id} is listed twice");
+        ensure!(positions.insert(id, meters.len()).is_none(), "meter {id} is listed twice");
         let class = match class.trim() {
             "household" => Class::Household,
             "industrial" => Class::Industrial,
             other => bail!("class {other:?} is neither household nor industrial"),
         };
-        if !positions.contains_key(name) {
+        if !districts.contains_key(name) {
             let fits = (1..=DISTRICT_NAME_MAX).contains(&name.len());
             ensure!(fits, "a district's name must be 1 to {DISTRICT_NAME_MAX} bytes long");
             ensure!(names.len() < DISTRICTS_MAX, "there may be at most {DISTRICTS_MAX} districts");
-            positions.insert(name.to_owned(), names.len());
+            districts.insert(name.to_owned(), names.len());
             names.push(name.to_owned());
         }
-        meters.push(Meter { id, district: positions[name], class });
+        meters.push(Meter { id, district: districts[name], class });
         Ok(())
     })?;
-    Ok((names, meters))
+    Ok(MeterTable { districts: names, meters, positions })
 }
 
 pub(super) fn read_rows(
     path: &Path,
-    meters: &[Meter],
+    MeterTable { meters, positions, .. }: &MeterTable,
     intervals: Interval,
     threshold: Threshold,
 ) -> Result<Vec<Row>> {
-    let positions: HashMap<_, _> = meters.iter().map(|meter| meter.id).zip(0..).collect();
-    let mut rows = Vec::new();
+    let mut rows = Vec::<Row>::with_capacity(meters.len());
     read_table(path, READINGS, |[meter, interval, wh, send_ms, behaviour]| {
         let id = number("meter", meter)?;
+        // Rows mostly come in the meters' order, and among millions a look-up costs more than the rest of the line.
+        let next = rows.last().map(|last| last.meter + 1);
+        let position = next.filter(|&next| meters.get(next).is_some_and(|meter| meter.id == id));
+        let position = position.or_else(|| positions.get(&id).copied());
         let row = Row {
-            meter: *positions.get(&id).with_context(|| format!("meter {id} is not in meters.csv"))?,
+            meter: position.with_context(|| format!("meter {id} is not in meters.csv"))?,
             interval: number("interval", interval)?,
             wh: number("wh", wh)?,
             send_ms: milliseconds(send_ms.trim()).context("send_ms")?,
