@@ -75,7 +75,7 @@ impl NodeFolder {
             if record.exists() {
                 fs::remove_file(record)?;
             }
-            provisions.install(worker, &self.0.join("roster"), &self.data())?;
+            provisions.install(committee, worker, &self.0.join("roster"), &self.data())?;
             fs::write(self.config(), config(committee, worker.1, &addresses, threads).to_string())?;
             fs::write(self.0.join("committee.toml"), committee.to_toml())?;
             let secrets = provisions.keys.operators()[worker.0.index()].to_toml();

@@ -2,17 +2,22 @@
 
 use crate::cache::Cache;
 use crate::keys::Keys;
-use crate::scenario::{Meter, Scenario, Script};
-use anyhow::{Context, Result};
+use crate::scenario::{Scenario, Script};
+use anyhow::{Context, Result, ensure};
 use gridsum_crypto::hash;
-use gridsum_crypto::pad::{ExchangeSecret, Pad};
+use gridsum_crypto::pad::{ExchangeSecret, Pad, operator_pads};
 use gridsum_node::pads;
+use gridsum_node::slice_file::SliceFile;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::roster::Roster;
-use gridsum_protocol::{Hash, Operator, Slice, UnixMs, wire};
+use gridsum_protocol::roster::{District, Enrolment, Roster};
+use gridsum_protocol::slice_roster::{self, SliceRoster};
+use gridsum_protocol::{Hash, MeterId, Operator, Slice, UnixMs, wire};
 use rayon::prelude::*;
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+
+/// An empty file, which stands in for a roster that was never made.
+const NO_ROSTER: &str = "no-roster";
 
 /// A roster and pad caches, on disk.
 #[derive(Clone, Debug)]
@@ -24,8 +29,20 @@ pub struct Provisions {
     /// How many meters are enrolled.
     pub meters: usize,
     roster_digest: Hash,
-    roster: PathBuf,
-    pads: PathBuf,
+    /// `None` if the whole roster was never made.
+    roster: Option<PathBuf>,
+    /// Laid out as a node's data folder: the pad caches, and without a roster the worker's slice.
+    derived: PathBuf,
+}
+
+/// The one worker that a machine prepares.
+#[derive(Clone, Copy, Debug)]
+pub struct Only {
+    /// Which.
+    pub worker: (Operator, Slice),
+    /// The roster's digest, if another machine has worked it out. Then no other slice's keys are made, and the worker
+    /// starts from a copy of its slice, as after a restart. It can neither serve the roster nor follow a change.
+    pub roster_digest: Option<Hash>,
 }
 
 impl Provisions {
@@ -34,28 +51,31 @@ impl Provisions {
         scenario: &Scenario,
         keys: Keys,
         slices: Slice,
-        only: Option<(Operator, Slice)>,
+        only: Option<Only>,
         cache: &Cache,
     ) -> Result<Self> {
-        let unplaced =
-            keys.committee(&scenario.script, 0, Hash::default(), slices, |_, _| Default::default())?;
-        let enrolled = digest(scenario, keys);
-        let folder = cache.entry("rosters", enrolled, |draft| write_roster(draft, scenario, keys))?;
-        let roster = folder.join("roster");
-        let roster_digest = fs::read_to_string(folder.join("digest"))?.parse::<Hash>().ok();
-        let roster_digest = roster_digest.with_context(|| format!("{} is damaged", folder.display()))?;
-        let mut provisions =
-            Self { keys, slices, meters: scenario.meters.len(), roster_digest, roster, pads: PathBuf::new() };
+        let (roster, roster_digest) = match only.and_then(|only| only.roster_digest) {
+            Some(digest) => (None, digest),
+            None => whole_roster(scenario, keys, cache).map(|(path, digest)| (Some(path), digest))?,
+        };
+        ensure!(roster.is_some() || slices > 1, "an operator's only worker needs the whole roster");
+        let meters = scenario.meters.len();
+        let mut provisions = Self { keys, slices, meters, roster_digest, roster, derived: PathBuf::new() };
 
-        let workers: Vec<_> =
-            provisions.workers().filter(|worker| only.is_none_or(|only| only == *worker)).collect();
+        let workers = only.map_or_else(|| provisions.workers().collect(), |only| vec![only.worker]);
         let names: Vec<_> =
             workers.iter().map(|&worker| provisions.pad_cache(worker).path(Path::new(""))).collect();
         let digest = hash("gridsum/1 lab pads", &[format!("{names:?}").as_bytes()]);
-        let kind = only.map_or("pads".into(), |(operator, slice)| format!("pads-{operator}-{slice}"));
-        provisions.pads =
-            cache.entry(&kind, digest, |draft| provisions.write_pads(draft, &unplaced, &workers))?;
+        let kind = if provisions.roster.is_some() { "pads" } else { "slice" };
+        let kind = only.map_or(kind.into(), |only| format!("{kind}-{}-{}", only.worker.0, only.worker.1));
+        provisions.derived =
+            cache.entry(&kind, digest, |draft| provisions.derive(draft, scenario, &workers))?;
         Ok(provisions)
+    }
+
+    /// The digest of the whole roster.
+    pub fn roster_digest(&self) -> Hash {
+        self.roster_digest
     }
 
     /// Every worker of every operator.
@@ -78,10 +98,21 @@ impl Provisions {
     }
 
     /// Gives a worker the roster, as the file `roster`, and its pad cache, in `data_dir`.
-    pub fn install(&self, worker: (Operator, Slice), roster: &Path, data_dir: &Path) -> Result<()> {
+    pub fn install(
+        &self,
+        committee: &Committee,
+        worker: (Operator, Slice),
+        roster: &Path,
+        data_dir: &Path,
+    ) -> Result<()> {
         let cache = self.pad_cache(worker);
-        link(&self.roster, roster)?;
-        link(&cache.path(&self.pads), &cache.path(data_dir))
+        link(&cache.path(&self.derived), &cache.path(data_dir))?;
+        if let Some(whole) = &self.roster {
+            return link(whole, roster);
+        }
+        let slice = SliceFile::new(committee, None, worker.1).context("there is only one slice")?;
+        link(&slice.path(&self.derived), &slice.path(data_dir))?;
+        link(&self.derived.join(NO_ROSTER), roster)
     }
 
     fn pad_cache(&self, (operator, slice): (Operator, Slice)) -> pads::PadCache {
@@ -94,28 +125,76 @@ impl Provisions {
         }
     }
 
-    /// Derives pads from the meters' side, where one pass over fixed bases serves every operator.
-    fn write_pads(&self, folder: &Path, committee: &Committee, workers: &[(Operator, Slice)]) -> Result<()> {
-        tracing::info!("deriving the aggregators' pads");
-        let roster = gridsum_ceremony::files::read_roster(&self.roster)?;
-        let (keyset, coalition_keys) = (committee.keyset(), committee.terms().prepare_coalition_keys()?);
-        let derive = |meter| {
-            coalition_keys.pads(&keyset, meter, &ExchangeSecret::from_seed(self.keys.meter(meter).as_bytes()))
-        };
-        let coalitions: Vec<_> = self.keys.threshold.coalitions().collect();
+    fn derive(&self, folder: &Path, scenario: &Scenario, workers: &[(Operator, Slice)]) -> Result<()> {
+        let committee = self.committee(&scenario.script, 0, |_, _| Default::default())?;
         for slice in (0..self.slices).filter(|slice| workers.iter().any(|worker| worker.1 == *slice)) {
-            let enrolled = roster.districts().iter().flat_map(|district| &district.meters).map(|e| e.meter);
-            let meters: Vec<_> = enrolled.filter(|&meter| committee.slice_of(meter) == slice).collect();
-            let pads: Vec<_> = meters.into_par_iter().map(derive).collect();
-            workers.par_iter().filter(|worker| worker.1 == slice).try_for_each(|&worker| {
-                let held = |all: &Vec<Pad>| -> Vec<Pad> {
-                    let held = all.iter().zip(&coalitions).filter(|(_, set)| !set.contains(worker.0));
-                    held.map(|(pad, _)| pad.clone()).collect()
-                };
-                self.pad_cache(worker).write(folder, pads.iter().map(held))
-            })?;
+            let roster = match &self.roster {
+                Some(path) => slice_roster::scan(File::open(path)?, [], &committee, slice)?,
+                None => self.enrol_slice(scenario, &committee, slice)?,
+            };
+            tracing::info!("deriving the aggregators' pads for {} meters", roster.meters().len());
+            let operators = workers.iter().filter(|worker| worker.1 == slice).map(|worker| worker.0);
+            match &Vec::from_iter(operators)[..] {
+                &[operator] => self.write_one(folder, &committee, &roster, (operator, slice))?,
+                operators => self.write_pads(folder, &committee, &roster, operators, slice)?,
+            }
         }
         Ok(())
+    }
+
+    fn enrol_slice(&self, scenario: &Scenario, committee: &Committee, slice: Slice) -> Result<SliceRoster> {
+        let (mut extents, mut meters) = (Vec::new(), Vec::new());
+        for (size, district) in enrol(scenario, self.keys, |meter| committee.slice_of(meter) == slice) {
+            extents.push((district.name, size, district.meters.len() as u32));
+            meters.extend(district.meters);
+        }
+        Ok(SliceRoster::assemble(self.roster_digest, extents, meters)?)
+    }
+
+    /// Derives one worker's pads as it would itself, and writes them as they come.
+    fn write_one(
+        &self,
+        folder: &Path,
+        committee: &Committee,
+        roster: &SliceRoster,
+        worker @ (operator, slice): (Operator, Slice),
+    ) -> Result<()> {
+        let (keyset, secrets) = (committee.keyset(), &self.keys.operators()[operator.index()]);
+        let derive = |row: &Enrolment| {
+            operator_pads(&keyset, row.meter, &row.exchange_key, &secrets.coalitions).unwrap_or_default()
+        };
+        let blocks = roster.meters().chunks(1 << 16);
+        let pads = blocks.flat_map(|block| block.par_iter().map(derive).collect::<Vec<_>>());
+        self.pad_cache(worker).write(folder, pads)?;
+        if let Some(file) = SliceFile::new(committee, None, slice).filter(|_| self.roster.is_none()) {
+            file.write(folder, roster, &secrets.signing)?;
+            File::create(folder.join(NO_ROSTER))?;
+        }
+        Ok(())
+    }
+
+    /// Derives pads from the meters' side, where one pass over fixed bases serves every operator.
+    fn write_pads(
+        &self,
+        folder: &Path,
+        committee: &Committee,
+        roster: &SliceRoster,
+        operators: &[Operator],
+        slice: Slice,
+    ) -> Result<()> {
+        let (keyset, coalition_keys) = (committee.keyset(), committee.terms().prepare_coalition_keys()?);
+        let derive = |&Enrolment { meter, .. }: &Enrolment| {
+            coalition_keys.pads(&keyset, meter, &ExchangeSecret::from_seed(self.keys.meter(meter).as_bytes()))
+        };
+        let pads: Vec<_> = roster.meters().par_iter().map(derive).collect();
+        let coalitions: Vec<_> = self.keys.threshold.coalitions().collect();
+        Ok(operators.par_iter().try_for_each(|&operator| {
+            let held = |all: &Vec<Pad>| -> Vec<Pad> {
+                let held = all.iter().zip(&coalitions).filter(|(_, set)| !set.contains(operator));
+                held.map(|(pad, _)| pad.clone()).collect()
+            };
+            self.pad_cache((operator, slice)).write(folder, pads.iter().map(held))
+        })?)
     }
 }
 
@@ -134,13 +213,63 @@ fn digest(scenario: &Scenario, keys: Keys) -> Hash {
     wire::digest("gridsum/1 lab roster", &(wire::VERSION, keys.keyset(), &scenario.districts, meters))
 }
 
-fn write_roster(folder: &Path, scenario: &Scenario, keys: Keys) -> Result<()> {
-    tracing::info!("enrolling {} meters", scenario.meters.len());
-    let enrol = |meter: &Meter| {
-        (scenario.districts[meter.district].as_str(), keys.meter(meter.id).enrolment(meter.id, meter.class))
+/// The roster's file and its digest.
+fn whole_roster(scenario: &Scenario, keys: Keys, cache: &Cache) -> Result<(PathBuf, Hash)> {
+    let folder = cache.entry("rosters", digest(scenario, keys), |folder| {
+        let districts = enrol(scenario, keys, |_| true).into_iter().map(|(_, district)| district);
+        let roster = Roster::from_districts(districts.collect())?;
+        fs::create_dir(folder)?;
+        fs::write(folder.join("roster"), roster.encode())?;
+        Ok(fs::write(folder.join("digest"), roster.digest().to_string())?)
+    })?;
+    let digest = fs::read_to_string(folder.join("digest"))?.parse().ok();
+    Ok((folder.join("roster"), digest.with_context(|| format!("{} is damaged", folder.display()))?))
+}
+
+/// Each district that has any meter, in the roster's order: its size, and the rows of the meters that are `wanted`.
+fn enrol(scenario: &Scenario, keys: Keys, wanted: impl Fn(MeterId) -> bool + Sync) -> Vec<(u64, District)> {
+    let mut sizes = vec![0; scenario.districts.len()];
+    scenario.meters.iter().for_each(|meter| sizes[meter.district] += 1);
+    let mut meters: Vec<_> = scenario.meters.par_iter().filter(|meter| wanted(meter.id)).copied().collect();
+    tracing::info!("enrolling {} meters", meters.len());
+    meters.par_sort_unstable_by_key(|meter| (meter.district, meter.id));
+    let district = |(index, name): (usize, &String)| {
+        let [start, end] = [index, index + 1].map(|next| meters.partition_point(|it| it.district < next));
+        let rows = meters[start..end].par_iter().map(|it| keys.meter(it.id).enrolment(it.id, it.class));
+        (sizes[index], District { name: name.clone(), meters: rows.collect() })
     };
-    let roster = Roster::new(scenario.meters.par_iter().map(enrol).collect::<Vec<_>>())?;
-    fs::create_dir(folder)?;
-    fs::write(folder.join("roster"), roster.encode())?;
-    Ok(fs::write(folder.join("digest"), roster.digest().to_string())?)
+    let mut districts: Vec<_> = scenario.districts.par_iter().enumerate().map(district).collect();
+    districts.retain(|(size, _)| *size > 0);
+    districts.sort_by(|(_, a), (_, b)| a.name.cmp(&b.name));
+    districts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::generate::Recipe;
+    use gridsum_protocol::Threshold;
+
+    #[test]
+    fn a_worker_that_is_told_the_digest_gets_the_slice_and_the_pads_that_the_whole_roster_gives() -> Result<()>
+    {
+        let scenario = Recipe { meters: Some(12), districts: Some(5), ..Recipe::default() }.generate()?;
+        let (keys, folder) = (Keys { seed: 1, threshold: Threshold::new(7)? }, tempfile::tempdir()?);
+        let (cache, worker) = (Cache::open(folder.path())?, (Operator(2), 1));
+        let whole = Provisions::prepare(&scenario, keys, 3, None, &cache)?;
+        let only = Only { worker, roster_digest: Some(whole.roster_digest()) };
+        let alone = Provisions::prepare(&scenario, keys, 3, Some(only), &cache)?;
+        let pads = |from: &Provisions| fs::read(from.pad_cache(worker).path(&from.derived));
+        assert_eq!(pads(&alone)?, pads(&whole)?);
+
+        let committee = alone.committee(&scenario.script, 0, |_, _| Default::default())?;
+        let (roster, data) = (folder.path().join("roster"), folder.path().join("data"));
+        alone.install(&committee, worker, &roster, &data)?;
+        let key = keys.operators()[1].signing.public();
+        let copy =
+            SliceFile::new(&committee, None, 1).and_then(|file| file.read(&data, &key)).context("none")?;
+        let scanned = slice_roster::scan(File::open(whole.roster.context("none")?)?, [], &committee, 1)?;
+        assert!(!copy.meters().is_empty() && wire::encode(&copy) == wire::encode(&scanned));
+        Ok(())
+    }
 }

@@ -8,7 +8,7 @@ use crate::gateways::Gateways;
 use crate::gather::{self, Gatherer};
 use crate::keys::Keys;
 use crate::observer::{Observed, Observer};
-use crate::provisions::Provisions;
+use crate::provisions::{Only, Provisions};
 use crate::record::{self, FleetFigures, Summary};
 use crate::run::Ending;
 use crate::scenario::Scenario;
@@ -18,7 +18,7 @@ use gridsum_ceremony::files::read_committee;
 use gridsum_client::access::Access;
 use gridsum_client::courier::Batching;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::{Operator, OperatorSet, Slice, UnixMs};
+use gridsum_protocol::{Hash, Operator, OperatorSet, Slice, UnixMs};
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
@@ -62,6 +62,8 @@ pub struct Placement {
     pub hosts: Vec<Host>,
     /// This worker's position among them.
     pub position: usize,
+    /// See [`Only::roster_digest`].
+    pub roster_digest: Option<Hash>,
 }
 
 impl Placement {
@@ -74,7 +76,8 @@ impl Placement {
         );
         ensure!(self.position < hosts, "there is no host {} among {hosts}; they count from 0", self.position);
         let slices = Slice::try_from(hosts / operators)?;
-        Provisions::prepare(scenario, keys, slices, Some(self.worker(slices)), cache)
+        let only = Only { worker: self.worker(slices), roster_digest: self.roster_digest };
+        Provisions::prepare(scenario, keys, slices, Some(only), cache)
     }
 
     /// The quick step: signs the committee file for this time zero, and fills the worker's folder afresh.

@@ -6,6 +6,7 @@ use gridsum_lab::cache::Cache;
 use gridsum_lab::folder::NodeFolder;
 use gridsum_lab::remote::{self, Host, Placement};
 use gridsum_lab::scenario::Scenario;
+use gridsum_protocol::Hash;
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -45,6 +46,10 @@ pub struct Prepare {
     /// Where the roster and the pads are kept
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
+    /// The roster's digest, as this command printed it elsewhere for the same meters and seed. Only this worker's
+    /// slice of the keys is then made, so it can neither serve the roster to an audit nor follow a change
+    #[arg(long, value_name = "HEX")]
+    roster_digest: Option<Hash>,
     /// When interval 0 closes. It must be the same on every machine
     #[arg(long, value_name = "UNIX_MS", requires = "dir")]
     zero_at: Option<u64>,
@@ -105,8 +110,9 @@ fn prepare(args: Prepare) -> anyhow::Result<ExitCode> {
     lab::log();
     let keys = args.keys.keys()?;
     let scenario = Scenario::load_without_rows(&args.scenario_dir, keys.threshold)?;
-    let placement = Placement { hosts: args.hosts, position: args.index };
+    let placement = Placement { hosts: args.hosts, position: args.index, roster_digest: args.roster_digest };
     let provisions = placement.provision(&scenario, keys, &Cache::open(&args.state)?)?;
+    println!("Roster {}.", provisions.roster_digest());
     if let Some((zero, dir)) = args.zero_at.zip(args.dir) {
         let folder = NodeFolder::at(&dir)?;
         let committee = placement.install(&folder, &provisions, &scenario, zero, args.threads)?;
