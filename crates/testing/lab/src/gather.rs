@@ -16,17 +16,17 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::net::TcpListener;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
 
 const FIGURES_HEADER: &str = "gridsum-figures";
 const PART_BYTES_MAX: usize = 16 << 30;
-const UPLOAD_PATIENCE: Duration = Duration::from_secs(120);
 
-/// Receives parts until it is dropped.
+/// Receives parts. Their senders wait until [`Self::complete`] is called, so that gigabytes of outcomes never share
+/// the link with the totals that are being timed.
 pub struct Gatherer {
     inbox: Arc<Inbox>,
-    server: JoinSet<std::io::Result<()>>,
+    listener: Option<TcpListener>,
 }
 
 struct Inbox {
@@ -40,21 +40,20 @@ impl Gatherer {
     /// Listens for `parts` parts, and stores them in `folder`.
     pub async fn start(address: SocketAddr, parts: usize, folder: &Path) -> Result<Self> {
         ensure!(parts > 0, "a fleet has at least one part");
-        let listener = tokio::net::TcpListener::bind(address).await;
+        let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         let inbox = Arc::new(Inbox { folder: folder.to_owned(), parts, received: watch::Sender::default() });
-        let routes = axum::Router::new().route("/outcomes/{part}", axum::routing::put(receive));
-        let mut server = JoinSet::new();
-        let mut received = inbox.received.subscribe();
-        let all_received = async move { drop(received.wait_for(|received| received.len() == parts).await) };
-        let serve = axum::serve(listener, routes.with_state(inbox.clone()));
-        server.spawn(serve.with_graceful_shutdown(all_received).into_future());
-        Ok(Self { inbox, server })
+        Ok(Self { inbox, listener: Some(listener) })
     }
 
-    /// Waits until every part has come, and its sender has been told so.
+    /// Takes parts until every one has come, and its sender has been told so.
     pub async fn complete(&mut self) {
-        self.server.join_next().await;
+        let Some(listener) = self.listener.take() else { return };
+        let routes = axum::Router::new().route("/outcomes/{part}", axum::routing::put(receive));
+        let (mut received, parts) = (self.inbox.received.subscribe(), self.inbox.parts);
+        let all_received = async move { drop(received.wait_for(|received| received.len() == parts).await) };
+        let serve = axum::serve(listener, routes.with_state(self.inbox.clone()));
+        let _ = serve.with_graceful_shutdown(all_received).await;
     }
 
     /// The parts that have not come, counted from 1.
@@ -122,15 +121,21 @@ impl Inbox {
     }
 }
 
-/// Sends a part's outcomes to the gatherer at `url`, retrying for a while if it cannot be reached.
-pub async fn upload(url: &str, part: usize, file: &Path, figures: &OwnFigures) -> Result<()> {
+/// Sends a part's outcomes to the gatherer at `url`, and keeps trying for as long as `patience`.
+pub async fn upload(
+    url: &str,
+    part: usize,
+    file: &Path,
+    figures: &OwnFigures,
+    patience: Duration,
+) -> Result<()> {
     let (http, body) =
         (Access::default().client()?.build()?, bytes::Bytes::from(tokio::fs::read(file).await?));
     let url = format!("{}/outcomes/{part}", url.trim_end_matches('/'));
-    let deadline = Instant::now() + UPLOAD_PATIENCE;
+    let deadline = Instant::now() + patience;
     loop {
         let request = http.put(&url).header(FIGURES_HEADER, serde_json::to_string(figures)?);
-        match request.body(body.clone()).timeout(UPLOAD_PATIENCE).send().await {
+        match request.body(body.clone()).timeout(patience).send().await {
             Ok(response) if response.status().is_success() => return Ok(()),
             Ok(response) => anyhow::bail!("{url} refused the outcomes: {}", response.text().await?),
             Err(error) if Instant::now() > deadline => {

@@ -127,5 +127,6 @@ async fn fetch_lists(reader: Reader, observed: watch::Sender<Observed>) {
         }
     };
     let lists = join_all((0..reader.committee().slices()).map(fetch)).await;
+    tracing::info!("interval {}: the lists are fetched", publication.interval());
     observed.send_modify(|observed| observed.lists = lists);
 }

@@ -31,8 +31,10 @@ const COMMITTEE_PATIENCE: Duration = Duration::from_secs(300);
 /// How long the observer waits for operators that lag. It cannot know which of them are meant to be down.
 const STRAGGLERS: Duration = Duration::from_secs(10);
 const UPLOAD_DELAY_MS: Ms = 3000;
-/// Parts give up at the deadline, and then still have to upload.
+/// Parts give up at the deadline, and then still have to upload: for this long, and more for each row.
 const UPLOADS: Duration = Duration::from_secs(60);
+/// A row of outcomes takes this long at 100 Mbit/s.
+const UPLOAD_OF_ROW: Duration = Duration::from_micros(10);
 
 /// Where a worker runs: `HOST[:PORT[:PEER_PORT]]`. It serves HTTP on 7400, and its peers on the port after that.
 #[derive(Clone, Debug)]
@@ -199,7 +201,7 @@ impl Detachment<'_> {
         let own = figures.own.get_or_insert_default();
         own.gateways = gateways.stop()?;
         if let Some(url) = self.upload {
-            gather::upload(url, part.index, &path, own).await?;
+            gather::upload(url, part.index, &path, own, left_for_uploads(clock, self.scenario)).await?;
         }
         let _ = timeout(STRAGGLERS, sortie.idle()).await;
         Ok(figures)
@@ -226,7 +228,7 @@ pub async fn observe(
         timeout(clock.until(deadline_ms), observer.complete(OperatorSet::default())).await.is_ok();
     let mut fleet = FleetFigures::default();
     if let Some(mut gatherer) = gatherer {
-        if timeout(clock.until(deadline_ms) + UPLOADS, gatherer.complete()).await.is_err() {
+        if timeout(left_for_uploads(clock, scenario), gatherer.complete()).await.is_err() {
             tracing::error!("parts {:?} never sent their outcomes", gatherer.missing());
             complete = false;
         }
@@ -240,6 +242,10 @@ pub async fn observe(
     record::write_observed(out, &observed)?;
     record::write_summary(out, &summary)?;
     Ok(Ending { summary, complete })
+}
+
+fn left_for_uploads(clock: Clock, scenario: &Scenario) -> Duration {
+    clock.until(scenario.deadline_ms()) + UPLOADS + UPLOAD_OF_ROW.mul_f64(scenario.rows.len() as f64)
 }
 
 fn clock(committee: &Committee, scenario: &Scenario) -> Result<Clock> {
