@@ -34,6 +34,8 @@ use tokio::time::timeout;
 const HEAD_START: Duration = Duration::from_millis(300);
 /// The same for downloads of many megabytes, which are costly to start twice.
 const HEAD_START_BULK: Duration = Duration::from_secs(5);
+/// A long list has this much for each entry, which is 64 Mbit/s. Any less, and a slow link would carry it seven times.
+const HEAD_START_ENTRY: Duration = Duration::from_micros(5);
 
 /// Reads from any operator of one committee. Clones share their connections.
 #[derive(Clone, Debug)]
@@ -121,7 +123,9 @@ impl Reader {
                 outcome => outcome,
             }
         };
-        self.first(slice, HEAD_START_BULK, read).await
+        let parts = publication.districts().iter().filter_map(|it| it.list.get(usize::from(slice)));
+        let entries = parts.fold(0u32, |entries, part| entries.saturating_add(part.count));
+        self.first(slice, HEAD_START_BULK.max(HEAD_START_ENTRY * entries), read).await
     }
 
     /// One page of one slice's part of the list under a verified statement.
