@@ -5,6 +5,7 @@ use crate::Seat;
 use gridsum_crypto::pad::{Pad, operator_pads};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::ticket::TicketKey;
+use std::ops::Deref;
 use std::sync::OnceLock;
 
 /// Each meter's pads, derived on first use. Deriving costs ten times as much as verifying a report, so the
@@ -12,13 +13,36 @@ use std::sync::OnceLock;
 pub struct Keyring(Vec<OnceLock<MeterKeys>>);
 
 struct MeterKeys {
-    pads: Box<[Pad]>,
+    pads: Pads,
     ticket_key: TicketKey,
+}
+
+/// These are most of a worker's memory, so the usual number is kept in place. A box for each meter costs 24 bytes more,
+/// and a second wait for memory with each report.
+#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
+enum Pads {
+    /// An operator of seven is outside 15 coalitions.
+    OfSeven([Pad; 15]),
+    Other(Box<[Pad]>),
 }
 
 impl From<Box<[Pad]>> for MeterKeys {
     fn from(pads: Box<[Pad]>) -> Self {
-        Self { ticket_key: TicketKey::new(&pads), pads }
+        let ticket_key = TicketKey::new(&pads);
+        // They are cloned, and not moved, so that the box is wiped.
+        let in_place = <&[Pad; 15]>::try_from(&*pads).ok().cloned();
+        Self { pads: in_place.map_or(Pads::Other(pads), Pads::OfSeven), ticket_key }
+    }
+}
+
+impl Deref for Pads {
+    type Target = [Pad];
+
+    fn deref(&self) -> &[Pad] {
+        match self {
+            Self::OfSeven(pads) => pads,
+            Self::Other(pads) => pads,
+        }
     }
 }
 
@@ -50,6 +74,6 @@ impl Keyring {
             let pads = operator_pads(&keyset, meter.meter, &meter.exchange_key, &seat.secrets.coalitions);
             pads.unwrap_or_default().into_boxed_slice().into()
         });
-        (!pads.is_empty()).then_some(pads)
+        (!pads.is_empty()).then_some(&**pads)
     }
 }
