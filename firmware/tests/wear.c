@@ -1,7 +1,7 @@
 // Counts each block's erases over 20 years, by running storage.c and littlefs on this machine.
 //
-// Each interval writes the book and the spent intervals at its close, and the book again with the receipt. The
-// lengths are those that the library writes: see `Book` in crates/edge/meter/src/book.rs.
+// Each interval writes the outbox and the spent intervals at its close, and the outbox again with the receipt. The
+// lengths are those that the library writes: see `Outbox` in crates/edge/meter/src/outbox.rs.
 
 #include <stdio.h>
 #include <stdlib.h>
@@ -12,12 +12,12 @@
 
 #define INTERVALS_A_DAY 96
 #define DAYS (20 * 365 + 5)
-#define BOOK 0
+#define OUTBOX 0
 #define EPOCHS 2
 #define EPOCHS_BYTES 4400
 // With all eight runs of spent intervals, which a meter has after its seventh gap.
 #define SPENT_BYTES (21 + 8 * 16)
-#define BOOK_BYTES(readings) (SPENT_BYTES + 45 + 25 * (readings))
+#define OUTBOX_BYTES(readings) (SPENT_BYTES + 45 + 25 * (readings))
 // See crates/edge/meter/src/billing/profile.rs.
 #define FIRST_PAGE 4
 #define PAGES 64
@@ -65,9 +65,9 @@ static void live(int days_offline) {
         if (day % 30 == 0) store(storage = storage_start(), EPOCHS, EPOCHS_BYTES);
         for (int interval = 0; interval < INTERVALS_A_DAY; interval++) {
             if (waiting < 32) waiting++;
-            store(storage, BOOK, BOOK_BYTES(waiting));
+            store(storage, OUTBOX, OUTBOX_BYTES(waiting));
             store(storage, GRIDSUM_RECORD_SPENT, SPENT_BYTES);
-            for (; day % 365 >= days_offline && waiting > 0; waiting--) store(storage, BOOK, BOOK_BYTES(waiting));
+            for (; day % 365 >= days_offline && waiting > 0; waiting--) store(storage, OUTBOX, OUTBOX_BYTES(waiting));
         }
     }
     printf("offline %3d days a year: ", days_offline);

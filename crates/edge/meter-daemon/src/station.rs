@@ -272,7 +272,7 @@ impl Station {
         Duration::from_millis(self.uplink.network().patience_ms)
     }
 
-    /// Two runs on one folder would each move the other's place in the ledger.
+    /// Two runs on one folder would each move the other's place in the interval recorder.
     fn lock(&self) -> Result<File, StationError> {
         let path = self.home.folder();
         let failed = |error| StoreError::Io(path.into(), error);

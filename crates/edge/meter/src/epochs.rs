@@ -1,6 +1,6 @@
 //! The committees that a meter reports to. It keeps the last two and not the chain, which would outgrow its flash.
 
-use crate::storage::{Found, Shelf};
+use crate::storage::{Found, RecordStore};
 use crate::{Error, Record, Storage};
 use gridsum_protocol::charter::Handover;
 use gridsum_protocol::committee::{Committee, CommitteeFile};
@@ -17,10 +17,10 @@ pub(crate) struct Epochs {
 
 impl Epochs {
     /// A record that is damaged, or does not descend from `trusted`, is passed over. Its handovers are learned again.
-    pub fn load(shelf: &mut Shelf<impl Storage>, trusted: Shared<Committee>) -> Result<Self, Error> {
+    pub fn load(store: &mut RecordStore<impl Storage>, trusted: Shared<Committee>) -> Result<Self, Error> {
         let root = trusted.fingerprint();
         if let Found::Intact((began, from, previous, newest)) =
-            shelf.read::<(Hash, Interval, CommitteeFile, CommitteeFile)>(Record::Epochs)?
+            store.read::<(Hash, Interval, CommitteeFile, CommitteeFile)>(Record::Epochs)?
             && let (Ok(previous), Ok(newest)) = (Committee::new(previous), Committee::new(newest))
             && [began, previous.fingerprint(), newest.fingerprint()].contains(&root)
         {
@@ -29,12 +29,12 @@ impl Epochs {
         Ok(Self { root, from: 0, previous: trusted.clone(), newest: trusted })
     }
 
-    pub fn adopt(&mut self, shelf: &mut Shelf<impl Storage>, handover: Handover) -> Result<(), Error> {
+    pub fn adopt(&mut self, store: &mut RecordStore<impl Storage>, handover: Handover) -> Result<(), Error> {
         let from = handover.verify(&self.newest, self.from).or(Err(Error::Committee))?;
         let next = Committee::new(handover.committee).or(Err(Error::Committee))?;
         // It holds from now on even if it cannot be written: readings must not go to the old keys.
         (self.from, self.previous) = (from, core::mem::replace(&mut self.newest, Shared::new(next)));
-        Ok(shelf.write(Record::Epochs, &(self.root, from, self.previous.file(), self.newest.file()))?)
+        Ok(store.write(Record::Epochs, &(self.root, from, self.previous.file(), self.newest.file()))?)
     }
 
     pub fn at(&self, interval: Interval) -> &Shared<Committee> {

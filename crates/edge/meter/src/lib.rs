@@ -61,7 +61,6 @@ extern crate alloc;
 
 mod backoff;
 pub mod billing;
-mod book;
 mod clock;
 mod dealer;
 mod delivery;
@@ -71,8 +70,9 @@ mod error;
 pub mod exchange;
 #[cfg(feature = "std")]
 pub mod home;
-mod ledger;
 mod meter;
+mod outbox;
+mod recorder;
 mod spent;
 mod storage;
 mod tracker;
@@ -85,7 +85,7 @@ pub use device::{Address, Device, ErrandOutcome, Event, Network, Reception, Tran
 pub use error::Error;
 #[cfg(feature = "std")]
 pub use home::{Identity, IdentityError, store};
-pub use ledger::{Entry, Loss, Sample};
 pub use meter::{Config, Meter, Posted};
+pub use recorder::{Entry, Loss, Sample};
 pub use storage::{Record, Storage, StorageError};
 pub use tracker::{Attempt, Misconduct, Tracker};

@@ -1,10 +1,10 @@
 //! One meter: all that it decides, apart from how its bytes travel.
 
 use crate::billing::Profile;
-use crate::book::{Book, WAIT_MS_MAX};
 use crate::epochs::Epochs;
-use crate::ledger::Ledger;
-use crate::storage::Shelf;
+use crate::outbox::{Outbox, WAIT_MS_MAX};
+use crate::recorder::IntervalRecorder;
+use crate::storage::RecordStore;
 use crate::{Dealer, Entry, Error, MeterSecret, Sample, Storage};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -27,9 +27,9 @@ const RESEND_MS: u64 = 300_000;
 /// [`Self::defer`]. Every change starts from what is in storage, so processes can share one meter if they take turns.
 pub struct Meter<S> {
     pub(crate) config: Config,
-    pub(crate) shelf: Shelf<S>,
-    book: Book,
-    ledger: Ledger,
+    pub(crate) store: RecordStore<S>,
+    outbox: Outbox,
+    recorder: IntervalRecorder,
     epochs: Epochs,
     pub(crate) profile: Profile,
     /// That of the last report. Its pads take as long to derive as a report does to make.
@@ -44,26 +44,27 @@ impl<S: Storage> Meter<S> {
     /// The meter will sign for no interval up to `spent_through`. After damage, that must be the last one that has
     /// opened, by a clock that can be trusted.
     pub fn format(storage: &mut S, config: &Config, spent_through: Option<Interval>) -> Result<(), Error> {
-        let shelf = &mut Shelf { storage, secret: config.secret.clone() };
-        let mut book = match Book::load(shelf, None) {
-            Err(Error::Blank | Error::Damaged) => Book::default(),
-            book => book?,
+        let store = &mut RecordStore { storage, secret: config.secret.clone() };
+        let mut outbox = match Outbox::load(store, None) {
+            Err(Error::Blank | Error::Damaged) => Outbox::default(),
+            outbox => outbox?,
         };
-        spent_through.into_iter().for_each(|last| book.spent.insert(0, last));
-        book.store(shelf, None, None)
+        spent_through.into_iter().for_each(|last| outbox.spent.insert(0, last));
+        outbox.store(store, None, None)
     }
 
     /// Starts from formatted storage, and a committee of any epoch that the meter's owner trusts.
     pub fn open(storage: S, config: Config, trusted: Shared<Committee>) -> Result<Self, Error> {
-        let mut shelf = Shelf { storage, secret: config.secret.clone() };
-        let book = Book::load(&mut shelf, None)?;
-        let ledger = Ledger::new(*trusted.schedule(), config.tolerance_ms, config.boot, book.mark);
-        let epochs = Epochs::load(&mut shelf, trusted)?;
+        let mut store = RecordStore { storage, secret: config.secret.clone() };
+        let outbox = Outbox::load(&mut store, None)?;
+        let recorder =
+            IntervalRecorder::new(*trusted.schedule(), config.tolerance_ms, config.boot, outbox.mark);
+        let epochs = Epochs::load(&mut store, trusted)?;
         Ok(Self {
             config,
-            shelf,
-            book,
-            ledger,
+            store,
+            outbox,
+            recorder,
             epochs,
             profile: Profile::default(),
             dealer: None,
@@ -75,21 +76,21 @@ impl<S: Storage> Meter<S> {
     ///
     /// Each [`Entry::Reading`] that it returns is in the outbox.
     pub fn sample(&mut self, now: UnixMs, sample: Sample) -> Result<Vec<Entry>, Error> {
-        let mut ledger = self.ledger.clone();
-        let entries = ledger.handle(sample);
-        self.enter(now, ledger, entries)
+        let mut recorder = self.recorder.clone();
+        let entries = recorder.handle(sample);
+        self.enter(now, recorder, entries)
     }
 
     /// Puts an interval's net energy in the outbox. The same reading may be posted again for as long as it is kept.
     pub fn post(&mut self, now: UnixMs, interval: Interval, wh: i64) -> Result<(), Error> {
         self.check(now, interval, wh)?;
-        self.change(now, |_, book| book.post(now, interval, wh))
+        self.change(now, |_, outbox| outbox.post(now, interval, wh))
     }
 
     /// When each reading that lacks a receipt is to be sent, the newest first. For a new one, that is at this meter's
     /// own moment in the committee's window.
     pub fn agenda(&self, now: UnixMs) -> impl Iterator<Item = (Interval, UnixMs)> {
-        let waiting = self.book.outbox.iter().rev().filter(|reading| reading.waits);
+        let waiting = self.outbox.readings.iter().rev().filter(|reading| reading.waits);
         waiting.filter(move |reading| now.saturating_sub(reading.posted_ms) < WAIT_MS_MAX).map(
             move |reading| {
                 let interval = reading.interval;
@@ -106,7 +107,7 @@ impl<S: Storage> Meter<S> {
     /// After a handover that may be a second report. Only one committee counts it, and both hold the same reading.
     pub fn report(&mut self, interval: Interval) -> Result<Posted, Error> {
         self.reload()?;
-        let reading = self.book.reading(interval).ok_or(Error::NoReading)?;
+        let reading = self.outbox.reading(interval).ok_or(Error::NoReading)?;
         let (Config { meter, class, secret, .. }, committee) = (&self.config, self.epochs.at(interval));
         let dealer = match self.dealer.take().filter(|dealer| dealer.keyset() == committee.keyset()) {
             Some(dealer) => dealer,
@@ -121,8 +122,8 @@ impl<S: Storage> Meter<S> {
     pub fn settle(&mut self, now: UnixMs, interval: Interval) -> Result<(), Error> {
         // If the write fails, the reading is not to be sent again at once.
         self.defer(now, interval);
-        self.change(now, |_, book| {
-            book.settle(interval);
+        self.change(now, |_, outbox| {
+            outbox.settle(interval);
             Ok(())
         })?;
         self.deferred.retain(|&(other, _)| other != interval);
@@ -138,7 +139,7 @@ impl<S: Storage> Meter<S> {
 
     /// Lets a reading rest, after a sending that brought no receipt.
     pub fn defer(&mut self, now: UnixMs, interval: Interval) {
-        self.deferred.retain(|&(other, _)| other != interval && self.book.reading(other).is_some());
+        self.deferred.retain(|&(other, _)| other != interval && self.outbox.reading(other).is_some());
         self.deferred.push((interval, now));
     }
 
@@ -146,15 +147,15 @@ impl<S: Storage> Meter<S> {
     ///
     /// Every change forgets too, but only what was due when the last reading but one was posted.
     pub fn prune(&mut self, now: UnixMs) -> Result<(), Error> {
-        self.change(now, |meter, book| {
-            book.prune(now, meter.config.keep_ms, meter.config.readings_max);
+        self.change(now, |meter, outbox| {
+            outbox.prune(now, meter.config.keep_ms, meter.config.readings_max);
             Ok(())
         })
     }
 
     /// Verifies the handover to the next epoch, and follows it. Readings that the old committee refused are due again.
     pub fn adopt(&mut self, handover: Handover) -> Result<(), Error> {
-        self.epochs.adopt(&mut self.shelf, handover)?;
+        self.epochs.adopt(&mut self.store, handover)?;
         self.deferred.clear();
         Ok(())
     }
@@ -170,7 +171,7 @@ impl<S: Storage> Meter<S> {
 
     /// The reading that is kept for an interval, in Wh.
     pub fn reading(&self, interval: Interval) -> Option<i64> {
-        self.book.reading(interval).map(|reading| reading.wh)
+        self.outbox.reading(interval).map(|reading| reading.wh)
     }
 
     /// The committee in charge of an interval, as far as the meter knows.
@@ -195,36 +196,36 @@ impl<S: Storage> Meter<S> {
 
     /// Its storage.
     pub fn storage(&mut self) -> &mut S {
-        &mut self.shelf.storage
+        &mut self.store.storage
     }
 
-    /// The ledger moves on only once its readings are safe, so that after a failure the next sample gives them again.
+    /// The recorder moves on only once its readings are safe, so that after a failure the next sample gives them again.
     fn enter(
         &mut self,
         now: UnixMs,
-        mut ledger: Ledger,
+        mut recorder: IntervalRecorder,
         mut entries: Vec<Entry>,
     ) -> Result<Vec<Entry>, Error> {
-        if ledger.mark() != self.ledger.mark() {
-            self.change(now, |meter, book| {
+        if recorder.mark() != self.recorder.mark() {
+            self.change(now, |meter, outbox| {
                 for entry in &mut entries {
                     if let Entry::Reading { interval, wh } = *entry
                         && let Err(refusal) =
-                            meter.check(now, interval, wh).and_then(|()| book.post(now, interval, wh))
+                            meter.check(now, interval, wh).and_then(|()| outbox.post(now, interval, wh))
                     {
                         *entry = Entry::Refused(interval, refusal);
                     }
                 }
-                book.mark = ledger.mark();
+                outbox.mark = recorder.mark();
                 Ok(())
             })?;
         }
         let bills = self.bills();
-        for point in ledger.take_points().into_iter().filter(|_| bills) {
+        for point in recorder.take_points().into_iter().filter(|_| bills) {
             // It must not hold up the reading. A point that is not kept is a gap, whose energy is billed all the same.
-            let _ = self.profile.push(&mut self.shelf, point);
+            let _ = self.profile.push(&mut self.store, point);
         }
-        self.ledger = ledger;
+        self.recorder = recorder;
         Ok(entries)
     }
 
@@ -241,21 +242,21 @@ impl<S: Storage> Meter<S> {
     fn change(
         &mut self,
         now: UnixMs,
-        edit: impl FnOnce(&Self, &mut Book) -> Result<(), Error>,
+        edit: impl FnOnce(&Self, &mut Outbox) -> Result<(), Error>,
     ) -> Result<(), Error> {
         self.reload()?;
-        let mut book = self.book.clone();
-        edit(self, &mut book)?;
+        let mut outbox = self.outbox.clone();
+        edit(self, &mut outbox)?;
         // The clock may be far ahead just now, and may have been so for the last reading.
-        let earlier = book.outbox.iter().nth_back(1).map_or(0, |reading| reading.posted_ms);
-        book.prune(now.min(earlier), self.config.keep_ms, self.config.readings_max);
-        book.store(&mut self.shelf, Some(&self.book), Some(&self.book.spent))?;
-        self.book = book;
+        let earlier = outbox.readings.iter().nth_back(1).map_or(0, |reading| reading.posted_ms);
+        outbox.prune(now.min(earlier), self.config.keep_ms, self.config.readings_max);
+        outbox.store(&mut self.store, Some(&self.outbox), Some(&self.outbox.spent))?;
+        self.outbox = outbox;
         Ok(())
     }
 
     fn reload(&mut self) -> Result<(), Error> {
-        self.book = Book::load(&mut self.shelf, Some(&self.book))?;
+        self.outbox = Outbox::load(&mut self.store, Some(&self.outbox))?;
         Ok(())
     }
 

@@ -13,7 +13,7 @@ const CHECKSUM_BYTES: usize = 16;
 
 /// Where a meter keeps what must outlast a power cut.
 ///
-/// The meter survives the loss, damage or rollback of any one record. It cannot notice if [`Record::Book`] and
+/// The meter survives the loss, damage or rollback of any one record. It cannot notice if [`Record::Outbox`] and
 /// [`Record::Spent`] go back to older contents together, so keep them in different erase blocks, and restore no backup.
 pub trait Storage {
     /// The record as it was last written, if it ever was. One that cannot be read back may be given as empty.
@@ -41,7 +41,7 @@ pub struct StorageError;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Record {
     /// The registers at the last boundary, the outbox, and the intervals that have been signed for.
-    Book,
+    Outbox,
     /// A second copy of those intervals.
     Spent,
     /// The two newest committees, once there has been a handover.
@@ -59,7 +59,7 @@ impl Record {
 
     /// Every record.
     pub fn all() -> impl Iterator<Item = Self> {
-        [Self::Book, Self::Spent, Self::Epochs, Self::Statements]
+        [Self::Outbox, Self::Spent, Self::Epochs, Self::Statements]
             .into_iter()
             .chain((0..Self::PAGES).map(Self::Page))
     }
@@ -67,7 +67,7 @@ impl Record {
     /// Its position among [`Self::all`].
     pub const fn number(self) -> u8 {
         match self {
-            Self::Book => 0,
+            Self::Outbox => 0,
             Self::Spent => 1,
             Self::Epochs => 2,
             Self::Statements => 3,
@@ -77,7 +77,7 @@ impl Record {
 }
 
 /// Values in storage, each as `version || value || checksum`. The checksum is keyed, so another meter's fails too.
-pub(crate) struct Shelf<S> {
+pub(crate) struct RecordStore<S> {
     pub storage: S,
     pub secret: MeterSecret,
 }
@@ -90,7 +90,7 @@ pub(crate) enum Found<T> {
     Nothing,
 }
 
-impl<S: Storage> Shelf<S> {
+impl<S: Storage> RecordStore<S> {
     pub fn read<T: BorshDeserialize>(&mut self, record: Record) -> Result<Found<T>, StorageError> {
         let Some(bytes) = self.storage.read(record)?.map(Zeroizing::new) else { return Ok(Found::Nothing) };
         let content =

@@ -181,7 +181,7 @@ impl<'a> Direction<'a> {
         self.until_ms = now_ms;
     }
 
-    /// Takes the registers' new values, and says whether any rose. One that fell is the ledger's to notice.
+    /// Takes the registers' new values, and says whether any rose. One that fell is the interval recorder's to notice.
     fn count(&mut self, values_wh: &[u64], now_ms: u64) -> bool {
         let mut has_any_risen = false;
         for (register, &wh) in self.registers.iter_mut().zip(values_wh) {

@@ -49,7 +49,7 @@ impl HomeAssistant {
     ) -> Result<(), StationError> {
         let api = Api::new(self).map_err(|error| StationError::Input(self.url.clone(), error))?;
         let mut freshness = Freshness::new(self, tolerance_ms);
-        // Other sensors have other values, so the ledger must take a change of the names for a change of meter.
+        // Other sensors have other values, so the interval recorder must take a change of the names for a change of meter.
         let device = Sample::device_of(&format!("{:?} {:?}", self.import_energy, self.export_energy));
         loop {
             let asked_ms = clock::uptime_ms();

@@ -34,7 +34,7 @@ impl Errand {
     pub fn new(meter: &mut Meter<impl Storage>, salt: &[u8]) -> Result<Self, Error> {
         // This also brings the profile up to date with the statements.
         meter.answers()?;
-        let survey = Profile::survey(&mut meter.shelf)?;
+        let survey = Profile::survey(&mut meter.store)?;
         let hash = hash_secret("gridsum/1 enquiry nonce", &[meter.config.secret.as_bytes(), salt]);
         let enquiry = survey.earliest.map(|earliest| Enquiry {
             meter: meter.config.meter,

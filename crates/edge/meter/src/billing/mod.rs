@@ -108,7 +108,7 @@ impl<S: Storage> Meter<S> {
             again.for_each(|answer| answer.receipt = None);
             return Ok(self.keep(&Answered { answers, stamp })?);
         }
-        let mut survey = Profile::survey(&mut self.shelf)?;
+        let mut survey = Profile::survey(&mut self.store)?;
         if calendar.first < survey.stamp.answered {
             return Err(Declined::Overlap);
         }
@@ -116,7 +116,7 @@ impl<S: Storage> Meter<S> {
         for stay in calendar.stays(moves).ok_or(Declined::ShortStay)? {
             let mut tally = Tally::new(calendar, stay, self.config.class);
             let (intervals, cover_min) = (calendar.intervals(stay), tally.cover_min());
-            if !survey.walk(&mut self.shelf, intervals, latest, cover_min, |from, to| tally.add(from, to))? {
+            if !survey.walk(&mut self.store, intervals, latest, cover_min, |from, to| tally.add(from, to))? {
                 return Err(Declined::NotOver);
             }
             if answers.len() >= ANSWERS_MAX {
@@ -130,16 +130,16 @@ impl<S: Storage> Meter<S> {
     }
 
     fn answered(&mut self) -> Result<Answered, Error> {
-        let Found::Intact(answered) = self.shelf.read::<Answered>(Record::Statements)? else {
+        let Found::Intact(answered) = self.store.read::<Answered>(Record::Statements)? else {
             return Ok(Answered::default());
         };
-        self.profile.spend(&mut self.shelf, answered.stamp)?;
+        self.profile.spend(&mut self.store, answered.stamp)?;
         Ok(answered)
     }
 
     fn keep(&mut self, answered: &Answered) -> Result<(), Error> {
-        self.shelf.write(Record::Statements, answered)?;
-        Ok(self.profile.spend(&mut self.shelf, answered.stamp)?)
+        self.store.write(Record::Statements, answered)?;
+        Ok(self.profile.spend(&mut self.store, answered.stamp)?)
     }
 
     fn exchange_secret(&self) -> ExchangeSecret {

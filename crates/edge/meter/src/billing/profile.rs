@@ -4,7 +4,7 @@
 //! It keeps registers and not readings. A power cut, a lost page or a failed write is then only a gap, and the energy
 //! in it is still billed.
 
-use crate::storage::{Found, Shelf};
+use crate::storage::{Found, RecordStore};
 use crate::{Record, Storage, StorageError};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -58,11 +58,15 @@ pub(crate) struct Profile {
 
 impl Profile {
     /// The point's count of timed intervals is taken as that since the one before.
-    pub fn push(&mut self, shelf: &mut Shelf<impl Storage>, mut point: Point) -> Result<(), StorageError> {
-        let kept = self.newest.map(|sequence| Page::read(shelf, sequence)).transpose()?.flatten();
+    pub fn push(
+        &mut self,
+        store: &mut RecordStore<impl Storage>,
+        mut point: Point,
+    ) -> Result<(), StorageError> {
+        let kept = self.newest.map(|sequence| Page::read(store, sequence)).transpose()?.flatten();
         let mut page = match kept {
             Some(page) => page,
-            None => Self::survey(shelf)?.newest_page(shelf)?,
+            None => Self::survey(store)?.newest_page(store)?,
         };
         let last = page.iter().last().or(page.stamp.anchor.map(|(_, anchor)| anchor));
         point.timed = point.timed.saturating_add(last.map_or(0, |last| last.timed));
@@ -74,16 +78,16 @@ impl Profile {
         }
         // A write that fails may have happened, so the next one starts from what is there.
         self.newest = None;
-        page.write(shelf)?;
+        page.write(store)?;
         self.newest = Some(page.sequence);
         Ok(())
     }
 
     /// Reads every page.
-    pub fn survey(shelf: &mut Shelf<impl Storage>) -> Result<Survey, StorageError> {
+    pub fn survey(store: &mut RecordStore<impl Storage>) -> Result<Survey, StorageError> {
         let mut survey = Survey { newest: 0, stamp: Stamp::default(), earliest: None };
         for slot in 0..Record::PAGES {
-            if let Found::Intact(page) = shelf.read::<Page>(Record::Page(slot))? {
+            if let Found::Intact(page) = store.read::<Page>(Record::Page(slot))? {
                 survey.newest = survey.newest.max(page.sequence);
                 survey.earliest = page.iter().map(|point| point.interval).chain(survey.earliest).min();
                 if page.stamp.answered >= survey.stamp.answered {
@@ -97,20 +101,20 @@ impl Profile {
     }
 
     /// Takes over a stamp that has got further, and empties the pages that nothing later needs.
-    pub fn spend(&mut self, shelf: &mut Shelf<impl Storage>, stamp: Stamp) -> Result<(), StorageError> {
-        let mut survey = Self::survey(shelf)?;
+    pub fn spend(&mut self, store: &mut RecordStore<impl Storage>, stamp: Stamp) -> Result<(), StorageError> {
+        let mut survey = Self::survey(store)?;
         if survey.stamp.answered >= stamp.answered {
             return Ok(());
         }
         let needed = stamp.anchor.map_or(0, |((sequence, _), _)| sequence);
         for sequence in survey.sequences().take_while(|&sequence| sequence < needed) {
-            if Page::read(shelf, sequence)?.is_some_and(|page| !page.points.is_empty()) {
-                Page { sequence, stamp: survey.stamp, points: Vec::new() }.write(shelf)?;
+            if Page::read(store, sequence)?.is_some_and(|page| !page.points.is_empty()) {
+                Page { sequence, stamp: survey.stamp, points: Vec::new() }.write(store)?;
             }
         }
         // If pages were lost, new points must still come after the anchor.
         (survey.newest, self.newest) = (survey.newest.max(needed), None);
-        Page { stamp, ..survey.newest_page(shelf)? }.write(shelf)
+        Page { stamp, ..survey.newest_page(store)? }.write(store)
     }
 }
 
@@ -145,18 +149,18 @@ impl Survey {
     /// It moves the stamp to their end. A gap needs `cover_min` timed intervals to be stated by itself.
     pub fn walk(
         &mut self,
-        shelf: &mut Shelf<impl Storage>,
+        store: &mut RecordStore<impl Storage>,
         intervals: Range<Interval>,
         latest: Interval,
         cover_min: usize,
         mut step: impl FnMut(Point, Point),
     ) -> Result<bool, StorageError> {
-        let (before, after) = self.bounds(shelf, &intervals)?;
+        let (before, after) = self.bounds(store, &intervals)?;
         let Some((end, after)) = after.filter(|(_, point)| point.interval <= latest) else {
             return Ok(false);
         };
         let (start, mut last) = before.unzip();
-        self.each(shelf, |(place, point)| {
+        self.each(store, |(place, point)| {
             let is_next =
                 intervals.contains(&point.interval) && last.is_none_or(|it| it.interval < point.interval);
             if is_next && Some(place) >= start && place < end {
@@ -182,11 +186,11 @@ impl Survey {
     /// Of two at one boundary it is the first, so one stay starts with the very registers at which the last ended.
     fn bounds(
         &self,
-        shelf: &mut Shelf<impl Storage>,
+        store: &mut RecordStore<impl Storage>,
         intervals: &Range<Interval>,
     ) -> Result<(Option<Placed>, Option<Placed>), StorageError> {
         let (mut before, mut after) = (None::<Placed>, None::<Placed>);
-        self.each(shelf, |placed @ (_, Point { interval, .. })| {
+        self.each(store, |placed @ (_, Point { interval, .. })| {
             if interval <= intervals.start && before.is_none_or(|(_, best)| best.interval < interval) {
                 (before, after) = (Some(placed), None);
             } else if interval >= intervals.end && after.is_none_or(|(_, best)| interval < best.interval) {
@@ -199,13 +203,13 @@ impl Survey {
     /// The anchor, and then the points from its place on, in the order in which they were taken.
     fn each(
         &self,
-        shelf: &mut Shelf<impl Storage>,
+        store: &mut RecordStore<impl Storage>,
         mut visit: impl FnMut(Placed),
     ) -> Result<(), StorageError> {
         self.stamp.anchor.into_iter().for_each(&mut visit);
         let first = self.stamp.anchor.map(|(place, _)| place);
         for sequence in self.sequences() {
-            if let Some(page) = Page::read(shelf, sequence)? {
+            if let Some(page) = Page::read(store, sequence)? {
                 page.iter()
                     .zip(0..=u8::MAX)
                     .map(|(point, position)| ((sequence, position), point))
@@ -220,8 +224,8 @@ impl Survey {
         self.newest.saturating_sub(u32::from(Record::PAGES) - 1)..=self.newest
     }
 
-    fn newest_page(&self, shelf: &mut Shelf<impl Storage>) -> Result<Page, StorageError> {
-        let points = Page::read(shelf, self.newest)?.map(|page| page.points).unwrap_or_default();
+    fn newest_page(&self, store: &mut RecordStore<impl Storage>) -> Result<Page, StorageError> {
+        let points = Page::read(store, self.newest)?.map(|page| page.points).unwrap_or_default();
         Ok(Page { sequence: self.newest, stamp: self.stamp, points })
     }
 }
@@ -238,15 +242,15 @@ struct Page {
 }
 
 impl Page {
-    fn read(shelf: &mut Shelf<impl Storage>, sequence: u32) -> Result<Option<Self>, StorageError> {
-        Ok(match shelf.read::<Self>(Self::record(sequence))? {
+    fn read(store: &mut RecordStore<impl Storage>, sequence: u32) -> Result<Option<Self>, StorageError> {
+        Ok(match store.read::<Self>(Self::record(sequence))? {
             Found::Intact(page) if page.sequence == sequence => Some(page),
             _ => None,
         })
     }
 
-    fn write(&self, shelf: &mut Shelf<impl Storage>) -> Result<(), StorageError> {
-        shelf.write(Self::record(self.sequence), self)
+    fn write(&self, store: &mut RecordStore<impl Storage>) -> Result<(), StorageError> {
+        store.write(Self::record(self.sequence), self)
     }
 
     fn record(sequence: u32) -> Record {

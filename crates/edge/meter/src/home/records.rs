@@ -36,7 +36,7 @@ impl Records {
 
     fn path(&self, record: Record) -> PathBuf {
         self.folder.join(match record {
-            Record::Book => "book".into(),
+            Record::Outbox => "book".into(),
             Record::Spent => "spent".into(),
             Record::Epochs => "epochs".into(),
             Record::Statements => "answers".into(),

@@ -56,9 +56,9 @@ fn an_interval_costs_three_small_writes_and_an_outage_no_more_room_than_is_allow
         }
     }
     let size = |record| flash.get(record).unwrap().len();
-    assert_eq!((flash.writes() - writes, size(Record::Book), size(Record::Spent)), (30, 116, 37));
+    assert_eq!((flash.writes() - writes, size(Record::Outbox), size(Record::Spent)), (30, 116, 37));
     (11..300).for_each(|interval| meter.post(close(interval), interval, 1).unwrap());
-    assert_eq!((meter.agenda(close(300)).count(), size(Record::Book)), (32, 891));
+    assert_eq!((meter.agenda(close(300)).count(), size(Record::Outbox)), (32, 891));
 }
 
 /// Each boundary is sampled five times, with a reboot before each, and once one record is lost or goes back as well.
@@ -68,7 +68,7 @@ fn no_power_cut_at_any_write_brings_a_second_reading() {
     let cuts =
         (1..=16).flat_map(|n| [Leaves::Old, Leaves::New, Leaves::Half, Leaves::Nothing].map(|it| (n, it)));
     for ((number, leaves), lost) in
-        cuts.flat_map(|cut| [None, Some(Record::Book), Some(Record::Spent)].map(|it| (cut, it)))
+        cuts.flat_map(|cut| [None, Some(Record::Outbox), Some(Record::Spent)].map(|it| (cut, it)))
     {
         let ((flash, _), mut signed) = (world.factory(), BTreeMap::new());
         let cut = flash.writes() + number;
@@ -106,7 +106,7 @@ fn no_power_cut_at_any_write_brings_a_second_reading() {
 #[test]
 fn any_damage_to_one_record_is_repaired_from_the_other() {
     let world = World::new();
-    for record in [Record::Book, Record::Spent] {
+    for record in [Record::Outbox, Record::Spent] {
         let (flash, mut meter) = world.factory();
         let older = flash.get(record);
         meter.post(close(3), 3, 100).unwrap();
@@ -136,7 +136,7 @@ fn without_either_record_it_signs_nothing_until_it_is_told_the_time() {
         Some(Error::Damaged)
     );
 
-    flash.set(Record::Book, flash.get(Record::Spent));
+    flash.set(Record::Outbox, flash.get(Record::Spent));
     flash.set(Record::Spent, None);
     assert_eq!(open(&flash, config()), Some(Error::Damaged));
     Meter::format(&mut flash, &config(), Some(3)).unwrap();

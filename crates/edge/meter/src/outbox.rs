@@ -4,9 +4,9 @@
 //! then go to a second record, and only after both writes is anything signed. So whichever record is later lost, the
 //! other still knows of every report that has left.
 
-use crate::ledger::Mark;
+use crate::recorder::BoundarySample;
 use crate::spent::Spent;
-use crate::storage::{Found, Shelf};
+use crate::storage::{Found, RecordStore};
 use crate::{Error, Record, Storage};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,17 +16,17 @@ use gridsum_protocol::{Interval, UnixMs};
 pub(crate) const WAIT_MS_MAX: u64 = 24 * 3_600_000;
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Book {
-    pub mark: Option<Mark>,
+pub(crate) struct Outbox {
+    pub mark: Option<BoundarySample>,
     /// In the order of posting.
     #[borsh(deserialize_with = "gridsum_protocol::wire::read_list")]
-    pub outbox: Vec<Reading>,
+    pub readings: Vec<OutboxEntry>,
     pub spent: Spent,
 }
 
 /// Its report is not kept: the same reading always gives the same bytes.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Reading {
+pub(crate) struct OutboxEntry {
     pub interval: Interval,
     pub wh: i64,
     pub posted_ms: UnixMs,
@@ -34,45 +34,45 @@ pub(crate) struct Reading {
     pub waits: bool,
 }
 
-impl Book {
+impl Outbox {
     /// Reads both records, and repairs each from the other and from what is `known` in memory.
-    pub fn load(shelf: &mut Shelf<impl Storage>, known: Option<&Self>) -> Result<Self, Error> {
-        let (stored, copy) = (shelf.read::<Self>(Record::Book)?, shelf.read::<Spent>(Record::Spent)?);
-        let mut book = match (stored.intact().or(known), &copy) {
-            (Some(book), _) => book.clone(),
+    pub fn load(store: &mut RecordStore<impl Storage>, known: Option<&Self>) -> Result<Self, Error> {
+        let (stored, copy) = (store.read::<Self>(Record::Outbox)?, store.read::<Spent>(Record::Spent)?);
+        let mut outbox = match (stored.intact().or(known), &copy) {
+            (Some(outbox), _) => outbox.clone(),
             (None, Found::Intact(_)) => Self::default(),
             (None, Found::Nothing) if stored == Found::Nothing => return Err(Error::Blank),
             (None, _) => return Err(Error::Damaged),
         };
-        copy.intact().into_iter().chain(known.map(|it| &it.spent)).for_each(|it| book.spent.extend(it));
-        book.store(shelf, stored.intact(), copy.intact())?;
-        Ok(book)
+        copy.intact().into_iter().chain(known.map(|it| &it.spent)).for_each(|it| outbox.spent.extend(it));
+        outbox.store(store, stored.intact(), copy.intact())?;
+        Ok(outbox)
     }
 
     /// Writes each record that does not already hold this.
     pub fn store(
         &self,
-        shelf: &mut Shelf<impl Storage>,
+        store: &mut RecordStore<impl Storage>,
         stored: Option<&Self>,
         copy: Option<&Spent>,
     ) -> Result<(), Error> {
         if stored != Some(self) {
-            shelf.write(Record::Book, self)?;
+            store.write(Record::Outbox, self)?;
         }
         if copy != Some(&self.spent) {
-            shelf.write(Record::Spent, &self.spent)?;
+            store.write(Record::Spent, &self.spent)?;
         }
         Ok(())
     }
 
     /// Posting the same reading again makes it wait for a receipt again.
     pub fn post(&mut self, now: UnixMs, interval: Interval, wh: i64) -> Result<(), Error> {
-        match self.outbox.iter_mut().find(|reading| reading.interval == interval) {
+        match self.readings.iter_mut().find(|reading| reading.interval == interval) {
             Some(reading) if reading.wh == wh => reading.waits = true,
             Some(_) => return Err(Error::SecondReading),
             None if self.spent.contains(interval) => return Err(Error::Forgotten),
             None => {
-                self.outbox.push(Reading { interval, wh, posted_ms: now, waits: true });
+                self.readings.push(OutboxEntry { interval, wh, posted_ms: now, waits: true });
                 self.spent.insert(interval, interval);
             }
         }
@@ -80,19 +80,19 @@ impl Book {
     }
 
     pub fn settle(&mut self, interval: Interval) {
-        self.outbox.iter_mut().filter(|it| it.interval == interval).for_each(|it| it.waits = false);
+        self.readings.iter_mut().filter(|it| it.interval == interval).for_each(|it| it.waits = false);
     }
 
-    pub fn reading(&self, interval: Interval) -> Option<Reading> {
-        self.outbox.iter().find(|reading| reading.interval == interval).copied()
+    pub fn reading(&self, interval: Interval) -> Option<OutboxEntry> {
+        self.readings.iter().find(|reading| reading.interval == interval).copied()
     }
 
     /// Forgets old readings, but never the last one.
     pub fn prune(&mut self, now: UnixMs, keep_ms: u64, readings_max: usize) {
-        let Some(last) = self.outbox.pop() else { return };
-        let keep_ms = |reading: &Reading| if reading.waits { keep_ms.max(WAIT_MS_MAX) } else { keep_ms };
-        self.outbox.retain(|reading| now.saturating_sub(reading.posted_ms) < keep_ms(reading));
-        self.outbox.drain(..(self.outbox.len() + 1).saturating_sub(readings_max.max(1)));
-        self.outbox.push(last);
+        let Some(last) = self.readings.pop() else { return };
+        let keep_ms = |reading: &OutboxEntry| if reading.waits { keep_ms.max(WAIT_MS_MAX) } else { keep_ms };
+        self.readings.retain(|reading| now.saturating_sub(reading.posted_ms) < keep_ms(reading));
+        self.readings.drain(..(self.readings.len() + 1).saturating_sub(readings_max.max(1)));
+        self.readings.push(last);
     }
 }

@@ -21,11 +21,11 @@ const SHORTFALL_MS_MIN: u64 = 2000;
 const SHORTFALL_PARTS_MIN: u64 = 4;
 
 #[derive(Clone)]
-pub(crate) struct Ledger {
+pub(crate) struct IntervalRecorder {
     schedule: Schedule,
     tolerance_ms: u64,
     /// Where the current interval started, if that is known.
-    mark: Option<Mark>,
+    mark: Option<BoundarySample>,
     last: Option<Sample>,
     /// The marks since [`Self::take_points`]. One sample can set two.
     points: Vec<Point>,
@@ -67,7 +67,7 @@ impl Sample {
 
 /// The sample that stands for a boundary. It is all that has to outlast a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Mark {
+pub(crate) struct BoundarySample {
     boundary_ms: UnixMs,
     sample: Sample,
     boot: Option<u64>,
@@ -106,15 +106,20 @@ pub enum Loss {
     Swap,
 }
 
-impl Ledger {
-    pub fn new(schedule: Schedule, tolerance_ms: u64, boot: Option<u64>, mark: Option<Mark>) -> Self {
+impl IntervalRecorder {
+    pub fn new(
+        schedule: Schedule,
+        tolerance_ms: u64,
+        boot: Option<u64>,
+        mark: Option<BoundarySample>,
+    ) -> Self {
         // One sample must never stand for two boundaries.
         let tolerance_ms = tolerance_ms.min(schedule.interval_ms.saturating_sub(1) / 2);
         let is_same_boot = boot.is_some() && mark.is_some_and(|mark| mark.boot == boot);
         Self { schedule, tolerance_ms, last: None, mark, points: Vec::new(), boot, is_same_boot }
     }
 
-    pub fn mark(&self) -> Option<Mark> {
+    pub fn mark(&self) -> Option<BoundarySample> {
         self.mark
     }
 
@@ -168,7 +173,7 @@ impl Ledger {
 
     /// Moves the mark to this boundary, and says what became of the interval that ends there.
     fn advance(&mut self, boundary_ms: UnixMs, sample: Sample) -> Option<Entry> {
-        let (start, end) = (self.mark, Mark { boundary_ms, sample, boot: self.boot });
+        let (start, end) = (self.mark, BoundarySample { boundary_ms, sample, boot: self.boot });
         let checked = start.map(|start| self.check_length(&start, &end).map(|()| start.sample));
         (self.mark, self.is_same_boot) = (Some(end), true);
 
@@ -188,7 +193,7 @@ impl Ledger {
     }
 
     /// Checks that one interval lies between two marks, by the clock and by the uptime.
-    fn check_length(&self, start: &Mark, end: &Mark) -> Result<(), Loss> {
+    fn check_length(&self, start: &BoundarySample, end: &BoundarySample) -> Result<(), Loss> {
         let interval_ms = self.schedule.interval_ms;
         if start.boundary_ms.saturating_add(interval_ms) != end.boundary_ms {
             return Err(Loss::Gap);
@@ -218,8 +223,8 @@ mod tests {
     use super::*;
 
     /// Interval 0 runs from second 900 to second 1800.
-    fn ledger(mark: Option<Mark>) -> Ledger {
-        Ledger::new(Schedule::new(1_800_000, 900_000, 60_000), 30_000, Some(1), mark)
+    fn recorder(mark: Option<BoundarySample>) -> IntervalRecorder {
+        IntervalRecorder::new(Schedule::new(1_800_000, 900_000, 60_000), 30_000, Some(1), mark)
     }
 
     fn sample(at_s: u64, import_wh: u64, export_wh: u64) -> Sample {
@@ -227,8 +232,8 @@ mod tests {
     }
 
     fn play(samples: &[(u64, u64)]) -> Vec<Entry> {
-        let mut ledger = ledger(None);
-        samples.iter().flat_map(|&(at_s, import_wh)| ledger.handle(sample(at_s, import_wh, 0))).collect()
+        let mut recorder = recorder(None);
+        samples.iter().flat_map(|&(at_s, import_wh)| recorder.handle(sample(at_s, import_wh, 0))).collect()
     }
 
     fn reading(interval: Interval, wh: i64) -> Entry {
@@ -237,9 +242,9 @@ mod tests {
 
     #[test]
     fn readings_add_up_to_the_change_in_the_registers() {
-        let mut ledger = ledger(None);
+        let mut recorder = recorder(None);
         let entries: Vec<_> =
-            (3..3700).step_by(10).flat_map(|s| ledger.handle(sample(s, s, s / 1000 * 1000))).collect();
+            (3..3700).step_by(10).flat_map(|s| recorder.handle(sample(s, s, s / 1000 * 1000))).collect();
         assert_eq!(entries, [reading(0, -100), reading(1, -100), reading(2, -100)]);
     }
 
@@ -263,9 +268,9 @@ mod tests {
 
     #[test]
     fn a_restart_of_the_process_inside_an_interval_loses_nothing() {
-        let mut before = ledger(None);
+        let mut before = recorder(None);
         before.handle(sample(901, 100, 0));
-        let mut after = ledger(before.mark());
+        let mut after = recorder(before.mark());
         assert_eq!(after.handle(sample(910, 101, 0)), []);
         assert_eq!(after.handle(sample(1801, 130, 0)), [reading(0, 30)]);
     }
@@ -276,10 +281,10 @@ mod tests {
             play(&[(900, 500), (1200, 2), (1800, 600), (2700, 610)]),
             [Entry::Lost(Loss::Swap), reading(1, 10)]
         );
-        let mut before = ledger(None);
+        let mut before = recorder(None);
         before.handle(sample(900, 100, 0));
         let replacement = Sample { device: 2, ..sample(1800, 150, 0) };
-        assert_eq!(ledger(before.mark()).handle(replacement), [Entry::Lost(Loss::Swap)]);
+        assert_eq!(recorder(before.mark()).handle(replacement), [Entry::Lost(Loss::Swap)]);
     }
 
     #[test]
