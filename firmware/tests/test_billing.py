@@ -9,7 +9,7 @@ from nacl.bindings import crypto_aead_chacha20poly1305_ietf_decrypt as decrypt
 from nacl.bindings import crypto_aead_chacha20poly1305_ietf_encrypt as encrypt
 from nacl.signing import SigningKey
 from test_costs import KB, footprint
-from world import BILLING, ERRAND, FIRST, INTERVAL_MS, OPERATORS, UTILITY, World, boot, close
+from world import BILLING, BILLING_REQUEST, FIRST, INTERVAL_MS, OPERATORS, UTILITY, World, boot, close
 
 SEED, GATEWAY = bytes([1]) * 32, ("gateway", 7300)
 OFFICE_SIGNING, OFFICE_SEALING = SigningKey(bytes([9]) * 32), 12345
@@ -32,7 +32,7 @@ def calendar(weeks):
 
 
 class Billed(World):
-    """Its gateway relays errands to an office, and loses reports, which then go to the operators."""
+    """Its gateway relays billing requests to an office, and loses reports, which then go to the operators."""
 
     def __init__(self, weeks):
         super().__init__(START - 1)
@@ -55,9 +55,9 @@ class Billed(World):
         return self.sums[(self.now - close(START - 1)) // INTERVAL_MS]
 
     def respond(self, token, request):
-        if request[1] != ERRAND:
+        if request[1] != BILLING_REQUEST:
             return super().respond(token, request)
-        return [bytes([VERSION, ERRAND]) + self.office(request[2], request[3:])]
+        return [bytes([VERSION, BILLING_REQUEST]) + self.office(request[2], request[3:])]
 
     def office(self, kind, body):
         if kind == 0 and self.now > close(self.end - 1) and int.from_bytes(body[8:16], "little") < self.end:

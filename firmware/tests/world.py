@@ -19,7 +19,7 @@ from nacl.signing import SigningKey
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 M4, BILLING, M0 = (BUILT / "firmware" / f"cortex-{name}.elf" for name in ("m4", "m4-billing", "m0"))
-REPORT, POLL, HANDOVER, ERRAND, RELAY, RELAY_POLL = 0, 1, 4, 5, 6, 7
+REPORT, POLL, HANDOVER, BILLING_REQUEST, RELAY, RELAY_POLL = 0, 1, 4, 5, 6, 7
 OPERATORS = [SigningKey(bytes([number]) * 32) for number in range(1, 8)]
 UTILITY = SigningKey(bytes(32))
 # A report is the first of a group of 32.

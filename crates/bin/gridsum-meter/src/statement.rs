@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 use gridsum_billing::civil;
 use gridsum_billing::invoice::{Estimated, Flow, Invoice, band_names};
 use gridsum_meter::Identity;
-use gridsum_meter::billing::Answer;
+use gridsum_meter::billing::IssuedStatement;
 use gridsum_meter::home::statements;
 use gridsum_protocol::billing::{Calendar, Figure};
 use gridsum_protocol::label::Label;
@@ -43,11 +43,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn check(path: &Path, all: &[(Answer, Calendar)], json: bool) -> anyhow::Result<ExitCode> {
+fn check(path: &Path, all: &[(IssuedStatement, Calendar)], json: bool) -> anyhow::Result<ExitCode> {
     let read = || anyhow::Ok(serde_json::from_slice::<Invoice>(&std::fs::read(path)?)?);
     let invoice = read()
         .with_context(|| format!("cannot use {}, which must be one invoice as JSON", path.display()))?;
-    let covers = |(answer, calendar): &&(Answer, Calendar)| {
+    let covers = |(answer, calendar): &&(IssuedStatement, Calendar)| {
         civil::dates(calendar, answer.statement.stay).is_ok_and(|dates| dates.contains(&invoice.first_day))
     };
     let (answer, calendar) = all
@@ -85,7 +85,11 @@ fn check(path: &Path, all: &[(Answer, Calendar)], json: bool) -> anyhow::Result<
     Ok(if wrong.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn print(Answer { statement, receipt, .. }: &Answer, calendar: &Calendar, json: bool) -> anyhow::Result<()> {
+fn print(
+    IssuedStatement { statement, receipt, .. }: &IssuedStatement,
+    calendar: &Calendar,
+    json: bool,
+) -> anyhow::Result<()> {
     let (first_day, last_day) = civil::dates(calendar, statement.stay)?.into_inner();
     let spread: u32 = statement.spread.iter().copied().map(u32::from).sum();
     if json {

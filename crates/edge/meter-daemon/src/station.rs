@@ -8,7 +8,7 @@ use crate::source::Source;
 use gridsum_client::uplink::Uplink;
 use gridsum_meter::home::{Home, HomeError, Records};
 use gridsum_meter::store::StoreError;
-use gridsum_meter::{Address, Device, Entry, ErrandOutcome, Event, Sample};
+use gridsum_meter::{Address, BillingOutcome, Device, Entry, Event, Sample};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::{Hash, Interval, MeterId, UnixMs};
 use std::collections::BTreeSet;
@@ -135,7 +135,7 @@ impl Station {
             }
         }
         // A recording may have reached the end of a period.
-        self.device(Device::start_errand)?;
+        self.device(Device::start_billing)?;
         self.due = 0;
         while self.device(|device| device.is_billing())? {
             self.sleep().await;
@@ -155,15 +155,16 @@ impl Station {
         while let Some(event) = self.device(Device::poll_event)? {
             self.handle(event)?;
         }
-        if let Some(errand) = self.device(Device::poll_errand)? {
-            self.handle_errand(errand);
+        if let Some(session) = self.device(Device::poll_billing)? {
+            self.handle_billing(session);
         }
-        let (is_inquiring, is_busy) =
-            self.device(|device| (device.is_inquiring(), device.is_sending() || device.is_billing()))?;
+        let (is_polling_handovers, is_busy) = self
+            .device(|device| (device.is_polling_handovers(), device.is_sending() || device.is_billing()))?;
         let patience = self.patience();
-        let stand = self.refusals.extract_if(.., |(since, _)| !is_inquiring || since.elapsed() >= patience);
+        let stand =
+            self.refusals.extract_if(.., |(since, _)| !is_polling_handovers || since.elapsed() >= patience);
         self.outcomes.extend(stand.map(|(_, outcome)| outcome));
-        if !is_inquiring && !is_busy {
+        if !is_polling_handovers && !is_busy {
             self.uplink.close();
         }
         driven
@@ -196,7 +197,7 @@ impl Station {
         Ok(())
     }
 
-    fn handle_errand(&self, ErrandOutcome { by: Address { host, port }, statements }: ErrandOutcome) {
+    fn handle_billing(&self, BillingOutcome { by: Address { host, port }, statements }: BillingOutcome) {
         match statements {
             Ok(0) => {}
             Ok(statements) => tracing::info!(statements, "the office has signed for every statement"),

@@ -81,7 +81,7 @@ pub use backoff::Backoff;
 pub use clock::SteadyClock;
 pub use dealer::{Dealer, MeterSecret, OutOfRange, Recipient};
 pub use delivery::{Delivery, Notices};
-pub use device::{Address, Device, ErrandOutcome, Event, Network, Reception, Transmit};
+pub use device::{Address, BillingOutcome, Device, Event, Network, Reception, Transmit};
 pub use error::Error;
 #[cfg(feature = "std")]
 pub use home::{Identity, IdentityError, store};

@@ -162,7 +162,7 @@ impl<S: Storage> Meter<S> {
 
     /// When to ask the next source for a handover. Asked in turn, `gateways` and `f + 1` operators all get the question
     /// between any handover's adoption and its effect. Each meter has its own moment, or they would all ask at once.
-    pub fn next_inquiry(&self, now: UnixMs, gateways: usize) -> UnixMs {
+    pub fn next_handover_poll(&self, now: UnixMs, gateways: usize) -> UnixMs {
         let committee = self.newest();
         let notice_ms = committee.schedule().interval_ms.saturating_mul(committee.terms().notice_intervals);
         let period_ms = (notice_ms / (gateways + committee.threshold().witnesses() + 1) as u64).max(1000);

@@ -9,7 +9,7 @@
 //! be compared by the uptime, because the machine booted between them, has no reading.
 
 use crate::Error;
-use crate::billing::Point;
+use crate::billing::ProfilePoint;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::schedule::Schedule;
@@ -28,7 +28,7 @@ pub(crate) struct IntervalRecorder {
     mark: Option<BoundarySample>,
     last: Option<Sample>,
     /// The marks since [`Self::take_points`]. One sample can set two.
-    points: Vec<Point>,
+    points: Vec<ProfilePoint>,
     /// See [`crate::Config::boot`].
     boot: Option<u64>,
     /// Whether the mark's uptime is by the same run of the counter as the samples to come.
@@ -123,7 +123,7 @@ impl IntervalRecorder {
         self.mark
     }
 
-    pub fn take_points(&mut self) -> Vec<Point> {
+    pub fn take_points(&mut self) -> Vec<ProfilePoint> {
         core::mem::take(&mut self.points)
     }
 
@@ -181,7 +181,7 @@ impl IntervalRecorder {
             (self.schedule.last_closed(boundary_ms), sample);
         let (interval, timed) =
             (closed.map_or(0, |it| it.saturating_add(1)), matches!(checked, Some(Ok(_))).into());
-        self.points.push(Point { interval, import_wh, export_wh, device, timed });
+        self.points.push(ProfilePoint { interval, import_wh, export_wh, device, timed });
 
         let net = |sample: Sample| i128::from(sample.import_wh) - i128::from(sample.export_wh);
         Some(match checked? {

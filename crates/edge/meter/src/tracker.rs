@@ -99,7 +99,7 @@ impl Tracker {
         }
         let threshold = self.committee.threshold();
         let finished = mask(positions(news).filter(|&position| {
-            let Member { votes, notices, .. } = &group.members[position];
+            let ReportVotes { votes, notices, .. } = &group.members[position];
             votes.is_conclusive(threshold) || notices.refusals().count() >= threshold.witnesses()
         }));
         self.finish(index, finished, now);
@@ -119,7 +119,7 @@ impl Tracker {
             verdicts: group.verdicts.iter().filter(|(_, counted)| counted & members != 0).copied().collect(),
         });
         self.finished.extend(positions(members).map(|position| {
-            let Member { votes, notices, .. } = group.members[position];
+            let ReportVotes { votes, notices, .. } = group.members[position];
             let outcome = votes.outcome(self.committee.threshold());
             let proof = Some((proof.clone(), position as u8));
             (index * GROUP_REPORTS + position, Delivery { outcome, votes, notices, finished_ms: now, proof })
@@ -177,7 +177,7 @@ pub enum Misconduct {
 struct GroupVotes {
     group: Group,
     names: Shared<GroupNames>,
-    members: Vec<Member>,
+    members: Vec<ReportVotes>,
     /// The members that have not finished.
     open: u32,
     /// Each verified verdict, with the members for which it was this operator's first.
@@ -191,7 +191,7 @@ impl GroupVotes {
         Self {
             group: Group { interval, count: reports.len() as u8, root: tree.root() },
             names: Shared::new(GroupNames { reports: reports.to_vec(), tree }),
-            members: vec![Member::default(); reports.len()],
+            members: vec![ReportVotes::default(); reports.len()],
             open: mask(0..reports.len()),
             verdicts: Vec::new(),
         }
@@ -205,7 +205,7 @@ impl GroupVotes {
     /// ticket gets no better for being shown again.
     fn wanted_from(&self, operator: Operator) -> u32 {
         mask(positions(self.open).filter(|&position| {
-            let Member { voters, notices, .. } = &self.members[position];
+            let ReportVotes { voters, notices, .. } = &self.members[position];
             !voters.contains(operator) && notices.get(operator) != Some(Notice::BadTicket)
         }))
     }
@@ -222,7 +222,7 @@ impl GroupVotes {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Member {
+struct ReportVotes {
     voters: OperatorSet,
     votes: Votes,
     notices: Notices,

@@ -1,14 +1,14 @@
 //! Statements: what the utility learns for a bill. The meter is the guard, whoever has signed what it is shown.
 //!
-//! It keeps the registers of each boundary in its `profile`. Once a period is over, an [`Errand`] brings the calendar,
-//! and [`Meter::answer`] makes a `tally` for each stay. It answers for each interval once, and then forgets it.
+//! It keeps the registers of each boundary in its `profile`. Once a period is over, an [`BillingSession`] brings the calendar,
+//! and [`Meter::answer`] makes a `statement_builder` for each stay. It answers for each interval once, and then forgets it.
 
-mod errand;
 mod profile;
-mod tally;
+mod session;
+mod statement_builder;
 
-pub use errand::{Errand, Setback};
-pub(crate) use profile::{Point, Profile};
+pub(crate) use profile::{Profile, ProfilePoint};
+pub use session::{BillingError, BillingSession};
 
 use crate::storage::Found;
 use crate::{Error, Meter, Record, Storage};
@@ -20,20 +20,20 @@ use gridsum_protocol::billing::{
     Calendar, CalendarError, OfficeKeys, Receipt, Sealed, SignedCalendar, Statement,
 };
 use gridsum_protocol::{Interval, UnixMs};
-use profile::Stamp;
+use profile::Cursor;
 use serde::{Deserialize, Serialize};
-use tally::Tally;
+use statement_builder::StatementBuilder;
 
 /// Room for the five stays that one period can have, and one from before.
 const ANSWERS_MAX: usize = 6;
-/// A meter goes on an errand once in so many intervals. That spreads a period's statements over an hour.
-const ERRAND_INTERVALS: u64 = 4;
-/// However fast a rehearsal runs, errands are a second apart.
+/// A meter starts a billing session once in so many intervals. That spreads a period's statements over an hour.
+const SESSION_INTERVALS: u64 = 4;
+/// However fast a rehearsal runs, billing sessions are a second apart.
 const INTERVAL_MS_MIN: u64 = 250;
 
 /// A statement that the meter has made, and may send.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Answer {
+pub struct IssuedStatement {
     /// What it says.
     pub statement: Statement,
     /// The interval after its last.
@@ -46,10 +46,10 @@ pub struct Answer {
 
 /// What [`Record::Statements`] holds.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Answered {
-    answers: Vec<Answer>,
+struct IssuedStatements {
+    answers: Vec<IssuedStatement>,
     /// Where the last of them left the profile, which keeps the second copy.
-    stamp: Stamp,
+    cursor: Cursor,
 }
 
 impl<S: Storage> Meter<S> {
@@ -64,12 +64,12 @@ impl<S: Storage> Meter<S> {
     /// Its last few statements, oldest first.
     ///
     /// None is given out before a second record says that its intervals are spent, so that losing one loses no guard.
-    pub fn answers(&mut self) -> Result<Vec<Answer>, Error> {
+    pub fn answers(&mut self) -> Result<Vec<IssuedStatement>, Error> {
         Ok(self.answered()?.answers)
     }
 
     /// One of [`Self::answers`] as it travels. It is the same bytes each time.
-    pub fn seal(&self, answer: &Answer) -> Option<Sealed> {
+    pub fn seal(&self, answer: &IssuedStatement) -> Option<Sealed> {
         let seed = self.config.secret.as_bytes();
         answer
             .statement
@@ -78,15 +78,15 @@ impl<S: Storage> Meter<S> {
             .seal(&self.exchange_secret(), &answer.office)
     }
 
-    /// When to go on the next [`Errand`]. Each meter has its own moment, in the middle half of an interval.
+    /// When to go on the next [`BillingSession`]. Each meter has its own moment, in the middle half of an interval.
     ///
-    /// That keeps errands out of the readings' way, on the network and in a processor that takes seconds to answer.
-    pub fn next_errand(&self, now: UnixMs) -> UnixMs {
+    /// That keeps billing sessions out of the readings' way, on the network and in a processor that takes seconds to answer.
+    pub fn next_billing_session(&self, now: UnixMs) -> UnixMs {
         let (schedule, phase) = (self.schedule(), u64::from(self.config.secret.phase()));
         let interval_ms = schedule.interval_ms.max(INTERVAL_MS_MIN);
-        let offset_ms = interval_ms / 4 + phase / ERRAND_INTERVALS % (interval_ms / 2);
-        let own_ms = schedule.close(phase % ERRAND_INTERVALS).saturating_add(offset_ms);
-        let period_ms = interval_ms.saturating_mul(ERRAND_INTERVALS);
+        let offset_ms = interval_ms / 4 + phase / SESSION_INTERVALS % (interval_ms / 2);
+        let own_ms = schedule.close(phase % SESSION_INTERVALS).saturating_add(offset_ms);
+        let period_ms = interval_ms.saturating_mul(SESSION_INTERVALS);
         now.saturating_add(period_ms - now.saturating_add(period_ms - own_ms % period_ms) % period_ms)
     }
 
@@ -102,44 +102,45 @@ impl<S: Storage> Meter<S> {
     }
 
     fn answer_verified(&mut self, now: UnixMs, calendar: &Calendar, moves: &[u8]) -> Result<(), Declined> {
-        let (digest, Answered { mut answers, stamp }) = (calendar.digest(), self.answered()?);
+        let (digest, IssuedStatements { mut answers, cursor }) = (calendar.digest(), self.answered()?);
         if answers.iter().any(|answer| answer.statement.calendar == digest) {
             let again = answers.iter_mut().filter(|answer| answer.statement.calendar == digest);
             again.for_each(|answer| answer.receipt = None);
-            return Ok(self.keep(&Answered { answers, stamp })?);
+            return Ok(self.keep(&IssuedStatements { answers, cursor })?);
         }
-        let mut survey = Profile::survey(&mut self.store)?;
-        if calendar.first < survey.stamp.answered {
+        let mut index = Profile::index(&mut self.store)?;
+        if calendar.first < index.cursor.answered {
             return Err(Declined::Overlap);
         }
         let latest = self.schedule().last_opened(now).map_or(0, |interval| interval.saturating_add(1));
         for stay in calendar.stays(moves).ok_or(Declined::ShortStay)? {
-            let mut tally = Tally::new(calendar, stay, self.config.class);
-            let (intervals, cover_min) = (calendar.intervals(stay), tally.cover_min());
-            if !survey.walk(&mut self.store, intervals, latest, cover_min, |from, to| tally.add(from, to))? {
+            let mut builder = StatementBuilder::new(calendar, stay, self.config.class);
+            let (intervals, cover_min) = (calendar.intervals(stay), builder.cover_min());
+            if !index.walk(&mut self.store, intervals, latest, cover_min, |from, to| builder.add(from, to))? {
                 return Err(Declined::NotOver);
             }
             if answers.len() >= ANSWERS_MAX {
                 let earlier = answers.iter().take_while(|answer| answer.statement.calendar != digest);
                 answers.remove({ earlier }.position(|answer| answer.receipt.is_some()).unwrap_or(0));
             }
-            let (statement, until) = (tally.into_statement(self.config.meter, digest), survey.stamp.answered);
-            answers.push(Answer { statement, until, office: calendar.office, receipt: None });
+            let (statement, until) =
+                (builder.into_statement(self.config.meter, digest), index.cursor.answered);
+            answers.push(IssuedStatement { statement, until, office: calendar.office, receipt: None });
         }
-        Ok(self.keep(&Answered { answers, stamp: survey.stamp })?)
+        Ok(self.keep(&IssuedStatements { answers, cursor: index.cursor })?)
     }
 
-    fn answered(&mut self) -> Result<Answered, Error> {
-        let Found::Intact(answered) = self.store.read::<Answered>(Record::Statements)? else {
-            return Ok(Answered::default());
+    fn answered(&mut self) -> Result<IssuedStatements, Error> {
+        let Found::Intact(answered) = self.store.read::<IssuedStatements>(Record::Statements)? else {
+            return Ok(IssuedStatements::default());
         };
-        self.profile.spend(&mut self.store, answered.stamp)?;
+        self.profile.spend(&mut self.store, answered.cursor)?;
         Ok(answered)
     }
 
-    fn keep(&mut self, answered: &Answered) -> Result<(), Error> {
+    fn keep(&mut self, answered: &IssuedStatements) -> Result<(), Error> {
         self.store.write(Record::Statements, answered)?;
-        Ok(self.profile.spend(&mut self.store, answered.stamp)?)
+        Ok(self.profile.spend(&mut self.store, answered.cursor)?)
     }
 
     fn exchange_secret(&self) -> ExchangeSecret {

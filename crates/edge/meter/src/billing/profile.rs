@@ -16,7 +16,7 @@ const POINTS_BYTES_MAX: usize = 512 - 76;
 
 /// The registers at the start of one interval.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Point {
+pub(crate) struct ProfilePoint {
     pub interval: Interval,
     pub import_wh: u64,
     pub export_wh: u64,
@@ -25,7 +25,7 @@ pub(crate) struct Point {
     pub timed: u32,
 }
 
-impl Point {
+impl ProfilePoint {
     /// The import and the export up to a later point, if the two can be compared.
     pub fn moved_until(self, to: Self) -> Option<(u64, u64)> {
         let moved = to.import_wh.checked_sub(self.import_wh).zip(to.export_wh.checked_sub(self.export_wh));
@@ -49,7 +49,7 @@ impl Point {
 
 /// A ring of pages. At four bytes a point, a household's holds 68 days of quarter hours.
 ///
-/// If the office stays away for longer, what is overwritten becomes one gap, which starts at the [`Stamp::anchor`].
+/// If the office stays away for longer, what is overwritten becomes one gap, which starts at the [`Cursor::anchor`].
 #[derive(Default)]
 pub(crate) struct Profile {
     /// The sequence number of the page that is being filled, once it has been looked for.
@@ -61,16 +61,16 @@ impl Profile {
     pub fn push(
         &mut self,
         store: &mut RecordStore<impl Storage>,
-        mut point: Point,
+        mut point: ProfilePoint,
     ) -> Result<(), StorageError> {
         let kept = self.newest.map(|sequence| Page::read(store, sequence)).transpose()?.flatten();
         let mut page = match kept {
             Some(page) => page,
-            None => Self::survey(store)?.newest_page(store)?,
+            None => Self::index(store)?.newest_page(store)?,
         };
-        let last = page.iter().last().or(page.stamp.anchor.map(|(_, anchor)| anchor));
+        let last = page.iter().last().or(page.cursor.anchor.map(|(_, anchor)| anchor));
         point.timed = point.timed.saturating_add(last.map_or(0, |last| last.timed));
-        page.stamp.anchor.get_or_insert(((page.sequence, 0), point));
+        page.cursor.anchor.get_or_insert(((page.sequence, 0), point));
         page.push(point);
         if page.points.len() > POINTS_BYTES_MAX {
             page = Page { sequence: page.sequence.saturating_add(1), points: Vec::new(), ..page };
@@ -84,76 +84,80 @@ impl Profile {
     }
 
     /// Reads every page.
-    pub fn survey(store: &mut RecordStore<impl Storage>) -> Result<Survey, StorageError> {
-        let mut survey = Survey { newest: 0, stamp: Stamp::default(), earliest: None };
+    pub fn index(store: &mut RecordStore<impl Storage>) -> Result<ProfileIndex, StorageError> {
+        let mut index = ProfileIndex { newest: 0, cursor: Cursor::default(), earliest: None };
         for slot in 0..Record::PAGES {
             if let Found::Intact(page) = store.read::<Page>(Record::Page(slot))? {
-                survey.newest = survey.newest.max(page.sequence);
-                survey.earliest = page.iter().map(|point| point.interval).chain(survey.earliest).min();
-                if page.stamp.answered >= survey.stamp.answered {
-                    survey.stamp = page.stamp;
+                index.newest = index.newest.max(page.sequence);
+                index.earliest = page.iter().map(|point| point.interval).chain(index.earliest).min();
+                if page.cursor.answered >= index.cursor.answered {
+                    index.cursor = page.cursor;
                 }
             }
         }
-        survey.earliest =
-            survey.stamp.anchor.iter().map(|(_, point)| point.interval).chain(survey.earliest).min();
-        Ok(survey)
+        index.earliest =
+            index.cursor.anchor.iter().map(|(_, point)| point.interval).chain(index.earliest).min();
+        Ok(index)
     }
 
-    /// Takes over a stamp that has got further, and empties the pages that nothing later needs.
-    pub fn spend(&mut self, store: &mut RecordStore<impl Storage>, stamp: Stamp) -> Result<(), StorageError> {
-        let mut survey = Self::survey(store)?;
-        if survey.stamp.answered >= stamp.answered {
+    /// Takes over a cursor that has got further, and empties the pages that nothing later needs.
+    pub fn spend(
+        &mut self,
+        store: &mut RecordStore<impl Storage>,
+        cursor: Cursor,
+    ) -> Result<(), StorageError> {
+        let mut index = Self::index(store)?;
+        if index.cursor.answered >= cursor.answered {
             return Ok(());
         }
-        let needed = stamp.anchor.map_or(0, |((sequence, _), _)| sequence);
-        for sequence in survey.sequences().take_while(|&sequence| sequence < needed) {
+        let needed = cursor.anchor.map_or(0, |((sequence, _), _)| sequence);
+        for sequence in index.sequences().take_while(|&sequence| sequence < needed) {
             if Page::read(store, sequence)?.is_some_and(|page| !page.points.is_empty()) {
-                Page { sequence, stamp: survey.stamp, points: Vec::new() }.write(store)?;
+                Page { sequence, cursor: index.cursor, points: Vec::new() }.write(store)?;
             }
         }
         // If pages were lost, new points must still come after the anchor.
-        (survey.newest, self.newest) = (survey.newest.max(needed), None);
-        Page { stamp, ..survey.newest_page(store)? }.write(store)
+        (index.newest, self.newest) = (index.newest.max(needed), None);
+        Page { cursor, ..index.newest_page(store)? }.write(store)
     }
 }
 
 /// What the pages say together.
-pub(crate) struct Survey {
+pub(crate) struct ProfileIndex {
     newest: u32,
-    pub stamp: Stamp,
+    pub cursor: Cursor,
     /// The lowest interval that has a point.
     pub earliest: Option<Interval>,
 }
 
 /// How far the meter has got. Each page passes it on to the next.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Stamp {
+pub(crate) struct Cursor {
     /// The meter will not answer again for any interval before this.
     pub answered: Interval,
     /// The registers up to which energy has been stated, in the place of the last point that was used.
     ///
     /// Earlier points are never used again. Whatever the clock did, no two statements then share a timed interval.
-    anchor: Option<Placed>,
+    anchor: Option<PlacedPoint>,
     /// Whether the anchor was cut from a gap that has enough timed intervals to be stated by itself.
     is_in_timed_gap: bool,
 }
 
 /// A point, behind its page's sequence number and its position there.
-type Placed = ((u32, u8), Point);
+type PlacedPoint = ((u32, u8), ProfilePoint);
 
-impl Survey {
+impl ProfileIndex {
     /// Gives each pair of neighbouring points that bears on these intervals, unless there is none from their end up to
     /// `latest`. Points from a clock that was far off, or that went back, are thereby passed over.
     ///
-    /// It moves the stamp to their end. A gap needs `cover_min` timed intervals to be stated by itself.
+    /// It moves the cursor to their end. A gap needs `cover_min` timed intervals to be stated by itself.
     pub fn walk(
         &mut self,
         store: &mut RecordStore<impl Storage>,
         intervals: Range<Interval>,
         latest: Interval,
         cover_min: usize,
-        mut step: impl FnMut(Point, Point),
+        mut step: impl FnMut(ProfilePoint, ProfilePoint),
     ) -> Result<bool, StorageError> {
         let (before, after) = self.bounds(store, &intervals)?;
         let Some((end, after)) = after.filter(|(_, point)| point.interval <= latest) else {
@@ -167,13 +171,13 @@ impl Survey {
                 last.replace(point).into_iter().for_each(|last| step(last, point));
             }
         })?;
-        let is_same_gap = self.stamp.anchor.is_some_and(|(place, _)| place == end);
-        if let Some(last) = last.as_mut().filter(|_| is_same_gap && self.stamp.is_in_timed_gap) {
+        let is_same_gap = self.cursor.anchor.is_some_and(|(place, _)| place == end);
+        if let Some(last) = last.as_mut().filter(|_| is_same_gap && self.cursor.is_in_timed_gap) {
             last.timed = after.timed.saturating_sub(cover_min as u32);
         }
         last.into_iter().for_each(|last| step(last, after));
         let gap = last.filter(|_| intervals.end < after.interval);
-        self.stamp = Stamp {
+        self.cursor = Cursor {
             answered: intervals.end,
             anchor: Some((end, gap.map_or(after, |last| last.cut(after, intervals.end)))),
             is_in_timed_gap: gap.is_some_and(|last| last.timed_until(after) >= cover_min),
@@ -188,9 +192,9 @@ impl Survey {
         &self,
         store: &mut RecordStore<impl Storage>,
         intervals: &Range<Interval>,
-    ) -> Result<(Option<Placed>, Option<Placed>), StorageError> {
-        let (mut before, mut after) = (None::<Placed>, None::<Placed>);
-        self.each(store, |placed @ (_, Point { interval, .. })| {
+    ) -> Result<(Option<PlacedPoint>, Option<PlacedPoint>), StorageError> {
+        let (mut before, mut after) = (None::<PlacedPoint>, None::<PlacedPoint>);
+        self.each(store, |placed @ (_, ProfilePoint { interval, .. })| {
             if interval <= intervals.start && before.is_none_or(|(_, best)| best.interval < interval) {
                 (before, after) = (Some(placed), None);
             } else if interval >= intervals.end && after.is_none_or(|(_, best)| interval < best.interval) {
@@ -204,10 +208,10 @@ impl Survey {
     fn each(
         &self,
         store: &mut RecordStore<impl Storage>,
-        mut visit: impl FnMut(Placed),
+        mut visit: impl FnMut(PlacedPoint),
     ) -> Result<(), StorageError> {
-        self.stamp.anchor.into_iter().for_each(&mut visit);
-        let first = self.stamp.anchor.map(|(place, _)| place);
+        self.cursor.anchor.into_iter().for_each(&mut visit);
+        let first = self.cursor.anchor.map(|(place, _)| place);
         for sequence in self.sequences() {
             if let Some(page) = Page::read(store, sequence)? {
                 page.iter()
@@ -226,14 +230,14 @@ impl Survey {
 
     fn newest_page(&self, store: &mut RecordStore<impl Storage>) -> Result<Page, StorageError> {
         let points = Page::read(store, self.newest)?.map(|page| page.points).unwrap_or_default();
-        Ok(Page { sequence: self.newest, stamp: self.stamp, points })
+        Ok(Page { sequence: self.newest, cursor: self.cursor, points })
     }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Page {
     sequence: u32,
-    stamp: Stamp,
+    cursor: Cursor,
     /// Each as its differences from the one before, in LEB128. The first is told from zeros.
     ///
     /// A point starts with 0 for the next interval, timed, on the same device. After a 1, those three differences follow.
@@ -257,7 +261,7 @@ impl Page {
         Record::Page((sequence % u32::from(Record::PAGES)) as u8)
     }
 
-    fn push(&mut self, point: Point) {
+    fn push(&mut self, point: ProfilePoint) {
         let last = self.iter().last().unwrap_or_default();
         let mut put = |mut number: u64| {
             while number >= 0x80 {
@@ -275,8 +279,8 @@ impl Page {
         put(point.export_wh.wrapping_sub(last.export_wh));
     }
 
-    fn iter(&self) -> impl Iterator<Item = Point> {
-        let (mut bytes, mut point) = (self.points.iter(), Point::default());
+    fn iter(&self) -> impl Iterator<Item = ProfilePoint> {
+        let (mut bytes, mut point) = (self.points.iter(), ProfilePoint::default());
         let mut take = move || {
             let mut number = 0;
             for shift in (0..u64::BITS).step_by(7) {
@@ -291,7 +295,7 @@ impl Page {
         core::iter::from_fn(move || {
             let (intervals, timed, device) =
                 if take()? == 0 { (1, 1, 0) } else { (take()?, take()?, take()?) };
-            point = Point {
+            point = ProfilePoint {
                 interval: point.interval.wrapping_add(intervals),
                 import_wh: point.import_wh.wrapping_add(take()?),
                 export_wh: point.export_wh.wrapping_add(take()?),

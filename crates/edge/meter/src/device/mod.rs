@@ -1,28 +1,28 @@
 //! A meter with its sending, which needs only datagrams. Firmware and `gridsum-meter` both drive it.
 //!
 //! It sends one report at a time, and a newer one takes the place of an older. Beside that it asks for handovers,
-//! and goes on errands to the utility's office.
+//! and goes on billing sessions to the utility's office.
 //! It is not told where a datagram came from: it goes by tokens, tags and signatures.
 
-mod errands;
-mod flight;
-mod lookout;
+mod billing_client;
+mod handover_poller;
 mod network;
+mod transmission;
 
-pub use errands::ErrandOutcome;
+pub use billing_client::BillingOutcome;
 pub use network::{Address, Network, Reception, Transmit};
 
 use crate::{Error, Meter, Storage};
 use alloc::collections::VecDeque;
+use billing_client::BillingClient;
 use core::borrow::{Borrow, BorrowMut};
-use errands::Errands;
-use flight::Flight;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::datagram::DATAGRAM_BYTES_MAX;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Interval, UnixMs};
-use lookout::Lookout;
-use network::Tokens;
+use handover_poller::HandoverPoller;
+use network::TokenGenerator;
+use transmission::Transmission;
 
 const EVENTS_MAX: usize = 4;
 /// A clock that goes back by more than this has been set, and timers that were taken from it start again.
@@ -37,11 +37,11 @@ const NOW_MAX: UnixMs = 253_402_300_800_000;
 pub struct Device<S> {
     meter: Meter<S>,
     network: Network,
-    tokens: Tokens,
-    flight: Option<Flight>,
-    choice: Choice,
-    lookout: Lookout,
-    errands: Errands,
+    tokens: TokenGenerator,
+    transmission: Option<Transmission>,
+    policy: SendPolicy,
+    handover_poller: HandoverPoller,
+    billing_client: BillingClient,
     events: VecDeque<Event>,
     receipt: Option<Receipt>,
     now: UnixMs,
@@ -49,7 +49,7 @@ pub struct Device<S> {
 
 /// Which readings a device sends.
 #[derive(Clone, Copy, PartialEq)]
-enum Choice {
+enum SendPolicy {
     /// Each as the meter's agenda has it due.
     Agenda,
     /// This one, at once.
@@ -88,16 +88,16 @@ pub enum Event {
 impl<S: Storage> Device<S> {
     /// `entropy` is drawn anew at each boot. It makes the tokens that keep strangers from answering; no key rests on it.
     pub fn new(meter: Meter<S>, network: Network, entropy: [u8; 32]) -> Self {
-        let mut tokens = Tokens::new(entropy);
-        let lookout = Lookout::new(tokens.draw()[0].into());
+        let mut tokens = TokenGenerator::new(entropy);
+        let handover_poller = HandoverPoller::new(tokens.draw()[0].into());
         Self {
             meter,
             network,
             tokens,
-            flight: None,
-            choice: Choice::Agenda,
-            lookout,
-            errands: Errands::default(),
+            transmission: None,
+            policy: SendPolicy::Agenda,
+            handover_poller,
+            billing_client: BillingClient::default(),
             events: VecDeque::new(),
             receipt: None,
             now: 0,
@@ -111,13 +111,13 @@ impl<S: Storage> Device<S> {
 
     /// Sends this reading at once, and from then on none that it is not asked to.
     pub fn send_only(&mut self, interval: Interval) {
-        self.choice = Choice::Only(interval);
+        self.policy = SendPolicy::Only(interval);
     }
 
-    /// Goes on an errand at once, if the meter bills and has a way to the office.
-    pub fn start_errand(&mut self) {
+    /// starts a billing session at once, if the meter bills and has a way to the office.
+    pub fn start_billing(&mut self) {
         if self.meter.bills() && (self.network.office.is_some() || !self.network.gateways.is_empty()) {
-            self.errands.start();
+            self.billing_client.start();
         }
     }
 
@@ -127,33 +127,40 @@ impl<S: Storage> Device<S> {
     /// returns `None`, and [`Self::poll_timeout`] asks for another at once, with a fresh time.
     pub fn poll_transmit(&mut self, now: UnixMs) -> Result<Option<Transmit>, Error> {
         self.set_time(now)?;
-        if let Some(flight) = self.flight.take_if(|flight| flight.has_failed(now, &self.network)) {
-            self.give_up(now, &flight);
+        if let Some(transmission) =
+            self.transmission.take_if(|transmission| transmission.has_failed(now, &self.network))
+        {
+            self.give_up(now, &transmission);
         }
-        if let Some(inquiry) = self.lookout.poll_transmit(now, &self.meter, &self.network, &mut self.tokens) {
-            return Ok(Some(inquiry));
+        if let Some(query) =
+            self.handover_poller.poll_transmit(now, &self.meter, &self.network, &mut self.tokens)
+        {
+            return Ok(Some(query));
         }
         let due = self.candidates().find(|&(_, due)| due <= now);
         if let Some((interval, _)) = due {
             // Where intervals are shorter than the patience, no sending would otherwise be known to have failed.
             let soon = now.saturating_add(self.network.patience_ms / 2);
-            if let Some(flight) = self.flight.take().filter(|flight| flight.has_failed(soon, &self.network)) {
-                self.give_up(now, &flight);
+            if let Some(transmission) =
+                self.transmission.take().filter(|transmission| transmission.has_failed(soon, &self.network))
+            {
+                self.give_up(now, &transmission);
             }
-            if self.choice != Choice::Agenda {
-                self.choice = Choice::Nothing;
+            if self.policy != SendPolicy::Agenda {
+                self.policy = SendPolicy::Nothing;
             }
             let posted = self.meter.report(interval).inspect_err(|_| self.meter.defer(now, interval))?;
-            self.flight = Some(Flight::new(self.meter.committee_at(interval).clone(), posted, now));
+            self.transmission =
+                Some(Transmission::new(self.meter.committee_at(interval).clone(), posted, now));
             return Ok(None);
         }
         match self
-            .flight
+            .transmission
             .as_mut()
-            .and_then(|flight| flight.poll_transmit(now, &self.network, &mut self.tokens))
+            .and_then(|transmission| transmission.poll_transmit(now, &self.network, &mut self.tokens))
         {
             None if self.meter.bills() => {
-                self.errands.poll_transmit(now, &mut self.meter, &self.network, &mut self.tokens)
+                self.billing_client.poll_transmit(now, &mut self.meter, &self.network, &mut self.tokens)
             }
             report => Ok(report),
         }
@@ -165,22 +172,22 @@ impl<S: Storage> Device<S> {
         if datagram.len() > DATAGRAM_BYTES_MAX {
             return Ok(Reception::Unasked);
         }
-        if self.lookout.awaits(datagram) {
+        if self.handover_poller.awaits(datagram) {
             return self.handle_piece(now, datagram).map(|()| Reception::Believed);
         }
-        if self.meter.bills() && self.errands.awaits(datagram) {
-            self.errands.handle(now, datagram, &mut self.meter, &mut self.tokens)?;
+        if self.meter.bills() && self.billing_client.awaits(datagram) {
+            self.billing_client.handle(now, datagram, &mut self.meter, &mut self.tokens)?;
             return Ok(Reception::Believed);
         }
-        let Some(flight) = &mut self.flight else { return Ok(Reception::Unasked) };
-        let reception = flight.handle(now, datagram);
-        if flight.take_doubt() {
-            self.lookout.ask_everyone();
+        let Some(transmission) = &mut self.transmission else { return Ok(Reception::Unasked) };
+        let reception = transmission.handle(now, datagram);
+        if transmission.take_doubt() {
+            self.handover_poller.ask_everyone();
         }
-        if let Some((verdict, receipt)) = flight.answer() {
+        if let Some((verdict, receipt)) = transmission.answer() {
             let interval = receipt.interval;
             let stored = self.meter.settle_with(now, &receipt);
-            (self.flight, self.receipt) = (None, Some(receipt));
+            (self.transmission, self.receipt) = (None, Some(receipt));
             self.tell(Event::Settled { interval, verdict });
             stored?;
         }
@@ -189,28 +196,29 @@ impl<S: Storage> Device<S> {
 
     /// Takes the network's word that a server cannot be reached, so that others are tried without waiting for it.
     pub fn handle_unreachable(&mut self, server: &Address) {
-        if let Some(flight) = &mut self.flight {
-            flight.handle_unreachable(server, &self.network);
+        if let Some(transmission) = &mut self.transmission {
+            transmission.handle_unreachable(server, &self.network);
         }
-        self.lookout.handle_unreachable(server);
-        self.errands.handle_unreachable(server);
+        self.handover_poller.handle_unreachable(server);
+        self.billing_client.handle_unreachable(server);
     }
 
     /// Takes word that the operator at this address will not relay the report, though it may answer other requests.
     pub fn pass_over_relay(&mut self, server: &Address) {
-        if let Some(flight) = &mut self.flight {
-            flight.pass_over_relay(server);
+        if let Some(transmission) = &mut self.transmission {
+            transmission.pass_over_relay(server);
         }
     }
 
     /// When to call [`Self::poll_transmit`] next. It may be in the past.
     pub fn poll_timeout(&self) -> UnixMs {
-        let flight = self.flight.as_ref().map(|flight| flight.poll_timeout(&self.network));
+        let transmission =
+            self.transmission.as_ref().map(|transmission| transmission.poll_timeout(&self.network));
         self.candidates()
             .map(|(_, due)| due)
-            .chain(flight)
-            .chain(self.errands.poll_timeout())
-            .fold(self.lookout.poll_timeout(), UnixMs::min)
+            .chain(transmission)
+            .chain(self.billing_client.poll_timeout())
+            .fold(self.handover_poller.poll_timeout(), UnixMs::min)
     }
 
     /// The oldest event that has not been fetched. Only the last four are kept.
@@ -218,24 +226,24 @@ impl<S: Storage> Device<S> {
         self.events.pop_front()
     }
 
-    /// How the last errand ended, if that has not been fetched.
-    pub fn poll_errand(&mut self) -> Option<ErrandOutcome> {
-        self.errands.outcome.take()
+    /// How the last session ended, if that has not been fetched.
+    pub fn poll_billing(&mut self) -> Option<BillingOutcome> {
+        self.billing_client.outcome.take()
     }
 
     /// Whether a report is on its way.
     pub fn is_sending(&self) -> bool {
-        self.flight.is_some()
+        self.transmission.is_some()
     }
 
     /// Whether it is asking for a handover, as it does after a boot and after a refusal.
-    pub fn is_inquiring(&self) -> bool {
-        self.lookout.is_busy()
+    pub fn is_polling_handovers(&self) -> bool {
+        self.handover_poller.is_busy()
     }
 
-    /// Whether it is on an errand.
+    /// Whether it is on a billing session.
     pub fn is_billing(&self) -> bool {
-        self.errands.is_busy()
+        self.billing_client.is_busy()
     }
 
     /// The proof of the last [`Event::Settled`]. The meter does not store it.
@@ -243,36 +251,37 @@ impl<S: Storage> Device<S> {
         self.receipt.as_ref()
     }
 
-    fn give_up(&mut self, now: UnixMs, flight: &Flight) {
-        let interval = flight.interval();
+    fn give_up(&mut self, now: UnixMs, transmission: &Transmission) {
+        let interval = transmission.interval();
         self.meter.defer(now, interval);
-        self.lookout.ask_everyone();
-        self.tell(match flight.is_refused(&self.network) {
+        self.handover_poller.ask_everyone();
+        self.tell(match transmission.is_refused(&self.network) {
             true => Event::Refused { interval },
             false => Event::Undelivered { interval },
         });
     }
 
     fn handle_piece(&mut self, now: UnixMs, datagram: &[u8]) -> Result<(), Error> {
-        let Some(handover) = self.lookout.handle(now, datagram, &self.network) else { return Ok(()) };
+        let Some(handover) = self.handover_poller.handle(now, datagram, &self.network) else { return Ok(()) };
         let stored = match self.meter.adopt(handover) {
             // A liar's. Others are asked in their turn.
             Err(Error::Committee) => return Ok(()),
             stored => stored,
         };
-        self.flight.take_if(|flight| !flight.is_for(self.meter.committee_at(flight.interval())));
+        self.transmission
+            .take_if(|transmission| !transmission.is_for(self.meter.committee_at(transmission.interval())));
         // A meter that was off may have missed several.
-        self.lookout.ask_everyone();
+        self.handover_poller.ask_everyone();
         self.tell(Event::Handover { epoch: self.meter.epoch() });
         stored
     }
 
     /// The readings that may take the place of the one in flight.
     fn candidates(&self) -> impl Iterator<Item = (Interval, UnixMs)> {
-        let flying = self.flight.as_ref().map(Flight::interval);
-        let only = if let Choice::Only(interval) = self.choice { Some((interval, 0)) } else { None };
-        let agenda = self.meter.agenda(self.now).filter(|_| self.choice == Choice::Agenda);
-        agenda.chain(only).filter(move |&(interval, _)| Some(interval) > flying)
+        let sending = self.transmission.as_ref().map(Transmission::interval);
+        let only = if let SendPolicy::Only(interval) = self.policy { Some((interval, 0)) } else { None };
+        let agenda = self.meter.agenda(self.now).filter(|_| self.policy == SendPolicy::Agenda);
+        agenda.chain(only).filter(move |&(interval, _)| Some(interval) > sending)
     }
 
     fn set_time(&mut self, now: UnixMs) -> Result<(), Error> {
@@ -280,11 +289,12 @@ impl<S: Storage> Device<S> {
             return Err(Error::Future);
         }
         if now + STEP_MS < core::mem::replace(&mut self.now, now) {
-            if let Some(flight) = self.flight.take().filter(|_| self.choice != Choice::Agenda) {
-                self.send_only(flight.interval());
+            if let Some(transmission) = self.transmission.take().filter(|_| self.policy != SendPolicy::Agenda)
+            {
+                self.send_only(transmission.interval());
             }
-            self.lookout.restart();
-            self.errands = Errands::default();
+            self.handover_poller.restart();
+            self.billing_client = BillingClient::default();
         }
         Ok(())
     }

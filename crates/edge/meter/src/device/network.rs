@@ -94,12 +94,12 @@ impl Address {
 }
 
 /// One token for each exchange, so that no server can guess another's.
-pub(super) struct Tokens {
+pub(super) struct TokenGenerator {
     entropy: [u8; 32],
     drawn: u64,
 }
 
-impl Tokens {
+impl TokenGenerator {
     pub fn new(entropy: [u8; 32]) -> Self {
         Self { entropy, drawn: 0 }
     }

@@ -1,7 +1,7 @@
 //! From a meter to each operator.
 
 use super::Token;
-use super::timer::{Timer, Times, dice};
+use super::timer::{ExchangeTimes, Timer, jitter_seed};
 use crate::{Misconduct, Notices};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -15,7 +15,7 @@ use gridsum_protocol::{Bytes, Hash, Operator, OperatorSet, Shared, UnixMs, coap}
 
 /// Once the report is safe or the cutoff has passed, polls are as far apart as the wait has been long, whichever operators
 /// they are for, but no further than this.
-const CALM_MS_MAX: u64 = 8_000;
+const POLL_PAUSE_MS_MAX: u64 = 8_000;
 
 /// One report on its way to all operators.
 pub struct Direct {
@@ -25,12 +25,12 @@ pub struct Direct {
     /// Whether the meter believes that it missed the cutoff. It then only asks for the verdict.
     is_late: bool,
     token: Token,
-    times: Times,
+    times: ExchangeTimes,
     /// By operator.
     servers: Box<[(TicketKey, Timer)]>,
     /// No operator is polled before this. Once a quorum have the report, the silent ones will fetch it. And while the
     /// totals are overdue, one can say so as well as seven. Polls to all could fill the links that they need for either.
-    calm_until: UnixMs,
+    polls_paused_until: UnixMs,
     /// The operators that are still to be asked.
     awaited: OperatorSet,
     /// Those that have shown that they have the report.
@@ -45,7 +45,7 @@ pub struct Direct {
 }
 
 /// An answer that verifies.
-pub(super) enum Heard {
+pub(super) enum VerifiedAnswer {
     /// The operator's own, or as a relay those of others.
     Verdicts,
     Notice {
@@ -64,7 +64,7 @@ impl Direct {
         first_sent_ms: UnixMs,
         now: UnixMs,
     ) -> Self {
-        let times = Times::new(committee.schedule(), parcel.interval(), now);
+        let times = ExchangeTimes::new(committee.schedule(), parcel.interval(), now);
         Self {
             subject: parcel.into(),
             report: parcel.report().clone(),
@@ -72,7 +72,7 @@ impl Direct {
             token,
             times,
             servers: keys.iter().map(|key| (*key, Timer::new(now))).collect(),
-            calm_until: 0,
+            polls_paused_until: 0,
             awaited: committee.threshold().operators().take(keys.len()).collect(),
             holders: OperatorSet::default(),
             lacking: OperatorSet::default(),
@@ -107,7 +107,7 @@ impl Direct {
             let since =
                 if self.is_safe() { self.times.began } else { self.times.cutoff.max(self.times.began) };
             let waited_ms = now.saturating_sub(since);
-            self.calm_until = now.saturating_add(waited_ms.min(CALM_MS_MAX));
+            self.polls_paused_until = now.saturating_add(waited_ms.min(POLL_PAUSE_MS_MAX));
         }
         let (subject, report) = (self.subject, self.report.clone());
         let payload = |credential| match needs_report {
@@ -186,13 +186,13 @@ impl Direct {
     ) -> Vec<u8> {
         let token = self.token_for(operator);
         let (key, timer) = &mut self.servers[operator.index()];
-        timer.sent(now, &self.times, dice(&self.subject.id, operator.index()));
+        timer.sent(now, &self.times, jitter_seed(&self.subject.id, operator.index()));
         let credential = Credential { counter: timer.counter, ticket: key.ticket(ticketed, timer.counter) };
         coap::observe(timer.counter as u16, &token, payload(credential))
     }
 
     /// Takes a datagram, and returns who has answered and how, if it is an answer that verifies.
-    pub(super) fn take(&mut self, now: UnixMs, datagram: &[u8]) -> Option<(Operator, Heard)> {
+    pub(super) fn take(&mut self, now: UnixMs, datagram: &[u8]) -> Option<(Operator, VerifiedAnswer)> {
         let (token, response) = coap::read_response(datagram)?;
         // A relay whose own verdict has come by another way may still bring those of the others.
         let is_heard = |it: &Operator| self.awaited.contains(*it) || matches!(response, Response::Receipt(_));
@@ -203,11 +203,11 @@ impl Direct {
         }
         let heard = match response {
             Response::Verdict(verdict) => {
-                self.take_verdicts(verdict.into_placement(operator)).ok().map(|()| Heard::Verdicts)
+                self.take_verdicts(verdict.into_placement(operator)).ok().map(|()| VerifiedAnswer::Verdicts)
             }
             Response::Receipt(receipt) => {
                 let taken = receipt.placements.into_iter().map_while(|it| self.take_verdicts(it).ok());
-                taken.last().map(|()| Heard::Verdicts)
+                taken.last().map(|()| VerifiedAnswer::Verdicts)
             }
             Response::Notice { notice, wait_ms, tag } => {
                 let (key, timer) = &mut self.servers[operator.index()];
@@ -215,13 +215,13 @@ impl Direct {
                 if tag != key.notice_tag(&self.subject.id, counter, notice, wait_ms) {
                     return None;
                 }
-                timer.answered(now, wait_ms, &self.times, dice(&self.subject.id, operator.index()));
+                timer.answered(now, wait_ms, &self.times, jitter_seed(&self.subject.id, operator.index()));
                 let was_safe = self.is_safe();
                 self.take_notice(operator, notice);
                 if !was_safe && self.is_safe() {
-                    self.calm_until = now.saturating_add(u64::from(wait_ms).min(CALM_MS_MAX));
+                    self.polls_paused_until = now.saturating_add(u64::from(wait_ms).min(POLL_PAUSE_MS_MAX));
                 }
-                Some(Heard::Notice { notice, wait_ms })
+                Some(VerifiedAnswer::Notice { notice, wait_ms })
             }
             Response::Hint { notice, .. } => {
                 self.take_hint(operator, notice, now);
@@ -249,7 +249,7 @@ impl Direct {
 
     fn due(&self, operator: Operator) -> UnixMs {
         let due = self.servers[operator.index()].1.due;
-        if self.lacking.contains(operator) { due } else { due.max(self.calm_until) }
+        if self.lacking.contains(operator) { due } else { due.max(self.polls_paused_until) }
     }
 
     /// A silent operator is only polled once the report is safe, or the cutoff has passed. If it still takes reports
@@ -271,7 +271,7 @@ impl Direct {
             self.holders.insert(operator);
             self.dismiss(operator);
         }
-        self.calm_until = 0;
+        self.polls_paused_until = 0;
         self.placements.push(placement);
         Ok(())
     }

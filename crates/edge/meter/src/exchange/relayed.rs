@@ -8,8 +8,8 @@
 //! little, since a relay that already has the report passes on only the question. The pace is such that a quorum of
 //! operators have had the report from the meter itself before the cutoff, which is all that [`Direct`] achieves.
 
-use super::direct::Heard;
-use super::timer::{Times, WAIT_MS_MAX, dice, jitter};
+use super::direct::VerifiedAnswer;
+use super::timer::{ExchangeTimes, WAIT_MS_MAX, jitter, jitter_seed};
 use super::{Direct, Token};
 use alloc::vec::Vec;
 use core::ops::RangeInclusive;
@@ -37,7 +37,7 @@ pub struct Relayed {
     direct: Direct,
     parcel: Parcel,
     threshold: Threshold,
-    times: Times,
+    times: ExchangeTimes,
     /// The operators, the next to be asked first and the latest last.
     order: Vec<Operator>,
     /// When the latest relay was asked, and when the next one is.
@@ -62,11 +62,11 @@ impl Relayed {
         now: UnixMs,
     ) -> Self {
         let (threshold, times) =
-            (committee.threshold(), Times::new(committee.schedule(), parcel.interval(), now));
+            (committee.threshold(), ExchangeTimes::new(committee.schedule(), parcel.interval(), now));
         let left_ms = times.cutoff.saturating_sub(now);
         let last_resort_ms = match left_ms {
             ..TIME_LEFT_MS_MIN => left_ms,
-            _ => (LAST_RESORT_MS + jitter(LAST_RESORT_MS, dice(&parcel.id(), 0))).min(left_ms / 2),
+            _ => (LAST_RESORT_MS + jitter(LAST_RESORT_MS, jitter_seed(&parcel.id(), 0))).min(left_ms / 2),
         };
         // Each operator can work out only its own rank, and nothing is remembered from one interval to the next. So
         // liars can neither foresee whom a meter will ask, nor draw the fleet to themselves by serving it well.
@@ -101,7 +101,7 @@ impl Relayed {
         let position = self.order.iter().position(|&operator| self.direct.awaited().contains(operator))?;
         let relay = self.order[position];
         self.order.rotate_left(position + 1);
-        let timeout_ms = self.times.timeout_ms(now, self.silences, self.dice(now));
+        let timeout_ms = self.times.timeout_ms(now, self.silences, self.jitter_seed(now));
         self.asked = now;
         self.due = now.saturating_add(timeout_ms.min(self.turn_ms()));
         self.silences = self.silences.saturating_add(1);
@@ -140,13 +140,13 @@ impl Relayed {
         let has_turn = self.silent_relay() == Some(operator);
         match heard {
             // Once a quorum have the report it is sure to count, so the meter can wait as long as it is asked to.
-            Heard::Notice { notice: Notice::Pending, wait_ms } if self.direct.is_safe() => {
+            VerifiedAnswer::Notice { notice: Notice::Pending, wait_ms } if self.direct.is_safe() => {
                 self.end_turn_after(self.turn_ms().max(wait_ms.into()))
             }
             _ if !has_turn => {}
-            Heard::Notice { notice: Notice::Pending, .. } => self.end_turn_after(self.turn_ms()),
-            Heard::Notice { notice: Notice::Busy, .. } => {}
-            Heard::Notice { .. } | Heard::Verdicts => self.end_turn_after(HURRY_MS),
+            VerifiedAnswer::Notice { notice: Notice::Pending, .. } => self.end_turn_after(self.turn_ms()),
+            VerifiedAnswer::Notice { notice: Notice::Busy, .. } => {}
+            VerifiedAnswer::Notice { .. } | VerifiedAnswer::Verdicts => self.end_turn_after(HURRY_MS),
         }
         true
     }
@@ -201,11 +201,11 @@ impl Relayed {
     /// Turns are shortened at random, so that a fleet that began together drifts apart.
     fn end_turn_after(&mut self, turn_ms: u64) {
         let turn_ms = turn_ms.min(WAIT_MS_MAX);
-        self.due = self.asked.saturating_add(turn_ms - jitter(turn_ms / 8, self.dice(self.asked)));
+        self.due = self.asked.saturating_add(turn_ms - jitter(turn_ms / 8, self.jitter_seed(self.asked)));
         self.silences = 0;
     }
 
-    fn dice(&self, now: UnixMs) -> u32 {
-        dice(&self.parcel.id(), 1) ^ now as u32
+    fn jitter_seed(&self, now: UnixMs) -> u32 {
+        jitter_seed(&self.parcel.id(), 1) ^ now as u32
     }
 }

@@ -30,7 +30,7 @@ const HEAD_START_LATE_MS: u64 = 5_000;
 
 /// The lowest counter that a request about `interval` should carry at `now`.
 pub fn counter_at(schedule: &Schedule, interval: Interval, now: UnixMs) -> u32 {
-    Times::new(schedule, interval, now).counter(now)
+    ExchangeTimes::new(schedule, interval, now).counter(now)
 }
 
 /// How long a route has to itself before the next one starts: an even share of the time that is left to the cutoff.
@@ -40,13 +40,13 @@ pub fn head_start_ms(cutoff: UnixMs, now: UnixMs, routes_left: usize) -> u64 {
 
 /// The times of one exchange.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Times {
+pub(super) struct ExchangeTimes {
     pub began: UnixMs,
     pub opening: UnixMs,
     pub cutoff: UnixMs,
 }
 
-impl Times {
+impl ExchangeTimes {
     pub fn new(schedule: &Schedule, interval: Interval, now: UnixMs) -> Self {
         Self { began: now, opening: schedule.opening(interval), cutoff: schedule.cutoff(interval) }
     }
@@ -55,13 +55,13 @@ impl Times {
     ///
     /// It is stretched at random to as much as twice its length, so that meters that sent together do not resend
     /// together. Near the cutoff it is stretched by a half at most, to leave room for more tries.
-    pub fn timeout_ms(&self, now: UnixMs, silences: u8, dice: u32) -> u64 {
+    pub fn timeout_ms(&self, now: UnixMs, silences: u8, jitter_seed: u32) -> u64 {
         let longest = match self.cutoff.checked_sub(now) {
             Some(left) => (left / TRIES_LEFT_MIN).max(TIMEOUT_MS_MIN),
             None => TIMEOUT_MS_MAX_LATE,
         };
         let timeout = (TIMEOUT_MS << silences.min(8)).min(longest);
-        timeout + jitter(timeout.min(longest / 2), dice)
+        timeout + jitter(timeout.min(longest / 2), jitter_seed)
     }
 
     /// Never 0, which is for uploads.
@@ -86,13 +86,13 @@ impl Timer {
         Self { due, ..Self::default() }
     }
 
-    /// Notes a request. `dice` differs between meters, and is stirred for each use.
-    pub fn sent(&mut self, now: UnixMs, times: &Times, dice: u32) {
+    /// Notes a request. `jitter_seed` differs between meters, and is stirred for each use.
+    pub fn sent(&mut self, now: UnixMs, times: &ExchangeTimes, jitter_seed: u32) {
         self.counter = self.counter.saturating_add(1).max(times.counter(now));
         if self.unanswered == 0 {
             self.oldest_counter = self.counter;
         }
-        self.due = now.saturating_add(times.timeout_ms(now, self.unanswered, dice ^ self.counter));
+        self.due = now.saturating_add(times.timeout_ms(now, self.unanswered, jitter_seed ^ self.counter));
         self.unanswered = self.unanswered.saturating_add(1);
     }
 
@@ -103,7 +103,7 @@ impl Timer {
     }
 
     /// Notes a notice. It answers every request so far, so a copy of it cannot put the next one off.
-    pub fn answered(&mut self, now: UnixMs, wait_ms: u16, times: &Times, dice: u32) {
+    pub fn answered(&mut self, now: UnixMs, wait_ms: u16, times: &ExchangeTimes, jitter_seed: u32) {
         self.unanswered = 0;
         let mut least = now.saturating_sub(times.began) / WAIT_SHARE;
         if wait_ms == 0 && self.hurries < HURRIES_MAX {
@@ -112,16 +112,16 @@ impl Timer {
             least = least.min(WAIT_MS_MAX_EARLY);
         }
         let wait = u64::from(wait_ms).max(least).clamp(WAIT_MS_MIN, WAIT_MS_MAX);
-        self.due = now.saturating_add(wait + jitter(wait / 8, dice ^ self.counter));
+        self.due = now.saturating_add(wait + jitter(wait / 8, jitter_seed ^ self.counter));
     }
 }
 
-/// A time of up to `most`, as the dice fall.
-pub(super) fn jitter(most: u64, dice: u32) -> u64 {
-    most.saturating_mul(dice.wrapping_mul(0x9e37_79b9).into()) >> u32::BITS
+/// A time of up to `most`, as the jitter_seed fall.
+pub(super) fn jitter(most: u64, jitter_seed: u32) -> u64 {
+    most.saturating_mul(jitter_seed.wrapping_mul(0x9e37_79b9).into()) >> u32::BITS
 }
 
 /// Bits of a report's id, which is as good as random.
-pub(super) fn dice(id: &Hash, server: usize) -> u32 {
+pub(super) fn jitter_seed(id: &Hash, server: usize) -> u32 {
     u32::from_le_bytes(core::array::from_fn(|index| id.0[(3 * server + index) % id.0.len()]))
 }

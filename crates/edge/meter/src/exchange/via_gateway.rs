@@ -1,7 +1,7 @@
 //! From a meter to one gateway, which is trusted with nothing: only a receipt that verifies ends the exchange.
 
 use super::Token;
-use super::timer::{Timer, Times, dice};
+use super::timer::{ExchangeTimes, Timer, jitter_seed};
 use alloc::vec::Vec;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::committee::Committee;
@@ -15,7 +15,7 @@ pub struct ViaGateway {
     committee: Shared<Committee>,
     parcel: Parcel,
     token: Token,
-    times: Times,
+    times: ExchangeTimes,
     timer: Timer,
     notice: Option<Notice>,
     outcome: Option<(Verdict, Receipt)>,
@@ -24,14 +24,14 @@ pub struct ViaGateway {
 impl ViaGateway {
     /// Starts at `now`.
     pub fn new(committee: Shared<Committee>, parcel: Parcel, token: Token, now: UnixMs) -> Self {
-        let times = Times::new(committee.schedule(), parcel.interval(), now);
+        let times = ExchangeTimes::new(committee.schedule(), parcel.interval(), now);
         Self { committee, parcel, token, times, timer: Timer::new(now), notice: None, outcome: None }
     }
 
     /// The next datagram, if one is due.
     pub fn poll_transmit(&mut self, now: UnixMs) -> Option<Vec<u8>> {
         self.poll_timeout().filter(|due| *due <= now)?;
-        self.timer.sent(now, &self.times, dice(&self.parcel.id(), 0));
+        self.timer.sent(now, &self.times, jitter_seed(&self.parcel.id(), 0));
         let payload = match self.notice {
             Some(Notice::Pending) => Request::parcel_poll(&self.parcel.digest(), self.committee.threshold()),
             _ => Request::parcel(&self.parcel),
@@ -55,7 +55,7 @@ impl ViaGateway {
             Some((_, Response::Hint { notice, wait_ms }))
                 if coap::message_id(datagram).and_then(|id| self.timer.request(id)).is_some() =>
             {
-                self.timer.answered(now, wait_ms, &self.times, dice(&self.parcel.id(), 0));
+                self.timer.answered(now, wait_ms, &self.times, jitter_seed(&self.parcel.id(), 0));
                 self.notice = Some(notice);
                 true
             }

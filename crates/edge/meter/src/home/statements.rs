@@ -3,7 +3,7 @@
 use super::store::{self, StoreError};
 use super::{Home, HomeError, Records, numbered};
 use crate::Meter;
-use crate::billing::Answer;
+use crate::billing::IssuedStatement;
 use gridsum_protocol::billing::{Calendar, SignedCalendar};
 use gridsum_protocol::{Hash, wire};
 use std::borrow::BorrowMut;
@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 const FOLDER: &str = "statements";
 
 impl<M: BorrowMut<Meter<Records>>> Home<M> {
-    /// Brings the copies up to date. A meter that bills needs this before its first errand, and after each.
+    /// Brings the copies up to date. A meter that bills needs this before its first session, and after each.
     pub fn copy_statements(&self) -> Result<(), HomeError> {
         store::create_folder(&self.folder.join(FOLDER))?;
         for answer in self.with(|meter| meter.answers())? {
@@ -26,11 +26,11 @@ impl<M: BorrowMut<Meter<Records>>> Home<M> {
 }
 
 /// Every statement in a meter's folder, oldest first. It takes no key to read them.
-pub fn statements(folder: &Path) -> Result<Vec<(Answer, Calendar)>, StoreError> {
+pub fn statements(folder: &Path) -> Result<Vec<(IssuedStatement, Calendar)>, StoreError> {
     let mut files: Vec<_> = numbered(&folder.join(FOLDER)).collect();
     files.sort();
     let read = |(_, path): (_, PathBuf)| {
-        let answer: Answer = store::read(&path)?.ok_or(StoreError::Damaged(path))?;
+        let answer: IssuedStatement = store::read(&path)?.ok_or(StoreError::Damaged(path))?;
         let path = calendar_path(folder, &answer.statement.calendar);
         let signed =
             wire::decode_versioned::<SignedCalendar>(&std::fs::read(&path).map_err(StoreError::at(&path))?);

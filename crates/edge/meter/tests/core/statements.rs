@@ -3,7 +3,7 @@
 use crate::flash::Leaves;
 use crate::town::*;
 use crate::world::{World, close};
-use gridsum_meter::billing::{Declined, Errand, Setback};
+use gridsum_meter::billing::{BillingError, BillingSession, Declined};
 use gridsum_meter::{Address, Device, Meter, Network, Record};
 use gridsum_protocol::billing::{CalendarError, OfficeSecret, Refusal, Request, Response, Stay};
 use gridsum_protocol::{coap, datagram};
@@ -97,7 +97,7 @@ fn a_meter_that_loses_every_page_goes_on_from_its_last_statement() {
     home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap();
     (0..Record::PAGES).for_each(|page| home.flash.set(Record::Page(page), None));
     home.live(FIRST + WEEK + 5..FIRST + WEEK + 9, load);
-    home.errand(0, |_| Response::Wait);
+    home.run_session(0, |_| Response::Wait);
     home.live(FIRST + WEEK + 9..FIRST + 2 * WEEK, load);
     let statement = home.ask(&world, &calendar(FIRST + WEEK, &[96; 7], |_| 0), &[]).unwrap().remove(0);
     assert_eq!((figures(&statement.import), statement.unmetered), (vec![(1, WEEK)], 0));
@@ -130,7 +130,7 @@ fn an_office_that_stays_away_for_longer_than_the_profile_lasts_still_gets_all_th
             }
             let mut office =
                 Office::new(world.sign(&calendar(FIRST + number * month, &[96; 30], |_| 0), 5), &[]);
-            assert_eq!(home.errand(0, |request| office.answer(request)), None);
+            assert_eq!(home.run_session(0, |request| office.answer(request)), None);
             let statement = &office.statements[0];
             assert_eq!((statement.unmetered, statement.spread[0] > 0), (0, (on_time..3).contains(&number)));
             stated += statement.import[0].kwh;
@@ -146,7 +146,10 @@ fn a_calendar_needs_five_members_of_a_committee_that_is_not_past() {
     let (now, refused) = (home.now(), Err(Declined::Calendar(CalendarError::NoQuorum)));
     assert_eq!(home.meter.answer(now, &world.sign(&calendar, 4), &[]), refused);
     let mut office = Office::new(world.sign(&calendar, 4), &[]);
-    assert_eq!(home.errand(0, |request| office.answer(request)), refused.err().map(Setback::Declined));
+    assert_eq!(
+        home.run_session(0, |request| office.answer(request)),
+        refused.err().map(BillingError::Declined)
+    );
     let old = world.sign(&calendar, 5);
     home.meter.adopt(world.hand_over(FIRST + WEEK - 2)).unwrap();
     assert_eq!(home.meter.answer(now + 20 * 900_000, &old, &[]), refused);
@@ -161,9 +164,11 @@ fn a_statement_is_sent_again_as_the_same_bytes_until_the_office_itself_has_signe
     let mut office = Office::new(world.sign(&day_and_night(FIRST, 28), 5), &[10]);
     let (stranger, mut sent) = (OfficeSecret::from_seed(&[1; 32]), Vec::new());
     for (salt, expected) in
-        [Setback::Busy, Setback::Refused(Refusal::Conflict), Setback::Forged].into_iter().enumerate()
+        [BillingError::Busy, BillingError::Refused(Refusal::Conflict), BillingError::Forged]
+            .into_iter()
+            .enumerate()
     {
-        let setback = home.errand(salt as u8, |request| {
+        let error = home.run_session(salt as u8, |request| {
             let Request::Statement(sealed) = request else { return office.answer(request) };
             sent.push(sealed.clone());
             [
@@ -173,11 +178,11 @@ fn a_statement_is_sent_again_as_the_same_bytes_until_the_office_itself_has_signe
             ][salt]
                 .clone()
         });
-        assert_eq!(setback, Some(expected));
+        assert_eq!(error, Some(expected));
         home.reboot(&world);
     }
     assert!(sent.len() == 6 && sent.chunks(2).all(|pair| pair == &sent[..2]));
-    assert_eq!([4, 5].map(|salt| home.errand(salt, |request| office.answer(request))), [None; 2]);
+    assert_eq!([4, 5].map(|salt| home.run_session(salt, |request| office.answer(request))), [None; 2]);
     let stays: Vec<_> = office.statements.iter().map(|statement| statement.stay).collect();
     assert_eq!(stays, [Stay { from_day: 0, until_day: 10 }, Stay { from_day: 10, until_day: 28 }]);
 }
@@ -187,12 +192,12 @@ fn a_gateway_can_neither_hide_a_move_nor_make_a_meter_skip_a_period() {
     let world = World::new();
     let mut home = Home::after(&world, 3 * WEEK, plain);
     let mut office = Office::new(world.sign(&day_and_night(FIRST, 14), 5), &[]);
-    let stale = office.answer(Errand::new(&mut home.meter, &[0]).unwrap().request().unwrap());
+    let stale = office.answer(BillingSession::new(&mut home.meter, &[0]).unwrap().request().unwrap());
     office.moves = vec![7];
     let replay = |request: &Request| {
         if let Request::Enquiry(_) = request { stale.clone() } else { office.answer(request) }
     };
-    assert_eq!(home.errand(1, replay), Some(Setback::Forged));
+    assert_eq!(home.run_session(1, replay), Some(BillingError::Forged));
 
     let mut later = Office::new(world.sign(&day_and_night(FIRST + 2 * WEEK, 7), 5), &[]);
     let skip = |request: &Request| match *request {
@@ -202,19 +207,19 @@ fn a_gateway_can_neither_hide_a_move_nor_make_a_meter_skip_a_period() {
         }
         _ => later.answer(request),
     };
-    assert_eq!(home.errand(2, skip), Some(Setback::Forged));
+    assert_eq!(home.run_session(2, skip), Some(BillingError::Forged));
     let swap = |request: &Request| {
         if let Request::Enquiry(_) = request { office.answer(request) } else { later.answer(request) }
     };
-    assert_eq!(home.errand(3, swap), Some(Setback::Forged));
+    assert_eq!(home.run_session(3, swap), Some(BillingError::Forged));
     for (count, length) in [(0, 0), (255, 1024), (4, 1), (4, 1024), (1, 1025)] {
         let piece = || Response::Piece { count, bytes: vec![0xff; length] };
         let junk = |request: &Request| {
             if let Request::Enquiry(_) = request { office.answer(request) } else { piece() }
         };
-        assert_eq!(home.errand(4, junk), Some(Setback::Forged));
+        assert_eq!(home.run_session(4, junk), Some(BillingError::Forged));
     }
-    assert_eq!((home.errand(5, |request| office.answer(request)), office.statements.len()), (None, 2));
+    assert_eq!((home.run_session(5, |request| office.answer(request)), office.statements.len()), (None, 2));
 }
 
 /// After the cut the utility tries a rival calendar first, and then the one that it had asked about.
@@ -232,10 +237,10 @@ fn after_a_power_cut_at_any_write_only_one_calendar_is_ever_answered() {
             let cut = home.flash.writes() + write;
             home.flash.0.borrow_mut().cut = Some((cut, leaves));
             let (mut office, now) = (Office::new(world.sign(&honest, 5), &[]), home.now());
-            let mut errand = Errand::new(&mut home.meter, &[]).unwrap();
-            while let Some(request) = errand.request().filter(|_| home.flash.writes() < cut) {
+            let mut session = BillingSession::new(&mut home.meter, &[]).unwrap();
+            while let Some(request) = session.request().filter(|_| home.flash.writes() < cut) {
                 let response = office.answer(request);
-                let _ = errand.handle(&mut home.meter, now, response);
+                let _ = session.handle(&mut home.meter, now, response);
             }
             if home.flash.writes() < cut {
                 break;
@@ -308,11 +313,14 @@ fn a_meter_that_does_not_bill_keeps_no_profile() {
 }
 
 #[test]
-fn errands_are_hourly_and_keep_clear_of_every_close() {
+fn billing_sessions_are_hourly_and_keep_clear_of_every_close() {
     let world = World::new();
     for meter in (1..=40).map(|meter| Home::new(&world, meter).meter) {
-        let first = meter.next_errand(close(FIRST));
+        let first = meter.next_billing_session(close(FIRST));
         assert!((225_000..675_000).contains(&(first % 900_000)) && first < close(FIRST + 4));
-        assert_eq!([meter.next_errand(first - 1), meter.next_errand(first)], [first, first + 3_600_000]);
+        assert_eq!(
+            [meter.next_billing_session(first - 1), meter.next_billing_session(first)],
+            [first, first + 3_600_000]
+        );
     }
 }

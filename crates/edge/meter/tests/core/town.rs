@@ -2,7 +2,7 @@
 
 use crate::flash::Flash;
 use crate::world::{INTERVAL_MS, World, close};
-use gridsum_meter::billing::{Declined, Errand, Setback};
+use gridsum_meter::billing::{BillingError, BillingSession, Declined};
 use gridsum_meter::{Config, Entry, Meter, MeterSecret, Sample};
 use gridsum_protocol::billing::{Calendar, Call, OfficeSecret, Request, Response, SignedCalendar, Statement};
 use gridsum_protocol::roster::Class;
@@ -117,15 +117,19 @@ impl Home {
         Ok(answers.iter().map(open).filter(|statement| statement.calendar == calendar.digest()).collect())
     }
 
-    /// Runs an errand to its end.
-    pub fn errand(&mut self, salt: u8, mut way: impl FnMut(&Request) -> Response) -> Option<Setback> {
-        let (now, mut errand) = (self.now(), Errand::new(&mut self.meter, &[salt]).unwrap());
+    /// Runs a billing session to its end.
+    pub fn run_session(
+        &mut self,
+        salt: u8,
+        mut way: impl FnMut(&Request) -> Response,
+    ) -> Option<BillingError> {
+        let (now, mut session) = (self.now(), BillingSession::new(&mut self.meter, &[salt]).unwrap());
         for _ in 0..20 {
-            let Some(request) = errand.request() else { return errand.setback() };
+            let Some(request) = session.request() else { return session.error() };
             let response = way(request);
-            errand.handle(&mut self.meter, now, response).unwrap();
+            session.handle(&mut self.meter, now, response).unwrap();
         }
-        panic!("the errand never ends")
+        panic!("the session never ends")
     }
 }
 

@@ -198,7 +198,7 @@ fn a_statement_over_counted_intervals_only() {
     assert_eq!(statements(|_| false), statements(|_| true));
 }
 
-/// Every byte of an errand is the same for homes whose registers differ by less than the rounding.
+/// Every byte of a billing session is the same for homes whose registers differ by less than the rounding.
 #[test]
 fn a_register_in_wh_by_another_route() {
     let world = World::new();
@@ -209,7 +209,7 @@ fn a_register_in_wh_by_another_route() {
             (if interval == TARGET { 1000 + extra_wh } else { 1000 }, 0)
         });
         let mut office = Office::new(world.sign(&day_and_night(FIRST, 7), 7), &[]);
-        home.errand(0, |request| {
+        home.run_session(0, |request| {
             requests.push(request.clone());
             office.answer(request)
         });

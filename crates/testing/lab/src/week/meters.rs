@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridsum_client::now_ms;
 use gridsum_client::uplink::OfficeLink;
-use gridsum_meter::billing::Errand;
+use gridsum_meter::billing::BillingSession;
 use gridsum_meter::{Config, Entry, Meter, Record, Sample, Storage, StorageError};
 use gridsum_protocol::charter::{Charter, Handover};
 use gridsum_protocol::committee::Committee;
@@ -23,7 +23,7 @@ use tokio::task::spawn_blocking;
 /// Room for every reading that waits while the clock is wound on.
 const READINGS_MAX: usize = 64;
 const NICENESS: i32 = 5;
-const ERRANDS_AT_ONCE: usize = 16;
+const SESSIONS_AT_ONCE: usize = 16;
 
 /// Every meter. Their proofs are made on threads of their own.
 pub(super) struct Meters {
@@ -76,7 +76,7 @@ impl Meters {
         let living = self.all.iter_mut().filter(|it| it.home.during(Event::Dead).is_none());
         stream::iter(living)
             .map(Ok)
-            .try_for_each_concurrent(ERRANDS_AT_ONCE, |it| it.state(office.clone()))
+            .try_for_each_concurrent(SESSIONS_AT_ONCE, |it| it.state(office.clone()))
             .await
     }
 }
@@ -127,16 +127,16 @@ impl Metered {
         Ok(behind.try_for_each(|core| core.meter.adopt(handover.clone()))?)
     }
 
-    /// Goes on one errand, which must end with the office's receipt.
+    /// starts a billing session, which must end with the office's receipt.
     async fn state(&mut self, mut office: OfficeLink) -> Result<()> {
         let meter = &mut self.for_the_office.as_mut().unwrap_or(&mut self.core).meter;
-        let mut errand = Errand::new(meter, &now_ms().to_le_bytes())?;
-        while let Some(request) = errand.request() {
+        let mut session = BillingSession::new(meter, &now_ms().to_le_bytes())?;
+        while let Some(request) = session.request() {
             let response = office.ask(request).await.map_err(|why| anyhow!("the office: {why}"))?;
-            errand.handle(meter, now_ms(), response)?;
+            session.handle(meter, now_ms(), response)?;
         }
         if meter.answers()?.first().and_then(|answer| answer.receipt).is_none() {
-            bail!("meter {} has no receipt for a statement: {:?}", self.home.meter, errand.setback());
+            bail!("meter {} has no receipt for a statement: {:?}", self.home.meter, session.error());
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! From one stay's registers to its statement: sums by band, merged where they would be too telling, and rounded.
 
-use super::Point;
+use super::ProfilePoint;
 use alloc::vec::Vec;
 use gridsum_protocol::billing::{BAND_INTERVALS_MIN, BANDS_MAX, Calendar, Figure, Statement, Stay};
 use gridsum_protocol::roster::Class;
@@ -8,20 +8,20 @@ use gridsum_protocol::{Hash, MeterId};
 
 const DAY_MS: u64 = 24 * 3_600_000;
 
-pub(super) struct Tally<'a> {
+pub(super) struct StatementBuilder<'a> {
     calendar: &'a Calendar,
     stay: Stay,
     class: Class,
     is_over_class: bool,
-    import: Register,
-    export: Register,
+    import: BandSums,
+    export: BandSums,
     spread: [u16; BANDS_MAX],
     metered: u16,
     /// How many timed intervals the stay's energy includes that no other statement can tell apart.
     cover: usize,
 }
 
-impl<'a> Tally<'a> {
+impl<'a> StatementBuilder<'a> {
     pub fn new(calendar: &'a Calendar, stay: Stay, class: Class) -> Self {
         let (import, export, spread, metered, cover) = Default::default();
         Self { calendar, stay, class, is_over_class: false, import, export, spread, metered, cover }
@@ -34,7 +34,7 @@ impl<'a> Tally<'a> {
     }
 
     /// Adds what the registers moved between two points, as far as that lies in the stay.
-    pub fn add(&mut self, from: Point, to: Point) {
+    pub fn add(&mut self, from: ProfilePoint, to: ProfilePoint) {
         let Some((import_wh, export_wh)) = from.moved_until(to) else { return };
         let (stay, length) = (self.calendar.intervals(self.stay), to.interval - from.interval);
         let is_gap = length > 1 || from.timed_until(to) == 0;
@@ -65,7 +65,7 @@ impl<'a> Tally<'a> {
         let (bands, intervals) = (self.calendar.names.len(), self.calendar.intervals(self.stay));
         // A meter that was fitted just before the period's end, or had its clock put forward, would otherwise state one reading.
         let is_blank = self.cover < self.cover_min();
-        let figures = |register: &Register| if is_blank { Vec::new() } else { register.figures(bands) };
+        let figures = |register: &BandSums| if is_blank { Vec::new() } else { register.figures(bands) };
         let (import, export, spread) =
             (figures(&self.import), figures(&self.export), self.spread[..bands].into());
         let unmetered = (intervals.end - intervals.start) as u16 - self.metered;
@@ -75,13 +75,13 @@ impl<'a> Tally<'a> {
 }
 
 #[derive(Default)]
-struct Register {
+struct BandSums {
     wh: [u64; BANDS_MAX],
     /// In how many of each band's intervals it was seen to move.
     moved: [u16; BANDS_MAX],
 }
 
-impl Register {
+impl BandSums {
     /// Thin bands share one figure. If that is still thin it takes in a neighbour, which is chosen by its number and
     /// not by its energy, so that the choice tells nothing more.
     fn figures(&self, count: usize) -> Vec<Figure> {

@@ -3,7 +3,7 @@
 //! Gateways and operators are asked in turn whether there is a next epoch: one now and then, and all of them after a
 //! boot or a refusal. One that says yes is asked for the pieces. A liar can only waste its own turn.
 
-use super::network::{Address, Network, Tokens, Transmit};
+use super::network::{Address, Network, TokenGenerator, Transmit};
 use crate::exchange::Token;
 use crate::{Meter, Storage};
 use alloc::vec::Vec;
@@ -16,17 +16,17 @@ const TIMEOUT_MS: u64 = 2_000;
 /// A source's turn ends when this many of its requests have had no answer.
 const SILENCES_MAX: u8 = 3;
 
-pub(super) struct Lookout {
+pub(super) struct HandoverPoller {
     /// Counts the turns that have begun.
     turn: usize,
     /// The sources are asked one after another until this many have had their turn. `None` stands for all of them.
     turns_left: Option<usize>,
     next_routine: UnixMs,
-    inquiry: Option<Inquiry>,
+    query: Option<HandoverQuery>,
 }
 
 /// One source's turn.
-struct Inquiry {
+struct HandoverQuery {
     source: Address,
     due: UnixMs,
     /// That of the piece that is awaited, once it has been asked for.
@@ -37,9 +37,9 @@ struct Inquiry {
     bytes: Vec<u8>,
 }
 
-impl Lookout {
+impl HandoverPoller {
     pub fn new(turn: usize) -> Self {
-        Self { turn, turns_left: None, next_routine: 0, inquiry: None }
+        Self { turn, turns_left: None, next_routine: 0, query: None }
     }
 
     pub fn restart(&mut self) {
@@ -51,16 +51,16 @@ impl Lookout {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.inquiry.is_some() || self.turns_left != Some(0)
+        self.query.is_some() || self.turns_left != Some(0)
     }
 
     pub fn handle_unreachable(&mut self, server: &Address) {
-        self.inquiry.take_if(|inquiry| inquiry.source == *server);
+        self.query.take_if(|query| query.source == *server);
     }
 
     pub fn poll_timeout(&self) -> UnixMs {
         let idle = if self.turns_left == Some(0) { self.next_routine } else { 0 };
-        self.inquiry.as_ref().map_or(idle, |inquiry| inquiry.due)
+        self.query.as_ref().map_or(idle, |query| query.due)
     }
 
     pub fn poll_transmit(
@@ -68,50 +68,55 @@ impl Lookout {
         now: UnixMs,
         meter: &Meter<impl Storage>,
         network: &Network,
-        tokens: &mut Tokens,
+        tokens: &mut TokenGenerator,
     ) -> Option<Transmit> {
-        if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.due <= now && it.token.is_some()) {
-            inquiry.silences += 1;
+        if let Some(query) = self.query.as_mut().filter(|it| it.due <= now && it.token.is_some()) {
+            query.silences += 1;
         }
-        self.inquiry.take_if(|inquiry| inquiry.silences == SILENCES_MAX);
-        if self.inquiry.is_none() {
+        self.query.take_if(|query| query.silences == SILENCES_MAX);
+        if self.query.is_none() {
             let source = self.next_source(now, meter, network)?;
-            self.inquiry =
-                Some(Inquiry { source, due: now, token: None, silences: 0, total: 0, bytes: Vec::new() });
+            self.query = Some(HandoverQuery {
+                source,
+                due: now,
+                token: None,
+                silences: 0,
+                total: 0,
+                bytes: Vec::new(),
+            });
         }
-        let inquiry = self.inquiry.as_mut().filter(|inquiry| inquiry.due <= now)?;
-        inquiry.due = now + TIMEOUT_MS;
-        let (epoch, offset) = (meter.epoch().wrapping_add(1), inquiry.bytes.len() as u32);
-        let payload = Request::handover(Wanted { epoch, offset, bytes: inquiry.next_piece_bytes() });
+        let query = self.query.as_mut().filter(|query| query.due <= now)?;
+        query.due = now + TIMEOUT_MS;
+        let (epoch, offset) = (meter.epoch().wrapping_add(1), query.bytes.len() as u32);
+        let payload = Request::handover(Wanted { epoch, offset, bytes: query.next_piece_bytes() });
         // A late answer to an earlier try is as good, so the token stays.
-        let token = inquiry.token.get_or_insert_with(|| tokens.draw());
+        let token = query.token.get_or_insert_with(|| tokens.draw());
         let message_id = u32::from_le_bytes(tokens.draw()) as u16;
-        Some(Transmit { to: inquiry.source.clone(), datagram: coap::request(message_id, token, payload) })
+        Some(Transmit { to: query.source.clone(), datagram: coap::request(message_id, token, payload) })
     }
 
     pub fn awaits(&self, datagram: &[u8]) -> bool {
-        let token = self.inquiry.as_ref().and_then(|inquiry| inquiry.token);
+        let token = self.query.as_ref().and_then(|query| query.token);
         token.is_some_and(|token| coap::token(datagram) == Some(&token))
     }
 
     /// Takes a datagram that it [`Self::awaits`]. Returns a handover once it is whole, still to be verified.
     pub fn handle(&mut self, now: UnixMs, datagram: &[u8], network: &Network) -> Option<Handover> {
-        let mut inquiry = self.inquiry.take()?;
+        let mut query = self.query.take()?;
         let (_, Response::Piece { total, bytes }) = coap::read_response(datagram)? else { return None };
         // Short pieces would let a liar make its turn last.
-        if bytes.len() != inquiry.next_piece_bytes() {
+        if bytes.len() != query.next_piece_bytes() {
             return None;
         }
-        if inquiry.total == 0 {
-            inquiry.total =
-                Some(total as usize).filter(|it| (1..=network.handover_bytes_max).contains(it))?;
-            inquiry.bytes.try_reserve_exact(inquiry.total).ok()?;
+        if query.total == 0 {
+            query.total = Some(total as usize).filter(|it| (1..=network.handover_bytes_max).contains(it))?;
+            query.bytes.try_reserve_exact(query.total).ok()?;
         }
-        inquiry.bytes.extend_from_slice(&bytes);
-        if inquiry.bytes.len() == inquiry.total {
-            return wire::decode(&inquiry.bytes).ok();
+        query.bytes.extend_from_slice(&bytes);
+        if query.bytes.len() == query.total {
+            return wire::decode(&query.bytes).ok();
         }
-        self.inquiry = Some(Inquiry { due: now, token: None, ..inquiry });
+        self.query = Some(HandoverQuery { due: now, token: None, ..query });
         None
     }
 
@@ -125,7 +130,7 @@ impl Lookout {
         let sources = gateways + if network.direct { committee.threshold().size() } else { 0 };
         let turns_left = self.turns_left.get_or_insert(sources);
         if self.next_routine <= now {
-            self.next_routine = meter.next_inquiry(now, gateways);
+            self.next_routine = meter.next_handover_poll(now, gateways);
             *turns_left = (*turns_left).max(1).min(sources);
         }
         while *turns_left > 0 {
@@ -143,7 +148,7 @@ impl Lookout {
     }
 }
 
-impl Inquiry {
+impl HandoverQuery {
     fn next_piece_bytes(&self) -> usize {
         (self.total - self.bytes.len()).min(PIECE_BYTES_MAX)
     }

@@ -1,6 +1,6 @@
 //! One report on its way. The next route starts when one refuses or has used its share of the time. Earlier ones go on.
 
-use super::network::{Address, Network, Reception, Tokens, Transmit};
+use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
 use crate::Posted;
 use crate::exchange::{Relayed, Token, ViaGateway, head_start_ms};
 use alloc::boxed::Box;
@@ -12,7 +12,7 @@ use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Interval, Shared, UnixMs, coap};
 
-pub(super) struct Flight {
+pub(super) struct Transmission {
     committee: Shared<Committee>,
     parcel: Parcel,
     ticket_keys: Box<[TicketKey]>,
@@ -25,7 +25,7 @@ pub(super) struct Flight {
     has_doubted: bool,
 }
 
-impl Flight {
+impl Transmission {
     pub fn new(committee: Shared<Committee>, posted: Posted, now: UnixMs) -> Self {
         Self {
             committee,
@@ -48,7 +48,12 @@ impl Flight {
         self.committee.fingerprint() == committee.fingerprint()
     }
 
-    pub fn poll_transmit(&mut self, now: UnixMs, network: &Network, tokens: &mut Tokens) -> Option<Transmit> {
+    pub fn poll_transmit(
+        &mut self,
+        now: UnixMs,
+        network: &Network,
+        tokens: &mut TokenGenerator,
+    ) -> Option<Transmit> {
         if self.next_route(network).is_some_and(|due| due <= now) {
             self.start_route(now, network, tokens.draw());
         }

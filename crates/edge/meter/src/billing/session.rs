@@ -12,14 +12,14 @@ use gridsum_protocol::{Interval, UnixMs, wire};
 ///
 /// Send [`Self::request`] until it is answered, give the answer to [`Self::handle`], and go on until there is no
 /// request left. It may be dropped at any moment. No answer can make it last more than some twenty requests.
-pub struct Errand {
+pub struct BillingSession {
     request: Option<Request>,
     /// Until it has been sent.
     enquiry: Option<Enquiry>,
     download: Option<Download>,
     /// Statements that end here or before have had their turn.
     tried_until: Interval,
-    setback: Option<Setback>,
+    error: Option<BillingError>,
 }
 
 /// A call, and its calendar so far.
@@ -29,31 +29,31 @@ struct Download {
     bytes: Vec<u8>,
 }
 
-impl Errand {
-    /// `salt` differs from one errand to the next, even if the clock does not. It need not be secret.
+impl BillingSession {
+    /// `salt` differs from one session to the next, even if the clock does not. It need not be secret.
     pub fn new(meter: &mut Meter<impl Storage>, salt: &[u8]) -> Result<Self, Error> {
         // This also brings the profile up to date with the statements.
         meter.answers()?;
-        let survey = Profile::survey(&mut meter.store)?;
+        let index = Profile::index(&mut meter.store)?;
         let hash = hash_secret("gridsum/1 enquiry nonce", &[meter.config.secret.as_bytes(), salt]);
-        let enquiry = survey.earliest.map(|earliest| Enquiry {
+        let enquiry = index.earliest.map(|earliest| Enquiry {
             meter: meter.config.meter,
-            from: earliest.max(survey.stamp.answered),
+            from: earliest.max(index.cursor.answered),
             nonce: core::array::from_fn(|index| hash.0[index]),
         });
-        let mut errand = Self { request: None, enquiry, download: None, tried_until: 0, setback: None };
-        errand.request = errand.next_request(meter)?;
-        Ok(errand)
+        let mut session = Self { request: None, enquiry, download: None, tried_until: 0, error: None };
+        session.request = session.next_request(meter)?;
+        Ok(session)
     }
 
-    /// What to send, unless the errand is over.
+    /// What to send, unless the session is over.
     pub fn request(&self) -> Option<&Request> {
         self.request.as_ref()
     }
 
     /// The last thing that went wrong. Another way to the office may do better.
-    pub fn setback(&self) -> Option<Setback> {
-        self.setback
+    pub fn error(&self) -> Option<BillingError> {
+        self.error
     }
 
     /// Takes the answer to the request.
@@ -64,8 +64,8 @@ impl Errand {
         response: Response,
     ) -> Result<(), Error> {
         let Some(request) = self.request.take() else { return Ok(()) };
-        if let Err(setback) = self.take(meter, now, request, response) {
-            (self.setback, self.download) = (Some(setback), None);
+        if let Err(error) = self.take(meter, now, request, response) {
+            (self.error, self.download) = (Some(error), None);
         }
         self.request = self.next_request(meter)?;
         Ok(())
@@ -77,24 +77,24 @@ impl Errand {
         now: UnixMs,
         request: Request,
         response: Response,
-    ) -> Result<(), Setback> {
+    ) -> Result<(), BillingError> {
         match (request, response) {
             (Request::Enquiry(_), Response::Wait) => {}
             (Request::Enquiry(enquiry), Response::Call(sealed)) => {
-                let call = sealed.open(&meter.exchange_secret()).ok_or(Setback::Forged)?;
+                let call = sealed.open(&meter.exchange_secret()).ok_or(BillingError::Forged)?;
                 self.download = Some(Download { enquiry, call, bytes: Vec::new() });
             }
             (Request::Piece { index, .. }, Response::Piece { count, bytes }) => {
-                let mut download = self.download.take().ok_or(Setback::Forged)?;
+                let mut download = self.download.take().ok_or(BillingError::Forged)?;
                 let (is_last, bytes_max) = (index + 1 == count, usize::from(count) * PIECE_BYTES);
                 let fits = bytes.len() == PIECE_BYTES || (is_last && bytes.len() < PIECE_BYTES);
                 if !fits || index >= count || bytes_max > CALENDAR_BYTES_MAX {
-                    return Err(Setback::Forged);
+                    return Err(BillingError::Forged);
                 }
                 download
                     .bytes
                     .try_reserve_exact(bytes_max - download.bytes.len())
-                    .or(Err(Setback::Forged))?;
+                    .or(Err(BillingError::Forged))?;
                 download.bytes.extend_from_slice(&bytes);
                 if is_last {
                     self.tried_until = 0;
@@ -108,13 +108,15 @@ impl Errand {
             (Request::Statement(sealed), Response::Receipt(receipt)) => {
                 let mut answered = meter.answered().map_err(Declined::from)?;
                 let answer = answered.answers.iter_mut().find(|answer| answer.until == self.tried_until);
-                answer.filter(|it| receipt.verify(&sealed, &it.office)).ok_or(Setback::Forged)?.receipt =
-                    Some(receipt);
+                answer
+                    .filter(|it| receipt.verify(&sealed, &it.office))
+                    .ok_or(BillingError::Forged)?
+                    .receipt = Some(receipt);
                 meter.keep(&answered).map_err(Declined::from)?;
             }
-            (_, Response::Wait) => return Err(Setback::Busy),
-            (_, Response::Refused(refusal)) => return Err(Setback::Refused(refusal)),
-            _ => return Err(Setback::Forged),
+            (_, Response::Wait) => return Err(BillingError::Busy),
+            (_, Response::Refused(refusal)) => return Err(BillingError::Refused(refusal)),
+            _ => return Err(BillingError::Forged),
         }
         Ok(())
     }
@@ -138,21 +140,21 @@ impl Errand {
 
 impl Download {
     /// The calendar, whose own signatures are still to be checked, and the moves that its office has signed.
-    fn finish(self) -> Result<(SignedCalendar, Vec<u8>), Setback> {
+    fn finish(self) -> Result<(SignedCalendar, Vec<u8>), BillingError> {
         let Self { enquiry, call, bytes } = self;
-        let signed: SignedCalendar = wire::decode_versioned(&bytes).or(Err(Setback::Forged))?;
+        let signed: SignedCalendar = wire::decode_versioned(&bytes).or(Err(BillingError::Forged))?;
         drop(bytes);
         if signed.calendar.digest() != call.call.calendar || !call.verify(&enquiry, &signed.calendar.office) {
-            return Err(Setback::Forged);
+            return Err(BillingError::Forged);
         }
         Ok((signed, call.call.moves))
     }
 }
 
-/// Why part of an errand came to nothing. The next errand tries it again.
+/// Why part of a billing session came to nothing. The next session tries it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Setback {
-    /// Only whoever carries the errand can tell.
+pub enum BillingError {
+    /// Only whoever carries the session can tell.
     #[error("no answer came")]
     Silence,
     /// A gateway may say so falsely.
