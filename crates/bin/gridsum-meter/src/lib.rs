@@ -12,7 +12,7 @@ use gridsum_cli::Sending;
 use gridsum_client::uplink::{Settings, Transport, Uplink};
 use gridsum_meter::Config;
 use gridsum_meter::home::Home;
-use gridsum_meter_daemon::{Outcome, Station};
+use gridsum_meter_daemon::{MeterDaemon, ReportOutcome};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::label::Label;
 use std::path::PathBuf;
@@ -92,7 +92,11 @@ struct Reporting {
 }
 
 impl Reporting {
-    fn station(&self, office: Option<String>, adjust: impl FnOnce(&mut Config)) -> anyhow::Result<Station> {
+    fn daemon(
+        &self,
+        office: Option<String>,
+        adjust: impl FnOnce(&mut Config),
+    ) -> anyhow::Result<MeterDaemon> {
         let (committee, http) = self.sending.load()?;
         let transport = match self.transport.as_str() {
             "udp" => Transport::Udp,
@@ -106,11 +110,11 @@ impl Reporting {
             config.keep_ms = u64::from(self.keep_days) * 24 * 3_600_000;
             adjust(config);
         })?;
-        Ok(Station::new(home, uplink)?)
+        Ok(MeterDaemon::new(home, uplink)?)
     }
 
     /// Prints an outcome, and returns the exit code for it. The reading itself is never printed.
-    fn announce(&self, Outcome { meter, interval, report, answer }: &Outcome) -> u8 {
+    fn announce(&self, ReportOutcome { meter, interval, report, answer }: &ReportOutcome) -> u8 {
         let (outcome, meaning, code) = match answer {
             Ok((verdict, _)) => {
                 let (name, meaning) = explain(*verdict);

@@ -3,7 +3,7 @@
 use clap::value_parser;
 use gridsum_cli::Log;
 use gridsum_meter::Address;
-use gridsum_meter_daemon::{Clock, Framing, HomeAssistant, Source, Timing, Topic};
+use gridsum_meter_daemon::{Framing, HomeAssistant, SampleSource, TimeSource, Timing, Topic};
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -119,19 +119,19 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
     let framing = if args.framing == "7e1" { Framing::SevenEvenOne } else { Framing::EightNoneOne };
     let source = match args.input {
-        Input { serial: Some(path), .. } => Source::Serial { path, baud: args.baud, framing },
-        Input { tcp: Some(address), .. } => Source::Tcp(address),
+        Input { serial: Some(path), .. } => SampleSource::Serial { path, baud: args.baud, framing },
+        Input { tcp: Some(address), .. } => SampleSource::Tcp(address),
         Input { mqtt: Some(Address { host, port }), .. } => {
             let (name, login) =
                 (args.mqtt_topic.unwrap_or_default(), args.mqtt_user.zip(args.mqtt_password_file));
-            Source::Mqtt(Topic { host, port, name, login })
+            SampleSource::Mqtt(Topic { host, port, name, login })
         }
-        Input { home_assistant: Some(url), .. } => Source::HomeAssistant(args.sensors.at(url)?),
-        Input { file: Some(path), .. } => Source::File(path),
-        Input { .. } => Source::Csv,
+        Input { home_assistant: Some(url), .. } => SampleSource::HomeAssistant(args.sensors.at(url)?),
+        Input { file: Some(path), .. } => SampleSource::File(path),
+        Input { .. } => SampleSource::Csv,
     };
     let timing = Timing {
-        clock: if args.clock == "host" { Clock::Host } else { Clock::Meter },
+        clock: if args.clock == "host" { TimeSource::Host } else { TimeSource::Meter },
         winter_offset_hours: args.utc_offset,
         tolerance_ms: u64::from(args.tolerance) * 1000,
     };
@@ -140,7 +140,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         !bills || args.office.is_some() || !args.reporting.gateway.is_empty(),
         "--billing needs a way to the utility: give --gateway or --office"
     );
-    let station = args.reporting.station(args.office, |config| {
+    let daemon = args.reporting.daemon(args.office, |config| {
         (config.tolerance_ms, config.boot, config.bills) = (timing.tolerance_ms, source.boot(), bills)
     })?;
     let mut worst = 0;
@@ -148,7 +148,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tracing::info!("reading {source}");
         tokio::select! {
-            ended = station.run(source, timing, |outcome| worst = worst.max(args.reporting.announce(&outcome))) => ended?,
+            ended = daemon.run(source, timing, |outcome| worst = worst.max(args.reporting.announce(&outcome))) => ended?,
             // Whatever is on its way is in the outbox, and the next run sends it again.
             _ = interrupt.recv() => return Ok(ExitCode::SUCCESS),
             _ = terminate.recv() => return Ok(ExitCode::SUCCESS),

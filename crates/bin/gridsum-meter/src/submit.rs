@@ -3,7 +3,7 @@
 use anyhow::Context;
 use gridsum_meter::Error::{Forgotten, OutOfRange, SecondReading};
 use gridsum_meter::home::HomeError;
-use gridsum_meter_daemon::StationError;
+use gridsum_meter_daemon::DaemonError;
 use gridsum_protocol::Interval;
 use std::process::ExitCode;
 
@@ -20,11 +20,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let station = args.reporting.station(None, |_| {})?;
+    let daemon = args.reporting.daemon(None, |_| {})?;
     let interval =
-        args.interval.or(station.last_closed()).context("no interval has closed yet; --interval 0 waits")?;
-    match crate::runtime()?.block_on(station.submit(interval, args.wh)) {
-        Err(StationError::Home(HomeError::Meter(refusal @ (SecondReading | Forgotten | OutOfRange)))) => {
+        args.interval.or(daemon.last_closed()).context("no interval has closed yet; --interval 0 waits")?;
+    match crate::runtime()?.block_on(daemon.submit(interval, args.wh)) {
+        Err(DaemonError::Home(HomeError::Meter(refusal @ (SecondReading | Forgotten | OutOfRange)))) => {
             eprintln!("refused: {refusal}");
             Ok(ExitCode::FAILURE)
         }

@@ -11,7 +11,7 @@
 const AGE_MS_MIN: u64 = 15_000;
 
 /// What is known of the telegrams that may be waiting in one open input.
-pub(crate) struct Backlog {
+pub(crate) struct TelegramBacklog {
     /// The uptime before which the next telegram cannot have been measured.
     earliest_ms: u64,
     tolerance_ms: u64,
@@ -28,7 +28,7 @@ pub(crate) enum Age {
     Stale,
 }
 
-impl Backlog {
+impl TelegramBacklog {
     /// `opened_ms` is an uptime from just before the input was opened.
     pub fn new(opened_ms: u64, tolerance_ms: u64) -> Self {
         Self { earliest_ms: opened_ms, tolerance_ms: tolerance_ms.max(AGE_MS_MIN) }
@@ -52,7 +52,7 @@ mod tests {
 
     /// The ages of telegrams that arrive so many seconds apart, up to the first that is not fresh.
     fn ages(period_s: u64, gaps_s: impl IntoIterator<Item = u64>) -> (usize, Option<Age>) {
-        let (mut backlog, mut uptime_ms, mut fresh) = (Backlog::new(0, 30_000), 0, 0);
+        let (mut backlog, mut uptime_ms, mut fresh) = (TelegramBacklog::new(0, 30_000), 0, 0);
         for gap_s in gaps_s {
             uptime_ms += gap_s * 1000;
             match backlog.arrive(uptime_ms, period_s * 1000) {

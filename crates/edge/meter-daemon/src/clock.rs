@@ -12,7 +12,7 @@ static CLOCK: LazyLock<Mutex<SteadyClock>> = LazyLock::new(Mutex::default);
 
 /// The clocks at one moment.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Moment {
+pub(crate) struct ClockReading {
     /// The time to go by: see [`SteadyClock`].
     pub now_ms: UnixMs,
     /// What the wall clock says, and so other programs on this machine.
@@ -22,7 +22,7 @@ pub(crate) struct Moment {
     pub steady_ms: u64,
 }
 
-impl Moment {
+impl ClockReading {
     pub fn now() -> Self {
         let mut clock = CLOCK.lock().unwrap_or_else(PoisonError::into_inner);
         let (wall_ms, uptime_ms) = (gridsum_client::now_ms(), uptime_ms());
@@ -42,7 +42,7 @@ impl Moment {
 
 /// The time to go by.
 pub(crate) fn now_ms() -> UnixMs {
-    Moment::now().now_ms
+    ClockReading::now().now_ms
 }
 
 /// The time since the machine booted, by the one counter that NTP can neither step nor slew. All processes share it.

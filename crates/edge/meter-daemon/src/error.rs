@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 /// Why a meter cannot go on.
 #[derive(Debug, thiserror::Error)]
-pub enum StationError {
+pub enum DaemonError {
     /// The meter refused, or its folder is unusable.
     #[error(transparent)]
     Home(#[from] HomeError),

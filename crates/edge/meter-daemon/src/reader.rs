@@ -1,8 +1,8 @@
 //! Reads a source on a thread that touches neither the disk nor the network, so that neither delays a sample's stamp.
 
-use crate::error::StationError;
-use crate::sample::{Event, Timing};
-use crate::source::Source;
+use crate::error::DaemonError;
+use crate::sample::{SourceEvent, Timing};
+use crate::source::SampleSource;
 use gridsum_meter::Sample;
 use gridsum_protocol::schedule::Schedule;
 use std::time::{Duration, Instant};
@@ -14,20 +14,20 @@ const AHEAD_MAX: Duration = Duration::from_secs(3600);
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(60);
 const QUEUE_EVENTS: usize = 64;
 
-pub(crate) struct Reader {
-    events: mpsc::Receiver<Result<Event, StationError>>,
+pub(crate) struct SampleReader {
+    events: mpsc::Receiver<Result<SourceEvent, DaemonError>>,
     complaint: Option<(String, Instant)>,
 }
 
-impl Reader {
-    pub fn start(source: Source, timing: Timing, schedule: Schedule) -> Self {
+impl SampleReader {
+    pub fn start(source: SampleSource, timing: Timing, schedule: Schedule) -> Self {
         let (sender, events) = mpsc::channel(QUEUE_EVENTS);
         std::thread::spawn(move || {
             let ended = source.read(timing, |event| {
-                if let Event::Sample(sample, ahead) = event {
+                if let SourceEvent::Sample(sample, ahead) = event {
                     wait_for(&schedule, sample, ahead);
                 }
-                sender.blocking_send(Ok(event)).or(Err(StationError::Stopped))
+                sender.blocking_send(Ok(event)).or(Err(DaemonError::Stopped))
             });
             if let Err(error) = ended {
                 let _ = sender.blocking_send(Err(error));
@@ -39,11 +39,11 @@ impl Reader {
     /// The next sample, unless the source has ended. Nothing is lost if this is dropped.
     ///
     /// What was passed over is logged here, and so only after every sample before it has been dealt with.
-    pub async fn next(&mut self) -> Result<Option<Sample>, StationError> {
+    pub async fn next(&mut self) -> Result<Option<Sample>, DaemonError> {
         while let Some(event) = self.events.recv().await {
             match event? {
-                Event::Sample(sample, _) => return Ok(Some(sample)),
-                Event::Skipped(reason) => self.complain(reason),
+                SourceEvent::Sample(sample, _) => return Ok(Some(sample)),
+                SourceEvent::Skipped(reason) => self.complain(reason),
             }
         }
         Ok(None)

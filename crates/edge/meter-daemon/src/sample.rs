@@ -1,6 +1,6 @@
 //! Samples of the registers, and how a telegram earns the right to be one.
 
-use crate::clock::Moment;
+use crate::clock::ClockReading;
 use crate::p1::{Telegram, Unusable};
 use gridsum_meter::Sample;
 use std::collections::VecDeque;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// What a source has to tell.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Event {
+pub(crate) enum SourceEvent {
     /// A sample, and how far its time was ahead of this machine's when it arrived.
     Sample(Sample, Duration),
     /// Something was passed over, for this reason.
@@ -17,7 +17,7 @@ pub(crate) enum Event {
 
 /// Which clock says when a telegram was measured.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Clock {
+pub enum TimeSource {
     /// The time in the telegram; in live telegrams that have none, this machine's.
     Meter,
     /// This machine's, when the telegram arrives.
@@ -28,7 +28,7 @@ pub enum Clock {
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     /// Whose clock to go by.
-    pub clock: Clock,
+    pub clock: TimeSource,
     /// How many hours the meter's winter time is ahead of UTC.
     pub winter_offset_hours: i8,
     /// How far from a boundary a sample may be and still stand for it, and how far the two clocks may differ.
@@ -48,16 +48,20 @@ impl Sampler {
     }
 
     /// Takes the next telegram. Those from a recording have no `arrival`.
-    pub fn handle(&mut self, telegram: Result<Telegram, Unusable>, arrival: Option<Moment>) -> Option<Event> {
+    pub fn handle(
+        &mut self,
+        telegram: Result<Telegram, Unusable>,
+        arrival: Option<ClockReading>,
+    ) -> Option<SourceEvent> {
         let telegram = match telegram {
             Ok(telegram) => telegram,
-            Err(unusable) => return Some(Event::Skipped(unusable.to_string())),
+            Err(unusable) => return Some(SourceEvent::Skipped(unusable.to_string())),
         };
         let stated = telegram.time.and_then(|time| time.instant(self.timing.winter_offset_hours));
         let stated = stated.and_then(|instant| u64::try_from(instant.as_millisecond()).ok());
-        let at_ms = match (stated.filter(|_| self.timing.clock == Clock::Meter), arrival) {
+        let at_ms = match (stated.filter(|_| self.timing.clock == TimeSource::Meter), arrival) {
             (Some(stated), Some(arrival)) if stated.abs_diff(arrival.now_ms) > self.timing.tolerance_ms => {
-                return Some(Event::Skipped(format!(
+                return Some(SourceEvent::Skipped(format!(
                     "the meter's clock is {} s from this machine's; check this machine's time and --utc-offset, \
                      or use --clock host",
                     stated.abs_diff(arrival.now_ms) / 1000
@@ -66,25 +70,25 @@ impl Sampler {
             (Some(stated), _) => stated,
             (None, Some(arrival)) => arrival.now_ms,
             (None, None) => {
-                return Some(Event::Skipped("a recorded telegram must carry its own time".into()));
+                return Some(SourceEvent::Skipped("a recorded telegram must carry its own time".into()));
             }
         };
         let Telegram { model, serial, import_wh, export_wh, checked, .. } = telegram;
         let uptime_ms = arrival.map_or(at_ms, |arrival| arrival.uptime_at(at_ms));
         let device = Sample::device_of(&serial.unwrap_or(model));
         let sample = Sample { at_ms, uptime_ms, import_wh, export_wh, device };
-        let ahead = arrival.unwrap_or_else(Moment::now).until(at_ms);
-        if checked { Some(Event::Sample(sample, ahead)) } else { self.confirm(sample, ahead) }
+        let ahead = arrival.unwrap_or_else(ClockReading::now).until(at_ms);
+        if checked { Some(SourceEvent::Sample(sample, ahead)) } else { self.confirm(sample, ahead) }
     }
 
     /// Registers only rise, so a sample that lies between its neighbours cannot have been damaged by much.
-    fn confirm(&mut self, sample: Sample, ahead: Duration) -> Option<Event> {
+    fn confirm(&mut self, sample: Sample, ahead: Duration) -> Option<SourceEvent> {
         self.unconfirmed.push_back(sample);
         let [before, middle, after] = &*self.unconfirmed.make_contiguous() else { return None };
         let event = if middle.follows(before) && after.follows(middle) {
-            Event::Sample(*middle, ahead)
+            SourceEvent::Sample(*middle, ahead)
         } else {
-            Event::Skipped("a telegram without a checksum does not fit its neighbours".into())
+            SourceEvent::Skipped("a telegram without a checksum does not fit its neighbours".into())
         };
         self.unconfirmed.pop_front();
         Some(event)
@@ -99,7 +103,7 @@ mod tests {
 
     const NOON_MS: UnixMs = 1_798_801_200_000;
 
-    fn sampler(clock: Clock) -> Sampler {
+    fn sampler(clock: TimeSource) -> Sampler {
         Sampler::new(Timing { clock, winter_offset_hours: 1, tolerance_ms: 30_000 })
     }
 
@@ -116,36 +120,40 @@ mod tests {
         }
     }
 
-    fn time_of(event: Option<Event>) -> Option<UnixMs> {
-        if let Some(Event::Sample(sample, _)) = event { Some(sample.at_ms) } else { None }
+    fn time_of(event: Option<SourceEvent>) -> Option<UnixMs> {
+        if let Some(SourceEvent::Sample(sample, _)) = event { Some(sample.at_ms) } else { None }
     }
 
     #[test]
     fn a_live_meters_clock_is_used_only_while_this_machine_agrees() {
-        let at = |now_ms| Some(Moment { now_ms, ..Moment::default() });
+        let at = |now_ms| Some(ClockReading { now_ms, ..ClockReading::default() });
         let time = |clock, arrival| time_of(sampler(clock).handle(Ok(telegram(1)), arrival));
-        assert_eq!(time(Clock::Meter, at(NOON_MS + 900)), Some(NOON_MS));
-        assert_eq!(time(Clock::Meter, at(NOON_MS + 3_600_000)), None);
-        assert_eq!(time(Clock::Host, at(NOON_MS + 3_600_000)), Some(NOON_MS + 3_600_000));
-        assert_eq!(time(Clock::Meter, None), Some(NOON_MS));
+        assert_eq!(time(TimeSource::Meter, at(NOON_MS + 900)), Some(NOON_MS));
+        assert_eq!(time(TimeSource::Meter, at(NOON_MS + 3_600_000)), None);
+        assert_eq!(time(TimeSource::Host, at(NOON_MS + 3_600_000)), Some(NOON_MS + 3_600_000));
+        assert_eq!(time(TimeSource::Meter, None), Some(NOON_MS));
     }
 
     #[test]
     fn setting_the_clocks_does_not_move_a_samples_uptime() {
-        let arrival = Some(Moment { now_ms: NOON_MS + 900, uptime_ms: 5000, ..Moment::default() });
-        for (clock, expected_ms) in [(Clock::Meter, 4100), (Clock::Host, 5000)] {
+        let arrival =
+            Some(ClockReading { now_ms: NOON_MS + 900, uptime_ms: 5000, ..ClockReading::default() });
+        for (clock, expected_ms) in [(TimeSource::Meter, 4100), (TimeSource::Host, 5000)] {
             let event = sampler(clock).handle(Ok(telegram(1)), arrival);
-            assert!(matches!(event, Some(Event::Sample(it, _)) if it.uptime_ms == expected_ms), "{event:?}");
+            assert!(
+                matches!(event, Some(SourceEvent::Sample(it, _)) if it.uptime_ms == expected_ms),
+                "{event:?}"
+            );
         }
     }
 
     #[test]
     fn a_damaged_digit_without_a_checksum_is_caught_by_its_neighbours() {
-        let mut sampler = sampler(Clock::Meter);
+        let mut sampler = sampler(TimeSource::Meter);
         let mut passed = Vec::new();
         for import_wh in [100, 101, 102, 903, 104, 105, 106, 7, 108, 109, 110] {
             let event = sampler.handle(Ok(Telegram { checked: false, ..telegram(import_wh) }), None);
-            if let Some(Event::Sample(sample, _)) = event {
+            if let Some(SourceEvent::Sample(sample, _)) = event {
                 passed.push(sample.import_wh);
             }
         }

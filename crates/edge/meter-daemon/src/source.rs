@@ -1,13 +1,13 @@
 //! Where samples come from. Reading blocks, so it has a thread of its own.
 
-use crate::backlog::{Age, Backlog};
-use crate::clock::{self, Moment};
-use crate::error::StationError;
+use crate::backlog::{Age, TelegramBacklog};
+use crate::clock::{self, ClockReading};
+use crate::csv;
+use crate::error::DaemonError;
 use crate::home_assistant::HomeAssistant;
 use crate::mqtt::Topic;
 use crate::p1::{Framer, Telegram};
-use crate::sample::{Event, Sampler, Timing};
-use crate::table;
+use crate::sample::{Sampler, SourceEvent, Timing};
 use serial2::SerialPort;
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read};
@@ -21,7 +21,7 @@ const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 
 /// Where a meter's registers are read.
 #[derive(Clone, Debug)]
-pub enum Source {
+pub enum SampleSource {
     /// Live telegrams from a serial port, which is opened again whenever it fails.
     Serial {
         /// The device.
@@ -53,14 +53,14 @@ pub enum Framing {
 }
 
 /// Why no more is read from an input.
-enum Ending {
+enum InputEnd {
     Closed,
     Failed(io::Error),
-    /// Telegrams may be waiting in it: see [`Backlog`].
+    /// Telegrams may be waiting in it: see [`TelegramBacklog`].
     Behind,
 }
 
-impl Source {
+impl SampleSource {
     /// What to give as [`gridsum_meter::Config::boot`]. A recording's own times stand for the uptime, across boots too.
     pub fn boot(&self) -> Option<u64> {
         if matches!(self, Self::File(_)) { Some(0) } else { clock::boot() }
@@ -70,30 +70,32 @@ impl Source {
     pub(crate) fn read(
         &self,
         timing: Timing,
-        mut tell: impl FnMut(Event) -> Result<(), StationError>,
-    ) -> Result<(), StationError> {
+        mut tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
+    ) -> Result<(), DaemonError> {
         match self {
-            Self::Csv => return table::read(io::stdin().lock(), tell),
+            Self::Csv => return csv::read(io::stdin().lock(), tell),
             Self::HomeAssistant(sensors) => return sensors.read(timing.tolerance_ms, tell),
             Self::Serial { .. } | Self::Tcp(_) | Self::Mqtt(_) | Self::File(_) => {}
         }
         let mut sampler = Sampler::new(timing);
         loop {
-            let backlog = Backlog::new(clock::uptime_ms(), timing.tolerance_ms);
+            let backlog = TelegramBacklog::new(clock::uptime_ms(), timing.tolerance_ms);
             let ending = match self.open() {
-                Ok(input) => self.read_telegrams(input, backlog, Moment::now, &mut sampler, &mut tell)?,
-                Err(error) => Ending::Failed(error),
+                Ok(input) => {
+                    self.read_telegrams(input, backlog, ClockReading::now, &mut sampler, &mut tell)?
+                }
+                Err(error) => InputEnd::Failed(error),
             };
             let reason = match ending {
-                Ending::Behind => continue,
-                Ending::Closed if !self.is_live() => return Ok(()),
-                Ending::Failed(error) if !self.is_live() => {
-                    return Err(StationError::Input(self.to_string(), error));
+                InputEnd::Behind => continue,
+                InputEnd::Closed if !self.is_live() => return Ok(()),
+                InputEnd::Failed(error) if !self.is_live() => {
+                    return Err(DaemonError::Input(self.to_string(), error));
                 }
-                Ending::Closed => "it was closed".into(),
-                Ending::Failed(error) => error.to_string(),
+                InputEnd::Closed => "it was closed".into(),
+                InputEnd::Failed(error) => error.to_string(),
             };
-            tell(Event::Skipped(format!("cannot read {self}: {reason}; trying again")))?;
+            tell(SourceEvent::Skipped(format!("cannot read {self}: {reason}; trying again")))?;
             std::thread::sleep(REOPEN_PAUSE);
         }
     }
@@ -101,11 +103,11 @@ impl Source {
     fn read_telegrams(
         &self,
         input: impl Read,
-        mut backlog: Backlog,
-        mut now: impl FnMut() -> Moment,
+        mut backlog: TelegramBacklog,
+        mut now: impl FnMut() -> ClockReading,
         sampler: &mut Sampler,
-        tell: &mut impl FnMut(Event) -> Result<(), StationError>,
-    ) -> Result<Ending, StationError> {
+        tell: &mut impl FnMut(SourceEvent) -> Result<(), DaemonError>,
+    ) -> Result<InputEnd, DaemonError> {
         let mut framer = Framer::default();
         let mut handle = |telegram: Result<Telegram, _>| {
             let arrival = self.is_live().then(&mut now);
@@ -114,7 +116,9 @@ impl Source {
                 _ => Age::Fresh,
             };
             let event = match age {
-                Age::Stale => Some(Event::Skipped("a telegram came so late that its age is unknown".into())),
+                Age::Stale => {
+                    Some(SourceEvent::Skipped("a telegram came so late that its age is unknown".into()))
+                }
                 _ => sampler.handle(telegram, arrival),
             };
             event.map_or(Ok(()), &mut *tell).map(|()| age)
@@ -129,19 +133,19 @@ impl Source {
                 Ok(Some(telegram)) => {
                     any = true;
                     if handle(telegram)? != Age::Fresh {
-                        return Ok(Ending::Behind);
+                        return Ok(InputEnd::Behind);
                     }
                 }
                 Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) => {
-                    return Ok(Ending::Failed(io::Error::other("the meter has fallen silent")));
+                    return Ok(InputEnd::Failed(io::Error::other("the meter has fallen silent")));
                 }
-                Err(error) => return Ok(Ending::Failed(error)),
+                Err(error) => return Ok(InputEnd::Failed(error)),
             }
         }
         match framer.finish() {
-            Ok(telegram) => handle(Ok(telegram)).map(|_| Ending::Closed),
-            Err(_) if any => Ok(Ending::Closed),
-            Err(unusable) => Ok(Ending::Failed(io::Error::other(unusable))),
+            Ok(telegram) => handle(Ok(telegram)).map(|_| InputEnd::Closed),
+            Err(_) if any => Ok(InputEnd::Closed),
+            Err(unusable) => Ok(InputEnd::Failed(io::Error::other(unusable))),
         }
     }
 
@@ -170,7 +174,7 @@ impl Source {
     }
 }
 
-impl std::fmt::Display for Source {
+impl std::fmt::Display for SampleSource {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Serial { path, .. } | Self::File(path) => path.display().fmt(f),
@@ -185,22 +189,23 @@ impl std::fmt::Display for Source {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Clock;
+    use crate::TimeSource;
 
     /// How many samples come of ten telegrams, without times or checksums, that arrive so many seconds apart.
     fn samples(gap_s: u64) -> usize {
         let text = "/ISk5 old\r\n\r\n0-0:96.1.1(42)\r\n1-0:1.8.1(1*kWh)\r\n!\r\n".repeat(10);
-        let timing = Timing { clock: Clock::Meter, winter_offset_hours: 1, tolerance_ms: 30_000 };
+        let timing = Timing { clock: TimeSource::Meter, winter_offset_hours: 1, tolerance_ms: 30_000 };
         let (mut uptime_ms, mut samples) = (0, 0);
         let now = || {
             uptime_ms += gap_s * 1000;
-            Moment { now_ms: uptime_ms, uptime_ms, ..Moment::default() }
+            ClockReading { now_ms: uptime_ms, uptime_ms, ..ClockReading::default() }
         };
         let mut tell = |event| {
-            samples += usize::from(matches!(event, Event::Sample(..)));
+            samples += usize::from(matches!(event, SourceEvent::Sample(..)));
             Ok(())
         };
-        let (source, backlog) = (Source::Tcp(String::new()), Backlog::new(0, timing.tolerance_ms));
+        let (source, backlog) =
+            (SampleSource::Tcp(String::new()), TelegramBacklog::new(0, timing.tolerance_ms));
         source.read_telegrams(text.as_bytes(), backlog, now, &mut Sampler::new(timing), &mut tell).unwrap();
         samples
     }

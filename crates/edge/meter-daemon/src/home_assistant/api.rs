@@ -24,7 +24,7 @@ const POWER_UNITS: Units = &[("W", 1.0), ("kW", 1e3)];
 
 /// What the sensors showed in one poll.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct Values {
+pub(super) struct SensorValues {
     /// One value for each of [`HomeAssistant::import_energy`].
     pub import_wh: Vec<u64>,
     /// One value for each of [`HomeAssistant::export_energy`].
@@ -34,13 +34,13 @@ pub(super) struct Values {
 }
 
 /// A blocking client.
-pub(super) struct Api<'a> {
+pub(super) struct ApiClient<'a> {
     source: &'a HomeAssistant,
     client: reqwest::Client,
     runtime: Runtime,
 }
 
-impl<'a> Api<'a> {
+impl<'a> ApiClient<'a> {
     pub fn new(source: &'a HomeAssistant) -> io::Result<Self> {
         let token = std::fs::read_to_string(&source.token_file)
             .map_err(|error| io::Error::other(format!("{}: {error}", source.token_file.display())))?;
@@ -52,14 +52,14 @@ impl<'a> Api<'a> {
     }
 
     /// Fetches every sensor once. The power comes first, so that the energy is at least as new as it is.
-    pub fn fetch(&self) -> Result<Values, ApiError> {
+    pub fn fetch(&self) -> Result<SensorValues, ApiError> {
         let HomeAssistant { import_energy, export_energy, power, export_power, .. } = self.source;
         let mut power_w = self.value(power, POWER_UNITS)?;
         if let Some(sensor) = export_power {
             power_w -= self.value(sensor, POWER_UNITS)?;
         }
         let all_wh = |sensors: &[String]| sensors.iter().map(|it| self.wh(it)).collect::<Result<_, _>>();
-        Ok(Values { import_wh: all_wh(import_energy)?, export_wh: all_wh(export_energy)?, power_w })
+        Ok(SensorValues { import_wh: all_wh(import_energy)?, export_wh: all_wh(export_energy)?, power_w })
     }
 
     fn wh(&self, sensor: &str) -> Result<u64, ApiError> {

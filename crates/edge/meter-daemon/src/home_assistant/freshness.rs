@@ -11,7 +11,7 @@
 //! All times are uptimes, so neither machine's wall clock plays a part.
 
 use super::HomeAssistant;
-use super::api::Values;
+use super::api::SensorValues;
 
 /// The most that may pass from the start of one poll to the end of the next. After more, a change cannot be dated.
 const POLL_GAP_MS_MAX: u64 = 5000;
@@ -26,14 +26,14 @@ pub(super) struct Freshness<'a> {
     sensors: &'a HomeAssistant,
     /// The longest pause between changes that still puts a sample within the tolerance of every boundary.
     pause_ms_max: u64,
-    history: Option<History<'a>>,
+    history: Option<PollHistory<'a>>,
     /// When a poll was last used, or else when the first was made.
     used_ms: Option<u64>,
 }
 
 /// Why no poll has been used for a while.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum Fault {
+pub(super) enum SensorFault {
     #[error("Home Assistant takes over {} s to answer, so its values cannot be dated", POLL_GAP_MS_MAX / 2000)]
     Slow,
     #[error(
@@ -64,13 +64,18 @@ impl<'a> Freshness<'a> {
 
     /// Says whether a poll may be used as a sample. Most polls show nothing new, so a reason is given only when none
     /// has been used for so long that a reading could be lost.
-    pub fn check(&mut self, values: Values, asked_ms: u64, answered_ms: u64) -> Result<bool, Fault> {
+    pub fn check(
+        &mut self,
+        values: SensorValues,
+        asked_ms: u64,
+        answered_ms: u64,
+    ) -> Result<bool, SensorFault> {
         let verdict = match &mut self.history {
             Some(history) if answered_ms.saturating_sub(history.asked_ms) <= POLL_GAP_MS_MAX => {
                 history.advance(values, asked_ms, answered_ms, self.pause_ms_max)
             }
-            history => match history.replace(History::new(self.sensors, values, asked_ms)) {
-                Some(_) => Err(Fault::Slow),
+            history => match history.replace(PollHistory::new(self.sensors, values, asked_ms)) {
+                Some(_) => Err(SensorFault::Slow),
                 None => Ok(false),
             },
         };
@@ -83,7 +88,7 @@ impl<'a> Freshness<'a> {
 }
 
 /// What an unbroken run of polls has shown.
-struct History<'a> {
+struct PollHistory<'a> {
     /// When the last poll began.
     asked_ms: u64,
     /// When any sensor last changed, or else when the run began.
@@ -93,8 +98,8 @@ struct History<'a> {
     export: Direction<'a>,
 }
 
-impl<'a> History<'a> {
-    fn new(sensors: &'a HomeAssistant, values: Values, asked_ms: u64) -> Self {
+impl<'a> PollHistory<'a> {
+    fn new(sensors: &'a HomeAssistant, values: SensorValues, asked_ms: u64) -> Self {
         Self {
             asked_ms,
             changed_ms: asked_ms,
@@ -106,11 +111,11 @@ impl<'a> History<'a> {
 
     fn advance(
         &mut self,
-        values: Values,
+        values: SensorValues,
         asked_ms: u64,
         now_ms: u64,
         pause_ms_max: u64,
-    ) -> Result<bool, Fault> {
+    ) -> Result<bool, SensorFault> {
         self.asked_ms = asked_ms;
         let (before_w, now_w) = (std::mem::replace(&mut self.power_w, values.power_w), values.power_w);
         let has_power_changed = before_w != now_w;
@@ -128,17 +133,17 @@ impl<'a> History<'a> {
             self.changed_ms = now_ms;
         }
         if pause_ms > pause_ms_max {
-            return Err(Fault::Stale(pause_ms_max / 1000));
+            return Err(SensorFault::Stale(pause_ms_max / 1000));
         }
         let registers = || self.import.registers.iter().chain(&self.export.registers);
         if let Some(coarse) = registers().find(|register| register.has_risen && !register.is_fine) {
-            return Err(Fault::Coarse(coarse.sensor.into()));
+            return Err(SensorFault::Coarse(coarse.sensor.into()));
         }
         if let Some(behind) = [&self.import, &self.export].into_iter().find(|it| it.is_behind()) {
-            return Err(Fault::Frozen(behind.name));
+            return Err(SensorFault::Frozen(behind.name));
         }
         if !registers().any(|register| register.has_risen) {
-            return Err(Fault::Idle);
+            return Err(SensorFault::Idle);
         }
         Ok(has_changed)
     }
@@ -147,7 +152,7 @@ impl<'a> History<'a> {
 /// The energy sensors for import, or those for export, beside what the power sensor has shown in that direction.
 struct Direction<'a> {
     name: &'static str,
-    registers: Vec<Register<'a>>,
+    registers: Vec<EnergySensor<'a>>,
     /// The energy that the power sensor has shown since one of the registers last rose.
     uncounted_wh: f64,
     /// The time up to which that has been added up.
@@ -155,7 +160,7 @@ struct Direction<'a> {
 }
 
 /// One energy sensor.
-struct Register<'a> {
+struct EnergySensor<'a> {
     sensor: &'a str,
     wh: u64,
     has_risen: bool,
@@ -165,7 +170,7 @@ struct Register<'a> {
 
 impl<'a> Direction<'a> {
     fn new(name: &'static str, sensors: &'a [String], values_wh: &[u64], now_ms: u64) -> Self {
-        let register = |(sensor, &wh): (&'a String, &u64)| Register {
+        let register = |(sensor, &wh): (&'a String, &u64)| EnergySensor {
             sensor,
             wh,
             has_risen: false,

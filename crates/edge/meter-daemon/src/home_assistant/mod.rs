@@ -9,10 +9,10 @@ mod freshness;
 #[cfg(test)]
 mod tests;
 
-use crate::clock::{self, Moment};
-use crate::error::StationError;
-use crate::sample::Event;
-use api::Api;
+use crate::clock::{self, ClockReading};
+use crate::error::DaemonError;
+use crate::sample::SourceEvent;
+use api::ApiClient;
 use freshness::Freshness;
 use gridsum_meter::Sample;
 use std::path::PathBuf;
@@ -45,9 +45,9 @@ impl HomeAssistant {
     pub(crate) fn read(
         &self,
         tolerance_ms: u64,
-        mut tell: impl FnMut(Event) -> Result<(), StationError>,
-    ) -> Result<(), StationError> {
-        let api = Api::new(self).map_err(|error| StationError::Input(self.url.clone(), error))?;
+        mut tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
+    ) -> Result<(), DaemonError> {
+        let api = ApiClient::new(self).map_err(|error| DaemonError::Input(self.url.clone(), error))?;
         let mut freshness = Freshness::new(self, tolerance_ms);
         // Other sensors have other values, so the interval recorder must take a change of the names for a change of meter.
         let device = Sample::device_of(&format!("{:?} {:?}", self.import_energy, self.export_energy));
@@ -57,20 +57,20 @@ impl HomeAssistant {
                 Ok(values) => values,
                 Err(error) => {
                     freshness.forget();
-                    tell(Event::Skipped(format!("cannot read {}: {error}; trying again", self.url)))?;
+                    tell(SourceEvent::Skipped(format!("cannot read {}: {error}; trying again", self.url)))?;
                     std::thread::sleep(RETRY_PAUSE);
                     continue;
                 }
             };
-            let Moment { now_ms, uptime_ms, .. } = Moment::now();
+            let ClockReading { now_ms, uptime_ms, .. } = ClockReading::now();
             let (import_wh, export_wh) = (values.import_wh.iter().sum(), values.export_wh.iter().sum());
             match freshness.check(values, asked_ms, uptime_ms) {
                 Ok(true) => {
                     let sample = Sample { at_ms: now_ms, uptime_ms, import_wh, export_wh, device };
-                    tell(Event::Sample(sample, Duration::ZERO))?;
+                    tell(SourceEvent::Sample(sample, Duration::ZERO))?;
                 }
                 Ok(false) => {}
-                Err(fault) => tell(Event::Skipped(format!("no readings are made: {fault}")))?,
+                Err(fault) => tell(SourceEvent::Skipped(format!("no readings are made: {fault}")))?,
             }
             std::thread::sleep(POLL_PAUSE);
         }

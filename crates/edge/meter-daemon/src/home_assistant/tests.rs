@@ -1,7 +1,7 @@
 //! The rules are played in virtual time against a made-up home, and the client against a stand-in for the API.
 
-use super::api::{ApiError, Values};
-use super::freshness::Fault;
+use super::api::{ApiError, SensorValues};
+use super::freshness::SensorFault;
 use super::*;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
@@ -21,19 +21,19 @@ fn sensors() -> HomeAssistant {
 }
 
 /// What a true meter shows in each second of an hour. Its power wavers by a watt, and its night tariff stands still.
-fn home(power_w: impl Fn(u64) -> f64) -> Vec<Values> {
+fn home(power_w: impl Fn(u64) -> f64) -> Vec<SensorValues> {
     let (mut import_wh, mut export_wh) = (1_000_000.0, 50_000.0);
     let second = |second: u64| {
         let power_w = power_w(second) + (second % 7) as f64 / 7.0;
         import_wh += power_w.max(0.0) / 3600.0;
         export_wh -= power_w.min(0.0) / 3600.0;
-        Values { import_wh: vec![import_wh as u64, 7000], export_wh: vec![export_wh as u64], power_w }
+        SensorValues { import_wh: vec![import_wh as u64, 7000], export_wh: vec![export_wh as u64], power_w }
     };
     (0..HOUR_S).map(second).collect()
 }
 
 /// The seconds whose polls were used, and each different fault that was told.
-fn play(shown: impl Fn(usize) -> Values) -> (Vec<usize>, Vec<Fault>) {
+fn play(shown: impl Fn(usize) -> SensorValues) -> (Vec<usize>, Vec<SensorFault>) {
     let sensors = sensors();
     let (mut freshness, mut used, mut faults) = (Freshness::new(&sensors, TOLERANCE_MS), vec![], vec![]);
     for second in 0..HOUR_S as usize {
@@ -73,26 +73,26 @@ fn a_device_that_hangs_gives_no_samples_until_it_is_back() {
     let (truth, hung) = (home(|_| 1234.0), 1000..2000);
     let (used, faults) = play(|second| truth[if hung.contains(&second) { 999 } else { second }].clone());
     assert!(!used.iter().any(|second| hung.contains(second)) && used.contains(&2001));
-    assert_eq!(faults, [Fault::Stale(60)]);
+    assert_eq!(faults, [SensorFault::Stale(60)]);
 }
 
 #[test]
 fn one_frozen_sensor_stops_the_samples_even_while_the_others_move() {
     let truth = home(|second| if second / 300 % 2 == 0 { 1234.0 } else { -1234.0 });
-    let (used, faults) = play(|second| Values {
+    let (used, faults) = play(|second| SensorValues {
         import_wh: truth[second.min(700)].import_wh.clone(),
         ..truth[second].clone()
     });
     let last = *used.last().unwrap();
     assert!(last >= 700 && truth[last].import_wh[0] - truth[700].import_wh[0] <= 4, "{last}");
-    assert_eq!(faults, [Fault::Frozen("import")]);
+    assert_eq!(faults, [SensorFault::Frozen("import")]);
 }
 
 #[test]
 fn sensors_that_were_frozen_before_the_start_give_no_sample() {
-    for (power_w, fault) in [(1234.0, Fault::Frozen("import")), (1.0, Fault::Idle)] {
+    for (power_w, fault) in [(1234.0, SensorFault::Frozen("import")), (1.0, SensorFault::Idle)] {
         let truth = home(|_| power_w);
-        let shown = |second: usize| Values { power_w: truth[second].power_w, ..truth[0].clone() };
+        let shown = |second: usize| SensorValues { power_w: truth[second].power_w, ..truth[0].clone() };
         assert_eq!(play(shown), (vec![], vec![fault]));
     }
 }
@@ -101,11 +101,11 @@ fn sensors_that_were_frozen_before_the_start_give_no_sample() {
 fn a_coarse_sensor_gives_no_sample() {
     let truth = home(|_| 9000.0);
     for step_wh in [10, 100] {
-        let rounded = |second: usize| Values {
+        let rounded = |second: usize| SensorValues {
             import_wh: truth[second].import_wh.iter().map(|wh| wh - wh % step_wh).collect(),
             ..truth[second].clone()
         };
-        assert_eq!(play(rounded), (vec![], vec![Fault::Coarse("sensor.day".into())]));
+        assert_eq!(play(rounded), (vec![], vec![SensorFault::Coarse("sensor.day".into())]));
     }
 }
 
@@ -114,7 +114,7 @@ fn a_coarse_sensor_gives_no_sample() {
 fn sensors_that_update_every_five_minutes_give_no_sample() {
     let truth = home(|_| 1234.0);
     let (used, faults) = play(|second| truth[second - second % 300].clone());
-    assert_eq!((used, faults), (vec![], vec![Fault::Stale(60)]));
+    assert_eq!((used, faults), (vec![], vec![SensorFault::Stale(60)]));
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn an_answer_that_was_held_up_is_no_sample() {
     assert_eq!(freshness.check(truth[0].clone(), 0, 10), Ok(false));
     assert_eq!(freshness.check(truth[1].clone(), 1000, 1010), Ok(true));
     assert_eq!(freshness.check(truth[2].clone(), 2000, 40_000), Ok(false));
-    assert_eq!(freshness.check(truth[41].clone(), 41_000, 80_000), Err(Fault::Slow));
+    assert_eq!(freshness.check(truth[41].clone(), 41_000, 80_000), Err(SensorFault::Slow));
 }
 
 /// Serves sensors as Home Assistant does. `sensor.rising` gains 7 Wh with each request.
@@ -168,11 +168,11 @@ fn with_token(token: &str) -> (HomeAssistant, tempfile::NamedTempFile) {
 
 #[test]
 fn values_are_read_in_any_unit_and_each_mistake_has_its_error() {
-    let fetch = |source: HomeAssistant| Api::new(&source).unwrap().fetch();
+    let fetch = |source: HomeAssistant| ApiClient::new(&source).unwrap().fetch();
     let (source, _file) = with_token("secret");
     assert_eq!(
         fetch(HomeAssistant { export_power: Some("sensor.export_power".into()), ..source.clone() }),
-        Ok(Values { import_wh: vec![1_234_567, 8_200_000], export_wh: vec![40], power_w: -750.0 })
+        Ok(SensorValues { import_wh: vec![1_234_567, 8_200_000], export_wh: vec![40], power_w: -750.0 })
     );
     for (sensor, error) in [
         ("sensor.typo", ApiError::NoSuchSensor("sensor.typo".into())),
@@ -195,11 +195,11 @@ fn a_sample_is_the_sum_of_the_tariffs() {
         HomeAssistant { import_energy: vec!["sensor.night".into(), "sensor.rising".into()], ..source };
     let mut first = None;
     let ended = source.read(TOLERANCE_MS, |event| {
-        let Event::Sample(sample, _) = event else { return Ok(()) };
+        let SourceEvent::Sample(sample, _) = event else { return Ok(()) };
         first = Some(sample);
-        Err(StationError::Stopped)
+        Err(DaemonError::Stopped)
     });
-    assert!(matches!(ended, Err(StationError::Stopped)));
+    assert!(matches!(ended, Err(DaemonError::Stopped)));
     let Sample { import_wh, export_wh, .. } = first.unwrap();
     assert!(import_wh > 8_200_000 && (import_wh - 8_200_000) % 7 == 0 && export_wh == 40, "{first:?}");
 }

@@ -1,10 +1,10 @@
 //! One meter at work. Its [`Device`] decides everything; this gives it samples, an uplink and the time.
 
-use crate::clock::{Moment, now_ms};
-use crate::error::StationError;
-use crate::reader::Reader;
+use crate::clock::{ClockReading, now_ms};
+use crate::error::DaemonError;
+use crate::reader::SampleReader;
 use crate::sample::Timing;
-use crate::source::Source;
+use crate::source::SampleSource;
 use gridsum_client::uplink::Uplink;
 use gridsum_meter::home::{Home, HomeError, Records};
 use gridsum_meter::store::StoreError;
@@ -22,20 +22,20 @@ const SLEEP_MAX: Duration = Duration::from_secs(1);
 const PRUNE_PERIOD: Duration = Duration::from_secs(600);
 
 /// One meter, ready to report.
-pub struct Station {
+pub struct MeterDaemon {
     home: Home<Device<Records>>,
     uplink: Uplink,
     /// Those that are still to be told.
-    outcomes: Vec<Outcome>,
+    outcomes: Vec<ReportOutcome>,
     /// These are held back while the device looks for a handover, which would explain them and end them.
-    refusals: Vec<(Instant, Outcome)>,
+    refusals: Vec<(Instant, ReportOutcome)>,
     /// The device's next timeout.
     due: UnixMs,
 }
 
 /// How the sending of one reading ended.
 #[derive(Debug)]
-pub struct Outcome {
+pub struct ReportOutcome {
     /// The meter.
     pub meter: MeterId,
     /// The interval.
@@ -55,13 +55,13 @@ pub struct Undelivered {
     pub reasons: Vec<String>,
 }
 
-impl Station {
+impl MeterDaemon {
     /// Prunes the folder, and sends nothing yet.
-    pub fn new(home: Home, uplink: Uplink) -> Result<Self, StationError> {
+    pub fn new(home: Home, uplink: Uplink) -> Result<Self, DaemonError> {
         let home = home.connect(uplink.network().clone(), rand::random());
-        let station = Self { home, uplink, outcomes: Vec::new(), refusals: Vec::new(), due: 0 };
-        station.prune()?;
-        Ok(station)
+        let daemon = Self { home, uplink, outcomes: Vec::new(), refusals: Vec::new(), due: 0 };
+        daemon.prune()?;
+        Ok(daemon)
     }
 
     /// The interval that closed last, if any has.
@@ -70,10 +70,10 @@ impl Station {
     }
 
     /// Signs one reading and sends it at once. The same reading may be submitted any number of times.
-    pub async fn submit(mut self, interval: Interval, wh: i64) -> Result<Outcome, StationError> {
-        let early = Moment::now().until(self.home.peek(|meter| meter.schedule().opening(interval)));
+    pub async fn submit(mut self, interval: Interval, wh: i64) -> Result<ReportOutcome, DaemonError> {
+        let early = ClockReading::now().until(self.home.peek(|meter| meter.schedule().opening(interval)));
         if early >= self.patience() {
-            return Err(StationError::Future { interval, seconds: early.as_secs() });
+            return Err(DaemonError::Future { interval, seconds: early.as_secs() });
         }
         tokio::time::sleep(early).await;
         self.home.with(|meter| meter.post(now_ms(), interval, wh))?;
@@ -97,13 +97,13 @@ impl Station {
     /// Returns when the source has ended and each reading has been sent. A live source never ends.
     pub async fn run(
         mut self,
-        source: Source,
+        source: SampleSource,
         timing: Timing,
-        mut tell: impl FnMut(Outcome),
-    ) -> Result<(), StationError> {
+        mut tell: impl FnMut(ReportOutcome),
+    ) -> Result<(), DaemonError> {
         let (_lock, mut pruned) = (self.lock()?, Instant::now());
         self.copy_statements();
-        let mut reader = Reader::start(source, timing, self.home.peek(|meter| *meter.schedule()));
+        let mut reader = SampleReader::start(source, timing, self.home.peek(|meter| *meter.schedule()));
         let (mut is_reading, mut failed) = (true, BTreeSet::new());
         while is_reading || !self.has_tried_all(&failed) {
             tokio::select! {
@@ -171,7 +171,8 @@ impl Station {
     }
 
     async fn sleep(&mut self) {
-        let _ = tokio::time::timeout(Moment::now().until(self.due).min(SLEEP_MAX), self.uplink.ready()).await;
+        let _ = tokio::time::timeout(ClockReading::now().until(self.due).min(SLEEP_MAX), self.uplink.ready())
+            .await;
     }
 
     fn handle(&mut self, event: Event) -> Result<(), HomeError> {
@@ -227,14 +228,14 @@ impl Station {
         if let Some(verdict) = verdict.ok().filter(|_| receipt.report == report) {
             self.home.with(|meter| meter.settle(now_ms(), interval))?;
             let answer = Ok((verdict, self.home.receipt_path(interval)));
-            self.outcomes.push(Outcome { meter, interval, report, answer });
+            self.outcomes.push(ReportOutcome { meter, interval, report, answer });
         }
         Ok(())
     }
 
-    fn undelivered(&mut self, interval: Interval, refused: bool) -> Result<Outcome, HomeError> {
+    fn undelivered(&mut self, interval: Interval, refused: bool) -> Result<ReportOutcome, HomeError> {
         let (reasons, (meter, report)) = (self.uplink.end_report(interval), self.identify(interval)?);
-        Ok(Outcome { meter, interval, report, answer: Err(Undelivered { refused, reasons }) })
+        Ok(ReportOutcome { meter, interval, report, answer: Err(Undelivered { refused, reasons }) })
     }
 
     fn identify(&self, interval: Interval) -> Result<(MeterId, Hash), HomeError> {
@@ -261,7 +262,7 @@ impl Station {
 
     /// Age counts only by a clock that has long been steady, since one that is ahead would remove every receipt.
     fn prune(&self) -> Result<(), HomeError> {
-        let Moment { now_ms, steady_ms, .. } = Moment::now();
+        let ClockReading { now_ms, steady_ms, .. } = ClockReading::now();
         self.home.prune(if Duration::from_millis(steady_ms) >= PRUNE_PERIOD { now_ms } else { 0 })
     }
 
@@ -274,13 +275,13 @@ impl Station {
     }
 
     /// Two runs on one folder would each move the other's place in the interval recorder.
-    fn lock(&self) -> Result<File, StationError> {
+    fn lock(&self) -> Result<File, DaemonError> {
         let path = self.home.folder();
         let failed = |error| StoreError::Io(path.into(), error);
         let folder = File::open(path).map_err(failed)?;
         match folder.try_lock() {
             Ok(()) => Ok(folder),
-            Err(TryLockError::WouldBlock) => Err(StationError::InUse(path.into())),
+            Err(TryLockError::WouldBlock) => Err(DaemonError::InUse(path.into())),
             Err(TryLockError::Error(error)) => Err(failed(error).into()),
         }
     }

@@ -1,8 +1,8 @@
 //! Samples from CSV: `time,import_wh,export_wh`, and `serial` if meters may be swapped.
 
-use crate::clock::Moment;
-use crate::error::StationError;
-use crate::sample::Event;
+use crate::clock::ClockReading;
+use crate::error::DaemonError;
+use crate::sample::SourceEvent;
 use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
 use gridsum_sheet::{Row, Sheet, SheetError};
@@ -14,21 +14,21 @@ const STAMP_AGE_MS_MAX: u64 = 2000;
 /// Tells of each row as soon as it is whole. A bad row is skipped, like a bad telegram.
 pub(crate) fn read(
     input: impl Read,
-    mut tell: impl FnMut(Event) -> Result<(), StationError>,
-) -> Result<(), StationError> {
-    let unreadable = |error| StationError::Input("standard input".into(), error);
+    mut tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
+) -> Result<(), DaemonError> {
+    let unreadable = |error| DaemonError::Input("standard input".into(), error);
     let mut sheet = Sheet::new(input).map_err(unreadable)?;
     let header = sheet.next().and_then(Result::ok).unwrap_or_default();
     let column = |name| header.column(name);
     let [Some(time), Some(import), Some(export)] = ["time", "import_wh", "export_wh"].map(column) else {
-        return Err(StationError::Header);
+        return Err(DaemonError::Header);
     };
     let serial = column("serial");
     let sample = |Row { line, cells: row }| {
         let parse = || {
             let at_ms =
                 parse_time(&row[time]).ok_or("time must be like 2027-01-31T12:15:00Z, or Unix seconds")?;
-            let arrival = Moment::now();
+            let arrival = ClockReading::now();
             let at_ms = correct(at_ms, arrival);
             let sample = Sample {
                 at_ms,
@@ -38,7 +38,7 @@ pub(crate) fn read(
                 export_wh: row[export].parse().map_err(|_| "export_wh must be a whole number, 0 or more")?,
                 device: Sample::device_of(serial.map_or("", |column| &row[column])),
             };
-            Ok(Event::Sample(sample, arrival.until(at_ms)))
+            Ok(SourceEvent::Sample(sample, arrival.until(at_ms)))
         };
         parse().map_err(|why: &str| SheetError::Row { line, why: why.into() })
     };
@@ -47,16 +47,16 @@ pub(crate) fn read(
         let (event, count) = match row.and_then(|row| sample(row.under(&header)?)) {
             Ok(event) => (event, &mut good),
             Err(SheetError::Io(error)) => return Err(unreadable(error)),
-            Err(why) => (Event::Skipped(why.to_string()), &mut bad),
+            Err(why) => (SourceEvent::Skipped(why.to_string()), &mut bad),
         };
         *count += 1;
         tell(event)?;
     }
-    if good == 0 && bad > 0 { Err(StationError::NoUsableRow) } else { Ok(()) }
+    if good == 0 && bad > 0 { Err(DaemonError::NoUsableRow) } else { Ok(()) }
 }
 
 /// A row that bears the wall clock's time was stamped by that clock, and shares its error if it is wrong for a moment.
-fn correct(at_ms: UnixMs, arrival: Moment) -> UnixMs {
+fn correct(at_ms: UnixMs, arrival: ClockReading) -> UnixMs {
     match at_ms.abs_diff(arrival.wall_ms) <= STAMP_AGE_MS_MAX {
         true => at_ms.saturating_add(arrival.now_ms).saturating_sub(arrival.wall_ms),
         false => at_ms,
@@ -81,7 +81,7 @@ mod tests {
         let mut told = Vec::new();
         let tell = |event| {
             told.push(match event {
-                Event::Sample(sample, _) => {
+                SourceEvent::Sample(sample, _) => {
                     format!("{} {} {}", sample.at_ms, sample.import_wh, sample.export_wh)
                 }
                 other => format!("{other:?}")[9..15].into(),
@@ -90,18 +90,18 @@ mod tests {
         };
         read(text.as_bytes(), tell).unwrap();
         assert_eq!(told, ["5000 20 1", "line 3", "line 4", "8000 30 2"]);
-        assert!(matches!(read(&b"when,wh\n"[..], |_| Ok(())), Err(StationError::Header)));
+        assert!(matches!(read(&b"when,wh\n"[..], |_| Ok(())), Err(DaemonError::Header)));
     }
 
     #[test]
     fn a_row_that_was_stamped_while_the_clock_was_wrong_is_corrected() {
-        let arrival = Moment { now_ms: 50_400, wall_ms: 3_650_400, ..Moment::default() };
+        let arrival = ClockReading { now_ms: 50_400, wall_ms: 3_650_400, ..ClockReading::default() };
         assert_eq!([3_650_000, 20_000].map(|at_ms| correct(at_ms, arrival)), [50_000, 20_000]);
     }
 
     #[test]
     fn a_file_of_nothing_but_bad_rows_is_no_success() {
         let text = "Time;Import Wh;Export Wh\r\n31/01/2027 12:00;20;0\r\n";
-        assert!(matches!(read(text.as_bytes(), |_| Ok(())), Err(StationError::NoUsableRow)));
+        assert!(matches!(read(text.as_bytes(), |_| Ok(())), Err(DaemonError::NoUsableRow)));
     }
 }
