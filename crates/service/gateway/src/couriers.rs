@@ -19,10 +19,10 @@ pub struct Couriers {
     pub(crate) follower: Follower,
     make: MakeCourier,
     /// By epoch. One that is not used has no connections.
-    made: Mutex<BTreeMap<u32, Made>>,
+    made: Mutex<BTreeMap<u32, Creation>>,
 }
 
-type Made = (Instant, Result<Courier, String>);
+type Creation = (Instant, Result<Courier, String>);
 
 impl Couriers {
     /// `make` is called with an epoch's first report, so it can read a newcomer's token as late as possible.
@@ -35,7 +35,7 @@ impl Couriers {
         let charter = self.follower.charter();
         let committee = charter.committee_at(interval);
         let (epoch, mut made) = (committee.terms().epoch, self.made.lock());
-        let stands = |(when, result): &&Made| result.is_ok() || when.elapsed() < FAILURE_STANDS;
+        let stands = |(when, result): &&Creation| result.is_ok() || when.elapsed() < FAILURE_STANDS;
         if let Some((_, result)) = made.get(&epoch).filter(stands) {
             return result.clone();
         }

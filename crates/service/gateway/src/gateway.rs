@@ -2,7 +2,7 @@
 
 use crate::billing::Billing;
 use crate::metrics::{Event, Metrics};
-use crate::rations::{Holder, Rations};
+use crate::quotas::{QuotaKey, Quotas};
 use crate::vetting::Vetting;
 use crate::{Couriers, Limits};
 use gridsum_client::{Courier, now_ms};
@@ -23,30 +23,30 @@ pub(crate) struct Gateway {
     pub callers: Arc<Counts>,
     pub metrics: Arc<Metrics>,
     pub stopping: AtomicBool,
-    rations: Mutex<Rations>,
+    quotas: Mutex<Quotas>,
     vetting: Vetting,
 }
 
 /// Gets the receipt, a refusal, or [`Notice::Missing`] if the courier has given up.
-pub(crate) trait Then: FnOnce(Result<Receipt, Notice>) + Send + 'static {}
+pub(crate) trait OnResult: FnOnce(Result<Receipt, Notice>) + Send + 'static {}
 
-impl<F: FnOnce(Result<Receipt, Notice>) + Send + 'static> Then for F {}
+impl<F: FnOnce(Result<Receipt, Notice>) + Send + 'static> OnResult for F {}
 
 impl Gateway {
     pub fn new(couriers: Couriers, billing: Billing, limits: Limits, callers: Arc<Counts>) -> Self {
         let (metrics, stopping) = Default::default();
-        let (rations, vetting) = (Mutex::new(Rations::new(Instant::now())), Vetting::new());
-        Self { couriers, billing, limits, callers, metrics, stopping, rations, vetting }
+        let (quotas, vetting) = (Mutex::new(Quotas::new(Instant::now())), Vetting::new());
+        Self { couriers, billing, limits, callers, metrics, stopping, quotas, vetting }
     }
 
     /// Starts a parcel on its way, or says why not. It goes on even if its meter has gone to sleep.
-    pub fn relay(self: &Arc<Self>, parcel: Parcel, then: impl Then) -> Result<(), Notice> {
-        let started = self.admit(&parcel).and_then(|(courier, holder)| {
-            if !self.rations.lock().take_trust() {
-                return self.vet(courier, parcel, holder, then);
+    pub fn relay(self: &Arc<Self>, parcel: Parcel, then: impl OnResult) -> Result<(), Notice> {
+        let started = self.admit(&parcel).and_then(|(courier, quota_key)| {
+            if !self.quotas.lock().take_unvetted() {
+                return self.vet(courier, parcel, quota_key, then);
             }
             courier.make_room().or(Err(Notice::Busy))?;
-            self.forward(&courier, parcel, Some(holder), then);
+            self.forward(&courier, parcel, Some(quota_key), then);
             Ok(())
         });
         started.map_err(|notice| self.turn_away(notice))
@@ -64,7 +64,7 @@ impl Gateway {
         }
     }
 
-    fn admit(&self, parcel: &Parcel) -> Result<(Courier, Holder), Notice> {
+    fn admit(&self, parcel: &Parcel) -> Result<(Courier, QuotaKey), Notice> {
         let courier = self.couriers.to(parcel.interval()).or(Err(Notice::Busy))?;
         let (schedule, interval) = (*courier.committee().schedule(), parcel.interval());
         if parcel.epoch() != courier.committee().terms().epoch {
@@ -75,14 +75,14 @@ impl Gateway {
         let newest =
             schedule.last_opened(latest).filter(|newest| interval <= *newest).ok_or(Notice::Future)?;
         let is_old = Some(interval) < schedule.last_opened(earliest) && earliest > schedule.cutoff(interval);
-        let mut rations = self.rations.lock();
-        rations.renew(Instant::now(), [schedule.last_opened(earliest).unwrap_or(0), newest]);
-        if is_old && !rations.take_old() {
+        let mut quotas = self.quotas.lock();
+        quotas.renew(Instant::now(), [schedule.last_opened(earliest).unwrap_or(0), newest]);
+        if is_old && !quotas.take_old() {
             return Err(Notice::Busy);
         }
         Ok((
             courier,
-            Holder { meter: parcel.meter(), is_newest: Some(interval) >= schedule.last_opened(earliest) },
+            QuotaKey { meter: parcel.meter(), is_newest: Some(interval) >= schedule.last_opened(earliest) },
         ))
     }
 
@@ -90,34 +90,36 @@ impl Gateway {
         self: &Arc<Self>,
         courier: Courier,
         parcel: Parcel,
-        holder: Holder,
-        then: impl Then,
+        quota_key: QuotaKey,
+        then: impl OnResult,
     ) -> Result<(), Notice> {
         let (gateway, onward) = (self.clone(), courier.clone());
         let go_on = move |vetted: Result<Parcel, Notice>| match vetted {
-            Ok(parcel) if gateway.has_place(&onward, holder) => gateway.forward(&onward, parcel, None, then),
+            Ok(parcel) if gateway.has_place(&onward, quota_key) => {
+                gateway.forward(&onward, parcel, None, then)
+            }
             other => then(Err(gateway.turn_away(other.err().unwrap_or(Notice::Busy)))),
         };
         self.vetting.submit(&courier, parcel, Box::new(go_on)).inspect(|()| self.metrics.note(Event::Vetted))
     }
 
     /// A parcel for which there is no room costs its meter no pass.
-    fn has_place(&self, courier: &Courier, holder: Holder) -> bool {
-        courier.make_room().is_ok() && self.rations.lock().take_pass(holder)
+    fn has_place(&self, courier: &Courier, quota_key: QuotaKey) -> bool {
+        courier.make_room().is_ok() && self.quotas.lock().take_forward(quota_key)
     }
 
     fn forward(
         self: &Arc<Self>,
         courier: &Courier,
         parcel: Parcel,
-        trusted: Option<Holder>,
-        then: impl Then,
+        trusted: Option<QuotaKey>,
+        then: impl OnResult,
     ) {
         let (gateway, threshold) = (self.clone(), courier.committee().threshold());
         self.metrics.note(Event::Relayed);
         courier.relay(parcel, move |delivery| {
-            if let Some(holder) = trusted.filter(|_| delivery.outcome == Some(Verdict::Saved)) {
-                gateway.rations.lock().repay_trust(holder);
+            if let Some(quota_key) = trusted.filter(|_| delivery.outcome == Some(Verdict::Saved)) {
+                gateway.quotas.lock().refund_unvetted(quota_key);
             }
             let (event, result) = match (delivery.receipt(), delivery.notices.certain_refusal(threshold)) {
                 (Some(receipt), _) => (Event::Receipt, Ok(receipt)),

@@ -3,18 +3,18 @@
 //! It holds no secret of a meter's and keeps nothing on disk. A meter keeps its own report until it has verified
 //! the receipt, so a gateway that crashes or lies can cost time and nothing else.
 //!
-//! Meters speak CoAP to a `desk`, or HTTP where UDP is blocked. Either way the parcel goes through `gateway` to a courier.
+//! Meters speak CoAP to a `coap_server`, or HTTP where UDP is blocked. Either way the parcel goes through `gateway` to a courier.
 //! What they have to say about `billing` goes to the utility's office.
 
 mod admin;
 mod billing;
+mod coap_server;
 mod couriers;
-mod desk;
 mod gateway;
 mod http;
 mod listeners;
 mod metrics;
-mod rations;
+mod quotas;
 mod runtime;
 mod serve;
 mod vetting;

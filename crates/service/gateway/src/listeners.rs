@@ -9,8 +9,8 @@ use std::num::NonZeroUsize;
 use std::thread::available_parallelism;
 
 const ADMIN_PORT: u16 = 7490;
-/// A desk does half of the work for a reading, and the courier the rest.
-const CORES_PER_DESK: usize = 2;
+/// A CoAP thread does half of the work for a reading, and the courier the rest.
+const CORES_PER_COAP_THREAD: usize = 2;
 const DESKS_MAX: usize = 4;
 /// A port that the kernel chooses for TCP is now and then taken for UDP.
 const PORT_TRIES: usize = 8;
@@ -27,8 +27,11 @@ impl Listeners {
     pub fn bind(address: SocketAddr, admin: Option<SocketAddr>, settings: &Settings) -> anyhow::Result<Self> {
         let cores = available_parallelism().map_or(1, usize::from);
         // A datagram has no room for a token.
-        let sockets =
-            if settings.access.anonymous_uploads { cores.div_ceil(CORES_PER_DESK).min(DESKS_MAX) } else { 0 };
+        let sockets = if settings.access.anonymous_uploads {
+            cores.div_ceil(CORES_PER_COAP_THREAD).min(DESKS_MAX)
+        } else {
+            0
+        };
         let bind = || {
             let public = Server::bind(address, settings.clone())?;
             anyhow::Ok((public.bind_datagrams(sockets)?, public))

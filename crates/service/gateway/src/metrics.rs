@@ -14,7 +14,7 @@ pub(crate) enum Event {
     Vetted,
     /// A parcel was for the future, or for another epoch, or failed its vetting.
     Screened,
-    /// There was no room for a parcel, or it was over its ration.
+    /// There was no room for a parcel, or it was over its quota.
     Busy,
     /// A poll, or a copy of a parcel, was answered.
     Polled,

@@ -1,7 +1,7 @@
 //! Starting and stopping.
 
 use crate::billing::Billing;
-use crate::desk::{Desk, Table};
+use crate::coap_server::{CoapServer, RequestTable};
 use crate::gateway::Gateway;
 use crate::{Couriers, Limits, Listeners, admin, http};
 use gridsum_client::uplink::OfficeLink;
@@ -27,11 +27,13 @@ pub async fn serve(
     couriers.follower.refresh().await;
     let gateway = Arc::new(Gateway::new(couriers, Billing::new(office), limits, public.counts()));
     let couriers = &gateway.couriers;
-    let closing = Closing(&gateway);
-    let table = Arc::new(Mutex::new(Table::new(limits.receipts_max)));
-    let desks = datagrams.into_iter().map(|socket| Desk::new(gateway.clone(), table.clone(), socket));
+    let closing = StopOnDrop(&gateway);
+    let table = Arc::new(Mutex::new(RequestTable::new(limits.receipts_max)));
+    let coap_servers =
+        datagrams.into_iter().map(|socket| CoapServer::new(gateway.clone(), table.clone(), socket));
     // Such threads are inside the runtime, as they must be to make a new epoch's courier.
-    let desks: Vec<_> = desks.map(|desk| spawn_blocking(|| desk.run(DRAIN))).collect();
+    let coap_servers: Vec<_> =
+        coap_servers.map(|coap_server| spawn_blocking(|| coap_server.run(DRAIN))).collect();
     let stop = async move {
         stop.await;
         drop(closing);
@@ -46,16 +48,16 @@ pub async fn serve(
     for courier in couriers.all() {
         let _ = timeout(DRAIN, courier.idle()).await;
     }
-    for desk in desks {
-        desk.await?;
+    for coap_server in coap_servers {
+        coap_server.await?;
     }
     Ok(())
 }
 
-/// Stops the desks when it is dropped, however serving ends.
-struct Closing<'a>(&'a Gateway);
+/// Stops the CoAP threads when it is dropped, however serving ends.
+struct StopOnDrop<'a>(&'a Gateway);
 
-impl Drop for Closing<'_> {
+impl Drop for StopOnDrop<'_> {
     fn drop(&mut self) {
         self.0.stopping.store(true, Relaxed);
     }

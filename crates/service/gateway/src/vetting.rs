@@ -17,18 +17,18 @@ const PARCELS_MAX: usize = 100_000;
 const LINGER: Duration = Duration::from_millis(10);
 
 /// Gets a parcel back that is worth sending, or why it is not.
-type Then = Box<dyn FnOnce(Result<Parcel, Notice>) + Send>;
+type OnVetted = Box<dyn FnOnce(Result<Parcel, Notice>) + Send>;
 
 #[derive(Clone)]
 pub(crate) struct Vetting {
-    batches: Arc<Mutex<HashMap<(Interval, Slice), Batch>>>,
+    batches: Arc<Mutex<HashMap<(Interval, Slice), ManifestBatch>>>,
     room: Arc<Semaphore>,
 }
 
 #[derive(Default)]
-struct Batch {
+struct ManifestBatch {
     parcels: Vec<Parcel>,
-    waiters: Vec<(Then, OwnedSemaphorePermit)>,
+    waiters: Vec<(OnVetted, OwnedSemaphorePermit)>,
 }
 
 impl Vetting {
@@ -37,7 +37,7 @@ impl Vetting {
     }
 
     /// Call it inside the runtime. `then` is called later, unless there is no room.
-    pub fn submit(&self, courier: &Courier, parcel: Parcel, then: Then) -> Result<(), Notice> {
+    pub fn submit(&self, courier: &Courier, parcel: Parcel, then: OnVetted) -> Result<(), Notice> {
         let place = self.room.clone().try_acquire_owned().or(Err(Notice::Busy))?;
         let key = (parcel.interval(), courier.committee().slice_of(parcel.meter()));
         let mut batches = self.batches.lock();
@@ -61,7 +61,7 @@ impl Vetting {
     }
 }
 
-impl Batch {
+impl ManifestBatch {
     async fn vet(self, courier: Courier, (interval, slice): (Interval, Slice)) {
         let results = courier.vet(interval, slice, &self.parcels).await;
         for ((parcel, (then, _place)), result) in self.parcels.into_iter().zip(self.waiters).zip(results) {

@@ -9,14 +9,14 @@ use std::time::{Duration, Instant};
 const KEPT: Duration = Duration::from_secs(60);
 
 /// The latest responses, by parcel. Forgetting one only makes its meter send the parcel again.
-pub(super) struct Recent {
+pub(super) struct ResponseCache {
     /// Encoded, since a receipt is smaller so, and few are asked for.
     responses: HashMap<Hash, Box<[u8]>>,
     order: VecDeque<(Instant, Hash)>,
     count_max: usize,
 }
 
-impl Recent {
+impl ResponseCache {
     pub fn new(count_max: usize) -> Self {
         Self { responses: HashMap::new(), order: VecDeque::new(), count_max }
     }

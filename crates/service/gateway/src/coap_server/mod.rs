@@ -4,10 +4,10 @@
 //! Parcels go to the courier as they are read, and their receipts go out as they come. All else waits until the socket
 //! is empty. Sending is half of a datagram's cost, so a flood that would crowd out readings first loses its answers.
 
-mod recent;
-mod table;
+mod request_table;
+mod response_cache;
 
-pub(crate) use table::Table;
+pub(crate) use request_table::RequestTable;
 
 use crate::billing::UNRELAYED;
 use crate::gateway::Gateway;
@@ -20,12 +20,12 @@ use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Hash, billing, coap};
 use gridsum_udp::{BATCH_DATAGRAMS, Datagram, Peer, Receiver, Sender, Socket};
 use parking_lot::Mutex;
+use request_table::Requester;
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
-use table::Asker;
 
 /// While meters wait, the thread works this often and not for each datagram. Waking costs more than relaying.
 const TICK: Duration = Duration::from_millis(5);
@@ -37,37 +37,37 @@ const DEFERRED_MAX: usize = 16_384;
 /// How soon a meter that is turned away for the moment should come back.
 const RETRY_MS: u16 = 1000;
 
-pub(crate) struct Desk {
+pub(crate) struct CoapServer {
     gateway: Arc<Gateway>,
-    table: Arc<Mutex<Table>>,
+    table: Arc<Mutex<RequestTable>>,
     socket: Socket,
     sender: Sender,
     deferred: VecDeque<(Instant, Deferred)>,
-    /// The courier sends one for each parcel that this desk took, and all are handled between reads.
-    results: (mpsc::Sender<Outcome>, mpsc::Receiver<Outcome>),
+    /// The courier sends one for each parcel that this CoAP thread took, and all are handled between reads.
+    results: (mpsc::Sender<ParcelResult>, mpsc::Receiver<ParcelResult>),
 }
 
 /// A parcel's digest, and its receipt or why there is none.
-type Outcome = (Hash, Result<Receipt, Notice>);
+type ParcelResult = (Hash, Result<Receipt, Notice>);
 
 /// A parcel that has been read and hashed.
-struct Arrival {
+struct ReceivedParcel {
     at: Instant,
-    asker: Asker,
+    requester: Requester,
     digest: Hash,
     parcel: Parcel,
 }
 
 enum Deferred {
-    Poll(Asker, Hash),
-    Hint(Asker, Notice),
-    Piece(Asker, Wanted),
+    Poll(Requester, Hash),
+    Hint(Requester, Notice),
+    Piece(Requester, Wanted),
     /// A refusal that is ready to send, such as CoAP's own to something that is no request of ours.
     Error(Peer, Vec<u8>),
 }
 
-impl Desk {
-    pub fn new(gateway: Arc<Gateway>, table: Arc<Mutex<Table>>, socket: Socket) -> Self {
+impl CoapServer {
+    pub fn new(gateway: Arc<Gateway>, table: Arc<Mutex<RequestTable>>, socket: Socket) -> Self {
         let sender = Sender::new(&socket);
         Self { gateway, table, socket, sender, deferred: VecDeque::new(), results: mpsc::channel() }
     }
@@ -109,20 +109,21 @@ impl Desk {
     }
 
     /// Returns a parcel, and defers anything else.
-    fn sort(&mut self, Datagram { from: peer, bytes, .. }: Datagram, at: Instant) -> Option<Arrival> {
-        let request = coap::read_request(bytes).map(|(caller, request)| (Asker { peer, caller }, request));
+    fn sort(&mut self, Datagram { from: peer, bytes, .. }: Datagram, at: Instant) -> Option<ReceivedParcel> {
+        let request =
+            coap::read_request(bytes).map(|(caller, request)| (Requester { peer, caller }, request));
         if matches!(request, Err(_) | Ok((_, Request::Report(..) | Request::Poll(..) | Request::Relay(_)))) {
             self.gateway.metrics.note(Event::Malformed);
         }
         let deferred = match request {
-            Ok((asker, Request::Parcel(parcel))) => {
-                return Some(Arrival { at, asker, digest: parcel.digest(), parcel });
+            Ok((requester, Request::Parcel(parcel))) => {
+                return Some(ReceivedParcel { at, requester, digest: parcel.digest(), parcel });
             }
-            Ok((asker, Request::ParcelPoll(digest))) => Deferred::Poll(asker, digest),
-            Ok((asker, Request::Handover(wanted))) => Deferred::Piece(asker, wanted),
-            Ok((asker, Request::Billing(request))) => self.relay_billing(asker, request)?,
-            Ok((asker, Request::Report(..) | Request::Poll(..) | Request::Relay(_))) => {
-                Deferred::Hint(asker, Notice::Malformed)
+            Ok((requester, Request::ParcelPoll(digest))) => Deferred::Poll(requester, digest),
+            Ok((requester, Request::Handover(wanted))) => Deferred::Piece(requester, wanted),
+            Ok((requester, Request::Billing(request))) => self.relay_billing(requester, request)?,
+            Ok((requester, Request::Report(..) | Request::Poll(..) | Request::Relay(_))) => {
+                Deferred::Hint(requester, Notice::Malformed)
             }
             Err(response) => Deferred::Error(peer, response?),
         };
@@ -130,20 +131,28 @@ impl Desk {
         None
     }
 
-    fn relay(&mut self, table: &mut Table, Arrival { at, asker, digest, parcel }: Arrival) {
+    fn relay(
+        &mut self,
+        table: &mut RequestTable,
+        ReceivedParcel { at, requester, digest, parcel }: ReceivedParcel,
+    ) {
         if table.knows(&digest) {
-            return self.defer(at, Deferred::Poll(asker, digest));
+            return self.defer(at, Deferred::Poll(requester, digest));
         }
         let results = self.results.0.clone();
         let then = move |result| drop(results.send((digest, result)));
         match self.gateway.relay(parcel, then) {
-            Ok(()) => table.handle_parcel(at, asker, digest),
-            Err(notice) => self.defer(at, Deferred::Hint(asker, notice)),
+            Ok(()) => table.handle_parcel(at, requester, digest),
+            Err(notice) => self.defer(at, Deferred::Hint(requester, notice)),
         }
     }
 
     /// Returns the refusal, if the request is not sent on.
-    fn relay_billing(&self, Asker { peer, caller }: Asker, request: billing::Request) -> Option<Deferred> {
+    fn relay_billing(
+        &self,
+        Requester { peer, caller }: Requester,
+        request: billing::Request,
+    ) -> Option<Deferred> {
         let socket = self.socket.clone();
         let reply = move |response| {
             let mut sender = Sender::new(&socket);
@@ -186,7 +195,9 @@ impl Desk {
                     table.handle_timeout(now);
                 }
             });
-            refused.into_iter().for_each(|(asker, notice)| self.defer(now, Deferred::Hint(asker, notice)));
+            refused
+                .into_iter()
+                .for_each(|(requester, notice)| self.defer(now, Deferred::Hint(requester, notice)));
             if is_last {
                 return;
             }
@@ -199,25 +210,27 @@ impl Desk {
         for (since, request) in self.deferred.drain(..count) {
             match request {
                 _ if now - since > Duration::from_millis(HOLD_MS) => self.gateway.metrics.note(Event::Shed),
-                Deferred::Poll(asker, digest) => {
+                Deferred::Poll(requester, digest) => {
                     self.gateway.metrics.note(Event::Polled);
-                    polls.push((asker, digest));
+                    polls.push((requester, digest));
                 }
-                Deferred::Hint(Asker { peer, caller }, notice) => {
+                Deferred::Hint(Requester { peer, caller }, notice) => {
                     caller.respond(&hint(notice)).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
                 }
-                Deferred::Piece(Asker { peer, caller }, wanted) => {
+                Deferred::Piece(Requester { peer, caller }, wanted) => {
                     let piece = self.gateway.couriers.follower.charter().piece(wanted);
                     caller.respond(&piece).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
                 }
                 Deferred::Error(peer, bytes) => self.sender.push(peer, bytes),
             }
         }
-        self.update(|table| polls.iter().for_each(|(asker, digest)| table.handle_poll(now, *asker, digest)));
+        self.update(|table| {
+            polls.iter().for_each(|(requester, digest)| table.handle_poll(now, *requester, digest))
+        });
     }
 
     /// Changes the table, and sends what that gives once the others can use it again.
-    fn update(&mut self, change: impl FnOnce(&mut Table)) {
+    fn update(&mut self, change: impl FnOnce(&mut RequestTable)) {
         let mut table = self.table.lock();
         change(&mut table);
         let responses = table.poll_transmit();

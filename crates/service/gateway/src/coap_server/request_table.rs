@@ -5,7 +5,7 @@
 //! only when that is lost, and the gateway need not guess how long the operators will take.
 
 use super::hint;
-use super::recent::Recent;
+use super::response_cache::ResponseCache;
 use gridsum_protocol::Hash;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::coap::Caller;
@@ -15,7 +15,7 @@ use gridsum_udp::Peer;
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-/// Leaves a desk time to send within [`HOLD_MS`].
+/// Leaves a CoAP thread time to send within [`HOLD_MS`].
 const HOLD: Duration = Duration::from_millis(HOLD_MS - 50);
 /// A meter is told to wait this many times as long as it has so far, within these limits. It then polls about 5, 20,
 /// 50 and 80 s after sending.
@@ -25,36 +25,36 @@ const WAIT_MS_MAX: u128 = 30_000;
 
 /// Where a response goes.
 #[derive(Clone, Copy)]
-pub(crate) struct Asker {
+pub(crate) struct Requester {
     pub peer: Peer,
     pub caller: Caller,
 }
 
-pub(crate) struct Table {
+pub(crate) struct RequestTable {
     /// One for each parcel that the courier has, which bounds them.
     waiting: HashMap<Hash, Waiter>,
     /// When each parcel's sender must be answered, soonest first.
     holds: VecDeque<(Instant, Hash)>,
-    receipts: Recent,
+    receipts: ResponseCache,
     /// Apart from the receipts, so that junk displaces none of those.
-    refusals: Recent,
+    refusals: ResponseCache,
     outbox: Vec<(Peer, Vec<u8>)>,
 }
 
 /// The first to send a parcel. Anyone who has overheard it may come later, and must not take its place.
 struct Waiter {
-    asker: Asker,
+    requester: Requester,
     arrived: Instant,
     told_to_wait: bool,
 }
 
-impl Table {
+impl RequestTable {
     pub fn new(receipts_max: usize) -> Self {
         Self {
             waiting: HashMap::new(),
             holds: VecDeque::new(),
-            receipts: Recent::new(receipts_max),
-            refusals: Recent::new(receipts_max / 8),
+            receipts: ResponseCache::new(receipts_max),
+            refusals: ResponseCache::new(receipts_max / 8),
             outbox: Vec::new(),
         }
     }
@@ -69,12 +69,12 @@ impl Table {
     }
 
     /// Notes a parcel that the courier has taken.
-    pub fn handle_parcel(&mut self, arrived: Instant, asker: Asker, digest: Hash) {
-        self.waiting.insert(digest, Waiter { asker, arrived, told_to_wait: false });
+    pub fn handle_parcel(&mut self, arrived: Instant, requester: Requester, digest: Hash) {
+        self.waiting.insert(digest, Waiter { requester, arrived, told_to_wait: false });
         self.holds.push_back((arrived + HOLD, digest));
     }
 
-    pub fn handle_poll(&mut self, now: Instant, Asker { peer, caller }: Asker, digest: &Hash) {
+    pub fn handle_poll(&mut self, now: Instant, Requester { peer, caller }: Requester, digest: &Hash) {
         let known = self.receipts.get(digest).or_else(|| self.refusals.get(digest));
         let bytes = match (self.waiting.get(digest), known) {
             (Some(waiter), _) => caller.respond(&pending(now - waiter.arrived)),
@@ -85,20 +85,20 @@ impl Table {
     }
 
     pub fn handle_receipt(&mut self, now: Instant, digest: Hash, receipt: Receipt) {
-        let Some(Waiter { asker, .. }) = self.waiting.remove(&digest) else { return };
+        let Some(Waiter { requester, .. }) = self.waiting.remove(&digest) else { return };
         let response = Response::Receipt(receipt);
-        self.outbox.extend(asker.caller.respond(&response).map(|bytes| (asker.peer, bytes)));
+        self.outbox.extend(requester.caller.respond(&response).map(|bytes| (requester.peer, bytes)));
         self.receipts.insert(now, digest, &response);
     }
 
     /// Takes a refusal, or a passing notice if the courier has given up. Returns the sender, if it is still owed a
     /// response. Otherwise it will learn from its next poll.
-    pub fn handle_notice(&mut self, now: Instant, digest: Hash, notice: Notice) -> Option<Asker> {
-        let Waiter { asker, told_to_wait, .. } = self.waiting.remove(&digest)?;
+    pub fn handle_notice(&mut self, now: Instant, digest: Hash, notice: Notice) -> Option<Requester> {
+        let Waiter { requester, told_to_wait, .. } = self.waiting.remove(&digest)?;
         if told_to_wait && !notice.is_passing() {
             self.refusals.insert(now, digest, &hint(notice));
         }
-        asker.caller.is_owed_response().then_some(asker)
+        requester.caller.is_owed_response().then_some(requester)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -106,8 +106,8 @@ impl Table {
             let Some(waiter) = self.waiting.get_mut(&digest).filter(|waiter| !waiter.told_to_wait) else {
                 continue;
             };
-            let bytes = waiter.asker.caller.respond_for_now(&pending(now - waiter.arrived));
-            self.outbox.extend(bytes.map(|bytes| (waiter.asker.peer, bytes)));
+            let bytes = waiter.requester.caller.respond_for_now(&pending(now - waiter.arrived));
+            self.outbox.extend(bytes.map(|bytes| (waiter.requester.peer, bytes)));
             waiter.told_to_wait = true;
         }
         self.receipts.prune(now);
@@ -135,12 +135,12 @@ mod tests {
     /// The seconds at which a meter that does as it is told polls, in the first two minutes without a receipt.
     #[test]
     fn a_meter_is_answered_within_the_hold_and_polls_ever_more_rarely() -> Result<(), Box<dyn Error>> {
-        let (mut table, digest, start) = (Table::new(8), Hash::default(), Instant::now());
+        let (mut table, digest, start) = (RequestTable::new(8), Hash::default(), Instant::now());
         let request = coap::observe(0, &[], Request::parcel_poll(&digest, Threshold::new(7)?));
         let (caller, _) = coap::read_request(&request).or(Err("it is a request"))?;
-        let asker = Asker { peer: SocketAddr::from(([10, 0, 0, 1], 1)).into(), caller };
+        let requester = Requester { peer: SocketAddr::from(([10, 0, 0, 1], 1)).into(), caller };
         let (mut now, mut polls) = (start + Duration::from_millis(HOLD_MS), Vec::new());
-        table.handle_parcel(start, asker, digest);
+        table.handle_parcel(start, requester, digest);
         table.handle_timeout(now);
         while now - start < Duration::from_secs(100) {
             let responses: Vec<_> =
@@ -150,7 +150,7 @@ mod tests {
             };
             now += Duration::from_millis(wait_ms.into());
             polls.push((now - start).as_secs());
-            table.handle_poll(now, asker, &digest);
+            table.handle_poll(now, requester, &digest);
         }
         assert_eq!(polls, [4, 19, 49, 79, 109]);
         Ok(())

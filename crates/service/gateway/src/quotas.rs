@@ -12,44 +12,50 @@ use std::time::{Duration, Instant};
 /// and it can bring nothing but a receipt.
 const OLD_PARCELS_PER_S: u32 = 1000;
 /// 20 MB on the way out.
-const TRUST_MAX: u32 = 4096;
+const UNVETTED_MAX: u32 = 4096;
 /// Some honest parcels are never saved. This is also all that a lasting flood gets through: 4 Mbit/s.
-const TRUST_REGAINED_PER_S: u32 = 100;
+const UNVETTED_REFILL_PER_S: u32 = 100;
 /// A meter needs one, and another if the gateway gives up on the first.
-const PASSES_MAX: u8 = 3;
+const FORWARDS_MAX: u8 = 3;
 
 /// Whose pass a parcel uses.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct Holder {
+pub(crate) struct QuotaKey {
     pub meter: MeterId,
     /// Replays of a meter's earlier parcels must not use up the passes for its new one.
     pub is_newest: bool,
 }
 
-pub(crate) struct Rations {
+pub(crate) struct Quotas {
     since: Instant,
     old: u32,
-    trust: u32,
+    unvetted: u32,
     /// The newest interval that has opened, by the earliest and by the latest time that it can be.
     newest: [Interval; 2],
     /// Only meters that an honest operator knows get in, so the roster bounds it.
-    passes: HashMap<Holder, u8>,
+    forwards: HashMap<QuotaKey, u8>,
 }
 
-impl Rations {
+impl Quotas {
     pub fn new(now: Instant) -> Self {
-        Self { since: now, old: OLD_PARCELS_PER_S, trust: TRUST_MAX, newest: [0; 2], passes: HashMap::new() }
+        Self {
+            since: now,
+            old: OLD_PARCELS_PER_S,
+            unvetted: UNVETTED_MAX,
+            newest: [0; 2],
+            forwards: HashMap::new(),
+        }
     }
 
     /// Any change of the newest interval renews the passes, since a clock that was ahead comes back.
     pub fn renew(&mut self, now: Instant, newest: [Interval; 2]) {
         if now - self.since >= Duration::from_secs(1) {
             (self.since, self.old) = (now, OLD_PARCELS_PER_S);
-            self.trust = TRUST_MAX.min(self.trust + TRUST_REGAINED_PER_S);
+            self.unvetted = UNVETTED_MAX.min(self.unvetted + UNVETTED_REFILL_PER_S);
         }
         if newest != self.newest {
-            (self.newest, self.trust) = (newest, TRUST_MAX);
-            self.passes.clear();
+            (self.newest, self.unvetted) = (newest, UNVETTED_MAX);
+            self.forwards.clear();
         }
     }
 
@@ -57,21 +63,21 @@ impl Rations {
         take(&mut self.old)
     }
 
-    pub fn take_trust(&mut self) -> bool {
-        take(&mut self.trust)
+    pub fn take_unvetted(&mut self) -> bool {
+        take(&mut self.unvetted)
     }
 
     /// A parcel that went out on trust has been saved.
-    pub fn repay_trust(&mut self, holder: Holder) {
-        if self.take_pass(holder) {
-            self.trust = TRUST_MAX.min(self.trust + 1);
+    pub fn refund_unvetted(&mut self, quota_key: QuotaKey) {
+        if self.take_forward(quota_key) {
+            self.unvetted = UNVETTED_MAX.min(self.unvetted + 1);
         }
     }
 
-    pub fn take_pass(&mut self, holder: Holder) -> bool {
-        let used = self.passes.entry(holder).or_default();
+    pub fn take_forward(&mut self, quota_key: QuotaKey) -> bool {
+        let used = self.forwards.entry(quota_key).or_default();
         *used = used.saturating_add(1);
-        *used <= PASSES_MAX
+        *used <= FORWARDS_MAX
     }
 }
 
@@ -85,24 +91,24 @@ mod tests {
 
     #[test]
     fn readings_keep_trust_up_and_replays_of_one_do_not() {
-        let mut rations = Rations::new(Instant::now());
+        let mut quotas = Quotas::new(Instant::now());
         let mut save = |meter| {
-            let is_trusted = rations.take_trust();
-            rations.repay_trust(Holder { meter, is_newest: true });
+            let is_trusted = quotas.take_unvetted();
+            quotas.refund_unvetted(QuotaKey { meter, is_newest: true });
             is_trusted
         };
         assert!((1..10_000).all(&mut save));
-        assert_eq!((0..10_000).filter(|_| save(0)).count() as u32, TRUST_MAX + u32::from(PASSES_MAX));
+        assert_eq!((0..10_000).filter(|_| save(0)).count() as u32, UNVETTED_MAX + u32::from(FORWARDS_MAX));
     }
 
     #[test]
     fn passes_are_renewed_after_a_clock_that_was_a_day_ahead_has_come_back() {
-        let (mut rations, holder) = (Rations::new(Instant::now()), Holder { meter: 1, is_newest: true });
+        let (mut quotas, quota_key) = (Quotas::new(Instant::now()), QuotaKey { meter: 1, is_newest: true });
         for newest in [[1, 1], [1, 97], [2, 98], [2, 2], [3, 3], [4, 4]] {
-            rations.renew(Instant::now(), newest);
+            quotas.renew(Instant::now(), newest);
             assert_eq!(
-                (0..9).filter(|_| rations.take_pass(holder)).count(),
-                usize::from(PASSES_MAX),
+                (0..9).filter(|_| quotas.take_forward(quota_key)).count(),
+                usize::from(FORWARDS_MAX),
                 "{newest:?}"
             );
         }
@@ -110,11 +116,14 @@ mod tests {
 
     #[test]
     fn a_meter_has_passes_for_each_new_interval_whatever_is_replayed() {
-        let (mut rations, holder) = (Rations::new(Instant::now()), Holder { meter: 1, is_newest: true });
+        let (mut quotas, quota_key) = (Quotas::new(Instant::now()), QuotaKey { meter: 1, is_newest: true });
         for interval in [1, 2] {
-            rations.renew(Instant::now(), [interval; 2]);
-            (0..1000).for_each(|_| _ = rations.take_pass(Holder { is_newest: false, ..holder }));
-            assert_eq!((0..1000).filter(|_| rations.take_pass(holder)).count(), usize::from(PASSES_MAX));
+            quotas.renew(Instant::now(), [interval; 2]);
+            (0..1000).for_each(|_| _ = quotas.take_forward(QuotaKey { is_newest: false, ..quota_key }));
+            assert_eq!(
+                (0..1000).filter(|_| quotas.take_forward(quota_key)).count(),
+                usize::from(FORWARDS_MAX)
+            );
         }
     }
 }
