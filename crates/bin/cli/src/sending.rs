@@ -1,7 +1,7 @@
 //! The options of every command that sends reports to a committee.
 
 use crate::{Trust, read_ca, read_tokens};
-use gridsum_client::CourierConfig;
+use gridsum_client::UploaderConfig;
 use gridsum_client::access::Access;
 use gridsum_protocol::committee::Committee;
 use std::path::PathBuf;
@@ -22,10 +22,10 @@ pub struct Sending {
 
 impl Sending {
     /// Reads the files that the options name.
-    pub fn load(&self) -> anyhow::Result<(Arc<Committee>, CourierConfig)> {
+    pub fn load(&self) -> anyhow::Result<(Arc<Committee>, UploaderConfig)> {
         let committee = self.trust.committee()?;
         let access = Access { ca_pem: self.ca.as_deref().map(read_ca).transpose()?, token: None };
         let tokens = read_tokens(self.tokens.as_deref(), &committee)?;
-        Ok((Arc::new(committee), CourierConfig { access, tokens, ..CourierConfig::default() }))
+        Ok((Arc::new(committee), UploaderConfig { access, tokens, ..UploaderConfig::default() }))
     }
 }

@@ -1,7 +1,7 @@
 //! Talks to a committee: delivers reports, and reads verified totals.
 //!
 //! A [`reader`] fetches what is published, and believes only what a quorum signed. An [`uplink`] carries one meter's
-//! datagrams, and a [`courier`] uploads many at once, as a gateway does. A [`survey`] asks how the operators are doing.
+//! datagrams, and an [`uploader`] uploads many at once, as a gateway does. A [`survey`] asks how the operators are doing.
 //!
 //! # Example
 //!
@@ -31,15 +31,15 @@
 //! ```
 
 pub mod access;
-pub mod courier;
 mod follower;
 mod link;
 pub mod reader;
 pub mod survey;
 pub mod uplink;
+pub mod uploader;
 mod words;
 
-pub use courier::{Courier, CourierConfig, Delivery, SendOptions};
 pub use follower::Follower;
 pub use gridsum_clock::wall_ms as now_ms;
 pub use link::{LinkError, Traffic};
+pub use uploader::{Delivery, SendOptions, Uploader, UploaderConfig};

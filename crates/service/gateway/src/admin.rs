@@ -5,7 +5,7 @@ use axum::Router;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
-use gridsum_client::Courier;
+use gridsum_client::Uploader;
 use gridsum_http::Refusal;
 use prometheus::process_collector::ProcessCollector;
 use prometheus::{IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
@@ -32,7 +32,7 @@ fn metrics(gateway: &Gateway) -> prometheus::Result<String> {
         registry.register(Box::new(family))
     };
     let (status, callers) = (gateway.status(), &gateway.callers);
-    let backlog = gateway.couriers.all().iter().map(Courier::backlog).sum();
+    let backlog = gateway.uploaders.all().iter().map(Uploader::backlog).sum();
     let events: Vec<_> = gateway.metrics.counts().collect();
     let refusals = Refusal::ALL.map(|(refusal, reason)| (reason, callers.refusals(refusal)));
     gauge("gateway_backlog_reports", "Reports in uploads that have not finished.", backlog)?;

@@ -4,8 +4,8 @@ use crate::billing::Billing;
 use crate::metrics::{Event, Metrics};
 use crate::quotas::{QuotaKey, Quotas};
 use crate::vetting::Vetting;
-use crate::{Couriers, Limits};
-use gridsum_client::{Courier, now_ms};
+use crate::{Limits, Uploaders};
+use gridsum_client::{Uploader, now_ms};
 use gridsum_http::Counts;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::parcel::Parcel;
@@ -17,7 +17,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 pub(crate) struct Gateway {
-    pub couriers: Couriers,
+    pub uploaders: Uploaders,
     pub billing: Billing,
     pub limits: Limits,
     pub callers: Arc<Counts>,
@@ -27,47 +27,47 @@ pub(crate) struct Gateway {
     vetting: Vetting,
 }
 
-/// Gets the receipt, a refusal, or [`Notice::Missing`] if the courier has given up.
+/// Gets the receipt, a refusal, or [`Notice::Missing`] if the uploader has given up.
 pub(crate) trait OnResult: FnOnce(Result<Receipt, Notice>) + Send + 'static {}
 
 impl<F: FnOnce(Result<Receipt, Notice>) + Send + 'static> OnResult for F {}
 
 impl Gateway {
-    pub fn new(couriers: Couriers, billing: Billing, limits: Limits, callers: Arc<Counts>) -> Self {
+    pub fn new(uploaders: Uploaders, billing: Billing, limits: Limits, callers: Arc<Counts>) -> Self {
         let (metrics, stopping) = Default::default();
         let (quotas, vetting) = (Mutex::new(Quotas::new(Instant::now())), Vetting::new());
-        Self { couriers, billing, limits, callers, metrics, stopping, quotas, vetting }
+        Self { uploaders, billing, limits, callers, metrics, stopping, quotas, vetting }
     }
 
     /// Starts a parcel on its way, or says why not. It goes on even if its meter has gone to sleep.
     pub fn relay(self: &Arc<Self>, parcel: Parcel, then: impl OnResult) -> Result<(), Notice> {
-        let started = self.admit(&parcel).and_then(|(courier, quota_key)| {
+        let started = self.admit(&parcel).and_then(|(uploader, quota_key)| {
             if !self.quotas.lock().take_unvetted() {
-                return self.vet(courier, parcel, quota_key, then);
+                return self.vet(uploader, parcel, quota_key, then);
             }
-            courier.make_room().or(Err(Notice::Busy))?;
-            self.forward(&courier, parcel, Some(quota_key), then);
+            uploader.make_room().or(Err(Notice::Busy))?;
+            self.forward(&uploader, parcel, Some(quota_key), then);
             Ok(())
         });
         started.map_err(|notice| self.turn_away(notice))
     }
 
     pub fn status(&self) -> GatewayStatus {
-        let courier = self.couriers.all().into_iter().next();
+        let uploader = self.uploaders.all().into_iter().next();
         GatewayStatus {
             version: env!("CARGO_PKG_VERSION").into(),
             now_ms: now_ms(),
-            unreachable: courier.iter().flat_map(Courier::troubles).map(|(operator, _)| operator).collect(),
-            congested: courier.as_ref().is_some_and(Courier::is_congested),
+            unreachable: uploader.iter().flat_map(Uploader::troubles).map(|(operator, _)| operator).collect(),
+            congested: uploader.as_ref().is_some_and(Uploader::is_congested),
             dropped: self.callers.dropped(),
             certificate_expires_ms: self.callers.certificate_expiry(),
         }
     }
 
-    fn admit(&self, parcel: &Parcel) -> Result<(Courier, QuotaKey), Notice> {
-        let courier = self.couriers.to(parcel.interval()).or(Err(Notice::Busy))?;
-        let (schedule, interval) = (*courier.committee().schedule(), parcel.interval());
-        if parcel.epoch() != courier.committee().terms().epoch {
+    fn admit(&self, parcel: &Parcel) -> Result<(Uploader, QuotaKey), Notice> {
+        let uploader = self.uploaders.to(parcel.interval()).or(Err(Notice::Busy))?;
+        let (schedule, interval) = (*uploader.committee().schedule(), parcel.interval());
+        if parcel.epoch() != uploader.committee().terms().epoch {
             return Err(Notice::WrongEpoch);
         }
         // After a step of the clock, a parcel is too early or too old only if it is so both with the step and without.
@@ -81,43 +81,43 @@ impl Gateway {
             return Err(Notice::Busy);
         }
         Ok((
-            courier,
+            uploader,
             QuotaKey { meter: parcel.meter(), is_newest: Some(interval) >= schedule.last_opened(earliest) },
         ))
     }
 
     fn vet(
         self: &Arc<Self>,
-        courier: Courier,
+        uploader: Uploader,
         parcel: Parcel,
         quota_key: QuotaKey,
         then: impl OnResult,
     ) -> Result<(), Notice> {
-        let (gateway, onward) = (self.clone(), courier.clone());
+        let (gateway, onward) = (self.clone(), uploader.clone());
         let go_on = move |vetted: Result<Parcel, Notice>| match vetted {
             Ok(parcel) if gateway.has_place(&onward, quota_key) => {
                 gateway.forward(&onward, parcel, None, then)
             }
             other => then(Err(gateway.turn_away(other.err().unwrap_or(Notice::Busy)))),
         };
-        self.vetting.submit(&courier, parcel, Box::new(go_on)).inspect(|()| self.metrics.note(Event::Vetted))
+        self.vetting.submit(&uploader, parcel, Box::new(go_on)).inspect(|()| self.metrics.note(Event::Vetted))
     }
 
     /// A parcel for which there is no room costs its meter no pass.
-    fn has_place(&self, courier: &Courier, quota_key: QuotaKey) -> bool {
-        courier.make_room().is_ok() && self.quotas.lock().take_forward(quota_key)
+    fn has_place(&self, uploader: &Uploader, quota_key: QuotaKey) -> bool {
+        uploader.make_room().is_ok() && self.quotas.lock().take_forward(quota_key)
     }
 
     fn forward(
         self: &Arc<Self>,
-        courier: &Courier,
+        uploader: &Uploader,
         parcel: Parcel,
         trusted: Option<QuotaKey>,
         then: impl OnResult,
     ) {
-        let (gateway, threshold) = (self.clone(), courier.committee().threshold());
+        let (gateway, threshold) = (self.clone(), uploader.committee().threshold());
         self.metrics.note(Event::Relayed);
-        courier.relay(parcel, move |delivery| {
+        uploader.relay(parcel, move |delivery| {
             if let Some(quota_key) = trusted.filter(|_| delivery.outcome == Some(Verdict::Saved)) {
                 gateway.quotas.lock().refund_unvetted(quota_key);
             }

@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 use std::thread::available_parallelism;
 
 const ADMIN_PORT: u16 = 7490;
-/// A CoAP thread does half of the work for a reading, and the courier the rest.
+/// A CoAP thread does half of the work for a reading, and the uploader the rest.
 const CORES_PER_COAP_THREAD: usize = 2;
 const DESKS_MAX: usize = 4;
 /// A port that the kernel chooses for TCP is now and then taken for UDP.

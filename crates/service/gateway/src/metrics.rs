@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// Something that happens to a parcel or a datagram.
 #[derive(Clone, Copy)]
 pub(crate) enum Event {
-    /// A parcel went to the courier. One of the next three follows.
+    /// A parcel went to the uploader. One of the next three follows.
     Relayed,
     Receipt,
     Refused,

@@ -3,7 +3,7 @@
 use crate::billing::Billing;
 use crate::coap_server::{CoapServer, RequestTable};
 use crate::gateway::Gateway;
-use crate::{Couriers, Limits, Listeners, admin, http};
+use crate::{Limits, Listeners, Uploaders, admin, http};
 use gridsum_client::uplink::OfficeLink;
 use parking_lot::Mutex;
 use std::io;
@@ -19,19 +19,19 @@ const DRAIN: Duration = Duration::from_secs(2);
 /// Serves until `stop` completes, then lets the reports under way finish.
 pub async fn serve(
     Listeners { public, datagrams, admin }: Listeners,
-    couriers: Couriers,
+    uploaders: Uploaders,
     office: Option<OfficeLink>,
     limits: Limits,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    couriers.follower.refresh().await;
-    let gateway = Arc::new(Gateway::new(couriers, Billing::new(office), limits, public.counts()));
-    let couriers = &gateway.couriers;
+    uploaders.follower.refresh().await;
+    let gateway = Arc::new(Gateway::new(uploaders, Billing::new(office), limits, public.counts()));
+    let uploaders = &gateway.uploaders;
     let closing = StopOnDrop(&gateway);
     let table = Arc::new(Mutex::new(RequestTable::new(limits.receipts_max)));
     let coap_servers =
         datagrams.into_iter().map(|socket| CoapServer::new(gateway.clone(), table.clone(), socket));
-    // Such threads are inside the runtime, as they must be to make a new epoch's courier.
+    // Such threads are inside the runtime, as they must be to make a new epoch's uploader.
     let coap_servers: Vec<_> =
         coap_servers.map(|coap_server| spawn_blocking(|| coap_server.run(DRAIN))).collect();
     let stop = async move {
@@ -41,12 +41,12 @@ pub async fn serve(
     tokio::select! {
         served = public.serve(http::router(gateway.clone()), stop) => served?,
         served = admin.serve(admin::router(gateway.clone()), std::future::pending()) => served?,
-        () = watch_operators(couriers) => {}
-        () = watch_epochs(couriers) => {}
+        () = watch_operators(uploaders) => {}
+        () = watch_epochs(uploaders) => {}
         () = gateway.billing.run(|| gateway.status().congested) => {}
     }
-    for courier in couriers.all() {
-        let _ = timeout(DRAIN, courier.idle()).await;
+    for uploader in uploaders.all() {
+        let _ = timeout(DRAIN, uploader.idle()).await;
     }
     for coap_server in coap_servers {
         coap_server.await?;
@@ -64,10 +64,11 @@ impl Drop for StopOnDrop<'_> {
 }
 
 /// Logs the operators that cannot be reached, at a pace that a burst does not change.
-async fn watch_operators(couriers: &Couriers) {
+async fn watch_operators(uploaders: &Uploaders) {
     loop {
         sleep(Duration::from_secs(30)).await;
-        for (operator, error) in couriers.all().first().map(|courier| courier.troubles()).unwrap_or_default()
+        for (operator, error) in
+            uploaders.all().first().map(|uploader| uploader.troubles()).unwrap_or_default()
         {
             tracing::warn!(%operator, %error, "the last request to an operator failed");
         }
@@ -75,7 +76,7 @@ async fn watch_operators(couriers: &Couriers) {
 }
 
 /// A handover is known at least one interval before it takes effect.
-async fn watch_epochs(Couriers { follower, .. }: &Couriers) {
+async fn watch_epochs(Uploaders { follower, .. }: &Uploaders) {
     let period_ms = follower.charter().trusted().schedule().interval_ms / 3;
     loop {
         sleep(Duration::from_millis(period_ms.clamp(500, 60_000))).await;

@@ -1,6 +1,6 @@
 //! Parcels that wait while the operators are asked about their tickets.
 
-use gridsum_client::Courier;
+use gridsum_client::Uploader;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::upload::UPLOAD_REPORTS_MAX;
@@ -37,33 +37,33 @@ impl Vetting {
     }
 
     /// Call it inside the runtime. `then` is called later, unless there is no room.
-    pub fn submit(&self, courier: &Courier, parcel: Parcel, then: OnVetted) -> Result<(), Notice> {
+    pub fn submit(&self, uploader: &Uploader, parcel: Parcel, then: OnVetted) -> Result<(), Notice> {
         let place = self.room.clone().try_acquire_owned().or(Err(Notice::Busy))?;
-        let key = (parcel.interval(), courier.committee().slice_of(parcel.meter()));
+        let key = (parcel.interval(), uploader.committee().slice_of(parcel.meter()));
         let mut batches = self.batches.lock();
         let batch = batches.entry(key).or_default();
         if batch.parcels.is_empty() {
-            let (vetting, courier) = (self.clone(), courier.clone());
+            let (vetting, uploader) = (self.clone(), uploader.clone());
             tokio::spawn(async move {
                 tokio::time::sleep(LINGER).await;
                 let batch = vetting.batches.lock().remove(&key);
                 if let Some(batch) = batch {
-                    batch.vet(courier, key).await;
+                    batch.vet(uploader, key).await;
                 }
             });
         }
         batch.parcels.push(parcel);
         batch.waiters.push((then, place));
         if batch.parcels.len() == UPLOAD_REPORTS_MAX {
-            batches.remove(&key).map(|batch| tokio::spawn(batch.vet(courier.clone(), key)));
+            batches.remove(&key).map(|batch| tokio::spawn(batch.vet(uploader.clone(), key)));
         }
         Ok(())
     }
 }
 
 impl ManifestBatch {
-    async fn vet(self, courier: Courier, (interval, slice): (Interval, Slice)) {
-        let results = courier.vet(interval, slice, &self.parcels).await;
+    async fn vet(self, uploader: Uploader, (interval, slice): (Interval, Slice)) {
+        let results = uploader.vet(interval, slice, &self.parcels).await;
         for ((parcel, (then, _place)), result) in self.parcels.into_iter().zip(self.waiters).zip(results) {
             then(result.map(|()| parcel));
         }

@@ -16,7 +16,7 @@ use crate::transport::Transport;
 use anyhow::{Context, Result, ensure};
 use gridsum_ceremony::files::read_committee;
 use gridsum_client::access::Access;
-use gridsum_client::courier::Batching;
+use gridsum_client::uploader::Batching;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Hash, Operator, OperatorSet, Slice, UnixMs};
 use std::fs;

@@ -2,7 +2,7 @@
 
 use crate::lab::{self, KeyArgs};
 use gridsum_ceremony::files::read_committee;
-use gridsum_client::courier::Batching;
+use gridsum_client::uploader::Batching;
 use gridsum_lab::cache::Cache;
 use gridsum_lab::fleet::{Fleet, Hacked, Part};
 use gridsum_lab::remote::{self, Detachment};

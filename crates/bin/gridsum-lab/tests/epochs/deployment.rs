@@ -5,7 +5,7 @@ use gridsum_ceremony::KeyFolder;
 use gridsum_client::access::Access;
 use gridsum_client::now_ms;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
-use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
+use gridsum_client::{Delivery, SendOptions, Uploader, UploaderConfig};
 use gridsum_lab::folder::NodeFolder;
 use gridsum_lab::testbed::Port;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
@@ -249,9 +249,9 @@ impl Deployment {
         let opening = committee.schedule().opening(reports[0].interval());
         std::thread::sleep(Duration::from_millis((opening + 300).saturating_sub(now_ms())));
         self.runtime.block_on(async {
-            let courier = Courier::new(committee.clone(), CourierConfig::default()).unwrap();
+            let uploader = Uploader::new(committee.clone(), UploaderConfig::default()).unwrap();
             let pending: Vec<_> =
-                reports.into_iter().map(|r| courier.deliver(r, SendOptions::default())).collect();
+                reports.into_iter().map(|r| uploader.deliver(r, SendOptions::default())).collect();
             let mut deliveries = Vec::new();
             for delivery in pending {
                 deliveries.push(tokio::time::timeout(PATIENCE, delivery).await.unwrap());

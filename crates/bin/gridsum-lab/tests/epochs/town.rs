@@ -3,7 +3,7 @@
 use crate::deployment::{Deployment, PATIENCE, eventually, row, secret};
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
-use gridsum_client::{Courier, CourierConfig, SendOptions, now_ms};
+use gridsum_client::{SendOptions, Uploader, UploaderConfig, now_ms};
 use gridsum_meter::{Dealer, Recipient};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
@@ -131,8 +131,8 @@ impl Town {
         std::thread::sleep(Duration::from_millis((opening + 300).saturating_sub(now_ms())));
         let (ids, sent_ms): (Vec<_>, _) = (reports.iter().map(Parcel::id).collect(), now_ms());
         let deliveries = self.runtime.block_on(async {
-            let courier = Courier::new(committee.clone(), CourierConfig::default()).unwrap();
-            let pending = reports.into_iter().map(|report| courier.deliver(report, SendOptions::default()));
+            let uploader = Uploader::new(committee.clone(), UploaderConfig::default()).unwrap();
+            let pending = reports.into_iter().map(|report| uploader.deliver(report, SendOptions::default()));
             tokio::time::timeout(PATIENCE, futures::future::join_all(pending)).await.expect("final answers")
         });
         let mut saved: BTreeMap<&str, Vec<(MeterId, Hash)>> = BTreeMap::new();

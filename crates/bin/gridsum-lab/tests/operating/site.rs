@@ -2,10 +2,10 @@
 
 use crate::support::{Guarded, Turn, gridsum, town};
 use gridsum_client::access::Access;
-use gridsum_client::courier::PendingDelivery;
 use gridsum_client::now_ms;
 use gridsum_client::reader::{Reader, Which};
-use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
+use gridsum_client::uploader::PendingDelivery;
+use gridsum_client::{Delivery, SendOptions, Uploader, UploaderConfig};
 use gridsum_lab::cache::Cache;
 use gridsum_lab::folder::{Addresses, NodeFolder};
 use gridsum_lab::keys::Keys;
@@ -35,7 +35,7 @@ pub struct Site {
     pub nodes: Vec<Node>,
     pub committee: Arc<Committee>,
     /// How the test's meters and readers reach the nodes.
-    pub client: CourierConfig,
+    pub client: UploaderConfig,
     pub runtime: Runtime,
     pub folder: TempDir,
     provisions: Provisions,
@@ -86,7 +86,7 @@ impl Site {
         Self {
             nodes,
             committee,
-            client: CourierConfig::default(),
+            client: UploaderConfig::default(),
             runtime,
             folder,
             provisions,
@@ -183,8 +183,8 @@ impl Site {
     /// Starts reports on their way. They are pursued for as long as the results are kept.
     pub fn send(&self, reports: Vec<Parcel>) -> Vec<PendingDelivery> {
         let _inside = self.runtime.enter();
-        let courier = Courier::new(self.committee.clone(), self.client.clone()).unwrap();
-        reports.into_iter().map(|report| courier.deliver(report, SendOptions::default())).collect()
+        let uploader = Uploader::new(self.committee.clone(), self.client.clone()).unwrap();
+        reports.into_iter().map(|report| uploader.deliver(report, SendOptions::default())).collect()
     }
 
     /// Sends readings until an interval has saved enough for a total. On a busy machine some come too late.

@@ -7,7 +7,7 @@ mod stale;
 mod support;
 mod thief;
 
-use gridsum_client::{Courier, CourierConfig, SendOptions};
+use gridsum_client::{SendOptions, Uploader, UploaderConfig};
 use gridsum_lab::scenario::{Row, Script};
 use gridsum_meter::Dealer;
 use gridsum_protocol::answer::Verdict;
@@ -39,8 +39,8 @@ fn receipt(running: &Running, meter: u64, wh: i64) -> Receipt {
     let dealer =
         Dealer::new(meter, Class::Household, running.keys.meter(meter), &running.keys.recipient().unwrap());
     running.runtime.block_on(async {
-        let courier = Courier::new(running.reader.committee().clone(), CourierConfig::default()).unwrap();
-        courier.deliver(dealer.parcel(0, wh).unwrap(), SendOptions::default()).await.receipt().unwrap()
+        let uploader = Uploader::new(running.reader.committee().clone(), UploaderConfig::default()).unwrap();
+        uploader.deliver(dealer.parcel(0, wh).unwrap(), SendOptions::default()).await.receipt().unwrap()
     })
 }
 

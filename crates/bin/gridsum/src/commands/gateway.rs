@@ -2,10 +2,10 @@
 
 use clap::value_parser;
 use gridsum_cli::{Log, Sending};
-use gridsum_client::courier::Batching;
 use gridsum_client::uplink::{OfficeLink, Transport};
-use gridsum_client::{Courier, CourierConfig, Follower};
-use gridsum_gateway::{Couriers, Limits, Listeners};
+use gridsum_client::uploader::Batching;
+use gridsum_client::{Follower, Uploader, UploaderConfig};
+use gridsum_gateway::{Limits, Listeners, Uploaders};
 use gridsum_http::Settings;
 use gridsum_protocol::charter::Charter;
 use std::net::SocketAddr;
@@ -60,15 +60,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let follower = Follower::new(Charter::new(committee), &config.access, Vec::new(), true)?;
         let make = move |committee| {
             let (_, config) = args.sending.load().map_err(|error| format!("{error:#}"))?;
-            let config = CourierConfig { batching, relayed_reports_max, relay_patience, ..config };
-            Courier::new(committee, config).map_err(|e| e.to_string())
+            let config = UploaderConfig { batching, relayed_reports_max, relay_patience, ..config };
+            Uploader::new(committee, config).map_err(|e| e.to_string())
         };
-        let couriers = Couriers::new(follower, Box::new(make));
-        couriers.to(0).map_err(anyhow::Error::msg)?;
+        let uploaders = Uploaders::new(follower, Box::new(make));
+        uploaders.to(0).map_err(anyhow::Error::msg)?;
         let stop = gridsum_http::stop_signal()?;
         println!("listening on {}", listeners.url()?);
         tracing::info!(admin = listeners.admin_url()?, "serving metrics");
-        gridsum_gateway::serve(listeners, couriers, office, limits, stop).await?;
+        gridsum_gateway::serve(listeners, uploaders, office, limits, stop).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -15,7 +15,7 @@ mod server;
 pub use office::OfficeLink;
 pub use route::{Transport, coap_url};
 
-use crate::CourierConfig;
+use crate::UploaderConfig;
 use crate::link::LinkError;
 use futures::future::select_all;
 use gridsum_meter::{Address, Device, Error, Meter, Network, Reception, Storage, Transmit};
@@ -52,7 +52,7 @@ pub struct Settings {
     /// What carries the requests.
     pub transport: Transport,
     /// Whom to trust for TLS. Its tokens are shown to operators only.
-    pub http: CourierConfig,
+    pub http: UploaderConfig,
     /// How long one sending goes on.
     pub patience: Duration,
 }

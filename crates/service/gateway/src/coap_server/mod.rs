@@ -1,7 +1,7 @@
 //! CoAP: a thread for each socket, which takes parcels and answers for them. All share one table, since a meter's NAT
 //! may move it to another socket, and a replay may come to any.
 //!
-//! Parcels go to the courier as they are read, and their receipts go out as they come. All else waits until the socket
+//! Parcels go to the uploader as they are read, and their receipts go out as they come. All else waits until the socket
 //! is empty. Sending is half of a datagram's cost, so a flood that would crowd out readings first loses its answers.
 
 mod request_table;
@@ -43,7 +43,7 @@ pub(crate) struct CoapServer {
     socket: Socket,
     sender: Sender,
     deferred: VecDeque<(Instant, Deferred)>,
-    /// The courier sends one for each parcel that this CoAP thread took, and all are handled between reads.
+    /// The uploader sends one for each parcel that this CoAP thread took, and all are handled between reads.
     results: (mpsc::Sender<ParcelResult>, mpsc::Receiver<ParcelResult>),
 }
 
@@ -218,7 +218,7 @@ impl CoapServer {
                     caller.respond(&hint(notice)).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
                 }
                 Deferred::Piece(Requester { peer, caller }, wanted) => {
-                    let piece = self.gateway.couriers.follower.charter().piece(wanted);
+                    let piece = self.gateway.uploaders.follower.charter().piece(wanted);
                     caller.respond(&piece).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
                 }
                 Deferred::Error(peer, bytes) => self.sender.push(peer, bytes),

@@ -31,7 +31,7 @@ pub(crate) struct Requester {
 }
 
 pub(crate) struct RequestTable {
-    /// One for each parcel that the courier has, which bounds them.
+    /// One for each parcel that the uploader has, which bounds them.
     waiting: HashMap<Hash, Waiter>,
     /// When each parcel's sender must be answered, soonest first.
     holds: VecDeque<(Instant, Hash)>,
@@ -68,7 +68,7 @@ impl RequestTable {
         self.waiting.is_empty()
     }
 
-    /// Notes a parcel that the courier has taken.
+    /// Notes a parcel that the uploader has taken.
     pub fn handle_parcel(&mut self, arrived: Instant, requester: Requester, digest: Hash) {
         self.waiting.insert(digest, Waiter { requester, arrived, told_to_wait: false });
         self.holds.push_back((arrived + HOLD, digest));
@@ -91,7 +91,7 @@ impl RequestTable {
         self.receipts.insert(now, digest, &response);
     }
 
-    /// Takes a refusal, or a passing notice if the courier has given up. Returns the sender, if it is still owed a
+    /// Takes a refusal, or a passing notice if the uploader has given up. Returns the sender, if it is still owed a
     /// response. Otherwise it will learn from its next poll.
     pub fn handle_notice(&mut self, now: Instant, digest: Hash, notice: Notice) -> Option<Requester> {
         let Waiter { requester, told_to_wait, .. } = self.waiting.remove(&digest)?;

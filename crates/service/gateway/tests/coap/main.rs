@@ -3,8 +3,8 @@
 
 mod load;
 mod site;
-#[allow(dead_code, reason = "it is the courier's stage")]
-#[path = "../../../../edge/client/tests/courier/stage.rs"]
+#[allow(dead_code, reason = "it is the uploader's stage")]
+#[path = "../../../../edge/client/tests/uploader/stage.rs"]
 mod stage;
 
 use gridsum_client::access::Access;

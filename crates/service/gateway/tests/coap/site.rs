@@ -1,8 +1,8 @@
 //! A gateway in front of the stage, and the meters' end of the wire.
 
 use crate::stage::{Role, Stage};
-use gridsum_client::{Courier, CourierConfig, Follower, now_ms};
-use gridsum_gateway::{Couriers, Limits, Listeners};
+use gridsum_client::{Follower, Uploader, UploaderConfig, now_ms};
+use gridsum_gateway::{Limits, Listeners, Uploaders};
 use gridsum_http::Settings;
 use gridsum_meter::exchange::ViaGateway;
 use gridsum_protocol::answer::Verdict;
@@ -48,13 +48,13 @@ impl Site {
             |url: std::io::Result<String>| url.unwrap().trim_start_matches("http://").parse().unwrap();
         let (address, admin) = (parse(listeners.url()), parse(listeners.admin_url()));
         before(&listeners);
-        let config = CourierConfig { relayed_reports_max: reports_max, ..CourierConfig::default() };
+        let config = UploaderConfig { relayed_reports_max: reports_max, ..UploaderConfig::default() };
         let follower =
             Follower::new(Charter::new(stage.committee.clone()), &config.access, Vec::new(), false);
-        let make = move |committee| Ok(Courier::new(committee, config.clone()).unwrap());
-        let couriers = Couriers::new(follower.unwrap(), Box::new(make));
+        let make = move |committee| Ok(Uploader::new(committee, config.clone()).unwrap());
+        let uploaders = Uploaders::new(follower.unwrap(), Box::new(make));
         let limits = Limits { receipts_max: reports_max, patience: PATIENCE };
-        runtime.spawn(gridsum_gateway::serve(listeners, couriers, None, limits, std::future::pending()));
+        runtime.spawn(gridsum_gateway::serve(listeners, uploaders, None, limits, std::future::pending()));
         Self { stage, address, admin, runtime, _actors }
     }
 

@@ -6,8 +6,8 @@ use super::hacked::{Hacked, Raid};
 use super::{Fleet, uploads};
 use crate::record::{FleetFigures, Outcome, OwnFigures, Percentiles, Usage};
 use anyhow::{Result, ensure};
-use gridsum_client::Courier;
-use gridsum_client::courier::Batching;
+use gridsum_client::Uploader;
+use gridsum_client::uploader::Batching;
 use gridsum_protocol::Operator;
 use gridsum_protocol::committee::Committee;
 use std::sync::Arc;
@@ -36,7 +36,7 @@ impl Default for Route {
 /// A fleet that has been launched. Dropping it stops the sends.
 pub struct Sortie {
     fates: Arc<Fates>,
-    courier: Option<Courier>,
+    uploader: Option<Uploader>,
     datagrams: Option<Datagrams>,
     raid: Option<Raid>,
     /// Empty until it is stopped.
@@ -51,9 +51,9 @@ impl Sortie {
             "the committee has other keys than this fleet; give both the same --seed and --operators"
         );
         let fates = Arc::new(Fates::new(fleet, committee));
-        let mut sortie = Self { fates, courier: None, datagrams: None, raid: None, tally: Tally::default() };
+        let mut sortie = Self { fates, uploader: None, datagrams: None, raid: None, tally: Tally::default() };
         match route {
-            Route::Batched(batching) => sortie.courier = Some(uploads::launch(&sortie.fates, batching)?),
+            Route::Batched(batching) => sortie.uploader = Some(uploads::launch(&sortie.fates, batching)?),
             Route::Datagrams(network) => sortie.datagrams = Some(Datagrams::launch(&sortie.fates, &network)?),
         }
         Ok(sortie)
@@ -83,8 +83,8 @@ impl Sortie {
 
     /// Waits until slow operators have had their uploads too, which a process that exits would cut off.
     pub async fn idle(&self) {
-        if let Some(courier) = &self.courier {
-            courier.idle().await;
+        if let Some(uploader) = &self.uploader {
+            uploader.idle().await;
         }
     }
 
@@ -114,7 +114,7 @@ impl Sortie {
 
     /// The fleet's figures so far.
     pub fn figures(&self) -> FleetFigures {
-        let uploads = self.courier.as_ref().map(Courier::traffic).unwrap_or_default();
+        let uploads = self.uploader.as_ref().map(Uploader::traffic).unwrap_or_default();
         let waits: Vec<_> = self.outcomes().filter_map(|outcome| outcome.ack_ms()).collect();
         let rest = OwnFigures {
             send_lag_ms_max: self.fates.lag_ms_max.load(Relaxed),

@@ -6,8 +6,8 @@ use crate::clock::Ms;
 use anyhow::Result;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use gridsum_client::courier::{Batching, PendingDelivery};
-use gridsum_client::{Courier, CourierConfig, SendOptions, now_ms};
+use gridsum_client::uploader::{Batching, PendingDelivery};
+use gridsum_client::{SendOptions, Uploader, UploaderConfig, now_ms};
 use gridsum_protocol::UnixMs;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,20 +17,20 @@ use tokio::runtime::Handle;
 /// Sends that are due together are started in waves of at most this many, with one look at the clock.
 const WAVE_SENDS: usize = 512;
 
-/// Plays every send of the fleet through the courier that it returns.
-pub(super) fn launch(fates: &Arc<Fates>, batching: Batching) -> Result<Courier> {
-    let config = CourierConfig { batching, ..CourierConfig::default() };
-    let courier = Courier::new(fates.committee.clone(), config)?;
+/// Plays every send of the fleet through the uploader that it returns.
+pub(super) fn launch(fates: &Arc<Fates>, batching: Batching) -> Result<Uploader> {
+    let config = UploaderConfig { batching, ..UploaderConfig::default() };
+    let uploader = Uploader::new(fates.committee.clone(), config)?;
     let dispatcher =
-        Dispatcher { fates: fates.clone(), courier: courier.clone(), runtime: Handle::current() };
+        Dispatcher { fates: fates.clone(), uploader: uploader.clone(), runtime: Handle::current() };
     // A thread of its own, because the timers of a busy runtime would be late.
     std::thread::Builder::new().name("dispatch".into()).spawn(move || dispatcher.run())?;
-    Ok(courier)
+    Ok(uploader)
 }
 
 struct Dispatcher {
     fates: Arc<Fates>,
-    courier: Courier,
+    uploader: Uploader,
     runtime: Handle,
 }
 
@@ -66,7 +66,7 @@ impl Dispatcher {
             Manner::Once(operators) | Manner::Dying(operators) => SendOptions::once_to(operators),
         };
         let parcel = self.fates.fleet.reports[send.reading].parcel.clone();
-        self.courier.deliver(parcel, options.first_sent(self.fates.begin(send, now)))
+        self.uploader.deliver(parcel, options.first_sent(self.fates.begin(send, now)))
     }
 }
 

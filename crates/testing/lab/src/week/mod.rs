@@ -22,7 +22,7 @@ use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, Which};
-use gridsum_client::{Courier, CourierConfig, SendOptions};
+use gridsum_client::{SendOptions, Uploader, UploaderConfig};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::{Interval, MeterId, Operator, Threshold};
 use loads::Loads;
@@ -177,12 +177,12 @@ impl Parties {
 async fn deliver(reader: &Reader, letters: Vec<Letter>) -> Result<Vec<Letter>> {
     let charter = reader.charter();
     let to_each = charter.epochs().map(async |(_, committee)| {
-        let courier = Courier::new(committee.clone(), CourierConfig::default())?;
+        let uploader = Uploader::new(committee.clone(), UploaderConfig::default())?;
         let epoch_of = |letter: &Letter| charter.committee_at(letter.parcel.interval()).terms().epoch;
         let send = async |&Letter { meter, ref parcel, is_late }| {
             let (interval, schedule) = (parcel.interval(), committee.schedule());
             let sent_ms = if is_late { schedule.cutoff(interval) + 1 } else { schedule.close(interval) };
-            let delivery = courier.deliver(parcel.clone(), SendOptions::default().first_sent(sent_ms)).await;
+            let delivery = uploader.deliver(parcel.clone(), SendOptions::default().first_sent(sent_ms)).await;
             let expected = if is_late { Verdict::Late } else { Verdict::Saved };
             ensure!(delivery.outcome == Some(expected), "meter {meter}, interval {interval}: {delivery:?}");
             Ok(())

@@ -1,11 +1,11 @@
-//! Bounds what a courier holds for senders that it cannot tell from attackers.
+//! Bounds what an uploader holds for senders that it cannot tell from attackers.
 //!
 //! Only the operators can tell a reading from junk, and some junk never gets a final answer: a copy of a real parcel
 //! with two tickets spoiled, say, while a third operator is down. If newcomers were refused for want of room, such junk
 //! would lock out every meter. So room is made by giving up on the oldest upload that a quorum has taken. Its readings
 //! are safe with the operators, and their meters need only ask again for the receipts.
 
-use super::shipment::Shipment;
+use super::active_upload::ActiveUpload;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Weak;
@@ -19,16 +19,16 @@ pub(super) const UPLOAD_PLACES: usize = 16;
 const CONGESTED_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Room {
+pub(super) struct Capacity {
     /// One for each report in an unfinished upload, and [`UPLOAD_PLACES`] for each upload.
     places: AtomicUsize,
     /// When each upload left, until `f + 1` operators have taken it.
     leaving: Mutex<BTreeMap<u64, Instant>>,
     /// The unfinished uploads that a quorum has taken, by age.
-    taken: Mutex<BTreeMap<u64, Weak<Shipment>>>,
+    taken: Mutex<BTreeMap<u64, Weak<ActiveUpload>>>,
 }
 
-impl Room {
+impl Capacity {
     pub fn places(&self) -> usize {
         self.places.load(Relaxed)
     }
@@ -49,8 +49,8 @@ impl Room {
         self.leaving.lock().remove(&serial);
     }
 
-    pub fn note_taken(&self, serial: u64, shipment: Weak<Shipment>) {
-        self.taken.lock().insert(serial, shipment);
+    pub fn note_taken(&self, serial: u64, upload: Weak<ActiveUpload>) {
+        self.taken.lock().insert(serial, upload);
     }
 
     pub fn vacate(&self, serial: u64, reports: usize) {
@@ -63,13 +63,13 @@ impl Room {
     pub fn make(&self, places_max: usize) -> Result<(), Full> {
         while self.places() >= places_max {
             let (_, oldest) = self.taken.lock().pop_first().ok_or(Full)?;
-            oldest.upgrade().inspect(|shipment| shipment.give_up());
+            oldest.upgrade().inspect(|upload| upload.give_up());
         }
         Ok(())
     }
 }
 
-/// The courier holds all that it may, and the operators have yet to take any of it.
+/// The uploader holds all that it may, and the operators have yet to take any of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("too many reports are waiting to reach the operators")]
 pub struct Full;

@@ -1,6 +1,6 @@
-//! A courier for each epoch.
+//! An uploader for each epoch.
 
-use gridsum_client::{Courier, Follower};
+use gridsum_client::{Follower, Uploader};
 use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use parking_lot::Mutex;
@@ -8,30 +8,30 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// Making a courier reads files, so a failure stands for this long, however many parcels come.
+/// Making an uploader reads files, so a failure stands for this long, however many parcels come.
 const FAILURE_STANDS: Duration = Duration::from_secs(1);
 
-/// Makes a courier, or says why it cannot.
-pub type MakeCourier = Box<dyn Fn(Arc<Committee>) -> Result<Courier, String> + Send + Sync>;
+/// Makes an uploader, or says why it cannot.
+pub type MakeUploader = Box<dyn Fn(Arc<Committee>) -> Result<Uploader, String> + Send + Sync>;
 
 /// A gateway's ways to whichever committee is in charge.
-pub struct Couriers {
+pub struct Uploaders {
     pub(crate) follower: Follower,
-    make: MakeCourier,
+    make: MakeUploader,
     /// By epoch. One that is not used has no connections.
     made: Mutex<BTreeMap<u32, Creation>>,
 }
 
-type Creation = (Instant, Result<Courier, String>);
+type Creation = (Instant, Result<Uploader, String>);
 
-impl Couriers {
+impl Uploaders {
     /// `make` is called with an epoch's first report, so it can read a newcomer's token as late as possible.
-    pub fn new(follower: Follower, make: MakeCourier) -> Self {
+    pub fn new(follower: Follower, make: MakeUploader) -> Self {
         Self { follower, make, made: Mutex::default() }
     }
 
-    /// The courier to the committee of an interval.
-    pub fn to(&self, interval: Interval) -> Result<Courier, String> {
+    /// The uploader to the committee of an interval.
+    pub fn to(&self, interval: Interval) -> Result<Uploader, String> {
         let charter = self.follower.charter();
         let committee = charter.committee_at(interval);
         let (epoch, mut made) = (committee.terms().epoch, self.made.lock());
@@ -46,7 +46,7 @@ impl Couriers {
     }
 
     /// The newest epoch's first.
-    pub(crate) fn all(&self) -> Vec<Courier> {
+    pub(crate) fn all(&self) -> Vec<Uploader> {
         self.made.lock().values().rev().filter_map(|(_, result)| result.clone().ok()).collect()
     }
 }

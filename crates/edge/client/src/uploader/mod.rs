@@ -3,25 +3,25 @@
 //! Reports that arrive together are gathered in a batch, and the batch becomes one upload. A task for each upload
 //! sends the same reports to every operator, and asks each again at its own pace, so no operator waits for another.
 
+mod active_upload;
 mod batch;
+mod capacity;
 mod config;
-mod room;
-mod shipment;
 mod vetting;
 
-pub use config::{Batching, CourierConfig, SendOptions};
+pub use capacity::Full;
+pub use config::{Batching, SendOptions, UploaderConfig};
 pub use gridsum_meter::{Delivery, Notices};
-pub use room::Full;
 
 use crate::link::{ByteCounter, Link, LinkError, Traffic};
 use crate::now_ms;
-use batch::{Batch, BatchKey, Reply};
+use batch::{BatchKey, Completion, UploadBatch};
+use capacity::{Capacity, UPLOAD_PLACES};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::upload::UPLOAD_REPORTS_MAX;
 use gridsum_protocol::{Operator, Slice};
 use parking_lot::Mutex;
-use room::{Room, UPLOAD_PLACES};
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::pin::Pin;
@@ -37,13 +37,13 @@ use tokio_util::task::TaskTracker;
 ///
 /// It holds about a kilobyte for each report that a caller waits for, so callers bound how many they wait for.
 #[derive(Clone)]
-pub struct Courier(Arc<Depot>);
+pub struct Uploader(Arc<UploaderState>);
 
-impl Courier {
+impl Uploader {
     /// Prepares to reach every worker in the committee file. Connections open on first use.
     ///
-    /// Call it inside a Tokio runtime. All the courier's work is then done there, whichever thread asks.
-    pub fn new(committee: Arc<Committee>, config: CourierConfig) -> Result<Self, LinkError> {
+    /// Call it inside a Tokio runtime. All the uploader's work is then done there, whichever thread asks.
+    pub fn new(committee: Arc<Committee>, config: UploaderConfig) -> Result<Self, LinkError> {
         let counter = Arc::<ByteCounter>::default();
         let mut routes = Vec::new();
         for member in &committee.terms().members {
@@ -54,7 +54,7 @@ impl Courier {
                 urls.map(|url| Link::new(&url, &access, connections, counter.clone()))
                     .collect::<Result<_, _>>()
             };
-            routes.push(Route {
+            routes.push(OperatorLinks {
                 workers: links("/v1/reports", config.connections)?,
                 manifests: links("/v1/manifests", 1)?,
                 straggler_bytes: Semaphore::new(config.straggler_bytes_max),
@@ -63,16 +63,16 @@ impl Courier {
         }
         let tasks = TaskTracker::new();
         tasks.close();
-        let (batches, batches_begun, room) = Default::default();
+        let (batches, batches_begun, capacity) = Default::default();
         let runtime = Handle::current();
-        Ok(Self(Arc::new(Depot {
+        Ok(Self(Arc::new(UploaderState {
             committee,
             config,
             routes,
             counter,
             batches,
             batches_begun,
-            room,
+            capacity,
             tasks,
             runtime,
         })))
@@ -83,30 +83,30 @@ impl Courier {
     /// There is no deadline but the caller's. Dropping the result stops the retries, though not the first send.
     pub fn deliver(&self, parcel: Parcel, options: SendOptions) -> PendingDelivery {
         let (reply, pending) = oneshot::channel();
-        self.0.gather(parcel, &options, Reply::Awaited(reply));
+        self.0.gather(parcel, &options, Completion::Awaited(reply));
         PendingDelivery(pending)
     }
 
-    /// Makes room for one more call of [`Self::relay`], within the bounds in [`CourierConfig`].
+    /// Makes room for one more call of [`Self::relay`], within the bounds in [`UploaderConfig`].
     pub fn make_room(&self) -> Result<(), Full> {
-        self.0.room.make(self.0.config.relayed_reports_max)
+        self.0.capacity.make(self.0.config.relayed_reports_max)
     }
 
     /// Starts to deliver a stranger's report at once.
     ///
     /// `then` is called once, on any thread, and must not block. It gets no outcome if the report was given up on.
     pub fn relay(&self, parcel: Parcel, then: impl FnOnce(Delivery) + Send + 'static) {
-        self.0.gather(parcel, &SendOptions::default(), Reply::Called(Box::new(then)));
+        self.0.gather(parcel, &SendOptions::default(), Completion::Called(Box::new(then)));
     }
 
     /// Whether reports are queueing on the way out. A few slow or dead operators do not make it so.
     pub fn is_congested(&self) -> bool {
-        self.0.room.is_congested()
+        self.0.capacity.is_congested()
     }
 
     /// Roughly how many reports it holds.
     pub fn backlog(&self) -> usize {
-        self.0.room.places()
+        self.0.capacity.places()
     }
 
     /// Waits until nothing is on its way, not even to the slow operators. Call it before the process exits.
@@ -144,68 +144,69 @@ impl Future for PendingDelivery {
     }
 }
 
-struct Depot {
+struct UploaderState {
     committee: Arc<Committee>,
-    config: CourierConfig,
+    config: UploaderConfig,
     /// One for each operator.
-    routes: Vec<Route>,
+    routes: Vec<OperatorLinks>,
     counter: Arc<ByteCounter>,
-    batches: Mutex<HashMap<BatchKey, Batch>>,
+    batches: Mutex<HashMap<BatchKey, UploadBatch>>,
     batches_begun: AtomicU64,
-    room: Room,
+    capacity: Capacity,
     tasks: TaskTracker,
     runtime: Handle,
 }
 
-impl Depot {
-    fn gather(self: &Arc<Self>, parcel: Parcel, options: &SendOptions, reply: Reply) {
+impl UploaderState {
+    fn gather(self: &Arc<Self>, parcel: Parcel, options: &SendOptions, reply: Completion) {
         // A report that is said to be late is lost, so a clock that has just jumped ahead is not believed.
         let now = *gridsum_clock::plausible_ms().start();
         let key = BatchKey::new(&self.committee, &parcel, options, options.first_sent_ms.unwrap_or(now));
-        self.room.occupy(1);
+        self.capacity.occupy(1);
         let (batching, mut batches) = (self.config.batching, self.batches.lock());
         let mut entry = match batches.entry(key) {
             Entry::Occupied(entry) => entry,
             Entry::Vacant(entry) => {
-                self.room.occupy(UPLOAD_PLACES);
-                let batch = Batch::new(key, self.batches_begun.fetch_add(1, Relaxed));
+                self.capacity.occupy(UPLOAD_PLACES);
+                let batch = UploadBatch::new(key, self.batches_begun.fetch_add(1, Relaxed));
                 let linger = key.linger(self.committee.schedule(), batching.linger, now);
-                self.tasks.spawn_on(self.clone().ship_after(linger, key, batch.serial), &self.runtime);
+                self.tasks
+                    .spawn_on(self.clone().start_upload_after(linger, key, batch.serial), &self.runtime);
                 entry.insert_entry(batch)
             }
         };
         entry.get_mut().push(parcel, reply);
         if entry.get().parcels.len() >= batching.reports_max.min(UPLOAD_REPORTS_MAX) {
-            self.ship(entry.remove());
+            self.start_upload(entry.remove());
         }
     }
 
-    async fn ship_after(self: Arc<Self>, linger: Duration, key: BatchKey, serial: u64) {
+    async fn start_upload_after(self: Arc<Self>, linger: Duration, key: BatchKey, serial: u64) {
         tokio::time::sleep(linger).await;
         if let Entry::Occupied(entry) = self.batches.lock().entry(key)
             && entry.get().serial == serial
         {
-            self.ship(entry.remove());
+            self.start_upload(entry.remove());
         }
     }
 
-    fn ship(self: &Arc<Self>, batch: Batch) {
-        self.room.note_leaving(batch.serial);
-        self.tasks.spawn_on(shipment::run(self.clone(), batch), &self.runtime);
+    fn start_upload(self: &Arc<Self>, batch: UploadBatch) {
+        self.capacity.note_leaving(batch.serial);
+        self.tasks.spawn_on(active_upload::run(self.clone(), batch), &self.runtime);
     }
 }
 
 /// The way to one operator.
-struct Route {
+struct OperatorLinks {
     workers: Vec<Link>,
     /// On connections of their own, so that they do not queue behind uploads.
     manifests: Vec<Link>,
-    /// Room for uploads that have their final answers but have not reached this operator yet.
+    /// Capacity for uploads that have their final answers but have not reached this operator yet.
     straggler_bytes: Semaphore,
     trouble: Mutex<Option<LinkError>>,
 }
 
-impl Route {
+impl OperatorLinks {
     fn worker(&self, slice: Slice) -> Option<&Link> {
         self.workers.get(usize::from(slice))
     }

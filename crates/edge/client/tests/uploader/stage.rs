@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use gridsum_client::now_ms;
-use gridsum_client::{Courier, CourierConfig};
+use gridsum_client::{Uploader, UploaderConfig};
 use gridsum_crypto::Point;
 use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
@@ -104,8 +104,8 @@ impl Stage {
         Self { committee, actors }
     }
 
-    pub fn courier(&self, config: CourierConfig) -> Courier {
-        Courier::new(self.committee.clone(), config).unwrap()
+    pub fn uploader(&self, config: UploaderConfig) -> Uploader {
+        Uploader::new(self.committee.clone(), config).unwrap()
     }
 
     pub fn seen_by(&self, operator: u8) -> Vec<Seen> {

@@ -1,6 +1,6 @@
 //! Asking the operators which parcels are junk, without sending the parcels.
 
-use super::Courier;
+use super::Uploader;
 use futures::stream::{FuturesUnordered, StreamExt};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::manifest::{MANIFEST_BYTES_MAX, Manifest, Objections};
@@ -12,7 +12,7 @@ use tokio::time::timeout;
 /// It runs out only if more than `f` operators hang.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-impl Courier {
+impl Uploader {
     /// Says of each parcel whether `f + 1` operators know its ticket, and so at least one honest one, or else why not.
     ///
     /// The parcels must be of this interval and slice, and no more than fit an upload. A quorum's answers are enough,
@@ -20,10 +20,10 @@ impl Courier {
     pub async fn vet(&self, interval: Interval, slice: Slice, parcels: &[Parcel]) -> Vec<Result<(), Notice>> {
         let threshold = self.committee().threshold();
         let ask = |operator| {
-            let (depot, manifest) = (self.0.clone(), Manifest::new(interval, parcels, operator));
+            let (shared, manifest) = (self.0.clone(), Manifest::new(interval, parcels, operator));
             // It goes on when its answer is no longer needed, since servers take cancelled requests for an attack.
             self.0.runtime.spawn(async move {
-                let link = depot.routes[operator.index()].manifests.get(usize::from(slice))?;
+                let link = shared.routes[operator.index()].manifests.get(usize::from(slice))?;
                 let answer = link.fetch(wire::encode_versioned(&manifest).into(), MANIFEST_BYTES_MAX);
                 wire::decode_versioned::<Objections>(&timeout(PATIENCE, answer).await.ok()?.ok()?).ok()
             })

@@ -1,10 +1,10 @@
-//! Measures the courier: `cargo test --release -p gridsum-client --test courier -- --ignored --nocapture NAME`.
+//! Measures the uploader: `cargo test --release -p gridsum-client --test uploader -- --ignored --nocapture NAME`.
 //!
-//! CPU time is that of the courier's threads alone. Memory is the whole process's, actors included.
+//! CPU time is that of the uploader's threads alone. Memory is the whole process's, actors included.
 
 use crate::stage::{ACKS, Role, Stage, report};
-use gridsum_client::courier::Batching;
-use gridsum_client::{CourierConfig, SendOptions};
+use gridsum_client::uploader::Batching;
+use gridsum_client::{SendOptions, UploaderConfig};
 use std::fs;
 use std::time::{Duration, Instant};
 use tokio::runtime::Builder;
@@ -18,7 +18,7 @@ fn in_batches() {
         measure(
             1000 * reports_max.max(50) as u64,
             [ACKS; 7],
-            CourierConfig { batching, ..CourierConfig::default() },
+            UploaderConfig { batching, ..UploaderConfig::default() },
         );
     }
 }
@@ -30,7 +30,7 @@ fn two_million_outstanding_with_two_operators_paused() {
     measure(
         2_000_000,
         [Role::Paused, Role::Stonewalls, slow, slow, slow, slow, slow],
-        CourierConfig::default(),
+        UploaderConfig::default(),
     );
 }
 
@@ -40,10 +40,10 @@ fn two_million_outstanding_with_two_operators_paused() {
 fn against_a_stone_wall() {
     Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap().block_on(async {
         let stage = Stage::new([Role::Stonewalls, ACKS, ACKS, ACKS, ACKS, ACKS, Role::Dead], 1).await;
-        let courier =
-            stage.courier(CourierConfig { straggler_bytes_max: 64 << 20, ..CourierConfig::default() });
+        let uploader =
+            stage.uploader(UploaderConfig { straggler_bytes_max: 64 << 20, ..UploaderConfig::default() });
         for round in 1..=100 {
-            crate::deliver(&courier, 0..20_000, SendOptions::default()).await;
+            crate::deliver(&uploader, 0..20_000, SendOptions::default()).await;
             if round % 25 == 0 {
                 println!("after {} reports: {}", round * 20_000, peak_memory());
             }
@@ -51,16 +51,16 @@ fn against_a_stone_wall() {
     });
 }
 
-fn measure(reports: u64, roles: [Role; 7], config: CourierConfig) {
+fn measure(reports: u64, roles: [Role; 7], config: UploaderConfig) {
     let runtime = |name| Builder::new_multi_thread().worker_threads(8).thread_name(name).enable_all().build();
-    let (actors, couriers) = (runtime("actor").unwrap(), runtime("courier").unwrap());
+    let (actors, uploaders) = (runtime("actor").unwrap(), runtime("uploader").unwrap());
     let stage = actors.block_on(Stage::new(roles, 1));
-    let courier = couriers.block_on(async { stage.courier(config) });
+    let uploader = uploaders.block_on(async { stage.uploader(config) });
     let start = Instant::now();
     let pending: Vec<_> =
-        (0..reports).map(|meter| courier.deliver(report(meter), SendOptions::default())).collect();
+        (0..reports).map(|meter| uploader.deliver(report(meter), SendOptions::default())).collect();
     let handed_over = start.elapsed();
-    couriers.block_on(async {
+    uploaders.block_on(async {
         for delivery in pending {
             assert!(delivery.await.outcome.is_some());
         }
@@ -68,9 +68,9 @@ fn measure(reports: u64, roles: [Role; 7], config: CourierConfig) {
     println!(
         "{reports} reports handed over in {handed_over:.1?} and saved in {:.1?}; each cost {:.1} us, {} bytes out, {} in; {}",
         start.elapsed(),
-        cpu_ns("courier") as f64 / 1e3 / reports as f64,
-        courier.traffic().sent / reports,
-        courier.traffic().received / reports,
+        cpu_ns("uploader") as f64 / 1e3 / reports as f64,
+        uploader.traffic().sent / reports,
+        uploader.traffic().received / reports,
         peak_memory(),
     );
 }

@@ -1,7 +1,7 @@
 //! One upload, from its first send until every report in it has finished.
 
-use super::batch::{Batch, BatchKey, Reply};
-use super::{Depot, now_ms};
+use super::batch::{BatchKey, Completion, UploadBatch};
+use super::{UploaderState, now_ms};
 use crate::link::{LinkError, request_cost};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -21,48 +21,48 @@ use tokio::time::{Instant, sleep, timeout};
 /// only adds to the load. A dead link is noticed much sooner, by its silence.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(UPLOAD_S_MAX as u64 + 60);
 
-pub(super) async fn run(depot: Arc<Depot>, batch: Batch) {
-    let (shipment, first_attempts) = Shipment::new(depot, batch);
-    let shipment = Arc::new(shipment);
-    let errands = first_attempts.into_iter().map(|(operator, first)| shipment.serve(operator, first));
-    // Unlike `join_all`, this frees each errand as it ends, and polls only those that were woken.
-    let mut errands: FuturesUnordered<_> = errands.collect();
-    while errands.next().await.is_some() {}
-    shipment.give_up();
+pub(super) async fn run(shared: Arc<UploaderState>, batch: UploadBatch) {
+    let (upload, first_attempts) = ActiveUpload::new(shared, batch);
+    let upload = Arc::new(upload);
+    let requests = first_attempts.into_iter().map(|(operator, first)| upload.serve(operator, first));
+    // Unlike `join_all`, this frees each request as it ends, and polls only those that were woken.
+    let mut requests: FuturesUnordered<_> = requests.collect();
+    while requests.next().await.is_some() {}
+    upload.give_up();
 }
 
-pub(super) struct Shipment {
-    depot: Arc<Depot>,
+pub(super) struct ActiveUpload {
+    shared: Arc<UploaderState>,
     key: BatchKey,
     serial: u64,
     /// Dropped when the last report finishes, so that slow operators hold on to nothing but their request.
-    open: Mutex<Option<Open>>,
+    open: Mutex<Option<Unfinished>>,
     done: SetOnce<()>,
 }
 
 /// The body is the reports, which all operators' requests share, and then this operator's tickets.
-type Request = (Attempt, [Bytes; 2]);
+type UploadRequest = (Attempt, [Bytes; 2]);
 
-impl Shipment {
-    fn new(depot: Arc<Depot>, batch: Batch) -> (Self, Vec<(Operator, Request)>) {
-        let Batch { key, serial, parcels, replies } = batch;
+impl ActiveUpload {
+    fn new(shared: Arc<UploaderState>, batch: UploadBatch) -> (Self, Vec<(Operator, UploadRequest)>) {
+        let UploadBatch { key, serial, parcels, replies } = batch;
         let names: Vec<_> = parcels.iter().map(|parcel| (parcel.meter(), parcel.id())).collect();
         let tickets = |operator| Upload::encode_tickets(parcels.iter().map(|parcel| parcel.ticket(operator)));
-        let open = Open {
-            tracker: Tracker::new(depot.committee.clone(), key.interval, &names),
+        let open = Unfinished {
+            tracker: Tracker::new(shared.committee.clone(), key.interval, &names),
             reports: Upload::encode_reports(
                 key.interval,
                 key.late,
                 parcels.iter().map(|it| &it.report()[..]),
             ),
-            tickets: depot.committee.threshold().operators().map(tickets).collect(),
+            tickets: shared.committee.threshold().operators().map(tickets).collect(),
             replies,
             takers: OperatorSet::default(),
-            patient_until: Instant::now() + depot.config.relay_patience,
+            patient_until: Instant::now() + shared.config.relay_patience,
         };
         let first = |operator| Some((operator, open.request(&key, operator)?));
         let first_attempts = key.targets.iter().filter_map(first).collect();
-        (Self { depot, key, serial, open: Mutex::new(Some(open)), done: SetOnce::new() }, first_attempts)
+        (Self { shared, key, serial, open: Mutex::new(Some(open)), done: SetOnce::new() }, first_attempts)
     }
 
     /// Finishes every report as it stands. Requests that are still to arrive go on as stragglers.
@@ -71,8 +71,8 @@ impl Shipment {
     }
 
     /// Asks one operator until it has given every verdict that is still needed.
-    async fn serve(self: &Arc<Self>, operator: Operator, first: Request) {
-        let route = &self.depot.routes[operator.index()];
+    async fn serve(self: &Arc<Self>, operator: Operator, first: UploadRequest) {
+        let route = &self.shared.routes[operator.index()];
         let mut slice = self.key.slice;
         let mut backoff = Backoff::default();
         let mut next = Some(first);
@@ -97,9 +97,9 @@ impl Shipment {
         attempt: &mut Attempt,
         body: [Bytes; 2],
     ) -> Result<(), LinkError> {
-        let route = &self.depot.routes[operator.index()];
+        let route = &self.shared.routes[operator.index()];
         let Some(link) = route.worker(slice) else { return Ok(()) };
-        let grace = self.depot.config.straggler_grace;
+        let grace = self.shared.config.straggler_grace;
         let cost = request_cost(&body);
         let mut response = {
             let out_of_patience = async {
@@ -133,19 +133,19 @@ impl Shipment {
     /// A quorum includes `f + 1` honest operators, and what those have on time is counted.
     fn note_taken(self: &Arc<Self>, operator: Operator) {
         self.update(|open| {
-            let threshold = self.depot.committee.threshold();
+            let threshold = self.shared.committee.threshold();
             open.takers.insert(operator);
             if open.takers.len() == threshold.witnesses() {
-                self.depot.room.note_left(self.serial);
+                self.shared.capacity.note_left(self.serial);
             }
             if open.takers.len() == threshold.quorum() {
-                self.depot.room.note_taken(self.serial, Arc::downgrade(self));
+                self.shared.capacity.note_taken(self.serial, Arc::downgrade(self));
             }
         });
     }
 
     /// Changes the open state, if there still is any, and tells whoever waits for a report that this finished.
-    fn update<T>(&self, change: impl FnOnce(&mut Open) -> T) -> Option<T> {
+    fn update<T>(&self, change: impl FnOnce(&mut Unfinished) -> T) -> Option<T> {
         let mut state = self.open.lock();
         let open = state.as_mut()?;
         let result = change(open);
@@ -155,7 +155,7 @@ impl Shipment {
             }
         }
         if open.tracker.is_done() {
-            self.depot.room.vacate(self.serial, open.replies.len());
+            self.shared.capacity.vacate(self.serial, open.replies.len());
             *state = None;
             let _ = self.done.set(());
         }
@@ -163,19 +163,19 @@ impl Shipment {
     }
 }
 
-struct Open {
+struct Unfinished {
     tracker: Tracker,
     reports: Bytes,
     /// By operator.
     tickets: Vec<Bytes>,
-    replies: Vec<Option<Reply>>,
+    replies: Vec<Option<Completion>>,
     /// The operators that have read the whole upload.
     takers: OperatorSet,
     patient_until: Instant,
 }
 
-impl Open {
-    fn retry(&mut self, key: &BatchKey, operator: Operator) -> Option<Request> {
+impl Unfinished {
+    fn retry(&mut self, key: &BatchKey, operator: Operator) -> Option<UploadRequest> {
         let overdue = Instant::now() >= self.patient_until;
         let abandoned =
             |position: usize| self.replies[position].as_ref().is_none_or(|reply| reply.is_abandoned(overdue));
@@ -183,7 +183,7 @@ impl Open {
         self.request(key, operator)
     }
 
-    fn request(&self, key: &BatchKey, operator: Operator) -> Option<Request> {
+    fn request(&self, key: &BatchKey, operator: Operator) -> Option<UploadRequest> {
         let attempt = self.tracker.attempt(operator)?;
         let tickets = &self.tickets[operator.index()];
         if attempt.groups().len() == self.replies.len().div_ceil(GROUP_REPORTS) {

@@ -12,34 +12,34 @@ use tokio::sync::oneshot;
 /// What counts is arrival at the operators, so a batch waits for at most one part in this many of the time left.
 const LINGER_SHARE: u32 = 32;
 
-pub(super) struct Batch {
+pub(super) struct UploadBatch {
     pub key: BatchKey,
     /// Higher in each later batch.
     pub serial: u64,
     pub parcels: Vec<Parcel>,
-    pub replies: Vec<Option<Reply>>,
+    pub replies: Vec<Option<Completion>>,
 }
 
-impl Batch {
+impl UploadBatch {
     pub fn new(key: BatchKey, serial: u64) -> Self {
         Self { key, serial, parcels: Vec::new(), replies: Vec::new() }
     }
 
-    pub fn push(&mut self, parcel: Parcel, reply: Reply) {
+    pub fn push(&mut self, parcel: Parcel, reply: Completion) {
         self.parcels.push(parcel);
         self.replies.push(Some(reply));
     }
 }
 
 /// Who is told what became of a report.
-pub(super) enum Reply {
+pub(super) enum Completion {
     /// A caller that may stop waiting.
     Awaited(oneshot::Sender<Delivery>),
     /// A function, which is called in any case.
     Called(Box<dyn FnOnce(Delivery) + Send>),
 }
 
-impl Reply {
+impl Completion {
     pub fn send(self, delivery: Delivery) {
         match self {
             Self::Awaited(sender) => drop(sender.send(delivery)),

@@ -1,4 +1,4 @@
-//! The courier against operators that are honest, broken or lying.
+//! The uploader against operators that are honest, broken or lying.
 #![allow(clippy::unwrap_used)]
 
 mod load;
@@ -6,8 +6,8 @@ mod stage;
 
 use futures::future::join_all;
 use gridsum_client::access::Access;
-use gridsum_client::courier::Batching;
-use gridsum_client::{Courier, CourierConfig, Delivery, SendOptions};
+use gridsum_client::uploader::Batching;
+use gridsum_client::{Delivery, SendOptions, Uploader, UploaderConfig};
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::upload::UPLOAD_S_MAX;
 use gridsum_protocol::{MeterId, OperatorSet, wire};
@@ -18,13 +18,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// Tests run on one thread, so no batch leaves before all of these are in it.
-async fn deliver(courier: &Courier, meters: Range<MeterId>, options: SendOptions) -> Vec<Delivery> {
-    join_all(meters.map(|meter| courier.deliver(report(meter), options))).await
+async fn deliver(uploader: &Uploader, meters: Range<MeterId>, options: SendOptions) -> Vec<Delivery> {
+    join_all(meters.map(|meter| uploader.deliver(report(meter), options))).await
 }
 
 async fn outcome(roles: [Role; 7]) -> Delivery {
     let stage = Stage::new(roles, 1).await;
-    let delivery = stage.courier(CourierConfig::default()).deliver(report(1), SendOptions::default()).await;
+    let delivery = stage.uploader(UploaderConfig::default()).deliver(report(1), SendOptions::default()).await;
     assert_eq!(delivery.receipt().map(|receipt| receipt.verify(&stage.committee).unwrap()), delivery.outcome);
     delivery
 }
@@ -32,15 +32,15 @@ async fn outcome(roles: [Role; 7]) -> Delivery {
 #[tokio::test]
 async fn all_operators_get_the_same_upload_and_each_report_a_small_receipt() {
     let stage = Stage::new([ACKS; 7], 1).await;
-    let courier = stage.courier(CourierConfig::default());
-    for (meter, delivery) in (0..).zip(deliver(&courier, 0..100, SendOptions::default()).await) {
+    let uploader = stage.uploader(UploaderConfig::default());
+    for (meter, delivery) in (0..).zip(deliver(&uploader, 0..100, SendOptions::default()).await) {
         let receipt = delivery.receipt().unwrap();
         assert_eq!(receipt.verify(&stage.committee), Ok(Verdict::Saved));
         assert_eq!((receipt.meter, receipt.report), (meter, report(meter).id()));
         assert_eq!(delivery.ackers().len(), 5, "no more signatures are verified than it takes");
         assert!(wire::encode_versioned(&receipt).len() <= 577);
     }
-    courier.idle().await;
+    uploader.idle().await;
     assert_eq!(stage.seen_by(1).len(), 1);
     assert!((2..=7).all(|operator| stage.seen_by(operator) == stage.seen_by(1)));
     assert_eq!(
@@ -52,17 +52,19 @@ async fn all_operators_get_the_same_upload_and_each_report_a_small_receipt() {
         .len(),
         702
     );
-    assert!(courier.traffic().sent > 700 * report(0).report().len() as u64 && courier.traffic().received > 0);
+    assert!(
+        uploader.traffic().sent > 700 * report(0).report().len() as u64 && uploader.traffic().received > 0
+    );
 }
 
 #[tokio::test]
 async fn in_batches_of_one_each_report_is_a_request() {
     let stage = Stage::new([ACKS; 7], 1).await;
     let batching = Batching { reports_max: 1, ..Batching::default() };
-    let courier = stage.courier(CourierConfig { batching, ..CourierConfig::default() });
-    let deliveries = deliver(&courier, 0..600, SendOptions::default()).await;
+    let uploader = stage.uploader(UploaderConfig { batching, ..UploaderConfig::default() });
+    let deliveries = deliver(&uploader, 0..600, SendOptions::default()).await;
     assert!(deliveries.iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));
-    courier.idle().await;
+    uploader.idle().await;
     assert!((1..=7).all(|operator| stage.seen_by(operator).len() == 600));
 }
 
@@ -70,11 +72,11 @@ async fn in_batches_of_one_each_report_is_a_request() {
 async fn batches_split_by_size_slice_and_lateness() {
     let stage = Stage::new([ACKS; 7], 2).await;
     let batching = Batching { reports_max: 40, ..Batching::default() };
-    let courier = stage.courier(CourierConfig { batching, ..CourierConfig::default() });
+    let uploader = stage.uploader(UploaderConfig { batching, ..UploaderConfig::default() });
     let cutoff = stage.committee.schedule().cutoff(0);
-    let send = |meter| courier.deliver(report(meter), SendOptions::default().first_sent(cutoff + meter % 2));
+    let send = |meter| uploader.deliver(report(meter), SendOptions::default().first_sent(cutoff + meter % 2));
     join_all((0..400).map(send)).await;
-    courier.idle().await;
+    uploader.idle().await;
     for seen in stage.seen_by(1) {
         assert!(seen.meters.len() <= 40);
         for meter in seen.meters {
@@ -97,10 +99,10 @@ async fn two_faulty_operators_of_any_kind_do_not_stop_the_rest() {
 async fn forged_and_repeated_acks_do_not_make_five() {
     let stage =
         Stage::new([Role::Forges, Role::Forges, Role::Junk, Role::Babbles, ACKS, ACKS, ACKS], 1).await;
-    let courier = stage.courier(CourierConfig::default());
-    let delivery = courier.deliver(report(1), SendOptions { once: true, ..SendOptions::default() }).await;
+    let uploader = stage.uploader(UploaderConfig::default());
+    let delivery = uploader.deliver(report(1), SendOptions { once: true, ..SendOptions::default() }).await;
     assert_eq!((delivery.outcome, delivery.ackers()), (None, OperatorSet(0b111_1000)));
-    assert_eq!(courier.troubles().len(), 4);
+    assert_eq!(uploader.troubles().len(), 4);
 }
 
 #[tokio::test]
@@ -120,7 +122,8 @@ async fn three_refusals_end_it_with_no_outcome() {
 #[tokio::test]
 async fn a_retry_carries_only_the_groups_that_wait_and_the_receipt_stays_small() {
     let stage = Stage::new([Role::Hesitates(40), ACKS, ACKS, ACKS, ACKS, Role::Dead, Role::Dead], 1).await;
-    let deliveries = deliver(&stage.courier(CourierConfig::default()), 0..100, SendOptions::default()).await;
+    let deliveries =
+        deliver(&stage.uploader(UploaderConfig::default()), 0..100, SendOptions::default()).await;
     let receipt = deliveries[40].receipt().unwrap();
     assert_eq!((receipt.verify(&stage.committee), receipt.placements.len()), (Ok(Verdict::Saved), 1));
     let [first, retry] = &stage.seen_by(1)[..] else { panic!("{:?}", stage.seen_by(1)) };
@@ -132,15 +135,15 @@ async fn a_retry_carries_only_the_groups_that_wait_and_the_receipt_stays_small()
 #[tokio::test]
 async fn a_redirection_is_followed() {
     let stage = Stage::new([Role::Redirects; 7], 2).await;
-    let deliveries = deliver(&stage.courier(CourierConfig::default()), 0..20, SendOptions::default()).await;
+    let deliveries = deliver(&stage.uploader(UploaderConfig::default()), 0..20, SendOptions::default()).await;
     assert!(deliveries.iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));
 }
 
 #[tokio::test]
 async fn a_dying_meter_sends_once_to_its_chosen_few() {
     let stage = Stage::new([ACKS, ACKS, Role::Notes(Notice::Busy), ACKS, ACKS, ACKS, ACKS], 1).await;
-    let courier = stage.courier(CourierConfig::default());
-    let delivery = courier.deliver(report(1), SendOptions::once_to(OperatorSet(0b10101))).await;
+    let uploader = stage.uploader(UploaderConfig::default());
+    let delivery = uploader.deliver(report(1), SendOptions::once_to(OperatorSet(0b10101))).await;
     assert_eq!((delivery.outcome, delivery.ackers()), (None, OperatorSet(0b10001)));
     assert_eq!([1, 2, 3, 4, 5, 6, 7].map(|operator| stage.seen_by(operator).len()), [1, 0, 1, 0, 1, 0, 0]);
 }
@@ -154,8 +157,8 @@ async fn an_upload_is_not_sent_again_while_the_door_may_still_be_open_for_it() {
         }
     });
     let stage = Stage::new([Role::Slow(Duration::from_secs(UPLOAD_S_MAX.into())); 7], 1).await;
-    let courier = stage.courier(CourierConfig::default());
-    let delivery = courier.deliver(report(1), SendOptions::default());
+    let uploader = stage.uploader(UploaderConfig::default());
+    let delivery = uploader.deliver(report(1), SendOptions::default());
     let delivery = tokio::time::timeout(Duration::from_secs(300), delivery).await.unwrap();
     assert_eq!((delivery.outcome, stage.seen_by(1).len()), (Some(Verdict::Saved), 1));
 }
@@ -163,26 +166,26 @@ async fn an_upload_is_not_sent_again_while_the_door_may_still_be_open_for_it() {
 #[tokio::test]
 async fn retries_stop_when_nobody_waits() {
     let stage = Stage::new([Role::Notes(Notice::Busy); 7], 1).await;
-    let courier = stage.courier(CourierConfig::default());
-    drop(courier.deliver(report(1), SendOptions::default()));
-    courier.idle().await;
+    let uploader = stage.uploader(UploaderConfig::default());
+    drop(uploader.deliver(report(1), SendOptions::default()));
+    uploader.idle().await;
     assert_eq!(stage.seen_by(1).len(), 1);
 }
 
 #[tokio::test]
 async fn what_is_held_for_an_operator_that_takes_nothing_is_let_go() {
     let stage = Stage::new([Role::Stonewalls, Role::Paused, ACKS, ACKS, ACKS, ACKS, ACKS], 1).await;
-    let courier = stage.courier(CourierConfig {
+    let uploader = stage.uploader(UploaderConfig {
         connections: 1,
         straggler_grace: Duration::from_secs(3600),
         straggler_bytes_max: 0,
-        ..CourierConfig::default()
+        ..UploaderConfig::default()
     });
     while stage.actors[0].hang_ups.load(Relaxed) == 0 {
-        assert!(courier.traffic().sent < 1 << 30, "the connection is never closed");
-        deliver(&courier, 0..1024, SendOptions::default()).await;
+        assert!(uploader.traffic().sent < 1 << 30, "the connection is never closed");
+        deliver(&uploader, 0..1024, SendOptions::default()).await;
     }
-    courier.idle().await;
+    uploader.idle().await;
 }
 
 #[tokio::test]
@@ -196,13 +199,13 @@ async fn over_tls_a_stranger_is_not_trusted_and_each_operator_sees_its_own_token
             .with_single_cert(vec![made.cert.der().clone()], made.signing_key.into());
     let stage = Stage::behind(Some(Arc::new(server.unwrap()).into()), [ACKS; 7], 1).await;
     let once = SendOptions { once: true, ..SendOptions::default() };
-    assert!(stage.courier(CourierConfig::default()).deliver(report(1), once).await.ackers().is_empty());
+    assert!(stage.uploader(UploaderConfig::default()).deliver(report(1), once).await.ackers().is_empty());
 
     let access = Access { ca_pem: Some(made.cert.pem().into()), token: None };
     let tokens = [(stage.committee.terms().members[1].key, "for two".into())].into();
-    let courier = stage.courier(CourierConfig { access, tokens, ..CourierConfig::default() });
-    assert_eq!(courier.deliver(report(1), once).await.outcome, Some(Verdict::Saved));
-    courier.idle().await;
+    let uploader = stage.uploader(UploaderConfig { access, tokens, ..UploaderConfig::default() });
+    assert_eq!(uploader.deliver(report(1), once).await.outcome, Some(Verdict::Saved));
+    uploader.idle().await;
     assert_eq!(stage.actors[1].token.lock().as_ref().unwrap(), "Bearer for two");
     assert!(stage.actors[0].token.lock().is_none());
 }

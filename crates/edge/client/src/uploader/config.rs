@@ -1,4 +1,4 @@
-//! The courier's settings, and the options for one report.
+//! The uploader's settings, and the options for one report.
 
 use crate::access::Access;
 use gridsum_protocol::keys::PublicKey;
@@ -6,9 +6,9 @@ use gridsum_protocol::{OperatorSet, UnixMs};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// How a [`Courier`](super::Courier) works. The default suits a gateway or a fleet.
+/// How an [`Uploader`](super::Uploader) works. The default suits a gateway or a fleet.
 #[derive(Clone)]
-pub struct CourierConfig {
+pub struct UploaderConfig {
     /// How reports are gathered into uploads.
     pub batching: Batching,
     /// Connections to each worker. One core serves a connection, and a node allows it 65,536 open requests.
@@ -19,7 +19,7 @@ pub struct CourierConfig {
     pub straggler_grace: Duration,
     /// The most bytes of such requests to hold for one operator. This is what a paused operator costs.
     pub straggler_bytes_max: usize,
-    /// The most reports that [`Courier::relay`](super::Courier::relay) holds, at about 2 kB each with their senders' state.
+    /// The most reports that [`Uploader::relay`](super::Uploader::relay) holds, at about 2 kB each with their senders' state.
     pub relayed_reports_max: usize,
     /// How long it goes on asking again about one.
     pub relay_patience: Duration,
@@ -29,7 +29,7 @@ pub struct CourierConfig {
     pub tokens: BTreeMap<PublicKey, String>,
 }
 
-impl Default for CourierConfig {
+impl Default for UploaderConfig {
     fn default() -> Self {
         Self {
             batching: Batching::default(),
