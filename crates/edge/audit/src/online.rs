@@ -2,7 +2,7 @@
 
 use crate::{Audit, Published, bundle};
 use futures::future::{join_all, try_join_all, try_join3};
-use gridsum_client::reader::{Failure, Incomplete, ReadError, Reader, Source, Unanswered};
+use gridsum_client::reader::{Failure, Incomplete, ReadError, Reader, Unanswered, WorkerSource};
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::history::History;
 use gridsum_protocol::report::Stub;
@@ -99,7 +99,10 @@ async fn published(
     Ok((Published { publication: publication.clone(), roster, lists }, history, first))
 }
 
-async fn evidence(source: Source, interval: Interval) -> (Source, Result<Vec<Evidence>, ReadError>) {
+async fn evidence(
+    source: WorkerSource,
+    interval: Interval,
+) -> (WorkerSource, Result<Vec<Evidence>, ReadError>) {
     let late = || source.error(Failure::Unreachable("timed out".into()));
     let evidence =
         timeout(EVIDENCE_PATIENCE, source.evidence(Some(interval))).await.unwrap_or_else(|_| Err(late()));
@@ -141,7 +144,7 @@ impl<W: Write> Download<'_, W> {
         Ok(())
     }
 
-    fn stubs_from(&mut self, source: &Source, slice: Slice, patience: Duration) -> io::Result<Ending> {
+    fn stubs_from(&mut self, source: &WorkerSource, slice: Slice, patience: Duration) -> io::Result<Ending> {
         let (sender, mut runs) = mpsc::channel(1);
         let download = self.runtime.spawn(send_runs(source.clone(), self.publication.clone(), sender));
         loop {
@@ -164,7 +167,7 @@ impl<W: Write> Download<'_, W> {
 
     fn finish(
         mut self,
-        served: impl Iterator<Item = (Source, Result<Vec<Evidence>, ReadError>)>,
+        served: impl Iterator<Item = (WorkerSource, Result<Vec<Evidence>, ReadError>)>,
     ) -> Result<Fetched, FetchError> {
         let mut proofs = BTreeMap::new();
         for (source, evidence) in served {
@@ -200,7 +203,7 @@ enum Ending {
 }
 
 async fn send_runs(
-    source: Source,
+    source: WorkerSource,
     publication: Publication,
     runs: mpsc::Sender<Vec<Stub>>,
 ) -> Result<(), ReadError> {

@@ -19,14 +19,14 @@ const HANDOVER_BYTES_MAX: usize = 1 << 20;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A charter that a gateway keeps up to date.
-pub struct Follower {
+pub struct HandoverFollower {
     charter: Mutex<Arc<Charter>>,
     http: reqwest::Client,
     gateways: Vec<String>,
     direct: bool,
 }
 
-impl Follower {
+impl HandoverFollower {
     /// Will ask these gateways, and with `direct` the operators too. Handovers are public, so it shows no token.
     pub fn new(
         charter: Charter,

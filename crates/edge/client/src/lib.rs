@@ -34,12 +34,12 @@ pub mod access;
 mod follower;
 mod link;
 pub mod reader;
+mod server_text;
 pub mod survey;
 pub mod uplink;
 pub mod uploader;
-mod words;
 
-pub use follower::Follower;
+pub use follower::HandoverFollower;
 pub use gridsum_clock::wall_ms as now_ms;
 pub use link::{LinkError, Traffic};
 pub use uploader::{Delivery, SendOptions, Uploader, UploaderConfig};

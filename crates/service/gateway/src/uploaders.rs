@@ -1,6 +1,6 @@
 //! An uploader for each epoch.
 
-use gridsum_client::{Follower, Uploader};
+use gridsum_client::{HandoverFollower, Uploader};
 use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use parking_lot::Mutex;
@@ -16,7 +16,7 @@ pub type MakeUploader = Box<dyn Fn(Arc<Committee>) -> Result<Uploader, String> +
 
 /// A gateway's ways to whichever committee is in charge.
 pub struct Uploaders {
-    pub(crate) follower: Follower,
+    pub(crate) follower: HandoverFollower,
     make: MakeUploader,
     /// By epoch. One that is not used has no connections.
     made: Mutex<BTreeMap<u32, Creation>>,
@@ -26,7 +26,7 @@ type Creation = (Instant, Result<Uploader, String>);
 
 impl Uploaders {
     /// `make` is called with an epoch's first report, so it can read a newcomer's token as late as possible.
-    pub fn new(follower: Follower, make: MakeUploader) -> Self {
+    pub fn new(follower: HandoverFollower, make: MakeUploader) -> Self {
         Self { follower, make, made: Mutex::default() }
     }
 

@@ -4,7 +4,7 @@ use clap::value_parser;
 use gridsum_cli::{Log, Sending};
 use gridsum_client::uplink::{OfficeLink, Transport};
 use gridsum_client::uploader::Batching;
-use gridsum_client::{Follower, Uploader, UploaderConfig};
+use gridsum_client::{HandoverFollower, Uploader, UploaderConfig};
 use gridsum_gateway::{Limits, Listeners, Uploaders};
 use gridsum_http::Settings;
 use gridsum_protocol::charter::Charter;
@@ -57,7 +57,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
     let listeners = Listeners::bind(args.listen, args.admin_listen, &settings)?;
     gridsum_gateway::runtime()?.block_on(async {
-        let follower = Follower::new(Charter::new(committee), &config.access, Vec::new(), true)?;
+        let follower = HandoverFollower::new(Charter::new(committee), &config.access, Vec::new(), true)?;
         let make = move |committee| {
             let (_, config) = args.sending.load().map_err(|error| format!("{error:#}"))?;
             let config = UploaderConfig { batching, relayed_reports_max, relay_patience, ..config };

@@ -3,7 +3,7 @@
 use crate::remote::Connection;
 use anstream::{print, println};
 use anyhow::ensure;
-use gridsum_client::survey::{Gateway, Survey};
+use gridsum_client::survey::{CommitteeHealth, GatewayHealth};
 use std::process::ExitCode;
 
 /// Exits with 1 if a total is late or readings are being lost, and with 3 if too few operators answer to tell.
@@ -28,10 +28,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let access = args.connection.access()?;
     let (survey, gateways) = tokio::runtime::Runtime::new()?.block_on(async {
         let reader = reader.follow().await;
-        let gateways = Gateway::ask_all(&args.gateway, &access, reader.committee().schedule());
-        tokio::join!(Survey::take(&reader, late_after_ms), gateways)
+        let gateways = GatewayHealth::ask_all(&args.gateway, &access, reader.committee().schedule());
+        tokio::join!(CommitteeHealth::take(&reader, late_after_ms), gateways)
     });
-    let survey = Survey { gateways: gateways?, ..survey };
+    let survey = CommitteeHealth { gateways: gateways?, ..survey };
     if args.json {
         println!("{}", serde_json::to_string(&survey)?);
     } else {

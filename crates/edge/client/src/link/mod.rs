@@ -11,7 +11,7 @@ pub(crate) use traffic::ByteCounter;
 pub use traffic::Traffic;
 
 use crate::access::Access;
-use crate::words::detail;
+use crate::server_text::detail;
 use bytes::Bytes;
 use connection::{Connection, Dialer};
 use futures::future::{BoxFuture, FutureExt, Shared};

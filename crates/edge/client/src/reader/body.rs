@@ -1,7 +1,7 @@
 //! Reading a response from a server that may send too much, or too slowly.
 
 use super::Failure;
-use crate::words::detail;
+use crate::server_text::detail;
 use bytes::Bytes;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};

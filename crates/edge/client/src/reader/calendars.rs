@@ -1,7 +1,7 @@
 //! Reading billing calendars, and handing them in.
 
 use super::body::Body;
-use super::{Failure, ReadError, Reader, Source, Unanswered};
+use super::{Failure, ReadError, Reader, Unanswered, WorkerSource};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use gridsum_protocol::billing::{CALENDAR_BYTES_MAX, SignedCalendar};
@@ -40,7 +40,7 @@ impl Reader {
 
     /// Hands a calendar to every operator, and returns why any did not take it. It is an error unless a quorum did.
     pub async fn publish_calendar(&self, signed: &SignedCalendar) -> Result<Unanswered, Unanswered> {
-        let post = |source: Source| async move {
+        let post = |source: WorkerSource| async move {
             let post = async {
                 let request = source.request(reqwest::Method::POST, "calendars")?;
                 Body::open(request.body(wire::encode_versioned(signed)), Duration::ZERO, 0).await
@@ -54,7 +54,7 @@ impl Reader {
     }
 }
 
-impl Source {
+impl WorkerSource {
     async fn calendars(self, mut from: Interval) -> Result<Vec<SignedCalendar>, ReadError> {
         let read = async {
             let (mut calendars, mut skips) = (Vec::new(), 0..SKIPS_MAX);

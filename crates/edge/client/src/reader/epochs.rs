@@ -2,7 +2,7 @@
 
 use super::body::Body;
 use super::{
-    Failure, HEAD_START, HEAD_START_BULK, Incomplete, ReadError, Reader, Source, Unanswered, shuffled,
+    Failure, HEAD_START, HEAD_START_BULK, Incomplete, ReadError, Reader, Unanswered, WorkerSource, shuffled,
 };
 use crate::{follower, now_ms};
 use futures::StreamExt;
@@ -83,7 +83,7 @@ impl Reader {
     pub async fn grow(&self, history: &mut History) -> Unanswered {
         let (quorum, mut asked) = (self.committee.threshold().quorum(), self.clone());
         loop {
-            let read = |source: Source| {
+            let read = |source: WorkerSource| {
                 let history = history.clone();
                 async move { Ok((source.extend(history).await?, source.operator())) }
             };
@@ -100,7 +100,7 @@ impl Reader {
     /// Waits until a quorum serve the adoption with this index. Then `f + 1` honest operators have it, so
     /// [`Self::complete`] cannot stop short of it. With more than `f` faulty, this may never return.
     pub async fn await_spread(&self, index: usize) {
-        let served = |source: Source| async move {
+        let served = |source: WorkerSource| async move {
             while source.open_adoption(index).await.is_err() {
                 sleep(POLL_PAUSE).await;
             }
@@ -128,7 +128,7 @@ impl Reader {
         let (digest, mut meters_max) = (self.committee.terms().first_roster, FIRST_ROSTER_METERS);
         let witnesses = self.committee.threshold().witnesses().min(self.operators.len());
         loop {
-            let read = |source: Source| async move { source.roster(digest, meters_max).await };
+            let read = |source: WorkerSource| async move { source.roster(digest, meters_max).await };
             match self.first(0, HEAD_START_BULK, read).await {
                 Err(errors)
                     if meters_max < METERS_MAX
@@ -152,7 +152,7 @@ impl Reader {
     ) -> Result<(), Unanswered> {
         let run: &Vec<bytes::Bytes> =
             &amendments.iter().map(|a| wire::encode_versioned(&(application, a)).into()).collect();
-        let post = |source: Source| async move {
+        let post = |source: WorkerSource| async move {
             for amendment in run {
                 source.submit(amendment.clone()).await?;
             }
@@ -173,7 +173,7 @@ impl Reader {
 
     /// What each operator that has judged an application of so many rows holds against each of them.
     pub async fn opinions(&self, of: &Application, rows: usize) -> Vec<(Operator, Vec<Option<Objection>>)> {
-        let ask = |source: Source| async move {
+        let ask = |source: WorkerSource| async move {
             let opinion = tokio::time::timeout(OPINION_PATIENCE, source.opinion(rows)).await.ok()?.ok()?;
             let fits = opinion.application == of.digest() && opinion.objections.len() == rows;
             fits.then_some((source.operator(), opinion.objections))
@@ -182,7 +182,7 @@ impl Reader {
     }
 }
 
-impl Source {
+impl WorkerSource {
     /// One of this operator's files in the rotation to an epoch. Nothing in it has been checked.
     pub async fn rotation_file(&self, epoch: u32, name: &str) -> Result<Vec<u8>, ReadError> {
         self.blame(async {

@@ -1,7 +1,7 @@
 //! Why a read failed.
 
 use crate::access::{UNKNOWN_ISSUER, is_unknown_issuer};
-use crate::words::printable;
+use crate::server_text::printable;
 use gridsum_protocol::{Interval, Operator, Slice};
 use std::fmt;
 

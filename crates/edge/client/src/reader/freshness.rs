@@ -4,7 +4,7 @@
 //! liars. So the latest takes `f + 1` answers, one of which is then honest, and each must fit the reader's own clock,
 //! since an honest operator may lag. `docs/api.md` has the rule.
 
-use super::{NoTotals, ReadError, Reader, Source, Stale, Unanswered};
+use super::{NoTotals, ReadError, Reader, Stale, Unanswered, WorkerSource};
 use crate::now_ms;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -14,7 +14,7 @@ impl Reader {
     /// Asks everyone for its latest, until a quorum's answers are fresh.
     pub(super) async fn latest<T, F>(
         &self,
-        read: impl Fn(Source) -> F,
+        read: impl Fn(WorkerSource) -> F,
         interval: impl Fn(&T) -> Interval,
     ) -> Result<T, NoTotals>
     where

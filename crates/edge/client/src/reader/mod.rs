@@ -1,6 +1,6 @@
 //! Reads what a committee has published, and believes only what the committee signed.
 //!
-//! A [`Source`] is one worker. A [`Reader`] asks one after another until it has an answer that verifies, so an
+//! A [`WorkerSource`] is one worker. A [`Reader`] asks one after another until it has an answer that verifies, so an
 //! operator that is down or lies costs a little time and nothing else. What cannot be verified, such as which
 //! interval is the latest, takes the word of more operators than can be lying, and is [`Stale`] without it.
 
@@ -13,7 +13,7 @@ mod source;
 
 pub use error::{Failure, Incomplete, NoTotals, ReadError, Stale, Unanswered};
 pub use gridsum_protocol::schedule::Which;
-pub use source::{Source, Stubs, WAIT_MAX};
+pub use source::{Stubs, WAIT_MAX, WorkerSource};
 
 use crate::access::{Access, AccessError, bearer};
 use futures::StreamExt;
@@ -86,24 +86,24 @@ impl Reader {
     }
 
     /// One worker.
-    pub fn source(&self, operator: Operator, slice: Slice) -> Source {
-        Source { reader: self.clone(), operator, slice }
+    pub fn source(&self, operator: Operator, slice: Slice) -> WorkerSource {
+        WorkerSource { reader: self.clone(), operator, slice }
     }
 
     /// Each operator's worker for one slice, in the order in which they are asked.
-    pub fn sources(&self, slice: Slice) -> impl Iterator<Item = Source> {
+    pub fn sources(&self, slice: Slice) -> impl Iterator<Item = WorkerSource> {
         self.operators.iter().map(move |&operator| self.source(operator, slice))
     }
 
     /// An interval's totals, waiting up to `wait` (at most [`WAIT_MAX`]) for them to be published.
     pub async fn publication(&self, which: Which, wait: Duration) -> Result<Publication, NoTotals> {
-        let read = |source: Source| async move { source.publication(which, wait).await };
+        let read = |source: WorkerSource| async move { source.publication(which, wait).await };
         self.totals(which, read, Publication::interval).await
     }
 
     /// One district's total, or with `None` the system's.
     pub async fn total(&self, which: Which, district: Option<&str>) -> Result<SignedTotal, NoTotals> {
-        let read = |source: Source| async move { source.total(which, district).await };
+        let read = |source: WorkerSource| async move { source.total(which, district).await };
         self.totals(which, read, |total| total.signed.summary.interval).await
     }
 
@@ -113,7 +113,7 @@ impl Reader {
         publication: &Publication,
         slice: Slice,
     ) -> Result<Vec<Vec<Listed>>, Unanswered> {
-        let read = |source: Source| async move {
+        let read = |source: WorkerSource| async move {
             match source.list(publication).await {
                 // The totals came from a first worker, and the others may get them a moment later.
                 Err(ReadError { failure: Failure::Absent(_), .. }) => {
@@ -143,7 +143,7 @@ impl Reader {
     async fn totals<T, F>(
         &self,
         which: Which,
-        read: impl Fn(Source) -> F,
+        read: impl Fn(WorkerSource) -> F,
         interval: impl Fn(&T) -> Interval,
     ) -> Result<T, NoTotals>
     where
@@ -162,7 +162,7 @@ impl Reader {
         &self,
         slice: Slice,
         head_start: Duration,
-        read: impl Fn(Source) -> F,
+        read: impl Fn(WorkerSource) -> F,
     ) -> Result<T, Unanswered>
     where
         F: Future<Output = Result<T, ReadError>>,
@@ -176,7 +176,7 @@ impl Reader {
         slice: Slice,
         head_start: Duration,
         denials: usize,
-        read: impl Fn(Source) -> F,
+        read: impl Fn(WorkerSource) -> F,
     ) -> Result<T, Unanswered>
     where
         F: Future<Output = Result<T, ReadError>>,

@@ -2,7 +2,7 @@
 
 use super::body::Body;
 use super::{Failure, ReadError, Reader, Which};
-use crate::words::printable;
+use crate::server_text::printable;
 use borsh::BorshDeserialize;
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::list::{Listed, Page, Part};
@@ -25,13 +25,13 @@ const NAMES_BYTES_MAX: usize = 1 << 20;
 
 /// One worker of one operator.
 #[derive(Clone, Debug)]
-pub struct Source {
+pub struct WorkerSource {
     pub(super) reader: Reader,
     pub(super) operator: Operator,
     pub(super) slice: Slice,
 }
 
-impl Source {
+impl WorkerSource {
     /// Whose worker this is.
     pub fn operator(&self) -> Operator {
         self.operator
@@ -211,7 +211,7 @@ fn not_signed(statement: &Statement) -> Failure {
 /// Stubs as they arrive, in no order.
 #[derive(Debug)]
 pub struct Stubs {
-    source: Source,
+    source: WorkerSource,
     body: Body,
     partial: Vec<u8>,
 }

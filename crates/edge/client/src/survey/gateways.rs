@@ -14,7 +14,7 @@ const STATUS_BYTES_MAX: usize = 4096;
 
 /// What is known of one gateway.
 #[derive(Debug, Serialize)]
-pub struct Gateway {
+pub struct GatewayHealth {
     /// Where it was asked.
     pub url: String,
     /// Its own account, if it gave one.
@@ -23,7 +23,7 @@ pub struct Gateway {
     pub faults: Vec<String>,
 }
 
-impl Gateway {
+impl GatewayHealth {
     /// Asks them all at once. They are shown no token, which they could use at the operators.
     pub async fn ask_all(
         urls: &[String],
@@ -57,7 +57,7 @@ fn faults(status: &GatewayStatus, schedule: &Schedule) -> Vec<String> {
     faults.into_iter().flatten().collect()
 }
 
-impl fmt::Display for Gateway {
+impl fmt::Display for GatewayHealth {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let trouble = if self.faults.is_empty() { "no trouble".into() } else { self.faults.join("; ") };
         write!(f, "gateway {}: {trouble}", self.url)

@@ -6,8 +6,8 @@
 mod gateways;
 mod readings;
 
-pub use gateways::Gateway;
-pub use readings::Readings;
+pub use gateways::GatewayHealth;
+pub use readings::CoverageHealth;
 
 use crate::now_ms;
 use crate::reader::Reader;
@@ -29,35 +29,35 @@ const OVERLOAD_SHOWN_MS_MIN: u64 = 300_000;
 
 /// The state of a whole committee.
 #[derive(Debug, Serialize)]
-pub struct Survey {
+pub struct CommitteeHealth {
     /// The oldest interval whose totals are not known to be published.
     pub next: Interval,
     /// The time since its cutoff; negative before it.
     pub after_cutoff_ms: i64,
     /// Set if that is too long.
-    pub late: Option<Late>,
+    pub late: Option<LateTotal>,
     /// Set if so few operators answered that all may be lying. Then no `late` is no news.
     pub stale: bool,
     /// What the interval before `next` counted, if there is one and its totals can be had.
-    pub readings: Option<Readings>,
+    pub readings: Option<CoverageHealth>,
     /// Every worker, in order.
-    pub workers: Vec<Worker>,
+    pub workers: Vec<WorkerHealth>,
     /// The gateways that the caller has asked about.
-    pub gateways: Vec<Gateway>,
+    pub gateways: Vec<GatewayHealth>,
     /// How many operators a total needs.
     pub quorum: usize,
 }
 
 /// Why a total is late.
 #[derive(Debug, Serialize)]
-pub struct Late {
+pub struct LateTotal {
     /// The operators that hold it up. Each has a worker with `faults`.
     pub waiting_for: Vec<Operator>,
 }
 
 /// What is known of one worker.
 #[derive(Debug, Serialize)]
-pub struct Worker {
+pub struct WorkerHealth {
     /// Whose it is.
     pub operator: Operator,
     /// The operator's name in the committee file.
@@ -73,7 +73,7 @@ pub struct Worker {
     awaited: bool,
 }
 
-impl Survey {
+impl CommitteeHealth {
     /// Asks all workers of the reader's operators at once.
     pub async fn take(reader: &Reader, late_after_ms: u64) -> Self {
         let committee = reader.committee();
@@ -84,7 +84,7 @@ impl Survey {
                 tokio::join!(tokio::time::timeout(PATIENCE, source.status()), probe::by_datagram(url));
             let answer = answer.map_err(|_| format!("no answer within {} s", PATIENCE.as_secs()));
             let answer = answer.and_then(|answer| answer.map_err(|error| error.failure.to_string()));
-            let mut worker = Worker::new(committee, operator, slice, answer);
+            let mut worker = WorkerHealth::new(committee, operator, slice, answer);
             let is_up = worker.status.is_some();
             worker.faults.extend(datagram.err().filter(|_| is_up).map(|why| format!("over UDP: {why}")));
             worker
@@ -97,7 +97,7 @@ impl Survey {
         let workers = futures::future::join_all(operators.into_iter().flat_map(slices).map(ask)).await;
         let mut survey = Self::new(reader.charter(), committee, workers, now, late_after_ms);
         if let Some(last) = survey.next.checked_sub(1).filter(|_| !survey.stale) {
-            survey.readings = Readings::fetch(reader, last).await;
+            survey.readings = CoverageHealth::fetch(reader, last).await;
         }
         survey
     }
@@ -105,7 +105,7 @@ impl Survey {
     fn new(
         charter: &Charter,
         committee: &Committee,
-        mut workers: Vec<Worker>,
+        mut workers: Vec<WorkerHealth>,
         now: UnixMs,
         late_after_ms: u64,
     ) -> Self {
@@ -118,7 +118,7 @@ impl Survey {
         let stale = claims.len() < witnesses.min(workers.iter().filter(|worker| worker.worker == 0).count());
         let after_cutoff_ms = now.wrapping_sub(charter.cutoff(next)) as i64;
         let is_late = !claims.is_empty() && after_cutoff_ms > late_after_ms as i64;
-        let peers = |worker: &Worker| -> Vec<_> {
+        let peers = |worker: &WorkerHealth| -> Vec<_> {
             let (operator, slice) = (worker.operator, worker.worker);
             statuses.iter().filter(|other| other.worker == slice && other.operator != operator).collect()
         };
@@ -128,12 +128,12 @@ impl Survey {
             workers.iter_mut().for_each(|worker| worker.check_pace(&peers(worker), witnesses, next));
         }
         let waiting_for = holding_up(&workers);
-        let (late, quorum) = (is_late.then_some(Late { waiting_for }), committee.threshold().quorum());
+        let (late, quorum) = (is_late.then_some(LateTotal { waiting_for }), committee.threshold().quorum());
         Self { next, after_cutoff_ms, late, stale, readings: None, workers, gateways: Vec::new(), quorum }
     }
 }
 
-impl Worker {
+impl WorkerHealth {
     fn new(committee: &Committee, operator: Operator, worker: Slice, answer: Result<Status, String>) -> Self {
         let name = committee.member(operator).map(|member| member.name.clone()).unwrap_or_default();
         let fault = answer.as_ref().map_or_else(|error| Some(error.clone()), |status| status.trouble.clone());
@@ -197,7 +197,7 @@ fn overload(dropped: &Dropped, now: UnixMs, schedule: &Schedule) -> Option<Strin
     })
 }
 
-fn holding_up(workers: &[Worker]) -> Vec<Operator> {
+fn holding_up(workers: &[WorkerHealth]) -> Vec<Operator> {
     let mut operators: Vec<_> = workers.iter().filter(|w| w.awaited).map(|w| w.operator).collect();
     operators.dedup();
     operators
@@ -211,12 +211,12 @@ fn list(operators: &[Operator]) -> String {
     operators.iter().map(Operator::to_string).collect::<Vec<_>>().join(", ")
 }
 
-impl fmt::Display for Survey {
+impl fmt::Display for CommitteeHealth {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name_width =
             self.workers.iter().map(|worker| worker.name.chars().count()).max().unwrap_or(0).max(4);
         writeln!(f, "operator  worker  {:name_width$}  {:10}  saved  trouble", "name", "step")?;
-        for Worker { operator, name, worker, status, faults, .. } in &self.workers {
+        for WorkerHealth { operator, name, worker, status, faults, .. } in &self.workers {
             let round = status.as_ref().and_then(|status| open(status, self.next));
             let (step, saved) = match (status, round) {
                 (_, Some(round)) => (round.phase.to_string(), format!("{}%", round.saved_percent)),
@@ -237,7 +237,7 @@ impl fmt::Display for Survey {
         writeln!(f)?;
         self.readings.iter().try_for_each(|readings| write!(f, "{readings}"))?;
         let (next, seconds) = (self.next, self.after_cutoff_ms.unsigned_abs() / 1000);
-        let Some(Late { waiting_for }) = &self.late else {
+        let Some(LateTotal { waiting_for }) = &self.late else {
             let when = if self.after_cutoff_ms < 0 {
                 format!("is in {seconds} s")
             } else {
@@ -306,7 +306,7 @@ mod tests {
                 sitting_out: Vec::new(),
                 peers: vec![peer],
             };
-            Worker::new(
+            WorkerHealth::new(
                 &committee,
                 operator,
                 0,
@@ -314,7 +314,7 @@ mod tests {
             )
         };
         let now = committee.schedule().cutoff(0) + 60_000;
-        let mut survey = Survey::new(
+        let mut survey = CommitteeHealth::new(
             &Charter::new(committee.clone().into()),
             &committee,
             threshold.operators().map(worker).collect(),

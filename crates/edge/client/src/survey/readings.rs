@@ -2,7 +2,7 @@
 
 use super::PATIENCE;
 use crate::reader::{Reader, Which};
-use crate::words::printable;
+use crate::server_text::printable;
 use gridsum_protocol::Interval;
 use gridsum_protocol::outage::{Coverage, OVERALL_LOW_PERCENT};
 use serde::Serialize;
@@ -15,7 +15,7 @@ const NAMED_MAX: usize = 5;
 
 /// What one interval's totals show.
 #[derive(Debug, Serialize)]
-pub struct Readings {
+pub struct CoverageHealth {
     /// The interval.
     pub interval: Interval,
     /// How many meters they count, and whether that is an outage.
@@ -23,7 +23,7 @@ pub struct Readings {
     pub coverage: Coverage,
 }
 
-impl Readings {
+impl CoverageHealth {
     pub(super) async fn fetch(reader: &Reader, interval: Interval) -> Option<Self> {
         let totals = reader.publication(Which::Interval(interval), Duration::ZERO);
         let totals = timeout(2 * PATIENCE, totals).await.ok()?.ok()?;
@@ -32,7 +32,7 @@ impl Readings {
     }
 }
 
-impl fmt::Display for Readings {
+impl fmt::Display for CoverageHealth {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Coverage { outage, counted_meters, enrolled_meters, low, silenced, thin, too_small } =
             &self.coverage;

@@ -8,7 +8,7 @@ mod site;
 mod stage;
 
 use gridsum_client::access::Access;
-use gridsum_client::survey::Gateway;
+use gridsum_client::survey::GatewayHealth;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::datagram::{Request, Response};
 use gridsum_protocol::parcel::Parcel;
@@ -161,7 +161,7 @@ fn what_the_kernel_drops_shows_in_the_status_and_the_metrics() {
     until(|| site.events("receipt") + dropped == 200);
     let urls = [format!("http://{}", site.address)];
     let access = Access::default();
-    let survey = Gateway::ask_all(&urls, &access, site.stage.committee.schedule());
+    let survey = GatewayHealth::ask_all(&urls, &access, site.stage.committee.schedule());
     let said = site.runtime.block_on(survey).unwrap()[0].to_string();
     assert!(said.contains("overloaded") && said.contains(&format!("dropped {dropped} datagrams")), "{said}");
 }

@@ -1,7 +1,7 @@
 //! A gateway in front of the stage, and the meters' end of the wire.
 
 use crate::stage::{Role, Stage};
-use gridsum_client::{Follower, Uploader, UploaderConfig, now_ms};
+use gridsum_client::{HandoverFollower, Uploader, UploaderConfig, now_ms};
 use gridsum_gateway::{Limits, Listeners, Uploaders};
 use gridsum_http::Settings;
 use gridsum_meter::exchange::ViaGateway;
@@ -50,7 +50,7 @@ impl Site {
         before(&listeners);
         let config = UploaderConfig { relayed_reports_max: reports_max, ..UploaderConfig::default() };
         let follower =
-            Follower::new(Charter::new(stage.committee.clone()), &config.access, Vec::new(), false);
+            HandoverFollower::new(Charter::new(stage.committee.clone()), &config.access, Vec::new(), false);
         let make = move |committee| Ok(Uploader::new(committee, config.clone()).unwrap());
         let uploaders = Uploaders::new(follower.unwrap(), Box::new(make));
         let limits = Limits { receipts_max: reports_max, patience: PATIENCE };
