@@ -2,7 +2,7 @@
 
 use crate::cache::Cache;
 use crate::clock::{Clock, Ms};
-use crate::fleet::{Fleet, HACKED_AFTERMATH_MS, Hacked, Network, Part, Route, Sortie};
+use crate::fleet::{Fleet, HACKED_AFTERMATH_MS, Hacked, Network, Part, Route, RunningFleet};
 use crate::folder::{Addresses, NodeFolder};
 use crate::gateways::Gateways;
 use crate::gather::{self, Gatherer};
@@ -175,9 +175,10 @@ impl Detachment<'_> {
         } else {
             Route::Batched(self.batching)
         };
-        let (mut sortie, is_hacked) = (Sortie::launch(fleet, committee.clone(), route)?, hacked.is_some());
-        hacked.map(|hacked| sortie.add_hacked(hacked, &Network::of(&committee)?)).transpose()?;
-        if timeout(clock.until(self.scenario.deadline_ms()), sortie.finished()).await.is_err() {
+        let (mut running_fleet, is_hacked) =
+            (RunningFleet::launch(fleet, committee.clone(), route)?, hacked.is_some());
+        hacked.map(|hacked| running_fleet.add_hacked(hacked, &Network::of(&committee)?)).transpose()?;
+        if timeout(clock.until(self.scenario.deadline_ms()), running_fleet.finished()).await.is_err() {
             tracing::warn!("some meters had no final answer by the deadline");
         }
         if is_hacked {
@@ -186,10 +187,10 @@ impl Detachment<'_> {
                 .sleep_until(script.close_ms(script.intervals - 1) + script.cutoff_ms + HACKED_AFTERMATH_MS)
                 .await;
         }
-        sortie.stop()?;
+        running_fleet.stop()?;
         let path =
             out.join(self.part.map_or("outcomes.csv".into(), |part| format!("outcomes-{}.csv", part.index)));
-        record::write_outcomes(&path, sortie.outcomes())?;
+        record::write_outcomes(&path, running_fleet.outcomes())?;
         if self.upload.is_some() {
             // Any sooner, it would compete with what is being measured.
             clock.sleep_until(self.scenario.last_work_ms() + UPLOAD_DELAY_MS).await;
@@ -197,13 +198,13 @@ impl Detachment<'_> {
             // A gateway may still owe slow operators their copies.
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        let mut figures = sortie.figures();
+        let mut figures = running_fleet.figures();
         let own = figures.own.get_or_insert_default();
         own.gateways = gateways.stop()?;
         if let Some(url) = self.upload {
             gather::upload(url, part.index, &path, own, left_for_uploads(clock, self.scenario)).await?;
         }
-        let _ = timeout(STRAGGLERS, sortie.idle()).await;
+        let _ = timeout(STRAGGLERS, running_fleet.idle()).await;
         Ok(figures)
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::cache::Cache;
 use crate::clock::{Clock, Ms, seconds};
-use crate::fleet::{Fleet, Hacked, Network, Part, Route, Sortie};
+use crate::fleet::{Fleet, Hacked, Network, Part, Route, RunningFleet};
 use crate::keys::Keys;
 use crate::observer::{Observed, Observer};
 use crate::provisions::Provisions;
@@ -91,12 +91,12 @@ impl Run {
         } else {
             Route::default()
         };
-        let mut sortie = Sortie::launch(fleet, committee, route)?;
-        hacked.map(|hacked| sortie.add_hacked(hacked, &network)).transpose()?;
+        let mut running_fleet = RunningFleet::launch(fleet, committee, route)?;
+        hacked.map(|hacked| running_fleet.add_hacked(hacked, &network)).transpose()?;
 
         let mut complete = false;
         let play = async {
-            tokio::join!(sortie.finished(), observer.complete(OperatorSet::default()));
+            tokio::join!(running_fleet.finished(), observer.complete(OperatorSet::default()));
             complete = true;
             epilogue(&testbed, &observer, &script.faults, work_ms).await;
         };
@@ -106,19 +106,21 @@ impl Run {
             () = testbed.failed() => {}
         }
         let accounts = testbed.stop()?;
-        sortie.stop()?;
+        running_fleet.stop()?;
 
-        let (observed, mut fleet) = (observer.finish(), sortie.figures());
+        let (observed, mut fleet) = (observer.finish(), running_fleet.figures());
         fleet.own.get_or_insert_default().gateways = accounts.gateways;
         let aggregators = keys.threshold.operators().zip(accounts.aggregators);
         let summary = Summary {
             fleet,
             publish_ms: observed.iter().map(Observed::publish_ms).collect(),
-            aggregators: aggregators.map(|(operator, usage)| usage + sortie.datagrams_at(operator)).collect(),
+            aggregators: aggregators
+                .map(|(operator, usage)| usage + running_fleet.datagrams_at(operator))
+                .collect(),
             setup_s: seconds(Clock { zero: started }.at(clock.zero)),
             faults: accounts.faults,
         };
-        record::write_outcomes(&out.join("outcomes.csv"), sortie.outcomes())?;
+        record::write_outcomes(&out.join("outcomes.csv"), running_fleet.outcomes())?;
         record::write_observed(out, &observed)?;
         record::write_summary(out, &summary)?;
         Ok(Ending { summary, complete })

@@ -4,7 +4,7 @@ use crate::disk::Image;
 use crate::host::Host;
 use crate::judge::{Judge, Rule, Violation};
 use crate::machine::{elapsed_ms, moment};
-use crate::meters::{self, Fleet, Shipment};
+use crate::meters::{self, ActiveUpload, Fleet};
 use crate::network::{Event, Network};
 use crate::plan::{Effect, Loss, Plan, Start};
 use crate::stock::Stock;
@@ -25,7 +25,7 @@ struct World {
     rng: Rng,
     network: Arc<Network>,
     hosts: Vec<Arc<Host>>,
-    shipments: Vec<Arc<Shipment>>,
+    active_uploads: Vec<Arc<ActiveUpload>>,
     fleet: Fleet,
     /// By fault and host.
     snapshots: BTreeMap<(usize, usize), Image>,
@@ -86,7 +86,7 @@ impl World {
         let sent_ms =
             plan.sendings.iter().map(|sending| sending.at_ms + sending.others_after_ms.unwrap_or(0));
         Self {
-            shipments: meters::ship(context, &plan, &stock, &hosts, &judge),
+            active_uploads: meters::start_uploads(context, &plan, &stock, &hosts, &judge),
             fleet: Fleet::new(plan.clone(), stock, network.clone()),
             calm_ms: sent_ms.fold(plan.schedule.cutoff(plan.intervals - 1), u64::max),
             rng: Rng::from_rng(context),
@@ -198,7 +198,7 @@ impl World {
         let debt = |host: &Arc<Host>| Some(format!("host {} is not done: {}", host.index, host.debt()?));
         let to_readers = self.hosts.iter().filter(bound).find_map(debt).or_else(|| self.network.judge.debt());
         to_readers
-            .or_else(|| self.shipments.iter().find_map(|shipment| shipment.debt()))
+            .or_else(|| self.active_uploads.iter().find_map(|active_upload| active_upload.debt()))
             .or_else(|| self.fleet.debt())
     }
 }

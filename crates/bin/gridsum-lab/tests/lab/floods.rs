@@ -25,8 +25,8 @@ fn withstands(junk: &[Junk], victims: OperatorSet, connections: usize) {
 
     let system = running.publication(0).statements.pop().unwrap();
     assert_eq!((system.wh(), system.counted), (Some((2..=101).sum()), 100));
-    running.runtime.block_on(running.sortie.finished());
-    assert_eq!(running.sortie.saved(), 100);
+    running.runtime.block_on(running.running_fleet.finished());
+    assert_eq!(running.running_fleet.saved(), 100);
     for flood in floods {
         assert!(running.runtime.block_on(flood).unwrap().unwrap().requests >= connections as u64);
     }
@@ -55,8 +55,8 @@ fn withstands_datagrams(fake: Fake) -> (u64, u64) {
 
     let system = running.publication(0).statements.pop().unwrap();
     assert_eq!((system.wh(), system.counted), (Some((1..=100).sum()), 100));
-    running.runtime.block_on(running.sortie.finished());
-    assert_eq!(running.sortie.saved(), 100);
+    running.runtime.block_on(running.running_fleet.finished());
+    assert_eq!(running.running_fleet.saved(), 100);
     assert!(exchange.bytes_drawn < exchange.bytes_sent, "{exchange:?}");
     (exchange.bytes_sent, exchange.bytes_drawn)
 }

@@ -6,7 +6,7 @@
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
 use gridsum_lab::cache::Cache;
-use gridsum_lab::fleet::{Fleet, Lossy, Part, Route, Sortie};
+use gridsum_lab::fleet::{Fleet, Lossy, Part, Route, RunningFleet};
 use gridsum_lab::keys::Keys;
 use gridsum_lab::provisions::Provisions;
 use gridsum_lab::scenario::{Behaviour, Meter, Row, Scenario, Script};
@@ -97,7 +97,7 @@ pub fn keys(operators: usize) -> Keys {
 /// A committee of real processes, playing a scenario. Dropping it stops them.
 pub struct Running {
     /// The scenario's meters.
-    pub sortie: Sortie,
+    pub running_fleet: RunningFleet,
     /// The committee, the clock, each node's folder, and more faults on request.
     pub testbed: Testbed,
     /// Every meter's and operator's secrets.
@@ -145,13 +145,14 @@ impl Running {
             gateways: 0,
         };
         let runtime = Runtime::new().unwrap();
-        let (testbed, sortie) = runtime.block_on(async {
+        let (testbed, running_fleet) = runtime.block_on(async {
             let testbed = Testbed::start(&setting, &provisions, &scenario.script).await.unwrap();
-            let sortie = Sortie::launch(fleet, testbed.committee().clone(), route(&testbed)).unwrap();
-            (testbed, sortie)
+            let running_fleet =
+                RunningFleet::launch(fleet, testbed.committee().clone(), route(&testbed)).unwrap();
+            (testbed, running_fleet)
         });
         let reader = Reader::new(testbed.committee().clone(), &Access::default()).unwrap();
-        Self { sortie, testbed, keys, reader, runtime, folder, _turn: turn }
+        Self { running_fleet, testbed, keys, reader, runtime, folder, _turn: turn }
     }
 
     /// What to give `--committee`.

@@ -12,7 +12,7 @@ pub(crate) use town::reading;
 
 use crate::cache::Cache;
 use crate::clock::Ms;
-use crate::fleet::{Route, Sortie};
+use crate::fleet::{Route, RunningFleet};
 use crate::provisions::Provisions;
 use crate::record::FleetFigures;
 use crate::scenario::{Fault, FaultKind, Script};
@@ -110,11 +110,11 @@ impl Demo {
         let (readings, clock) = (fleet.readings(), self.testbed.clock());
         let close_ms = scenario.script.close_ms(interval);
         let cutoff_ms = close_ms + scenario.script.cutoff_ms;
-        let sortie = Sortie::launch(fleet, self.testbed.committee().clone(), Route::default())?;
+        let running_fleet = RunningFleet::launch(fleet, self.testbed.committee().clone(), Route::default())?;
         let report_progress = async {
             clock.sleep_until(close_ms).await;
             while clock.now() < cutoff_ms + PATIENCE.as_millis() as Ms {
-                progress(sortie.saved(), readings);
+                progress(running_fleet.saved(), readings);
                 tokio::time::sleep(Duration::from_millis(200)).await;
             }
         };
@@ -122,7 +122,7 @@ impl Demo {
             let publication = self.publication(interval).await;
             let after_cutoff_ms = clock.now() - cutoff_ms;
             let list = self.list(&publication).await;
-            sortie.finished().await;
+            running_fleet.finished().await;
             (publication, after_cutoff_ms, list)
         };
         let (publication, after_cutoff_ms, list) = tokio::select! {
@@ -130,13 +130,13 @@ impl Demo {
             () = report_progress => bail!("interval {interval} was not finished {PATIENCE:?} after its cutoff"),
             () = self.testbed.failed() => bail!("an aggregator has stopped"),
         };
-        let sent = sortie.outcomes().map(|outcome| (outcome.report, outcome.wh));
+        let sent = running_fleet.outcomes().map(|outcome| (outcome.report, outcome.wh));
         let sent = sent.chain(self.visitor.sent(interval)).collect();
         let true_wh = true_sums(&sent, &list).context("a listed report is none that a meter sent")?;
         let (runtime, reader) = (Handle::current(), self.reader.clone());
         let audit = move || gridsum_audit::online::audit(&runtime, &reader, &publication, None);
         let audit = spawn_blocking(audit).await??.audit.conclude();
-        Ok(Round { fleet: sortie.figures(), after_cutoff_ms, true_wh, audit })
+        Ok(Round { fleet: running_fleet.figures(), after_cutoff_ms, true_wh, audit })
     }
 
     /// Stops the aggregators, and fails with the log of any that had stopped by itself.

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize};
 /// Beyond this, the record shows the fleet's limits and not the committee's.
 const LAG_TOLERATED_MS: Ms = 250;
 
-/// All that the threads of a sortie share.
+/// All that the threads of a running fleet share.
 pub(super) struct Fates {
     pub fleet: Fleet,
     pub committee: Arc<Committee>,

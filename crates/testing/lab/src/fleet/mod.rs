@@ -7,14 +7,14 @@ mod hostile;
 mod overhear;
 mod plan;
 mod reports;
-mod sortie;
+mod running;
 mod uploads;
 
 pub use datagrams::{Lossy, Network};
 pub use hacked::{HACKED_AFTERMATH_MS, Hacked};
 pub use plan::{Flaw, Reading};
 pub use reports::{Maker, Signed};
-pub use sortie::{Route, Sortie};
+pub use running::{Route, RunningFleet};
 
 pub(crate) use datagrams::{Tally, Wire};
 

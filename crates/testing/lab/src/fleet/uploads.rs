@@ -49,7 +49,7 @@ impl Dispatcher {
         }
     }
 
-    /// Returns false if the sortie was stopped first.
+    /// Returns false if the running fleet was stopped first.
     fn wait_until(&self, time: Ms) -> bool {
         while !self.fates.stopped.load(Relaxed) {
             match self.fates.clock.until(time) {

@@ -8,4 +8,4 @@ mod uploads;
 
 pub(crate) use air::{Air, Datagram, Origin};
 pub(crate) use fleet::Fleet;
-pub(crate) use uploads::{Shipment, ship};
+pub(crate) use uploads::{ActiveUpload, start_uploads};

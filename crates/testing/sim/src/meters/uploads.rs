@@ -23,7 +23,7 @@ const TRANSIT_MS: u64 = 20;
 const RETRY: Duration = Duration::from_millis(700);
 
 /// One slice's part of a sending.
-pub(crate) struct Shipment {
+pub(crate) struct ActiveUpload {
     interval: Interval,
     sent_ms: u64,
     persistent: bool,
@@ -36,14 +36,14 @@ pub(crate) struct Shipment {
 }
 
 /// Starts every upload of a plan.
-pub(crate) fn ship(
+pub(crate) fn start_uploads(
     context: &Context,
     plan: &Plan,
     stock: &Arc<Stock>,
     hosts: &[Arc<Host>],
     judge: &Arc<Judge>,
-) -> Vec<Arc<Shipment>> {
-    let mut shipments = Vec::new();
+) -> Vec<Arc<ActiveUpload>> {
+    let mut active_uploads = Vec::new();
     let sendings = plan.sendings.iter().filter(|sending| sending.path == Path::Upload);
     for (sending, slice) in sendings.flat_map(|s| (0..plan.workers).map(move |slice| (s, slice))) {
         let Sending { at_ms, interval, persistent, candid, .. } = *sending;
@@ -51,7 +51,7 @@ pub(crate) fn ship(
         reports.retain(|pick| stock.slice_of(pick.meter) == slice);
         let names: Vec<_> =
             reports.iter().map(|pick| (pick.meter, stock.report(*pick).report.id())).collect();
-        let shipment = Arc::new(Shipment {
+        let active_upload = Arc::new(ActiveUpload {
             interval,
             sent_ms: at_ms,
             persistent,
@@ -66,20 +66,20 @@ pub(crate) fn ship(
         for host in hosts.iter().filter(|host| serves(host.index)) {
             let after_ms = if sending.to.contains(host.index) { Some(0) } else { sending.others_after_ms };
             let Some(after_ms) = after_ms.filter(|_| !names.is_empty()) else { continue };
-            let (shipment, host, operator) =
-                (shipment.clone(), host.clone(), plan.hosts[host.index].operator);
+            let (active_upload, host, operator) =
+                (active_upload.clone(), host.clone(), plan.hosts[host.index].operator);
             context.child("meter").spawn(async move |mut context| {
                 let arrival_ms = at_ms + after_ms + context.random_range(1..=TRANSIT_MS);
                 context.sleep_until(moment(arrival_ms)).await;
-                shipment.deliver(&context, &host, operator).await;
+                active_upload.deliver(&context, &host, operator).await;
             });
         }
-        shipments.push(shipment);
+        active_uploads.push(active_upload);
     }
-    shipments
+    active_uploads
 }
 
-impl Shipment {
+impl ActiveUpload {
     /// What its sender still waits for.
     pub fn debt(&self) -> Option<String> {
         let waits = self.persistent && !self.tracker.lock().is_done();
@@ -128,7 +128,7 @@ impl Shipment {
                 .collect(),
             reports: reports.iter().map(|pick| Some(self.stock.report(*pick).report.clone())).collect(),
         };
-        let (shipment, host, mut reports) = (self.clone(), host.clone(), reports.to_vec());
+        let (active_upload, host, mut reports) = (self.clone(), host.clone(), reports.to_vec());
         reports.retain(|pick| pick.interval == self.interval && !self.late);
         let (arrived, stamp, health) = (host.arrived(), worker.ingress.stamp(), host.health());
         machine.spawn(async move |machine| {
@@ -151,7 +151,9 @@ impl Shipment {
             let witness = async {
                 machine.sleep(SPOOLED).await;
                 if *taken.lock() && host.health() == health {
-                    reports.iter().for_each(|pick| shipment.judge.reach(host.index, *pick, arrived.at_ms));
+                    reports
+                        .iter()
+                        .for_each(|pick| active_upload.judge.reach(host.index, *pick, arrived.at_ms));
                 }
             };
             futures::join!(answer, witness);

@@ -2,12 +2,12 @@
 //!
 //! A real meter has a processor to itself. Here millions share a few, and verifying five signatures costs ten times
 //! as much as all the rest. So the work is split in two. [`Shard`]s send, receive and keep time, and never touch a
-//! signature. When a meter holds enough verdicts to be done, its [`flight`] goes to a verifier, where it may wait
+//! signature. When a meter holds enough verdicts to be done, its [`transmission`] goes to a verifier, where it may wait
 //! for a core without holding up any send. Its answer is dated by when the datagram came.
 
-mod flight;
 mod network;
 mod shard;
+mod transmission;
 mod verifiers;
 mod wire;
 
@@ -64,7 +64,7 @@ impl Datagrams {
         Ok(Self { shards, _sockets: sockets })
     }
 
-    /// Waits for the threads of a sortie that has been stopped.
+    /// Waits for the threads of a running fleet that has been stopped.
     pub fn join(mut self) -> Result<Tally> {
         let mut tally = Tally::default();
         for shard in self.shards.drain(..) {

@@ -1,6 +1,6 @@
 //! A thread that plays its share of the meters: first sends, then answers, then timers, a few of each in turn.
 
-use super::flight::Flight;
+use super::transmission::Transmission;
 use super::verifiers::Verifiers;
 use super::wire::{Arrival, Tally, Wire};
 use crate::clock::Ms;
@@ -20,9 +20,9 @@ const WAVE_METERS: usize = 64;
 const TICK: Duration = Duration::from_millis(1);
 /// How soon an idle shard notices that it is stopped, or that a verifier is done.
 const IDLE_MS: u64 = 10;
-/// With fewer flights than this at the verifiers, one more is soon back.
+/// With fewer transmissions than this at the verifiers, one more is soon back.
 const BACKLOG_SHORT: usize = 16;
-/// What is kept of the datagrams that come for a flight while it is at a verifier.
+/// What is kept of the datagrams that come for a transmission while it is at a verifier.
 const MISSED_MAX: usize = 16;
 /// Separate devices never stall together. If this thread does, making up for it at once would overflow the machine's
 /// own queue, which holds some 20 ms of sends. So it makes up for this much of a stall gradually.
@@ -35,7 +35,7 @@ pub(super) struct Shard {
     sends: Vec<Send>,
     /// One for each send that has started.
     slots: Vec<Slot>,
-    /// A flight may also have stale entries, which are skipped.
+    /// A transmission may also have stale entries, which are skipped.
     timers: BinaryHeap<Reverse<(UnixMs, usize)>>,
     wire: Wire,
     verifiers: Verifiers,
@@ -47,7 +47,7 @@ pub(super) struct Shard {
 
 enum Slot {
     /// With the time of its entry among the timers.
-    Flying(Box<Flight>, UnixMs),
+    Flying(Box<Transmission>, UnixMs),
     /// With what has come meanwhile.
     Verifying(Vec<Arrival>),
     Done,
@@ -59,7 +59,7 @@ impl Shard {
         Self { fates, sends, slots, timers, wire, verifiers, turned: 0, released: now_ms() }
     }
 
-    /// Runs until the sortie is stopped.
+    /// Runs until the running fleet is stopped.
     pub fn run(mut self) -> Tally {
         crate::fleet::be_punctual();
         let mut timeout = Duration::ZERO;
@@ -90,23 +90,24 @@ impl Shard {
             && send.at_ms <= self.fates.clock.at(self.released)
         {
             let now = now_ms();
-            let flight = Flight::start(&self.fates, send, self.slots.len(), &mut self.wire, now);
+            let transmission = Transmission::start(&self.fates, send, self.slots.len(), &mut self.wire, now);
             self.slots.push(Slot::Done);
-            self.place(Box::new(flight), None, now);
+            self.place(Box::new(transmission), None, now);
         }
         self.wire.flush();
         self.slots.len() - before
     }
 
     fn receive(&mut self, arrival: Arrival) {
-        let Some(slot) = Flight::slot_of(&arrival.bytes).and_then(|slot| self.slots.get_mut(slot)) else {
+        let Some(slot) = Transmission::slot_of(&arrival.bytes).and_then(|slot| self.slots.get_mut(slot))
+        else {
             return;
         };
         match std::mem::replace(slot, Slot::Done) {
-            Slot::Flying(mut flight, armed) => {
+            Slot::Flying(mut transmission, armed) => {
                 let (operator, now) = (self.wire.network.operator(arrival.from), arrival.time);
-                flight.receive(arrival, operator);
-                self.place(flight, Some(armed), now);
+                transmission.receive(arrival, operator);
+                self.place(transmission, Some(armed), now);
             }
             Slot::Verifying(mut missed) => {
                 missed.extend(Some(arrival).filter(|_| missed.len() < MISSED_MAX));
@@ -124,14 +125,14 @@ impl Shard {
         {
             self.timers.pop();
             match std::mem::replace(&mut self.slots[slot], Slot::Done) {
-                Slot::Flying(mut flight, armed) if armed == due => {
+                Slot::Flying(mut transmission, armed) if armed == due => {
                     woken += 1;
-                    flight.retransmit(&mut self.wire, now);
+                    transmission.retransmit(&mut self.wire, now);
                     // One of the answers that it holds may be bad, and then that operator must be asked again.
-                    if flight.has_unverified() && self.verifiers.backlog() < BACKLOG_SHORT {
-                        self.verify(flight);
+                    if transmission.has_unverified() && self.verifiers.backlog() < BACKLOG_SHORT {
+                        self.verify(transmission);
                     } else {
-                        self.place(flight, None, now);
+                        self.place(transmission, None, now);
                     }
                 }
                 other => self.slots[slot] = other,
@@ -142,49 +143,49 @@ impl Shard {
     }
 
     fn take_back(&mut self) -> usize {
-        let flights = self.verifiers.exchange(4 * WAVE_METERS);
-        let count = flights.len();
-        flights.into_iter().for_each(|flight| self.resume(flight));
+        let transmissions = self.verifiers.exchange(4 * WAVE_METERS);
+        let count = transmissions.len();
+        transmissions.into_iter().for_each(|transmission| self.resume(transmission));
         count
     }
 
-    fn resume(&mut self, mut flight: Box<Flight>) {
+    fn resume(&mut self, mut transmission: Box<Transmission>) {
         let now = now_ms();
         let lag_ms_max = &mut self.wire.tally.figures.verify_lag_ms_max;
-        match std::mem::replace(&mut self.slots[flight.slot], Slot::Done) {
-            Slot::Verifying(missed) if flight.next_due(now).is_some() => {
+        match std::mem::replace(&mut self.slots[transmission.slot], Slot::Done) {
+            Slot::Verifying(missed) if transmission.next_due(now).is_some() => {
                 for arrival in missed {
                     let operator = self.wire.network.operator(arrival.from);
-                    flight.receive(arrival, operator);
+                    transmission.receive(arrival, operator);
                 }
             }
-            _ => *lag_ms_max = (*lag_ms_max).max(now.saturating_sub(flight.answered_ms) as Ms),
+            _ => *lag_ms_max = (*lag_ms_max).max(now.saturating_sub(transmission.answered_ms) as Ms),
         }
-        self.place(flight, None, now);
+        self.place(transmission, None, now);
     }
 
-    /// Puts a flight where it belongs after a change. `armed` is the time of its live timer, if it has one.
-    fn place(&mut self, flight: Box<Flight>, armed: Option<UnixMs>, now: UnixMs) {
-        let due = flight.next_due(now).filter(|_| !self.fates.stopped.load(Relaxed));
+    /// Puts a transmission where it belongs after a change. `armed` is the time of its live timer, if it has one.
+    fn place(&mut self, transmission: Box<Transmission>, armed: Option<UnixMs>, now: UnixMs) {
+        let due = transmission.next_due(now).filter(|_| !self.fates.stopped.load(Relaxed));
         match due {
-            _ if flight.seems_decided(self.fates.committee.threshold()) => self.verify(flight),
-            None if flight.has_unverified() => self.verify(flight),
-            None => self.fates.end(flight.send, flight.votes(), flight.answered_ms),
+            _ if transmission.seems_decided(self.fates.committee.threshold()) => self.verify(transmission),
+            None if transmission.has_unverified() => self.verify(transmission),
+            None => self.fates.end(transmission.send, transmission.votes(), transmission.answered_ms),
             // Waking early does no harm, so a timer is set again only to bring it forward.
             Some(due) => {
-                let slot = flight.slot;
+                let slot = transmission.slot;
                 let armed = armed.filter(|armed| *armed <= due).unwrap_or_else(|| {
                     self.timers.push(Reverse((due, slot)));
                     due
                 });
-                self.slots[slot] = Slot::Flying(flight, armed);
+                self.slots[slot] = Slot::Flying(transmission, armed);
             }
         }
     }
 
-    fn verify(&mut self, flight: Box<Flight>) {
-        self.slots[flight.slot] = Slot::Verifying(Vec::new());
-        self.verifiers.give(flight);
+    fn verify(&mut self, transmission: Box<Transmission>) {
+        self.slots[transmission.slot] = Slot::Verifying(Vec::new());
+        self.verifiers.give(transmission);
     }
 
     fn idle_time(&self) -> Duration {
@@ -198,11 +199,11 @@ impl Shard {
         Duration::from_millis(due.saturating_sub(now))
     }
 
-    /// Ends every flight with the answers that it has.
+    /// Ends every transmission with the answers that it has.
     fn wind_up(mut self) -> Tally {
         for slot in 0..self.slots.len() {
             match std::mem::replace(&mut self.slots[slot], Slot::Done) {
-                Slot::Flying(flight, _) => self.place(flight, None, now_ms()),
+                Slot::Flying(transmission, _) => self.place(transmission, None, now_ms()),
                 other => self.slots[slot] = other,
             }
         }

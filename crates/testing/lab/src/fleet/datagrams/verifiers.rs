@@ -3,13 +3,13 @@
 //! They yield to the aggregators, which in real life would not pay for meters' work. So one may be without a core
 //! for a long time, at any instruction, and the shard must never wait for it: not for a lock, nor inside a channel.
 
-use super::flight::Flight;
+use super::transmission::Transmission;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-/// How many flights a thread takes at a time.
+/// How many transmissions a thread takes at a time.
 const HANDFUL: usize = 8;
 /// How long it sleeps when there are none.
 const NAP: Duration = Duration::from_millis(5);
@@ -18,14 +18,14 @@ const NAP: Duration = Duration::from_millis(5);
 pub(super) struct Verifiers {
     desk: Arc<Mutex<Desk>>,
     /// Given, but not yet on the desk.
-    outgoing: VecDeque<Box<Flight>>,
+    outgoing: VecDeque<Box<Transmission>>,
     backlog: usize,
 }
 
 #[derive(Default)]
 struct Desk {
-    waiting: VecDeque<Box<Flight>>,
-    verified: VecDeque<Box<Flight>>,
+    waiting: VecDeque<Box<Transmission>>,
+    verified: VecDeque<Box<Transmission>>,
 }
 
 impl Verifiers {
@@ -38,18 +38,18 @@ impl Verifiers {
         Ok(Self { desk, outgoing: VecDeque::new(), backlog: 0 })
     }
 
-    /// How many flights have been given and not yet taken back.
+    /// How many transmissions have been given and not yet taken back.
     pub fn backlog(&self) -> usize {
         self.backlog
     }
 
-    pub fn give(&mut self, flight: Box<Flight>) {
+    pub fn give(&mut self, transmission: Box<Transmission>) {
         self.backlog += 1;
-        self.outgoing.push_back(flight);
+        self.outgoing.push_back(transmission);
     }
 
     /// Passes on what was given, and takes back at most this many. If the desk is in use, both wait for the next call.
-    pub fn exchange(&mut self, most: usize) -> VecDeque<Box<Flight>> {
+    pub fn exchange(&mut self, most: usize) -> VecDeque<Box<Transmission>> {
         let Ok(mut desk) = self.desk.try_lock() else { return VecDeque::new() };
         desk.waiting.append(&mut self.outgoing);
         let count = desk.verified.len().min(most);
@@ -70,6 +70,6 @@ fn work(desk: &Weak<Mutex<Desk>>, niceness: i32) {
         if hand.is_empty() {
             std::thread::sleep(NAP);
         }
-        hand.iter_mut().for_each(|flight| flight.verify());
+        hand.iter_mut().for_each(|transmission| transmission.verify());
     }
 }

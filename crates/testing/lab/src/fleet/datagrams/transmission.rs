@@ -15,7 +15,7 @@ const LISTEN_MS: u64 = 10_000;
 /// Meters that send one after another share a port in runs of this many, so that one system call carries them.
 const MATES: usize = 8;
 
-pub(super) struct Flight {
+pub(super) struct Transmission {
     pub send: Send,
     /// Its position in its shard, which is also its token.
     pub slot: usize,
@@ -37,7 +37,7 @@ enum Exchange {
     ViaGateway(ViaGateway, Server),
 }
 
-impl Flight {
+impl Transmission {
     /// Sends the first datagrams.
     pub fn start(fates: &Fates, send: Send, slot: usize, wire: &mut Wire, now: UnixMs) -> Self {
         let (committee, token) = (fates.committee.clone(), (slot as u32).to_le_bytes());
@@ -67,7 +67,7 @@ impl Flight {
                 slice,
             ),
         };
-        let mut flight = Self {
+        let mut transmission = Self {
             send,
             slot,
             exchange,
@@ -78,19 +78,19 @@ impl Flight {
             answered_ms: now,
         };
         let is_chosen = |operator| only.is_none_or(|only: OperatorSet| only.contains(operator));
-        while let Some((server, datagram)) = flight.poll_transmit(wire, now) {
+        while let Some((server, datagram)) = transmission.poll_transmit(wire, now) {
             if wire.network.operator(server).is_none_or(is_chosen) {
-                flight.once.iter_mut().for_each(|(awaited, _)| awaited.push(server));
-                wire.tally.figures.datagrams.polls += u64::from(!datagram.ends_with(&flight.report));
+                transmission.once.iter_mut().for_each(|(awaited, _)| awaited.push(server));
+                wire.tally.figures.datagrams.polls += u64::from(!datagram.ends_with(&transmission.report));
                 let send =
                     if matches!(send.manner, Manner::Dying(_)) { Wire::send_surely } else { Wire::send };
                 send(wire, slot / MATES, server, datagram, now);
             }
         }
-        flight
+        transmission
     }
 
-    /// Which flight of its shard a datagram is for.
+    /// Which transmission of its shard a datagram is for.
     pub fn slot_of(datagram: &[u8]) -> Option<usize> {
         let token: &Token = coap::token(datagram)?.first_chunk()?;
         Some(u32::from_le_bytes(*token) as usize)

@@ -34,7 +34,7 @@ impl Default for Route {
 }
 
 /// A fleet that has been launched. Dropping it stops the sends.
-pub struct Sortie {
+pub struct RunningFleet {
     fates: Arc<Fates>,
     uploader: Option<Uploader>,
     datagrams: Option<Datagrams>,
@@ -43,7 +43,7 @@ pub struct Sortie {
     tally: Tally,
 }
 
-impl Sortie {
+impl RunningFleet {
     /// Starts the fleet's timetable.
     pub fn launch(fleet: Fleet, committee: Arc<Committee>, route: Route) -> Result<Self> {
         ensure!(
@@ -51,12 +51,17 @@ impl Sortie {
             "the committee has other keys than this fleet; give both the same --seed and --operators"
         );
         let fates = Arc::new(Fates::new(fleet, committee));
-        let mut sortie = Self { fates, uploader: None, datagrams: None, raid: None, tally: Tally::default() };
+        let mut running_fleet =
+            Self { fates, uploader: None, datagrams: None, raid: None, tally: Tally::default() };
         match route {
-            Route::Batched(batching) => sortie.uploader = Some(uploads::launch(&sortie.fates, batching)?),
-            Route::Datagrams(network) => sortie.datagrams = Some(Datagrams::launch(&sortie.fates, &network)?),
+            Route::Batched(batching) => {
+                running_fleet.uploader = Some(uploads::launch(&running_fleet.fates, batching)?)
+            }
+            Route::Datagrams(network) => {
+                running_fleet.datagrams = Some(Datagrams::launch(&running_fleet.fates, &network)?)
+            }
         }
-        Ok(sortie)
+        Ok(running_fleet)
     }
 
     /// Has hacked meters play beside the fleet, until it is stopped.
@@ -132,7 +137,7 @@ impl Sortie {
     }
 }
 
-impl Drop for Sortie {
+impl Drop for RunningFleet {
     fn drop(&mut self) {
         self.fates.stopped.store(true, Relaxed);
     }
