@@ -42,12 +42,35 @@ def everywhere(past, per, start, end, districts=(), tz=TZ):
     """Python's table, once the API and the command have given the same."""
     client, query = Client(past.file), {"from": start, "to": end, "tz": tz} | ({"per": per} if per else {})
     options = {"start": start, "end": end, "tz": tz}
-    table = client.energy(districts or None, per=per, **options) if per else client.totals(districts or None, **options)
+    read, options = (client.energy, options | {"per": per}) if per else (client.totals, options | {"estimates": True})
+    table = read(districts or None, **options)
     arguments = [f"--{name}={value}" for name, value in (*query.items(), *(("district", each) for each in districts))]
     printed = pd.read_csv(io.StringIO(run(past, "--csv", *arguments).stdout), dtype=str)
     for other in (printed, from_api(past, "/v1/energy.csv" if per else "/v1/totals.csv", districts, **query)):
         pd.testing.assert_frame_equal(table, other.astype(table.dtypes), check_exact=True)
     return table
+
+
+def test_an_estimate_is_the_same_everywhere_and_never_stands_for_a_refusal(past):
+    table = everywhere(past, None, day(-19), day(-5))
+    scaled = table[table.estimate_wh > table.net_wh]
+    assert scaled.district.isna().any() and (scaled.district == WELL).any() and (scaled.estimate_margin_wh > 0).all()
+    assert table[table.net_wh.isna()].estimate_wh.isna().all()
+    assert "estimate for all enrolled, not signed" in run(past).stdout
+
+
+def test_an_area_is_the_sum_of_its_districts_and_is_refused_with_any_of_them(past, tmp_path):
+    file, span = tmp_path / "areas.csv", (f"--from={day(-19)}", f"--to={day(-5)}", f"--tz={TZ}")
+    file.write_text(f"district,area\n{DARK},North\n{WELL},North\n")
+    for per in (None, "day"):
+        parts = everywhere(past, per, day(-19), day(-5), [DARK, WELL]).groupby("start_utc").net_wh.sum(min_count=2)
+        printed = run(past, "--csv", "--areas", file, *span, *([f"--per={per}"] if per else [])).stdout
+        area = pd.read_csv(io.StringIO(printed), dtype={"net_wh": "Int64"})
+        assert set(area.district) == {"North"} and parts.isna().any()
+        assert area.net_wh.equals(parts.reset_index(drop=True))
+    for row, complaint in [("Distrct 004,North", 'is it "District 004"'), (f"{WELL},South", "line 3")]:
+        file.write_text(f"district,area\n{WELL},North\n{row}\n")
+        assert complaint in run(past, "--areas", file).stderr
 
 
 def test_read_csv_gets_more_than_any_page(past):

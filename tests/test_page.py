@@ -64,6 +64,21 @@ def inflate(publication):
     publication["statements"][-1]["outcome"]["wh"] += 1
 
 
+def test_the_pages_estimates_are_the_apis_and_are_marked(page, past):
+    page.goto(past.page)
+    expect(page.locator(".system")).to_contain_text("Estimate, not signed")
+    rows = requests.get(f"{past.page}/v1/totals?last=288", timeout=60).json()["totals"]
+    estimate = """async (rows) => {
+      const { estimate } = await import("/app/data/estimate.js");
+      const total = (it) => ({ ...it, wh: it.net_wh, counted: it.counted_meters, enrolled: it.enrolled_meters });
+      const totals = rows.map(total);
+      const parts = (of) => totals.filter((it) => !of.district && it.district && it.interval === of.interval);
+      return totals.filter((it) => it.wh !== null).map((it) => estimate(it, parts(it)));
+    }"""
+    in_page = [(it.get("wh"), it.get("marginWh")) for it in page.evaluate(estimate, rows)]
+    assert in_page == [(it["estimate_wh"], it["estimate_margin_wh"]) for it in rows if it["net_wh"] is not None]
+
+
 def test_a_node_serves_the_page_over_plain_http_and_a_new_interval_arrives(page, committee):
     page.goto(committee.urls[0].replace("127.0.0.1", LAN_HOST))
     assert not page.evaluate("isSecureContext")
@@ -312,7 +327,10 @@ def test_days_and_their_downloads_are_those_of_the_api(browser, past):
     for button, path in (("Days as CSV", "energy"), ("Intervals as CSV", "totals")):
         with page.expect_download() as download:
             page.get_by_role("button", name=button).click()
-        assert download.value.path().read_text() == requests.get(f"{past.page}/v1/{path}.csv", query, timeout=60).text
+        served = requests.get(f"{past.page}/v1/{path}.csv", query, timeout=60).text
+        # The page saves only what is signed, so it leaves out the estimate and its margin.
+        signed = re.sub(r",[^,\n]*,[^,\n]*$", "", served, flags=re.MULTILINE) if path == "totals" else served
+        assert download.value.path().read_text() == signed
     page.close()
     assert not errors
 

@@ -36,12 +36,13 @@ def when_fresh(read):
 
 @pytest.mark.parametrize("query", [{}, {"district": DISTRICT}, {"scope": "system"}, {"scope": "districts"}])
 def test_the_table_is_the_nodes_own(committee, client, query):
-    table = when_fresh(lambda: client.totals(**query, last=2))
+    table = when_fresh(lambda: client.totals(**query, last=2, estimates=True))
     span = {"from": table.start_utc.min().isoformat(), "to": table.end_utc.max().isoformat()}
     committee.publication(table.interval.max())
     rows = requests.get(f"{committee.urls[0]}/v1/totals.csv", params=query | span, timeout=60).text
     pd.testing.assert_frame_equal(table, pd.read_csv(io.StringIO(rows), dtype=str).astype(table.dtypes))
-    pd.testing.assert_frame_equal(table, when_fresh(lambda: client.totals(**query, start=span["from"], end=span["to"])))
+    signed = when_fresh(lambda: client.totals(**query, start=span["from"], end=span["to"]))
+    pd.testing.assert_frame_equal(table.drop(columns=["estimate_wh", "estimate_margin_wh"]), signed)
     assert table.interval.nunique() == 2
 
 

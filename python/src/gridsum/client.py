@@ -16,6 +16,7 @@ from .audit import Audit, Auditor
 from .committee import Committee
 from .epochs import Epochs
 from .errors import Invalid, Unavailable, UnknownDistrict, require
+from .estimates import with_estimates
 from .periods import Per, Time, add_up, around, to_ms, zone_named
 from .receipt import Receipt
 from .source import COMMITTEE_BYTES_MAX, Source
@@ -100,6 +101,7 @@ class Client:
         last: int | None = None,
         tz: str | None = None,
         allow_gaps: bool = False,
+        estimates: bool = False,
     ) -> pd.DataFrame:
         """Signed totals, oldest first. With no arguments: every district's and the system's, for the latest interval.
 
@@ -115,6 +117,7 @@ class Client:
             last: the last so many intervals of that range. The default is 1 without `start`, and else all.
             tz: the time zone of a date, or of a time that has none, as in "Europe/Amsterdam".
             allow_gaps: leave out intervals for which no operator gives a verified total, unless that is all of them.
+            estimates: add `estimate_wh`, for all enrolled meters, and `estimate_margin_wh`. Nobody has signed these.
 
         Raises:
             Invalid: the committee signed totals that break the rule of which sums are opened.
@@ -123,7 +126,13 @@ class Client:
             UnknownDistrict: a district is in none of them.
         """
         start_ms, end_ms = _times(start, end, None if tz is None else zone_named(tz))
-        return self._table(district, scope, self._intervals(start_ms, end_ms, last), allow_gaps)
+        intervals = self._intervals(start_ms, end_ms, last)
+        if estimates and scope == "system" and district is None:
+            # The system's margin depends on its districts.
+            table = with_estimates(self._table(None, None, intervals, allow_gaps))
+            return table[table.district.isna()].reset_index(drop=True)
+        table = self._table(district, scope, intervals, allow_gaps)
+        return with_estimates(table) if estimates else table
 
     def energy(
         self,

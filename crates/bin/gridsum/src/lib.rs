@@ -3,6 +3,7 @@
 //! They are a library so that `gridsum-lab` can run the very same node and gateway.
 
 mod amending;
+mod areas;
 mod commands;
 mod exposure;
 mod files;

@@ -64,6 +64,8 @@ pub mod datagram;
 #[cfg(feature = "std")]
 pub mod energy;
 #[cfg(feature = "std")]
+pub mod estimate;
+#[cfg(feature = "std")]
 pub mod evidence;
 #[cfg(feature = "std")]
 pub mod history;

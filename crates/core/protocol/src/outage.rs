@@ -41,7 +41,7 @@ impl Coverage {
         let mut coverage = Self {
             counted_meters: all.counted,
             enrolled_meters: all.enrolled,
-            low: is_below(all, OVERALL_LOW_PERCENT),
+            low: is_low(all),
             ..Self::default()
         };
         for district in districts {
@@ -56,6 +56,11 @@ impl Coverage {
         coverage.outage = coverage.low || !coverage.silenced.is_empty() || !coverage.thin.is_empty();
         coverage
     }
+}
+
+/// Whether under [`OVERALL_LOW_PERCENT`] of some meters were counted.
+pub(crate) fn is_low(count: Count) -> bool {
+    is_below(count, OVERALL_LOW_PERCENT)
 }
 
 fn is_below(count: Count, percent: u8) -> bool {

@@ -1,5 +1,6 @@
 //! A total as one row of a table, for people and spreadsheets. A row carries no proof.
 
+use crate::estimate::Estimate;
 use crate::roster::DISTRICT_NAME_MAX;
 use crate::schedule::Schedule;
 use crate::totals::{Outcome, Publication, Refusal, Statement};
@@ -30,11 +31,16 @@ pub struct Row {
     pub counted_meters: u64,
     /// How many are enrolled.
     pub enrolled_meters: u64,
+    /// An estimate, which nobody has signed, of the net energy of all enrolled meters. It takes the missing ones for
+    /// homes like the others. None in an outage, or where the load is not that of homes.
+    pub estimate_wh: Option<i64>,
+    /// The truth is then within so many watt-hours of the estimate, at least 9 times in 10.
+    pub estimate_margin_wh: Option<i64>,
 }
 
 impl Row {
     /// The names of the fields, in order.
-    pub const COLUMNS: [&str; 8] = [
+    pub const COLUMNS: [&str; 10] = [
         "interval",
         "start_utc",
         "end_utc",
@@ -43,10 +49,24 @@ impl Row {
         "refusal",
         "counted_meters",
         "enrolled_meters",
+        "estimate_wh",
+        "estimate_margin_wh",
     ];
 
-    /// Flattens a statement.
-    pub fn new(schedule: &Schedule, interval: Interval, statement: &Statement) -> Self {
+    /// Flattens one of a publication's statements.
+    pub fn new(schedule: &Schedule, publication: &Publication, statement: &Statement) -> Self {
+        let parts = if statement.district.is_none() { publication.districts() } else { &[] };
+        Self::of_parts(schedule, publication.interval(), statement, parts)
+    }
+
+    /// Flattens a total that covers these districts.
+    pub fn of_parts<'a>(
+        schedule: &Schedule,
+        interval: Interval,
+        statement: &Statement,
+        parts: impl IntoIterator<Item = &'a Statement>,
+    ) -> Self {
+        let estimate = Estimate::of(statement, parts);
         Self {
             interval,
             start_utc: utc(schedule.start(interval)),
@@ -59,6 +79,8 @@ impl Row {
             },
             counted_meters: statement.counted,
             enrolled_meters: statement.enrolled,
+            estimate_wh: estimate.map(|it| it.wh),
+            estimate_margin_wh: estimate.map(|it| it.margin_wh),
         }
     }
 }

@@ -100,7 +100,7 @@ fn read(
             return Err(no_district(district.unwrap_or_default(), &publication));
         }
         let event = total.map(|total| {
-            let row = SignedRow::new(archive.committee().schedule(), total);
+            let row = SignedRow::new(archive.committee().schedule(), &publication, total);
             Event::default().event("total").id(interval.to_string()).json_data(row)
         });
         return Ok(Some((interval, event.transpose().map_err(Problem::internal)?)));

@@ -38,7 +38,7 @@ pub async fn csv(service: Service, selection: Selection) -> Result<Response, Pro
     let schedule = *service.archive.committee().schedule();
     let rows = move |selection: &Selection, publication: Option<&Publication>| {
         let Some(publication) = publication else { return Vec::new() };
-        selection.among(publication).map(|each| Row::new(&schedule, publication.interval(), each)).collect()
+        selection.among(publication).map(|each| Row::new(&schedule, publication, each)).collect()
     };
     whole::table(service, Format::Csv(&Row::COLUMNS), selection, rows).await
 }
@@ -79,7 +79,7 @@ pub async fn signed(service: Service, uri: Uri, mut selection: Selection) -> Res
     let answer = move |archive: &dyn Archive| {
         let schedule = *archive.committee().schedule();
         let item = |publication: &Publication, position| {
-            Some(SignedRow::new(&schedule, publication.total(position)?))
+            Some(SignedRow::new(&schedule, publication, publication.total(position)?))
         };
         let page = selection.page(archive, uri.path(), item)?;
         Ok((link(&page), Json(page)).into_response())
@@ -96,8 +96,8 @@ pub struct SignedRow {
 }
 
 impl SignedRow {
-    pub fn new(schedule: &Schedule, proof: SignedTotal) -> Self {
-        Self { row: Row::new(schedule, proof.signed.summary.interval, &proof.statement), proof }
+    pub fn new(schedule: &Schedule, publication: &Publication, proof: SignedTotal) -> Self {
+        Self { row: Row::new(schedule, publication, &proof.statement), proof }
     }
 }
 
@@ -111,11 +111,7 @@ async fn table<R: IntoResponse>(
     let answer = move |archive: &dyn Archive| {
         let committee = archive.committee();
         let row = |publication: &Publication, position: usize| {
-            Some(Row::new(
-                committee.schedule(),
-                publication.interval(),
-                publication.statements.get(position)?,
-            ))
+            Some(Row::new(committee.schedule(), publication, publication.statements.get(position)?))
         };
         let page = selection.page(archive, uri.path(), row)?;
         Ok((link(&page), render(page, &committee)?).into_response())

@@ -38,7 +38,7 @@ fn scenario() -> Scenario {
 fn total(running: &Running) -> (i64, u64) {
     let publication = running.publication(0);
     let schedule = running.testbed.committee().schedule();
-    let row = gridsum_protocol::row::Row::new(schedule, 0, &publication.statements[0]);
+    let row = gridsum_protocol::row::Row::new(schedule, &publication, &publication.statements[0]);
     (row.net_wh.unwrap(), row.counted_meters)
 }
 

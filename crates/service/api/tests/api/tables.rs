@@ -19,6 +19,7 @@ async fn default_is_everything_in_the_latest_interval() {
     let system = json!({
         "interval": 2, "start_utc": "2027-01-01T00:30:00Z", "end_utc": "2027-01-01T00:45:00Z", "district": null,
         "net_wh": -2, "refusal": null, "counted_meters": 1200, "enrolled_meters": 6000,
+        "estimate_wh": null, "estimate_margin_wh": null,
     });
     assert_eq!((&page["totals"][3], &page["next"]), (&system, &Value::Null));
 }
@@ -60,7 +61,8 @@ async fn pages_join_without_gap_or_overlap_while_more_is_published() {
 #[tokio::test]
 async fn csv_names_its_units_and_quotes_its_names() {
     let (shelf, client) = Shelf::new([]);
-    let header = "interval,start_utc,end_utc,district,net_wh,refusal,counted_meters,enrolled_meters\n";
+    let header = "interval,start_utc,end_utc,district,net_wh,refusal,counted_meters,enrolled_meters,\
+        estimate_wh,estimate_margin_wh\n";
     assert_eq!(client.text("/v1/totals.csv").await, header);
     shelf.publish(1);
     let rows = [
@@ -68,7 +70,7 @@ async fn csv_names_its_units_and_quotes_its_names() {
         "Empty,,too_few_meters,0,2000",
         "Nörd,-1,,1200,2000",
     ];
-    let rows = rows.map(|row| format!("1,2027-01-01T00:15:00Z,2027-01-01T00:30:00Z,{row}\n"));
+    let rows = rows.map(|row| format!("1,2027-01-01T00:15:00Z,2027-01-01T00:30:00Z,{row},,\n"));
     assert_eq!(client.text("/v1/totals.csv?scope=districts").await, header.to_owned() + &rows.concat());
 }
 

@@ -2,6 +2,7 @@
 
 mod range;
 
+use crate::areas::Areas;
 use crate::remote::{self, Remote};
 use gridsum_client::now_ms;
 use gridsum_client::reader::{NoTotals, Reader, Which};
@@ -25,6 +26,9 @@ pub struct Args {
     /// Print only this district; may be repeated
     #[arg(long, value_name = "NAME")]
     district: Vec<String>,
+    /// Print areas in place of districts. FILE is CSV with the columns district and area
+    #[arg(long, value_name = "FILE", value_parser = Areas::read, conflicts_with = "district")]
+    areas: Option<Areas>,
     /// Go on to print each later interval as it is published
     #[arg(long)]
     follow: bool,
@@ -48,8 +52,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Ok(publication) => publication,
             Err(error) => return remote::no_totals(error),
         };
-        if let Some(name) = args.district.iter().find(|name| publication.position(Some(name)).is_none()) {
-            anyhow::bail!("{} Leave out --district to see all", UnknownDistrict::new(name, &publication));
+        if let Some(name) = args.named().find(|name| publication.position(Some(name)).is_none()) {
+            anyhow::bail!(
+                "{} Leave out --district and --areas to see all",
+                UnknownDistrict::new(name, &publication)
+            );
         }
         let text = args.render(
             reader.charter().committee_at(publication.interval()),
@@ -91,8 +98,12 @@ impl Args {
     ) -> anyhow::Result<Vec<u8>> {
         let interval = publication.interval();
         let signers: Vec<_> = publication.verify(committee)?.iter().collect();
-        let row = |statement| Row::new(committee.schedule(), interval, statement);
-        let rows: Vec<_> = self.among(publication).map(row).collect();
+        let schedule = committee.schedule();
+        let of_area = |(total, parts)| Row::of_parts(schedule, interval, &total, parts);
+        let rows: Vec<_> = match &self.areas {
+            Some(areas) => areas.totals(publication).into_iter().map(of_area).collect(),
+            None => self.among(publication).map(|total| Row::new(schedule, publication, total)).collect(),
+        };
         let mut out = Vec::new();
         if self.json {
             writeln!(
@@ -109,6 +120,12 @@ impl Args {
             write_table(&mut out, &rows, &signers.join(", "))?;
         }
         Ok(out)
+    }
+
+    /// The districts that must exist.
+    fn named(&self) -> impl Iterator<Item = &String> {
+        let in_areas = self.areas.iter().flat_map(Areas::iter).flat_map(|(_, districts)| districts);
+        self.district.iter().chain(in_areas)
     }
 
     fn among<'a>(&self, publication: &'a Publication) -> impl Iterator<Item = &'a Statement> {
@@ -131,13 +148,18 @@ fn write_table(out: &mut impl Write, rows: &[Row], signers: &str) -> io::Result<
     )?;
     let name = |row: &Row| printable(row.district.as_deref());
     let width = rows.iter().map(|row| name(row).chars().count()).fold("district".len(), usize::max);
-    writeln!(out, "{:width$}  {:>14}  {:>9}  {:>9}", "district", "net Wh", "counted", "enrolled")?;
+    let (counts, estimate) = ("  counted   enrolled", "estimate for all enrolled, not signed");
+    writeln!(out, "{:width$}  {:>14}  {counts}  {estimate}", "district", "net Wh")?;
     for row in rows {
         let wh = row.net_wh.map_or("refused".into(), |wh| wh.to_string());
-        let why = row.refusal.map(|reason| format!("  {reason}")).unwrap_or_default();
+        let remark = match (row.refusal, row.estimate_wh.zip(row.estimate_margin_wh)) {
+            (Some(reason), _) => reason.to_string(),
+            (None, Some((wh, margin_wh))) => format!("{wh} ± {margin_wh}"),
+            (None, None) => "withheld".into(),
+        };
         writeln!(
             out,
-            "{:width$}  {wh:>14}  {:>9}  {:>9}{why}",
+            "{:width$}  {wh:>14}  {:>9}  {:>9}  {remark}",
             name(row),
             row.counted_meters,
             row.enrolled_meters

@@ -77,7 +77,7 @@ pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode
 
     let mut out = BufWriter::new(tempfile::tempfile().context("cannot make a temporary file")?);
     let mut adder = range.per.map(|per| Adder::new(per, zone.clone(), *reader.committee().schedule()));
-    let (mut sums, mut unseen, mut newest) = (Vec::new(), args.district.clone(), None);
+    let (mut sums, mut unseen, mut newest) = (Vec::new(), Vec::from_iter(args.named()), None);
     let fetch =
         async |interval| (interval, reader.publication(Which::Interval(interval), Duration::ZERO).await);
     let mut fetched = stream::iter(intervals).map(fetch).buffered(IN_FLIGHT);
@@ -91,9 +91,12 @@ pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode
             Err(error) => return remote::no_totals(error),
         };
         unseen.retain(|name| publication.position(Some(name)).is_none());
-        match &mut adder {
-            Some(adder) => sums.extend(adder.add(interval, args.among(&publication))),
-            None => {
+        match (&mut adder, &args.areas) {
+            (Some(adder), Some(areas)) => {
+                sums.extend(adder.add(interval, areas.totals(&publication).iter().map(|(total, _)| total)));
+            }
+            (Some(adder), None) => sums.extend(adder.add(interval, args.among(&publication))),
+            (None, _) => {
                 let committee = reader.charter().committee_at(interval);
                 out.write_all(&args.render(committee, &publication, newest.is_none())?)?;
             }

@@ -8,12 +8,14 @@ export function outage({ committee, districts }) {
   const all = { counted: sum("counted"), enrolled: sum("enrolled") };
   const silenced = districts.filter((total) => isSilenced(committee.terms, total));
   const thin = districts.filter((total) => !total.refusal && isBelow(total, DISTRICT_LOW_PERCENT));
-  return { ...all, silenced, thin, isOutage: isBelow(all, OVERALL_LOW_PERCENT) || silenced.length + thin.length > 0 };
+  return { ...all, silenced, thin, isOutage: isLow(all) || silenced.length + thin.length > 0 };
 }
 
 /** Refused, though it would not be if its silent meters had reported. Any other refused district is too small. */
 export function isSilenced({ meters_min }, { refusal, enrolled }) {
   return refusal !== null && enrolled >= meters_min;
 }
+
+export const isLow = (total) => isBelow(total, OVERALL_LOW_PERCENT);
 
 const isBelow = ({ counted, enrolled }, percent) => 100 * counted < percent * enrolled;

@@ -1,8 +1,9 @@
 // Small parts that several panels use.
 
 import { html } from "../../vendor/preact.js";
+import { estimate } from "../data/estimate.js";
 import { Icon } from "./icon.js";
-import { count, scaled } from "./format.js";
+import { count, power, scaled } from "./format.js";
 
 /** `options` is a list of `[value, label]`. */
 export const Choice = ({ label, options, value, onChange }) => html`
@@ -29,6 +30,20 @@ export function Energy({ total, demo }) {
   return html`
     <${Fact} name="Signed total"><data value=${String(total.wh)}>${count(total.wh)} Wh</data><//>
     ${demo && html`<${Fact} name="True sum">${truth === undefined ? "…" : html`${count(truth)} Wh ${mark}`}<//>`}
+  `;
+}
+
+/** The load of all enrolled meters, if the total lacks some. `parts` are the system's districts. */
+export function Estimate({ total, parts, timeline }) {
+  if (total.wh === null || total.counted === total.enrolled) return null;
+  const { wh, marginWh, withheld } = estimate(total, parts);
+  const load = (wh) => power(timeline.watts({ wh }));
+  return html`
+    <${Fact} name="Estimate, not signed">
+      ${withheld
+        ? html`Withheld <small>${withheld}</small>`
+        : html`<i title="If the missing meters are homes like the others">≈ ${load(wh)}</i> <small>± ${load(marginWh)}, for all meters</small>`}
+    <//>
   `;
 }
 

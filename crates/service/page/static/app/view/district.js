@@ -3,7 +3,7 @@
 import { html } from "../../vendor/preact.js";
 import { isSilenced } from "../data/outage.js";
 import { Chart } from "./chart.js";
-import { Energy, Fact, Figure } from "./controls.js";
+import { Energy, Estimate, Fact, Figure } from "./controls.js";
 import { count, coverage, explainRefusal, power, refusal } from "./format.js";
 
 export function District(view) {
@@ -22,6 +22,7 @@ export function District(view) {
       <dl class="facts">
         <${Energy} total=${total} demo=${demo} />
         <${Fact} name="Coverage">${coverage(total)} <small>${count(total.counted)} of ${count(total.enrolled)}</small><//>
+        <${Estimate} total=${total} timeline=${timeline} />
       </dl>
     </section>
   `;

@@ -3,7 +3,7 @@
 import { html } from "../../vendor/preact.js";
 import { HISTORY_MAX } from "../data/feed.js";
 import { Chart, recent } from "./chart.js";
-import { Choice, Energy, Fact, Figure } from "./controls.js";
+import { Choice, Energy, Estimate, Fact, Figure } from "./controls.js";
 import { count, coverage, duration, explainRefusal, power } from "./format.js";
 import { Icon } from "./icon.js";
 
@@ -47,6 +47,7 @@ export function System(view) {
           <${Fact} name="Coverage">
             ${coverage(system)} <small>${count(system.counted)} of ${count(system.enrolled)} meters</small>
           <//>
+          <${Estimate} total=${system} parts=${publication.districts} timeline=${timeline} />
           ${peak && html`<${Fact} name="Peak">${power(timeline.watts(peak))} <small>${timeline.label(peak.interval)}</small><//>`}
         </dl>
       </div>

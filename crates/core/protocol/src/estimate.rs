@@ -1,0 +1,96 @@
+//! What all enrolled meters probably used, when a total lacks some of them. `docs/api.md` gives the rule.
+//!
+//! An estimate is arithmetic on signed figures, which anyone could do, so it tells nothing new about a home.
+//! Nobody signs it, and it must never be shown in the place of a total.
+
+use crate::outage::is_low;
+use crate::totals::Statement;
+
+/// The margin for one missing meter is so many times the mean reading. Measured homes differ from their mean by 1.5
+/// times that mean, as a standard deviation, so this is two of those.
+const MARGIN_FACTOR: f64 = 3.0;
+/// It is never less than this. Where solar homes cancel the others the mean is near zero, though the homes differ most.
+const MARGIN_MIN_WH: f64 = 1_500.0;
+/// A mean beyond this, which is 16 kW for quarter hours, is not that of homes. A few industrial meters then decide
+/// the total, and it does not say whether they are the ones that are missing.
+const MEAN_MAX_WH: f64 = 4_096.0;
+
+/// The net energy of all enrolled meters, if those that are missing are homes like those that were counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Estimate {
+    /// The total, scaled by enrolled over counted meters.
+    pub wh: i64,
+    /// The truth is within so much of it, at least 9 times in 10.
+    pub margin_wh: i64,
+}
+
+impl Estimate {
+    /// `parts` are the districts of the system or of an area. A district has none.
+    ///
+    /// There is no estimate of a refused total, of one that is not of homes, or in an outage, since homes in a
+    /// power cut use nothing and scaling would invent their load.
+    pub fn of<'a>(total: &Statement, parts: impl IntoIterator<Item = &'a Statement>) -> Option<Self> {
+        let wh = total.wh().filter(|_| total.counted > 0 && !is_low(total.count()))?;
+        let (counted, enrolled, missing) = (total.counted as f64, total.enrolled as f64, missing(total));
+        let mean = wh as f64 / counted;
+        if missing > 0.0 && mean.abs() > MEAN_MAX_WH {
+            return None;
+        }
+        let by_chance =
+            (MARGIN_FACTOR * mean.abs()).max(MARGIN_MIN_WH) * (missing * enrolled / counted).sqrt();
+        // One district's outage is too small to be the system's, but all that is added for it may be wrong.
+        let in_outages: f64 = parts.into_iter().filter(|it| is_low(it.count())).map(self::missing).sum();
+        Some(Self {
+            wh: wh.checked_add((mean * missing + 0.5).floor() as i64)?,
+            margin_wh: (by_chance + in_outages * mean.abs()).ceil() as i64,
+        })
+    }
+}
+
+fn missing(total: &Statement) -> f64 {
+    total.enrolled.saturating_sub(total.counted) as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cover::Count;
+    use crate::totals::{Outcome, Refusal};
+    use alloc::vec::Vec;
+
+    fn total(wh: i64, counted: u64, enrolled: u64) -> Statement {
+        let outcome = Outcome::Published { wh, blinding: [0; 32] };
+        Statement::new(None, outcome, Count { counted, enrolled }, Vec::new())
+    }
+
+    fn estimate(total: &Statement, parts: &[Statement]) -> Option<(i64, i64)> {
+        Estimate::of(total, parts).map(|it| (it.wh, it.margin_wh))
+    }
+
+    #[test]
+    fn a_whole_total_is_its_own_estimate_and_a_short_one_is_scaled() {
+        assert_eq!(estimate(&total(i64::MAX, 50, 50), &[]), Some((i64::MAX, 0)));
+        assert_eq!(estimate(&total(-81_000, 81, 90), &[]), Some((-90_000, 9_487)));
+    }
+
+    #[test]
+    fn a_district_whose_panels_cancel_its_load_still_has_a_margin() {
+        assert_eq!(estimate(&total(0, 81, 90), &[]), Some((0, 4_744)));
+    }
+
+    #[test]
+    fn there_is_no_estimate_in_an_outage_or_of_industry_or_of_a_refusal() {
+        let refused =
+            Statement { outcome: Outcome::Refused { reason: Refusal::TooFewMeters }, ..total(0, 49, 49) };
+        for total in [total(80_000, 80, 90), total(99 * 4_097, 99, 100), refused, total(0, 0, 0)] {
+            assert_eq!(estimate(&total, &[]), None);
+        }
+    }
+
+    #[test]
+    fn a_power_cut_in_one_district_is_within_the_systems_margin() {
+        let (system, districts) = (total(9_500_000, 9_500, 10_000), [total(500_000, 500, 1_000)]);
+        let (wh, margin_wh) = estimate(&system, &districts).unwrap();
+        assert!(wh - margin_wh <= 9_500_000 && margin_wh < 600_000);
+    }
+}
