@@ -6,6 +6,7 @@
 mod archive;
 mod documents;
 mod energy;
+pub mod espi;
 mod events;
 mod green_button;
 mod intervals;
