@@ -54,7 +54,8 @@ fn totals_are_verified_and_printed_in_each_format() {
     assert_eq!(json!(wh), json!([1830, null, null, 6105]));
     let csv = expect(0, command("totals --interval 0 --csv").args(["--district", "Centre, old town"]));
     assert!(
-        csv.starts_with("interval,start_utc,") && csv.ends_with("Z,\"Centre, old town\",1830,,60,60,1830,0\n"),
+        csv.starts_with("interval,start_utc,")
+            && csv.ends_with("Z,\"Centre, old town\",1830,,60,60,1830,0\n"),
         "{csv}"
     );
     let table = expect(0, &mut command("totals --interval 0 --operator 3 --wait 180"));

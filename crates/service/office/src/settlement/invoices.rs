@@ -1,6 +1,7 @@
 //! An invoice for each household's stay.
 
 use super::accounts::Account;
+use super::usage::Usage;
 use super::{Settlement, Tariff};
 use anyhow::Context;
 use futures::{Stream, TryStreamExt};
@@ -12,9 +13,6 @@ use gridsum_protocol::label::Label;
 use jiff::ToSpan;
 use jiff::civil::Date;
 use serde::Serialize;
-
-/// If more than one in so many of a stay's intervals lay in gaps, its bands are too blurred for an exact invoice.
-const SPREAD_DIVISOR: u64 = 10;
 
 /// An invoice, and what the utility may want to know besides. A home can check its JSON as it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -75,83 +73,32 @@ impl Settlement {
     }
 
     async fn bills(&self, account: &Account, tariff: &Tariff) -> anyhow::Result<Vec<Bill>> {
-        let mut drafts = Vec::new();
-        for statement in &account.statements {
-            for stay in account.households(statement.stay) {
-                drafts.push(self.draft_from(statement, account, stay, tariff).await?);
-            }
-        }
-        for stay in self.silences(account).into_iter().flat_map(|silence| account.households(silence)) {
-            let estimate = self.estimator().await?.estimate(self, account, stay, 1.0);
-            let mut draft = Draft::new(stay, estimate.basis);
-            self.add_lines(&mut draft, estimate.figures, None, tariff)?;
-            drafts.push(draft);
-        }
-        drafts.sort_by_key(|draft| draft.stay.from_day);
-        drafts.into_iter().map(|draft| self.bill(account, draft, tariff)).collect()
+        let bill = |usage| self.bill(account, self.draft(usage, tariff)?, tariff);
+        self.usage(account).await?.into_iter().map(bill).collect()
     }
 
-    /// One household's invoice from a statement. Of several reasons to mark it as an estimate, the weightiest is given.
-    async fn draft_from(
-        &self,
-        statement: &Statement,
-        account: &Account,
-        stay: Stay,
-        tariff: &Tariff,
-    ) -> anyhow::Result<Draft> {
-        let mut draft =
-            Draft { unmetered_intervals: statement.unmetered, ..Draft::new(stay, Basis::Statement) };
-        let figures = [&statement.import, &statement.export]
-            .map(|figures| figures.iter().map(|it| self.share(*it, statement, stay)).collect());
-        self.add_lines(&mut draft, figures, None, tariff)?;
-        if !draft.at_stake.is_zero() {
-            draft.basis = Basis::Merged;
-        }
+    /// Prices one household's usage. Of several reasons to mark it as an estimate, the weightiest is given.
+    fn draft(&self, usage: Usage, tariff: &Tariff) -> anyhow::Result<Draft> {
+        let mut draft = Draft::new(usage.stay, usage.basis);
+        self.add_lines(&mut draft, usage.figures, None, tariff)?;
+        let Some(statement) = usage.statement else { return Ok(draft) };
         let in_gaps = self.at_stake_in_gaps(statement, &draft.lines, tariff);
-        if !in_gaps.is_zero() {
-            (draft.basis, draft.at_stake) = (Basis::Spread, draft.at_stake + in_gaps);
-        }
-        let (unstated, stated_lines) = (self.unstated_share(account, statement), draft.lines.len());
-        if unstated > 0.0 {
-            let estimate = self.estimator().await?.estimate(self, account, stay, unstated);
-            self.add_lines(&mut draft, estimate.figures, Some(Estimated::Energy), tariff)?;
-            if draft.lines.len() > stated_lines || account.is_rekeyed {
-                draft.basis = Basis::Partial;
-            }
-        }
-        if stay != statement.stay {
-            draft.basis = Basis::Apportioned;
-        }
+        draft.basis = match usage.basis {
+            Basis::Statement if !in_gaps.is_zero() => Basis::Spread,
+            Basis::Statement if !draft.at_stake.is_zero() => Basis::Merged,
+            basis => basis,
+        };
+        (draft.at_stake, draft.unmetered_intervals) = (draft.at_stake + in_gaps, statement.unmetered);
+        self.add_lines(&mut draft, usage.unmetered, Some(Estimated::Energy), tariff)?;
         Ok(draft)
     }
 
     /// Unplugging a meter's reader from the evening to the morning moves the evening's energy into the night.
     fn at_stake_in_gaps(&self, statement: &Statement, lines: &[Line], tariff: &Tariff) -> Decimal {
-        let spread: u64 = statement.spread.iter().copied().map(u64::from).sum();
-        let all: u64 = self.intervals(statement.stay).iter().sum();
-        if spread * SPREAD_DIVISOR <= all {
-            return Decimal::ZERO;
-        }
+        let Some((spread, all)) = self.spread(statement) else { return Decimal::ZERO };
         let bands = statement.spread.iter().rev().fold(0, |bands, &count| bands << 1 | u16::from(count > 0));
         let at_most = lines.iter().map(|line| Decimal::from(line.kwh) * tariff.range(line.flow, bands));
         at_most.sum::<Decimal>() * Decimal::from(spread) / Decimal::from(all)
-    }
-
-    /// A household's part of a figure, by intervals. Running sums are rounded, so the parts add up to the figure.
-    fn share(&self, figure: Figure, statement: &Statement, stay: Stay) -> Figure {
-        if stay == statement.stay {
-            return figure;
-        }
-        let intervals_until = |until_day| {
-            let intervals = self.intervals(Stay { until_day, ..statement.stay });
-            figure.bands().map(|band| intervals[band]).sum::<u64>()
-        };
-        let all = intervals_until(statement.stay.until_day);
-        let kwh_until = |day| match day == statement.stay.until_day {
-            true => figure.kwh,
-            false => (figure.kwh * intervals_until(day) + all / 2) / all.max(1),
-        };
-        Figure { kwh: kwh_until(stay.until_day) - kwh_until(stay.from_day), ..figure }
     }
 
     /// Prices figures of import and of export. One of 0 kWh gets a line only if it is of import, and no addition.

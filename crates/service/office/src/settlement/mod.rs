@@ -9,6 +9,7 @@ mod losses;
 mod reconciliation;
 mod summary;
 mod tariff;
+mod usage;
 
 pub use invoices::{Basis, Bill, CsvRow};
 pub use losses::Loss;

@@ -1,0 +1,87 @@
+//! The energy that each household is billed for, before any price. Invoices and the export both start from it.
+
+use super::accounts::Account;
+use super::{Basis, Settlement};
+use gridsum_protocol::billing::{Figure, Statement, Stay};
+
+/// If more than one in so many of a stay's intervals lay in gaps, its bands are too blurred to be called exact.
+const SPREAD_DIVISOR: u64 = 10;
+
+/// One household's stay. Pairs are of import and export.
+pub(super) struct Usage<'a> {
+    pub stay: Stay,
+    /// Never `Merged` or `Spread`, since whether those matter depends on the prices.
+    pub basis: Basis,
+    /// The statement that covers the stay, unless the meter was silent.
+    pub statement: Option<&'a Statement>,
+    /// The household's part of that statement, or the estimate that takes its place.
+    pub figures: [Vec<Figure>; 2],
+    /// The estimate for the intervals that the statement leaves out. None of these is 0 kWh.
+    pub unmetered: [Vec<Figure>; 2],
+}
+
+impl Settlement {
+    /// Each household of one meter, in order.
+    pub(super) async fn usage<'a>(&self, account: &'a Account) -> anyhow::Result<Vec<Usage<'a>>> {
+        let mut all = Vec::new();
+        for statement in &account.statements {
+            for stay in account.households(statement.stay) {
+                all.push(self.stated_usage(account, statement, stay).await?);
+            }
+        }
+        for stay in self.silences(account).into_iter().flat_map(|silence| account.households(silence)) {
+            let estimate = self.estimator().await?.estimate(self, account, stay, 1.0);
+            let (basis, figures) = (estimate.basis, estimate.figures);
+            all.push(Usage { stay, basis, statement: None, figures, unmetered: Default::default() });
+        }
+        all.sort_by_key(|usage| usage.stay.from_day);
+        Ok(all)
+    }
+
+    /// How many of a statement's intervals lay in gaps, and how many it has, if that share is too large to pass over.
+    pub(super) fn spread(&self, statement: &Statement) -> Option<(u64, u64)> {
+        let spread: u64 = statement.spread.iter().copied().map(u64::from).sum();
+        let all: u64 = self.intervals(statement.stay).iter().sum();
+        (spread * SPREAD_DIVISOR > all).then_some((spread, all))
+    }
+
+    async fn stated_usage<'a>(
+        &self,
+        account: &Account,
+        statement: &'a Statement,
+        stay: Stay,
+    ) -> anyhow::Result<Usage<'a>> {
+        let figures = [&statement.import, &statement.export]
+            .map(|figures| figures.iter().map(|it| self.share(*it, statement, stay)).collect());
+        let (unstated, mut unmetered) = (self.unstated_share(account, statement), <[Vec<_>; 2]>::default());
+        if unstated > 0.0 {
+            unmetered = self.estimator().await?.estimate(self, account, stay, unstated).figures;
+            unmetered.iter_mut().for_each(|figures| figures.retain(|figure| figure.kwh > 0));
+        }
+        let basis = if stay != statement.stay {
+            Basis::Apportioned
+        } else if unmetered.iter().any(|it| !it.is_empty()) || (unstated > 0.0 && account.is_rekeyed) {
+            Basis::Partial
+        } else {
+            Basis::Statement
+        };
+        Ok(Usage { stay, basis, statement: Some(statement), figures, unmetered })
+    }
+
+    /// A household's part of a figure, by intervals. Running sums are rounded, so the parts add up to the figure.
+    fn share(&self, figure: Figure, statement: &Statement, stay: Stay) -> Figure {
+        if stay == statement.stay {
+            return figure;
+        }
+        let intervals_until = |until_day| {
+            let intervals = self.intervals(Stay { until_day, ..statement.stay });
+            figure.bands().map(|band| intervals[band]).sum::<u64>()
+        };
+        let all = intervals_until(statement.stay.until_day);
+        let kwh_until = |day| match day == statement.stay.until_day {
+            true => figure.kwh,
+            false => (figure.kwh * intervals_until(day) + all / 2) / all.max(1),
+        };
+        Figure { kwh: kwh_until(stay.until_day) - kwh_until(stay.from_day), ..figure }
+    }
+}
