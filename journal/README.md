@@ -24,6 +24,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [One count](one-count.md): why vouching went, why a node keeps one roster, and how a home learns its district.
 - [Statements](statements.md): bills that the meter adds up itself, and what building them changed in the design.
 - [The office](office.md): one SQL for two databases, and how large a gap between bills and totals is honest.
+- [A figure for the whole district](whole-districts.md): a margin without the variance, and a final series that first moved the sun into the night.
 - [A week in a minute](a-week-in-a-minute.md): whose clock to wind on, too many open rounds, and a page that shows bills.
 - [Stalls](stalls.md): totals in pieces, what a liar can do with "lost", and a seal on command.
 - [Breaking up the round](breaking-up-the-round.md): one owner for each piece of state, and how we knew that nothing changed.

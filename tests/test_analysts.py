@@ -56,7 +56,7 @@ def test_an_estimate_is_the_same_everywhere_and_never_stands_for_a_refusal(past)
     scaled = table[table.estimate_wh > table.net_wh]
     assert scaled.district.isna().any() and (scaled.district == WELL).any() and (scaled.estimate_margin_wh > 0).all()
     assert table[table.net_wh.isna()].estimate_wh.isna().all()
-    assert "estimate for all enrolled, not signed" in run(past).stdout
+    assert "estimate, not signed" in run(past).stdout
 
 
 def test_an_area_is_the_sum_of_its_districts_and_is_refused_with_any_of_them(past, tmp_path):

@@ -1,5 +1,6 @@
 """The settlement view, in a headless browser, on the week that the demo ends with."""
 
+import csv
 import json
 import os
 import re
@@ -10,14 +11,18 @@ import subprocess
 import time
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
+from zoneinfo import ZoneInfo
 
 import pytest
 import requests
-from conftest import GRIDSUM, GRIDSUM_LAB, LAN_HOST, PATIENCE_S
+from conftest import GRIDSUM, GRIDSUM_LAB, LAN_HOST, PATIENCE_S, ROOT
+from lxml import etree
 from playwright.sync_api import expect
 
 OVERVIEW = "v1/periods/2025-10-20"
+ESPI_SCHEMA = ROOT.parent / "shared/data/green-button/espi.xsd"
 
 
 @dataclass
@@ -89,6 +94,52 @@ def test_progress_and_a_district_that_does_not_close_are_seen_first(page, week):
     page.get_by_placeholder("Find a district").fill("harb")
     expect(page.locator(".whole .tag")).to_have_text(["Closes"])
     expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_on_a_phone_each_gap_and_verdict_is_in_view(page, week):
+    page.set_viewport_size({"width": 360, "height": 740})
+    page.goto(week.url)
+    table = page.locator(".reconciliation")
+    table.locator(".gap").last.wait_for()
+    edge = table.locator(".scroll").evaluate("it => it.getBoundingClientRect().right")
+    for cell in table.locator(".gap, .tag").all():
+        assert cell.evaluate("it => it.getBoundingClientRect().right") <= edge + 1 <= 360
+
+
+def test_the_green_button_export_has_the_figures_of_the_csv(week):
+    feed = etree.fromstring(week.gridsum("office export --green-button").stdout.encode())
+    entries = feed.findall("{*}entry")
+    assert len({entry.findtext("{*}id") for entry in entries}) == len(entries)
+
+    def links(entry, *kinds):
+        return {link.get("href") for link in entry.findall("{*}link") if link.get("rel") in kinds}
+
+    def related(entry, kind):
+        targets = links(entry, "related")
+        return [it for it in entries if it.find(f"*/{{*}}{kind}") is not None and targets & links(it, "self", "up")]
+
+    found, billed = {}, {}
+    for point in (it for it in entries if it.find("*/{*}UsagePoint") is not None):
+        for reading in related(point, "MeterReading"):
+            ((kind,), (block,)) = related(reading, "ReadingType"), related(reading, "IntervalBlock")
+            flow = {"1": "import", "19": "export"}[kind.findtext(".//{*}flowDirection")]
+            assert (kind.findtext(".//{*}uom"), kind.findtext(".//{*}powerOfTenMultiplier")) == ("72", "3")
+            start = datetime.fromtimestamp(int(block.findtext(".//{*}start")), ZoneInfo("Europe/Zurich"))
+            key = point.findtext("{*}title"), f"{start:%F %R}", flow, kind.findtext("{*}title").split(" ", 1)[1]
+            found[key] = int(block.findtext(".//{*}value")), block.findtext(".//{*}quality") != "0"
+    for row in csv.DictReader(week.gridsum("office export").stdout.splitlines()):
+        key = row["meter"], f"{row['first_day']} 00:00", row["kind"].split()[-1], row["bands"]
+        billed[key] = billed.get(key, [0])[0] + int(row["kwh"]), row["estimated"] == "true"
+    assert found == billed and len(found) > 200
+
+
+@pytest.mark.skipif(not ESPI_SCHEMA.exists(), reason="needs ../shared/data")
+def test_the_green_button_export_is_valid_espi(week):
+    schema = etree.XMLSchema(etree.parse(ESPI_SCHEMA))
+    resources = etree.fromstring(week.gridsum("office export --green-button").stdout.encode()).findall("*/{*}content/*")
+    assert len(resources) > 500
+    for resource in resources:
+        schema.assertValid(resource)
 
 
 def test_a_bill_is_the_commands_and_only_estimates_are_marked(page, week):

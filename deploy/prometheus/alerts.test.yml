@@ -1,6 +1,6 @@
 # promtool test rules alerts.test.yml
 # Each alert is shown quiet at one moment and firing at a later one.
-rule_files: [alerts.yml, gateway-alerts.yml]
+rule_files: [alerts.yml, gateway-alerts.yml, office-alerts.yml]
 evaluation_interval: 1m
 
 tests:
@@ -382,3 +382,47 @@ tests:
             exp_annotations:
               summary: "The node cannot reach itself at its card's udp address. Run `gridsum node --check`."
               runbook: A node cannot be reached
+
+  - name: an office is given time for its database, totals, calendar and statements, and then raises tickets
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_office_ready{instance="a"}', values: 0x20}
+      - {series: 'gridsum_office_totals_age_seconds{instance="a"}', values: 7260+60x20}
+      - {series: 'gridsum_office_without_calendar_seconds{instance="a"}', values: 3196000+60x20}
+      - {series: 'gridsum_office_called_seconds{instance="a"}', values: 85600+60x20}
+      - {series: 'gridsum_office_called_meters{instance="a"}', values: 100x20}
+      - {series: 'gridsum_office_stating_meters{instance="a"}', values: 89x17 90x3}
+    alert_rule_test:
+      - {alertname: GridsumOfficeDown, eval_time: 10m}
+      - {alertname: GridsumOfficeBehind, eval_time: 10m}
+      - {alertname: GridsumCalendarMissing, eval_time: 10m}
+      - {alertname: GridsumStatementsMissing, eval_time: 10m}
+      - {alertname: GridsumStatementsMissing, eval_time: 19m}
+      - alertname: GridsumOfficeDown
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The office is down, cannot read its database, or has no roster."
+              runbook: The office is not ready
+      - alertname: GridsumOfficeBehind
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The office has stored no total of the last two hours."
+              runbook: Totals do not come
+      - alertname: GridsumCalendarMissing
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "A period is over and has no calendar that names this office. Meters keep some 68 days."
+              runbook: A calendar is missing
+      - alertname: GridsumStatementsMissing
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "A day after the call, over a tenth of the meters have sent no statement."
+              runbook: Statements do not come

@@ -3,10 +3,10 @@
 use crate::moves::Moves;
 use crate::store::{Period, Store};
 use gridsum_crypto::schnorr;
-use gridsum_protocol::UnixMs;
 use gridsum_protocol::billing::{Call, Enquiry, OfficeSecret, Refusal, Request, Response, SignedStatement};
 use gridsum_protocol::label::Label;
 use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Interval, UnixMs};
 use rayon::prelude::*;
 use std::sync::{Arc, Once};
 use tokio::task::spawn_blocking;
@@ -87,7 +87,7 @@ impl Intake {
     }
 
     /// Whether the time has come to call for a period's statements. No honest meter makes one sooner.
-    fn is_called(&self, period: &Period, now: UnixMs) -> bool {
+    pub(crate) fn is_called(&self, period: &Period, now: UnixMs) -> bool {
         if period.calendar.office != self.secret.public() {
             static WARNING: Once = Once::new();
             WARNING.call_once(|| {
@@ -95,7 +95,12 @@ impl Intake {
             });
             return false;
         }
-        now >= self.schedule.start(period.calendar.period().end.saturating_add(self.call_after_intervals))
+        now >= self.schedule.start(self.call_interval(period))
+    }
+
+    /// The interval at whose start a period's statements are called for.
+    pub(crate) fn call_interval(&self, period: &Period) -> Interval {
+        period.calendar.period().end.saturating_add(self.call_after_intervals)
     }
 
     /// The response to each statement.

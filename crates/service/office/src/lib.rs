@@ -4,8 +4,9 @@
 //! calendars and meters' keys. And it [`serve`]s meters: it calls for their statements, and signs for each once it is on disk.
 //!
 //! Everything else is computed from the store on demand, by any process: a [`Settlement`] gives one period's invoices,
-//! reconciliation and losses, and a [`View`] shows them in a browser.
+//! export, reconciliation, final series and losses, and a [`View`] shows them in a browser.
 
+mod admin;
 mod follow;
 mod intake;
 mod moves;

@@ -1,6 +1,6 @@
 //! Takes meters' requests by HTTP and by datagram, on one port, into one bounded queue.
 
-use crate::Intake;
+use crate::{Intake, admin};
 use anyhow::Context;
 use axum::body::Body;
 use axum::extract::State;
@@ -13,7 +13,8 @@ use gridsum_protocol::billing::{Request, Response, batch};
 use gridsum_protocol::{coap, datagram};
 use gridsum_udp::{Receiver, Sender, Socket};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -28,27 +29,36 @@ const BATCH_REQUESTS: usize = 16_384;
 const BATCHES_AT_ONCE: usize = 3;
 /// A port that the kernel chooses for TCP is now and then taken for UDP.
 const PORT_TRIES: usize = 8;
+const ADMIN_PORT: u16 = 7590;
 
 /// Where an office listens.
 pub struct Listener {
     server: Server,
     datagrams: Option<Socket>,
+    admin: Server,
 }
 
 impl Listener {
     /// Binds TCP and UDP. A datagram has no room for a token, so none are taken if uploads need one.
-    pub fn bind(address: SocketAddr, settings: &Settings) -> anyhow::Result<Self> {
+    pub fn bind(address: SocketAddr, admin: Option<SocketAddr>, settings: &Settings) -> anyhow::Result<Self> {
         let bind = || {
             let server = Server::bind(address, settings.clone())?;
-            anyhow::Ok(Self {
-                datagrams: server.bind_datagrams(settings.access.anonymous_uploads.into())?.pop(),
-                server,
-            })
+            anyhow::Ok((server.bind_datagrams(settings.access.anonymous_uploads.into())?.pop(), server))
         };
         let retries = if address.port() == 0 { PORT_TRIES } else { 0 };
-        (0..retries)
-            .fold(bind(), |bound, _| bound.or_else(|_| bind()))
-            .context("cannot serve meters; check --listen and --config")
+        let bound = (0..retries).fold(bind(), |bound, _| bound.or_else(|_| bind()));
+        let (datagrams, server) = bound.context("cannot serve meters; check --listen and --config")?;
+
+        let bind =
+            |address| anyhow::Ok(Server::bind(address, Settings::default())?.with_threads(NonZeroUsize::MIN));
+        let loopback = |port| bind((Ipv4Addr::LOCALHOST, port).into());
+        let admin = admin.map_or_else(|| loopback(ADMIN_PORT).or_else(|_| loopback(0)), bind);
+        Ok(Self { server, datagrams, admin: admin.context("cannot serve metrics; check --admin-listen")? })
+    }
+
+    /// Where its metrics are.
+    pub fn admin_url(&self) -> io::Result<String> {
+        self.admin.url()
     }
 
     /// Where meters and gateways reach it.
@@ -76,6 +86,7 @@ pub async fn serve(listener: Listener, intake: Intake, stop: impl Future<Output 
     let answer = |jobs| async { drop(tokio::spawn(answer(intake.clone(), jobs)).await) };
     tokio::select! {
         served = listener.server.serve(router, stop) => served,
+        served = listener.admin.serve(admin::router(intake.clone()), std::future::pending()) => served,
         () = batches.for_each_concurrent(BATCHES_AT_ONCE, answer) => Ok(()),
     }
 }

@@ -47,7 +47,7 @@ export function Reconciliation({ overview }) {
         : html`<div class="scroll" tabindex="0"><table>
             <thead><tr>
               <th>District</th><th class="left">Verdict</th><th>Stated</th><th>Estimated</th><th>Counted</th><th>Missed</th>
-              <th>Gap</th><th>What is explained</th>
+              <th class="gap">Gap</th><th>What is explained</th>
             </tr></thead>
             ${found.map((district) => html`<${District} key=${district.name} district=${district} isOneOfFew=${found.length <= FEW} />`)}
           </table></div>`}
@@ -85,7 +85,7 @@ function Row({ balance, children }) {
       <td class=${balance.estimated_wh ? "warn" : "muted"}>${kwh(balance.estimated_wh)}</td>
       <td>${kwh(balance.counted_wh)}</td>
       <td class="muted" title=${missed}>${balance.missed_readings ? `≈ ${kwh(balance.missed_wh)}` : "0"}</td>
-      <td class=${tone === "bad" ? "bad" : ""}>${kwh(balance.gap_wh, "exceptZero")}</td>
+      <td class=${tone === "bad" ? "gap bad" : "gap"}>${kwh(balance.gap_wh, "exceptZero")}</td>
       <td>${balance.verdict !== "unknown" && html`<${Range} balance=${balance} tone=${tone} />`}</td>
     </tr>
   `;

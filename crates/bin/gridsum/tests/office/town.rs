@@ -49,7 +49,7 @@ pub struct Town {
 /// What every operator serves.
 #[derive(Default)]
 pub struct Served {
-    roster: axum::body::Bytes,
+    pub roster: axum::body::Bytes,
     calendars: Vec<SignedCalendar>,
     adoptions: Vec<Arc<Adoption>>,
     pub publications: Vec<Publication>,

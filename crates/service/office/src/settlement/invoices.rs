@@ -2,7 +2,7 @@
 
 use super::accounts::Account;
 use super::usage::Usage;
-use super::{Settlement, Tariff};
+use super::{Settlement, Tariff, Tariffs};
 use anyhow::Context;
 use futures::{Stream, TryStreamExt};
 use gridsum_billing::Decimal;
@@ -30,6 +30,9 @@ pub struct Bill {
     pub at_stake: Decimal,
     /// Whether the meter exceeded its class during the period.
     pub over_class: bool,
+    /// The tariff file that the meter's contract names, if it has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tariff: Option<String>,
 }
 
 /// What an invoice rests on. All but the first are marked as estimates.
@@ -54,26 +57,33 @@ pub enum Basis {
 
 impl Settlement {
     /// Every invoice of the period, a page at a time in order of meter.
-    pub fn invoices<'a>(&'a self, tariff: &'a Tariff) -> impl Stream<Item = anyhow::Result<Vec<Bill>>> + 'a {
+    pub fn invoices<'a>(
+        &'a self,
+        tariffs: &'a Tariffs,
+    ) -> impl Stream<Item = anyhow::Result<Vec<Bill>>> + 'a {
         self.accounts().and_then(move |page| async move {
             let mut bills = Vec::new();
             for account in &page {
-                bills.extend(self.bills(account, tariff).await?);
+                bills.extend(self.bills(account, tariffs).await?);
             }
             Ok(bills)
         })
     }
 
     /// One meter's invoices, in order. There are none if it was not enrolled during the period.
-    pub async fn invoices_of(&self, meter: MeterId, tariff: &Tariff) -> anyhow::Result<Vec<Bill>> {
+    pub async fn invoices_of(&self, meter: MeterId, tariffs: &Tariffs) -> anyhow::Result<Vec<Bill>> {
         match self.account(meter).await? {
-            Some(account) => self.bills(&account, tariff).await,
+            Some(account) => self.bills(&account, tariffs).await,
             None => Ok(Vec::new()),
         }
     }
 
-    async fn bills(&self, account: &Account, tariff: &Tariff) -> anyhow::Result<Vec<Bill>> {
-        let bill = |usage| self.bill(account, self.draft(usage, tariff)?, tariff);
+    async fn bills(&self, account: &Account, tariffs: &Tariffs) -> anyhow::Result<Vec<Bill>> {
+        let bill = |usage: Usage| {
+            let first_day = self.period.first_day.checked_add(i32::from(usage.stay.from_day).days())?;
+            let (tariff, name) = tariffs.of(account.meter, first_day);
+            Ok(Bill { tariff: name.cloned(), ..self.bill(account, self.draft(usage, tariff)?, tariff)? })
+        };
         self.usage(account).await?.into_iter().map(bill).collect()
     }
 
@@ -148,7 +158,7 @@ impl Settlement {
         };
         at_stake.rescale(tariff.decimals);
         let (district, over_class) = (account.district.clone(), account.is_over_class);
-        Ok(Bill { invoice, district, basis, unmetered_intervals, at_stake, over_class })
+        Ok(Bill { invoice, district, basis, unmetered_intervals, at_stake, over_class, tariff: None })
     }
 }
 

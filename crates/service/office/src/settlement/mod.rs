@@ -1,27 +1,33 @@
-//! One period's invoices, reconciliation and losses. All are computed from the store when asked for, and write nothing.
+//! One period's invoices, export, reconciliation, final series and losses.
+//! All are computed from the store when asked for, and write nothing.
 //!
 //! Meters are read a page at a time, so memory does not grow with their number.
 
 mod accounts;
+mod contracts;
 mod estimate;
+mod export;
 mod invoices;
 mod losses;
 mod reconciliation;
+mod series;
 mod summary;
 mod tariff;
 mod usage;
 
+pub use contracts::Tariffs;
 pub use invoices::{Basis, Bill, CsvRow};
 pub use losses::Loss;
 pub use reconciliation::{ALLOWANCE_DEFAULT, Balance, Verdict};
+pub use series::{Caveat, Point, Series};
 pub use summary::Summary;
-pub use tariff::Tariff;
 
 use crate::store::{Period, Store};
 use anyhow::Context;
 use gridsum_protocol::billing::{BANDS_MAX, Stay};
 use jiff::civil::Date;
 use std::sync::Arc;
+use tariff::Tariff;
 use tokio::sync::OnceCell;
 
 /// A number for each band.

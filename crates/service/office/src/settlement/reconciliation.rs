@@ -76,14 +76,9 @@ pub enum Verdict {
 impl Settlement {
     /// For each district in order, each band and then the whole period. See [`ALLOWANCE_DEFAULT`].
     pub async fn reconcile(&self, allowance: f64) -> anyhow::Result<Vec<Balance>> {
-        let (calendar, estimator) = (&self.period.calendar, self.estimator().await?);
+        let calendar = &self.period.calendar;
         let is_complete = self.store.next_interval().await? >= calendar.period().end;
-        let mut districts = Districts::new();
-        let mut pages = self.accounts();
-        while let Some(page) = pages.try_next().await? {
-            page.iter().for_each(|account| self.enter(&mut districts, account, estimator));
-        }
-        self.enter_totals(&mut districts).await?;
+        let districts = self.districts().await?;
 
         let mut balances = Vec::new();
         for (name, district) in &districts {
@@ -97,6 +92,17 @@ impl Settlement {
             }));
         }
         Ok(balances)
+    }
+
+    /// Adds up both sides for each district.
+    pub(super) async fn districts(&self) -> anyhow::Result<Districts> {
+        let (estimator, mut districts) = (self.estimator().await?, Districts::new());
+        let mut pages = self.accounts();
+        while let Some(page) = pages.try_next().await? {
+            page.iter().for_each(|account| self.enter(&mut districts, account, estimator));
+        }
+        self.enter_totals(&mut districts).await?;
+        Ok(districts)
     }
 
     fn enter(&self, districts: &mut Districts, account: &Account, estimator: &Estimator) {
@@ -114,6 +120,7 @@ impl Settlement {
         let (district, silences) =
             (districts.entry(account.district.clone()).or_default(), self.silences(account));
         district.meters += 1;
+        district.has_industry |= account.is_industrial;
         district.silent_meters += u64::from(!silences.is_empty());
         district.over_class.extend(account.is_over_class.then_some(Label(account.meter)));
         let mut billed = 0;
@@ -218,15 +225,41 @@ impl Settlement {
 type Districts = BTreeMap<String, District>;
 
 #[derive(Default)]
-struct District {
-    meters: u64,
-    silent_meters: u64,
+pub(super) struct District {
+    pub meters: u64,
+    pub silent_meters: u64,
+    pub has_industry: bool,
     over_class: Vec<Label>,
     bands: ByBand<Tally>,
     whole: Tally,
 }
 
+/// The net energy that is billed in one band, or in all: statements and estimates together.
+pub(super) struct Billed {
+    /// With each merged figure shared by its bands' intervals.
+    pub wh: f64,
+    /// The least that it can be, wherever merged figures' energy lay.
+    pub min_wh: f64,
+    /// The most.
+    pub max_wh: f64,
+    /// How much of it can be rounding.
+    pub rounding_wh: f64,
+}
+
 impl District {
+    pub fn billed(&self, band: Option<usize>) -> Billed {
+        let Tally { stated, estimated, merged, rounding, .. } =
+            band.map_or(&self.whole, |it| &self.bands[it]);
+        let wh = stated[0] - stated[1] + estimated[0] - estimated[1];
+        Billed { wh, min_wh: wh - merged.max, max_wh: wh - merged.min, rounding_wh: rounding.bound() }
+    }
+
+    /// Whether the gap is explained in each of so many bands, and in all together.
+    pub fn closes(&self, bands: usize) -> bool {
+        let mut tallies = self.bands.iter().take(bands).chain([&self.whole]);
+        tallies.all(|tally| tally.balance("", self, ALLOWANCE_DEFAULT).verdict == Verdict::Closes)
+    }
+
     fn both(&mut self, band: usize, add: impl Fn(&mut Tally)) {
         add(&mut self.bands[band]);
         add(&mut self.whole);
@@ -320,7 +353,7 @@ impl Tally {
             missed_readings: self.missed,
             missed_wh: net(self.stated.map(|wh| wh / intervals * self.missed as f64)),
             gap_wh,
-            rounding_wh: self.rounding.max.max(-self.rounding.min) as i64,
+            rounding_wh: self.rounding.bound() as i64,
             explained_min_wh,
             explained_max_wh,
             verdict: match gap_wh.filter(|_| self.stated_intervals > 0.0) {
@@ -347,6 +380,11 @@ struct Explained {
 }
 
 impl Explained {
+    /// How far it reaches on its longer side.
+    fn bound(&self) -> f64 {
+        self.max.max(-self.min)
+    }
+
     /// Allows for so much more of one flow in the bills than in the totals, and so much less. Export counts negative.
     fn widen(&mut self, flow: usize, more: f64, less: f64) {
         let (up, down) = if flow == 0 { (more, less) } else { (less, more) };

@@ -23,9 +23,11 @@ const MEAN_PLACES_MIN: u32 = 4;
 
 /// Prices that fit one calendar.
 #[derive(Clone, Debug)]
-pub struct Tariff {
+pub(super) struct Tariff {
     pub(super) currency: String,
     pub(super) decimals: u32,
+    /// The file that lists the meters which are on other tariffs.
+    pub(super) contracts: Option<String>,
     import: Prices,
     export: Prices,
     daily_charges: Vec<Charge>,
@@ -107,6 +109,7 @@ impl Tariff {
         Ok(Self {
             currency: code.clone(),
             decimals: file.decimals.map_or(2, Spanned::into_inner),
+            contracts: file.contracts,
             import: prices(text, &file.import, calendar)?,
             export: prices(text, &file.export, calendar)?,
             daily_charges: file.charge.into_iter().map(charge).collect::<Result<_, _>>()?,
@@ -129,6 +132,7 @@ type FilePrices = Spanned<BTreeMap<String, Spanned<Value>>>;
 struct File {
     currency: Spanned<String>,
     decimals: Option<Spanned<u32>>,
+    contracts: Option<String>,
     import: FilePrices,
     export: FilePrices,
     #[serde(default)]

@@ -74,6 +74,11 @@ impl Store {
         writer.commit().await
     }
 
+    /// What names the deployment that it is tied to.
+    pub(crate) async fn deployment(&self) -> anyhow::Result<String> {
+        self.setting("deployment").await?.context("no office has run on this database")
+    }
+
     /// For queries of the views.
     pub fn pool(&self) -> &AnyPool {
         &self.pool
@@ -164,7 +169,7 @@ fn sqlite_url(path: &Path) -> anyhow::Result<String> {
     ensure!(!path.to_string_lossy().contains("://"), "--database must be a file, or start with postgres://");
     let path = path.canonicalize().with_context(|| {
         format!(
-            "there is no database {}; name the office's with --database, or run this in its folder",
+            "there is no database {}; name the office's with --database or GRIDSUM_DATABASE, or run this in its folder",
             path.display()
         )
     })?;

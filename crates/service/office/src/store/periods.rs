@@ -4,7 +4,9 @@ use super::Store;
 use anyhow::Context;
 use gridsum_billing::civil;
 use gridsum_protocol::billing::{BANDS_MAX, Calendar, SignedCalendar, Statement, Stay};
-use gridsum_protocol::{Hash, wire};
+use gridsum_protocol::row::utc;
+use gridsum_protocol::{Hash, Interval, wire};
+use jiff::Timestamp;
 use jiff::civil::Date;
 use serde::Serialize;
 use std::ops::Range;
@@ -44,6 +46,12 @@ impl Period {
     pub fn day(&self, date: Date) -> Option<u8> {
         let number = self.first_day.duration_until(date).as_hours() / 24;
         (self.first_day..=self.last_day).contains(&date).then_some(number as u8)
+    }
+
+    /// When one of its intervals starts, by its calendar.
+    pub fn start(&self, interval: Interval) -> Timestamp {
+        let Calendar { first, start_ms, interval_ms, .. } = self.calendar;
+        utc(start_ms.saturating_add(interval.saturating_sub(first).saturating_mul(interval_ms)))
     }
 
     /// How many intervals each band has in a stay, which must lie in the period.
@@ -94,24 +102,9 @@ pub struct Progress {
 impl Store {
     /// How far each period has come, in order.
     pub async fn progress(&self) -> anyhow::Result<Vec<Progress>> {
-        let sql = "SELECT (SELECT COUNT(DISTINCT meter) FROM statements WHERE period = $1),
-                          (SELECT COUNT(DISTINCT meter) FROM enrolments
-                           WHERE from_interval < $2 AND COALESCE(until_interval, $2) > $1)";
-        let (next, mut all) = (self.next_interval().await?, Vec::new());
-        for Period { calendar, first_day, last_day, .. } in self.periods().await? {
-            let Range { start, end } = calendar.period();
-            let query = sqlx::query_as::<_, (i64, i64)>(sql).bind(start as i64).bind(end as i64);
-            let (stating_meters, meters) = query.fetch_one(&self.pool).await?;
-            all.push(Progress {
-                first_day,
-                last_day,
-                bands: calendar.names.join(" "),
-                intervals: end - start,
-                stored_intervals: next.clamp(start, end) - start,
-                meters: meters as u64,
-                stating_meters: stating_meters as u64,
-                is_default: false,
-            });
+        let mut all = Vec::new();
+        for period in self.periods().await? {
+            all.push(self.progress_of(&period).await?);
         }
         let rank =
             |it: &&mut Progress| if 2 * it.stating_meters > it.meters { u64::MAX } else { it.stating_meters };
@@ -119,6 +112,26 @@ impl Store {
             default.is_default = true;
         }
         Ok(all)
+    }
+
+    /// How far one period has come. It does not say whether that is the default.
+    pub(crate) async fn progress_of(&self, period: &Period) -> anyhow::Result<Progress> {
+        let sql = "SELECT (SELECT COUNT(DISTINCT meter) FROM statements WHERE period = $1),
+                          (SELECT COUNT(DISTINCT meter) FROM enrolments
+                           WHERE from_interval < $2 AND COALESCE(until_interval, $2) > $1)";
+        let Range { start, end } = period.calendar.period();
+        let query = sqlx::query_as::<_, (i64, i64)>(sql).bind(start as i64).bind(end as i64);
+        let (stating_meters, meters) = query.fetch_one(&self.pool).await?;
+        Ok(Progress {
+            first_day: period.first_day,
+            last_day: period.last_day,
+            bands: period.calendar.names.join(" "),
+            intervals: end - start,
+            stored_intervals: self.next_interval().await?.clamp(start, end) - start,
+            meters: meters as u64,
+            stating_meters: stating_meters as u64,
+            is_default: false,
+        })
     }
 
     /// Every period, in order.

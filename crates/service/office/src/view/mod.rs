@@ -5,7 +5,7 @@
 mod downloads;
 mod overview;
 
-use crate::settlement::{Bill, Settlement, Tariff};
+use crate::settlement::{Bill, Settlement, Tariffs};
 use crate::store::{Progress, Store};
 use anyhow::ensure;
 use axum::extract::{Path, Request, State};
@@ -88,8 +88,8 @@ impl Desk {
     }
 
     /// It is read each time, so that no bill has old prices.
-    fn tariff(&self, settlement: &Settlement) -> Result<Tariff, Problem> {
-        Tariff::read(&self.tariff, &settlement.period().calendar).map_err(failure)
+    fn tariff(&self, settlement: &Settlement) -> Result<Tariffs, Problem> {
+        Tariffs::read(&self.tariff, settlement.period()).map_err(failure)
     }
 }
 

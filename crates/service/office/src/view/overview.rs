@@ -1,7 +1,7 @@
 //! A period at a glance. Working it out reads every statement three times, so viewers share one and keep it a while.
 
 use super::{Desk, failure};
-use crate::settlement::{ALLOWANCE_DEFAULT, Balance, Basis, Bill, Summary, Tariff};
+use crate::settlement::{ALLOWANCE_DEFAULT, Balance, Basis, Bill, Summary, Tariffs};
 use crate::{Settlement, Store};
 use futures::TryStreamExt;
 use gridsum_billing::Decimal;
@@ -90,7 +90,7 @@ impl Settled {
     /// A mistake in the tariff costs the invoices, and not the reconciliation.
     async fn new(store: &Store, day: Date, tariff: &Path) -> anyhow::Result<Self> {
         let (began, settlement) = (Instant::now(), Settlement::open(store, Some(day)).await?);
-        let tariff = Tariff::read(tariff, &settlement.period().calendar);
+        let tariff = Tariffs::read(tariff, settlement.period());
         let mut overview = Overview {
             as_of_ms: now_ms(),
             balances: settlement.reconcile(ALLOWANCE_DEFAULT).await?,

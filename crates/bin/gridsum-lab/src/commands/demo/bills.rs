@@ -3,7 +3,7 @@
 use futures::StreamExt;
 use futures::channel::mpsc;
 use gridsum_lab::week::{Played, Week};
-use gridsum_office::settlement::{Bill, Tariff};
+use gridsum_office::settlement::{Bill, Tariffs};
 use gridsum_office::{Settlement, Store, View};
 use std::net::Ipv4Addr;
 use std::path::Path;
@@ -33,7 +33,7 @@ pub async fn show(folder: &Path, cue: impl Future<Output = ()>) -> anyhow::Resul
 
     let store = Store::open(&database.to_string_lossy()).await?;
     let settlement = Settlement::open(&store, None).await?;
-    let prices = Tariff::read(&tariff, &settlement.period().calendar)?;
+    let prices = Tariffs::read(&tariff, settlement.period())?;
     settlement.invoices_of(solar_meter, &prices).await?.iter().for_each(show_bill);
 
     println!(

@@ -3,7 +3,7 @@
 use super::Which;
 use anyhow::ensure;
 use futures::TryStreamExt;
-use gridsum_office::settlement::{Bill, Summary, Tariff};
+use gridsum_office::settlement::{Bill, Summary, Tariffs};
 use gridsum_protocol::label::Label;
 use rayon::prelude::*;
 use std::io::{self, Write};
@@ -34,7 +34,7 @@ pub struct Args {
 pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
     let settlement = args.period.open(database).await?;
     let period = settlement.period();
-    let tariff = Tariff::read(&args.tariff, &period.calendar)?;
+    let tariff = Tariffs::read(&args.tariff, period)?;
     let mut summary = Summary::default();
     let mut print = |bills: Vec<Bill>| {
         let render = |(chunk, bills)| Bill::render(bills, args.json, summary.is_empty() && chunk == 0);

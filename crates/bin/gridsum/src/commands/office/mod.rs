@@ -1,7 +1,9 @@
 //! `gridsum office`.
 
+mod database;
 mod invoices;
 mod run;
+mod series;
 mod table;
 mod view;
 
@@ -9,6 +11,7 @@ use anstream::println;
 use gridsum_office::settlement::{ALLOWANCE_DEFAULT, Verdict};
 use gridsum_office::{BadRow, Settlement, Store};
 use jiff::civil::Date;
+use std::io::{self, BufWriter};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use table::Format;
@@ -18,9 +21,10 @@ pub struct Args {
     #[command(subcommand)]
     command: Command,
     /// An SQLite file, or a URL like postgres://user@host/gridsum. Give a password in PGPASSWORD or ~/.pgpass
-    #[arg(long, global = true, value_name = "FILE|URL", default_value = "office.sqlite")]
+    /// [default: office.sqlite, or in the service's folder the service's]
+    #[arg(long, global = true, value_name = "FILE|URL")]
     #[arg(env = "GRIDSUM_DATABASE", hide_env_values = true)]
-    database: String,
+    database: Option<String>,
 }
 
 #[derive(clap::Subcommand)]
@@ -41,6 +45,16 @@ enum Command {
     },
     /// Price a period's statements, and estimate the silent meters.
     Invoices(invoices::Args),
+    /// Print each meter's kWh by band, without prices, as CSV for a billing system.
+    Export {
+        #[command(flatten)]
+        period: Which,
+        /// Print a Green Button feed in place of CSV
+        #[arg(long)]
+        green_button: bool,
+    },
+    /// Print each district's final series, which adds up to what was billed, as CSV. Exits with 1 if one is withheld or does not close.
+    Series(series::Args),
     /// Compare statements with signed totals, by district and band. Exits with 1 unless all close.
     Reconcile {
         #[command(flatten)]
@@ -76,11 +90,21 @@ impl Which {
 }
 
 pub fn run(Args { command, database }: Args) -> anyhow::Result<ExitCode> {
+    let database = database.map_or_else(database::default, Ok)?;
     tokio::runtime::Runtime::new()?.block_on(async {
         match command {
             Command::Run(args) => run::run(*args, &database).await,
             Command::View(args) => view::run(args, &database).await,
             Command::Invoices(args) => invoices::run(args, &database).await,
+            Command::Series(args) => series::run(args, &database).await,
+            Command::Export { period, green_button } => {
+                let (settlement, out) = (period.open(&database).await?, BufWriter::new(io::stdout()));
+                match green_button {
+                    true => settlement.export_green_button(out).await?,
+                    false => settlement.export_csv(out).await?,
+                }
+                Ok(ExitCode::SUCCESS)
+            }
             Command::Status(format) => {
                 format.print(&Store::open(&database).await?.progress().await?, table::progress)?;
                 Ok(ExitCode::SUCCESS)

@@ -23,6 +23,9 @@ pub struct Args {
     /// Where meters and gateways reach the office, by CoAP over UDP and by HTTP
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "0.0.0.0:7400")]
     listen: SocketAddr,
+    /// Where /metrics and /readyz are served, without TLS or tokens [default: 127.0.0.1:7590, or else a free port]
+    #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ADMIN_LISTEN")]
+    admin_listen: Option<SocketAddr>,
     /// Call for statements so many intervals after their period. Record its moves by then
     #[arg(long, value_name = "INTERVALS", env = "GRIDSUM_CALL_AFTER", default_value_t = 96)]
     call_after: u32,
@@ -56,8 +59,10 @@ pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
         schedule: *reader.committee().schedule(),
         call_after_intervals: args.call_after.into(),
     };
-    let (listener, stop) = (Listener::bind(args.listen, &settings)?, gridsum_http::stop_signal()?);
+    let (listener, stop) =
+        (Listener::bind(args.listen, args.admin_listen, &settings)?, gridsum_http::stop_signal()?);
     println!("listening on {}", listener.url()?);
+    tracing::info!(admin = listener.admin_url()?, "serving metrics");
     let serving = tokio::spawn(gridsum_office::serve(listener, intake, stop));
     tokio::select! {
         served = serving => served??,

@@ -42,7 +42,7 @@ export function Estimate({ total, parts, timeline }) {
     <${Fact} name="Estimate, not signed">
       ${withheld
         ? html`Withheld <small>${withheld}</small>`
-        : html`<i title="If the missing meters are homes like the others">≈ ${load(wh)}</i> <small>± ${load(marginWh)}, for all meters</small>`}
+        : html`<i>≈ ${load(wh)} ± ${load(marginWh)}</i> <small>if the missing are typical homes</small>`}
     <//>
   `;
 }

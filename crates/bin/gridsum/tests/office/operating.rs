@@ -1,0 +1,118 @@
+//! What an administrator relies on: metrics, readiness, and a backup.
+
+use crate::homes::honest;
+use crate::postgres::Postgres;
+use crate::town::{NIGHT_AND_DAY, Town};
+use crate::{select, town};
+use gridsum_client::access::Access;
+use gridsum_office::Store;
+use std::process::Command;
+
+const ALERTS: &str = include_str!("../../../../../deploy/prometheus/office-alerts.yml");
+const GUIDE: &str = include_str!("../../../../../docs/office.md");
+const TARIFF: &str = "currency = 'EUR'\nimport = { night = 0.1, day = 0.3 }\nexport = { '*' = 0 }";
+
+#[test]
+fn metrics_show_a_missing_calendar_and_statements_that_do_not_come() {
+    let town = town(None, &[("Harbour", 0..10)]);
+    let roster = std::mem::take(&mut town.served.write().unwrap().roster);
+    let office = town.start_office("--admin-listen 127.0.0.1:0");
+    town.eventually("the metrics' address", || town.log().contains("serving metrics"));
+    let log = town.log();
+    let port = log.split_once("serving metrics").unwrap().1.split_once("127.0.0.1:").unwrap().1;
+    let port = port.split(|c: char| !c.is_ascii_digit()).next().unwrap();
+    let get = |path: &str| {
+        let http = Access::default().client().unwrap().build().unwrap();
+        town.runtime.block_on(async {
+            let response = http.get(format!("http://127.0.0.1:{port}{path}")).send().await.unwrap();
+            (response.status().as_u16(), response.text().await.unwrap())
+        })
+    };
+    let gauge = |name: &str| {
+        let (metrics, start) = (get("/metrics").1, format!("gridsum_office_{name} "));
+        metrics.lines().find_map(|line| line.strip_prefix(&start)?.parse::<i64>().ok())
+    };
+    assert!(matches!(get("/readyz"), (503, why) if why.contains("roster")));
+    assert_eq!(gauge("ready"), Some(0));
+
+    town.served.write().unwrap().roster = roster;
+    town.await_office();
+    assert_eq!((get("/readyz").0, gauge("ready"), gauge("called_meters")), (200, Some(1), None));
+    let without_calendar = gauge("without_calendar_seconds").unwrap();
+    let calendar = town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    town.await_office();
+    assert!(gauge("without_calendar_seconds").unwrap() < without_calendar - 6 * 86_400);
+    town.send(&office, (0..4).map(|meter| honest(&calendar, meter)));
+    assert_eq!((gauge("stating_meters"), gauge("called_meters")), (Some(4), Some(10)));
+
+    for name in ALERTS.split_whitespace().filter_map(|word| word.strip_prefix("gridsum_office_")) {
+        assert!(gauge(name).is_some(), "no office has {name}");
+    }
+    for runbook in ALERTS.lines().filter_map(|line| line.trim().strip_prefix("runbook: ")) {
+        assert!(GUIDE.contains(&format!("| {runbook} |")), "{runbook}");
+    }
+}
+
+#[test]
+fn a_backup_of_a_running_office_restores_its_bills_on_sqlite() {
+    let back_up = |town: &Town| {
+        town.runtime.block_on(async {
+            let store = Store::open(&town.database).await.unwrap();
+            let query = sqlx::query("VACUUM INTO $1").bind(town.path("backup").display().to_string());
+            query.execute(store.pool()).await.unwrap();
+            store.pool().close().await;
+        });
+    };
+    let restore = |town: &Town| {
+        let restored = town.path("restored.sqlite");
+        std::fs::copy(town.path("backup"), &restored).unwrap();
+        restored.display().to_string()
+    };
+    a_backup_restores_the_bills(None, back_up, restore);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_backup_of_a_running_office_restores_its_bills_on_postgresql() {
+    let (lost, new) = (Postgres::new(), Postgres::new());
+    let run = |town: &Town, program: &str, url: &str, arguments: &str| {
+        let mut command = Command::new(program);
+        command.args(["--dbname", url]).args(arguments.split(' ')).current_dir(town.path(""));
+        assert!(command.status().unwrap().success());
+    };
+    let back_up = |town: &Town| run(town, "pg_dump", &town.database, "--format custom --file backup");
+    let restore = |town: &Town| {
+        run(town, "pg_restore", &new.url(), "--no-owner --single-transaction backup");
+        new.url()
+    };
+    a_backup_restores_the_bills(Some(lost.url()), back_up, restore);
+}
+
+/// `restore` returns the new database.
+fn a_backup_restores_the_bills(
+    database: Option<String>,
+    back_up: impl FnOnce(&Town),
+    restore: impl FnOnce(&Town) -> String,
+) {
+    let mut town = town(database, &[("Harbour", 0..50)]);
+    let calendar = town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    town.publish(10, |_, _| Some(10));
+    let office = town.open_office();
+    town.send(&office, (0..48).map(|meter| honest(&calendar, meter)));
+    town.write("moves.csv", "meter,day\n7,2025-10-23\n");
+    town.run(0, "moves moves.csv");
+    town.write("tariff.toml", TARIFF);
+    let invoices = town.run(0, "invoices --tariff tariff.toml");
+    back_up(&town);
+    town.send(&office, [honest(&calendar, 48)]);
+    town.publish(20, |_, _| Some(10));
+    drop(office);
+
+    town.database = restore(&town);
+    let office = town.open_office();
+    // The statement that came after the backup is lost, and is a marked estimate again. The totals are fetched anew.
+    assert_eq!(town.run(0, "invoices --tariff tariff.toml"), invoices);
+    assert_eq!(select(&town, &["COUNT(*)"], "totals_by_interval WHERE district = 'Harbour'"), ["20"]);
+    town.send(&office, [47, 49].map(|meter| honest(&calendar, meter)));
+    assert_eq!(select(&town, &["COUNT(*)"], "statements"), ["49"]);
+}

@@ -1,0 +1,167 @@
+//! Figures for a whole district: the estimate beside each total, and the final series.
+
+use crate::homes::{WEEK, honest, reading, statement};
+use crate::town;
+use crate::town::{NIGHT_AND_DAY, Town};
+use gridsum_protocol::estimate::Estimate;
+use gridsum_protocol::{Interval, MeterId};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde::Deserialize;
+
+const INTERVALS: usize = 676;
+const SWISS: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../../../shared/data/households/swiss-15min-2018-w47.csv");
+
+on_both!(the_final_series_adds_up_to_the_bills_and_is_withheld_where_few_homes_state);
+
+#[derive(Deserialize)]
+struct Point {
+    district: String,
+    band: String,
+    net_wh: Option<i64>,
+    final_wh: Option<i64>,
+}
+
+/// The printed series, and the caveats.
+fn series(town: &Town, code: i32, arguments: &str) -> (Vec<Point>, String) {
+    let (out, caveats) = town.run(code, &format!("series {arguments}"));
+    (csv::Reader::from_reader(out.as_bytes()).deserialize().map(Result::unwrap).collect(), caveats)
+}
+
+fn finals(points: &[Point], district: &str) -> Option<Vec<i64>> {
+    points.iter().filter(|it| it.district == district).map(|it| it.final_wh).collect()
+}
+
+fn the_final_series_adds_up_to_the_bills_and_is_withheld_where_few_homes_state(database: Option<String>) {
+    let districts = [("Hamlet", 0..49), ("Plain", 100..160), ("Shaves", 200..260), ("Solar", 300..360)];
+    let town = town(database, &districts);
+    let calendar = town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    let truth = |meter: MeterId, interval| match meter / 100 {
+        1 => reading(meter, interval).abs(),
+        _ => reading(meter, interval),
+    };
+    // Plain is refused for an hour, lacks a tenth of its meters on Tuesday, and has a meter that never states.
+    let is_missed = |meter, interval: Interval| match meter {
+        100..160 => (70..74).contains(&interval) || (interval / 96 == 1 && meter < 106),
+        _ => (meter, interval) == (301, 50),
+    };
+    let counted = |meter, interval| (!is_missed(meter, interval)).then(|| truth(meter, interval));
+    let state = |meter| match meter {
+        202 => statement(&calendar, meter, WEEK, |interval| truth(meter, interval) / 4),
+        100..160 => statement(&calendar, meter, WEEK, |interval| truth(meter, interval)),
+        _ => honest(&calendar, meter),
+    };
+    town.publish(675, counted);
+    let office = town.open_office();
+    let meters = districts.iter().flat_map(|(_, meters)| meters.clone());
+    town.send(&office, meters.filter(|&meter| meter != 159).map(state));
+    assert!(town.run(3, "series").1.contains("totals are not all in"));
+    town.publish(676, counted);
+    town.await_office();
+
+    let (points, caveats) = series(&town, 1, "");
+    assert_eq!(points.len(), districts.len() * INTERVALS);
+    assert!(points[..INTERVALS].iter().all(|it| it.final_wh.is_none()));
+    let caveats = Vec::from_iter(caveats.lines());
+    assert!(
+        matches!(caveats[..], [few, open] if few.contains("Hamlet") && open.contains("\"Shaves\" does not close"))
+    );
+    for balance in town.json(1, "reconcile").iter().filter(|it| it["district"] != "Hamlet") {
+        // Merged export leaves the other districts' bands open.
+        if balance["band"].is_null() || balance["district"] == "Plain" {
+            let is_in = |it: &&Point| {
+                balance["district"] == it.district
+                    && (balance["band"].is_null() || balance["band"] == it.band)
+            };
+            let sum: i64 = points.iter().filter(is_in).map(|it| it.final_wh.unwrap()).sum();
+            assert_eq!(
+                sum,
+                balance["stated_wh"].as_i64().unwrap() + balance["estimated_wh"].as_i64().unwrap()
+            );
+        }
+    }
+    // Merged export is not moved into the night, and nobody's rounding lands on the one reading that was missed.
+    let solar = &points[3 * INTERVALS..];
+    let mut added = solar.iter().map(|it| it.final_wh.unwrap() - it.net_wh.unwrap());
+    assert!(added.clone().enumerate().all(|(interval, wh)| interval == 50 || wh.abs() < 50));
+    assert!((100..400).contains(&added.nth(50).unwrap()));
+
+    town.write("areas.csv", "district,area\nPlain,East\nSolar,East\nHamlet,West\nShaves,West\n");
+    let (areas, _) = series(&town, 1, "--areas areas.csv");
+    let [plain, solar] = ["Plain", "Solar"].map(|name| finals(&points, name).unwrap());
+    assert_eq!(finals(&areas, "East").unwrap(), Vec::from_iter(plain.iter().zip(solar).map(|(a, b)| a + b)));
+    assert!(areas[INTERVALS..].iter().all(|it| it.district == "West" && it.final_wh.is_none()));
+    town.write("areas.csv", "district,area\nPlain,East\nMoon,East\n");
+    assert!(town.run(3, "series --areas areas.csv").1.contains("no district \"Moon\""));
+}
+
+/// Each district is 5,000 of the measured homes, drawn with replacement and shifted by whole days, with 5% of its
+/// readings missing. Run this with `--nocapture` to see the figures.
+#[test]
+#[ignore = "needs ../shared/data"]
+fn on_real_homes_the_estimate_and_the_final_series_are_close_to_the_truth() {
+    const HOMES: usize = 5000;
+    let names = ["large homes more often", "random", "solar"];
+    let districts = [0, 1, 2].map(|it| (names[it], (it * HOMES) as MeterId..((it + 1) * HOMES) as MeterId));
+    let rows = csv::Reader::from_path(SWISS).unwrap().into_deserialize::<(String, Vec<i64>)>();
+    let (week, mut rng) = (Vec::from_iter(rows.map(|row| row.unwrap().1)), StdRng::seed_from_u64(1));
+    let mut home = |meter: usize| {
+        let (column, shift) = (rng.random_range(0..week[0].len()), 96 * rng.random_range(0..7));
+        let peak_wh = if meter / HOMES == 2 && rng.random_bool(0.4) { 1500.0 } else { 0.0 };
+        let sun = |at: usize| (((at % 96) as f64 - 24.0) / 48.0 * std::f64::consts::PI).sin().max(0.0);
+        Vec::from_iter(
+            (0..INTERVALS).map(|at| week[(at + shift) % week.len()][column] - (peak_wh * sun(at)) as i64),
+        )
+    };
+    let homes = Vec::from_iter((0..3 * HOMES).map(&mut home));
+    let mean_week_wh = homes[..HOMES].iter().flatten().sum::<i64>() as f64 / HOMES as f64;
+    let missed = Vec::from_iter(homes.iter().enumerate().map(|(meter, wh)| {
+        let size = if meter < HOMES { wh.iter().sum::<i64>() as f64 / mean_week_wh } else { 1.0 };
+        Vec::from_iter((0..INTERVALS).map(|_| rng.random::<f64>() < 0.05 * size))
+    }));
+
+    let town = town(None, &districts);
+    let bands = "band = [{ name = 'night', hours = '22:00-07:00' }, { name = 'peak', hours = '17:00-21:00' }, { name = 'day' }]";
+    let calendar = town.calendar("2025-10-20", "2025-10-26", bands);
+    let truth = |meter: MeterId, interval: Interval| homes[meter as usize][interval as usize];
+    town.publish(INTERVALS as Interval, |meter, at| {
+        (!missed[meter as usize][at as usize]).then(|| truth(meter, at))
+    });
+    let state = |meter| statement(&calendar, meter, WEEK, |interval| truth(meter, interval));
+    let (office, statements) = (town.open_office(), Vec::from_iter((0..homes.len() as MeterId).map(state)));
+    statements.chunks(1000).for_each(|batch| town.send(&office, batch.to_vec()));
+    let ((points, _), served) = (series(&town, 0, ""), town.served.read().unwrap());
+
+    let measure = |district: usize| {
+        let meters = district * HOMES..(district + 1) * HOMES;
+        let truths = Vec::from_iter(
+            (0..INTERVALS).map(|at| homes[meters.clone()].iter().map(|wh| wh[at]).sum::<i64>()),
+        );
+        let error_percent = |figures: Vec<i64>| {
+            let squares: f64 =
+                figures.iter().zip(&truths).map(|(wh, truth)| ((wh - truth) as f64).powi(2)).sum();
+            100.0 * (squares * INTERVALS as f64).sqrt() / truths.iter().map(|wh| wh.abs()).sum::<i64>() as f64
+        };
+        let totals = served.publications.iter().map(|it| &it.statements[district]);
+        let estimates = Vec::from_iter(totals.clone().map(|total| Estimate::of(total, []).unwrap()));
+        let held = estimates.iter().zip(&truths).filter(|(it, truth)| (it.wh - *truth).abs() <= it.margin_wh);
+        let held = 100.0 * held.count() as f64 / INTERVALS as f64;
+        let finals = finals(&points, names[district]).unwrap();
+        let kwh = |figures: &[gridsum_protocol::billing::Figure]| {
+            figures.iter().map(|it| it.kwh as i64).sum::<i64>()
+        };
+        let stated_kwh: i64 = statements[meters].iter().map(|it| kwh(&it.import) - kwh(&it.export)).sum();
+        assert_eq!(finals.iter().sum::<i64>(), 1000 * stated_kwh);
+        let [total, estimate, last] =
+            [totals.map(|it| it.wh().unwrap()).collect(), estimates.iter().map(|it| it.wh).collect(), finals]
+                .map(error_percent);
+        println!(
+            "{}: total {total:.2}%, estimate {estimate:.2}%, margin holds {held:.1}%, final {last:.2}%",
+            names[district]
+        );
+        (estimate, held, last)
+    };
+    let [(_, _, large_final), (estimate, held, _), (_, solar_held, solar_final)] = [0, 1, 2].map(measure);
+    assert!(estimate < 0.7 && held >= 90.0 && solar_held >= 90.0 && large_final < 1.5 && solar_final < 1.5);
+}

@@ -1,0 +1,35 @@
+# For the utility's own Prometheus, which scrapes the office's port 7590 once a minute as the job "gridsum-office".
+# Each runbook is a row of the table of alerts in docs/office.md.
+groups:
+  - name: gridsum-office
+    rules:
+      - alert: GridsumOfficeDown
+        expr: up{job="gridsum-office"} == 0 or gridsum_office_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The office is down, cannot read its database, or has no roster."
+          runbook: The office is not ready
+
+      - alert: GridsumOfficeBehind
+        expr: gridsum_office_totals_age_seconds > 2 * 3600
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The office has stored no total of the last two hours."
+          runbook: Totals do not come
+
+      - alert: GridsumCalendarMissing
+        # A calendar of spot bands comes only after its period, which has 35 days at most. With fixed bands, make this 2 days.
+        expr: gridsum_office_without_calendar_seconds > 37 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A period is over and has no calendar that names this office. Meters keep some 68 days."
+          runbook: A calendar is missing
+
+      - alert: GridsumStatementsMissing
+        expr: gridsum_office_stating_meters < 0.9 * gridsum_office_called_meters and gridsum_office_called_seconds > 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A day after the call, over a tenth of the meters have sent no statement."
+          runbook: Statements do not come

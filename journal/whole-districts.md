@@ -1,0 +1,68 @@
+# A figure for the whole district
+
+**Current.**
+
+A signed total is exact, and is short by whoever is missing. With 5% of meters silent it is 5% too low, so a grid operator could not use it, and settlement could not make it agree with the bills.
+Opening the late readings, or a revised total, gives a home away by subtraction. So both new figures had to be arithmetic on what is known already.
+
+Errors below are the root mean square over a week's intervals, as a share of the mean load. Districts are 5,000 homes drawn from 537 measured Swiss ones and shifted by whole days, with 5% of readings missing.
+Solar homes have a made-up 6 kW curve. The options were tried in NumPy, and the last table is from the real office.
+
+## The live estimate
+
+Scaling by enrolled over counted was never in doubt. The question was its margin, since the homes' variance is just what gridsum hides. For the Swiss homes, the standard deviation of one interval's readings is 1.25 to 1.83
+times their mean in 9 intervals of 10. That suggests a margin in proportion to the mean.
+
+| how often the margin holds, if for one missing meter it is | plain | two in five have solar | homes a fifth the size | three meters of 1 MW |
+|---|--:|--:|--:|--:|
+| 3 times the mean | 95% | 68% | 95% | 30% |
+| 3.5 times | 98% | 71% | 98% | 43% |
+| **3 times, and at least 1,500 Wh** | 96% | 93% | 100% | 30% |
+| 3 times, and at least 2,000 Wh | 97% | 96% | 100% | 33% |
+
+At noon a solar district's mean is near zero, while its homes differ most, so a floor is needed. Its price is that small homes get a margin of 4.5% for an error of 0.5%. One total cannot tell those two districts apart.
+A margin learned from earlier totals might, but then every reader would need a history, and they would disagree.
+
+**Industrial meters are only partly handled.** The estimate is withheld where the mean shows that the district is not of homes. Three large meters among 5,000 homes do not show, and the margin is then wrong.
+The roster and the lists would show them, but a browser or a command would have to fetch two million rows to print one number. The sound way is for each signed statement to count its industrial meters, enrolled and listed. Both are
+public already. That changes a signed format and all its verifiers, and was not done. The API's page says not to rely on the margin there.
+
+The first rule looked at one statement alone. But a power cut in twenty districts leaves the system at 95%, and would be estimated as load with a tiny margin. Withholding the system's estimate whenever any district is out
+would withhold it too often among 400. So such districts widen its margin by all that is added for them. That is why Python's estimates are asked for: the system's needs every district's total.
+
+## The final series
+
+The first design made each band add up to the reconciliation's figure for it. That figure shares a merged statement among its bands by their intervals, and a solar home's export is nearly always merged.
+
+| each band is made to add up to | no solar | two in five | all |
+|---|--:|--:|--:|
+| its true energy, which the office does not have | 0.48% | 0.77% | 0.48% |
+| the reconciliation's figure | 0.48% | **60%** | **64%** |
+
+That moves the sun into the night. Now the statements give each band a range, which is a single point where nothing is merged, and the period's gap is shared within those ranges.
+
+Two smaller choices. Weights have no sign, because a band's export and import could cancel and leave a divisor near zero. I expected to see that, and did not: signed weights did as well at six shares of solar homes. It stays as a guard.
+And a part of the gap is spread evenly, or else a band with one missed reading would get the rounding of 5,000 statements in that interval.
+
+| from the real office | signed total | estimate | its margin holds | final series |
+|---|--:|--:|--:|--:|
+| missing at random | 5.16% | 0.47% | 96.7% | 0.47% |
+| the same, and two in five have solar | 6.07% | 0.69% | 94.1% | 0.69% |
+| large homes missing more often | 9.92% | 5.03% | 0% | 0.95% |
+
+In each, the final series adds up to the statements to the watt-hour. The margin's constants were chosen on these same homes, so other countries' homes may differ.
+
+## What they tell
+
+The estimate tells nobody anything: it is a function of signed figures. The series and the export tell the office nothing, but they leave it, so their readers matter.
+
+- A district too small for a total would have had its few statements' sum printed. It gets no series, nor does its area, and there is no row for the system from which the others could be subtracted.
+- The series less the public totals is the reconciliation's gap. So it is as confidential as the bills, and the guide says so.
+- An area is a sum of opened totals, and is refused with any of its districts.
+
+## Beside a billing system
+
+- The export and the invoices start from one function, so they cannot differ in energy.
+- A meter's tariff is in a file that the tariff names, and not in the database. Invoices are worked out afresh, so there is no second state to back up or to undo, and the view needed no new option.
+- A backup has no command of its own, since both databases have a safe one. It cannot be complete: a meter with a receipt never sends again. Asking meters to would be a new power for the office, and a change to firmware.
+- The calendar's alert waits 37 days, since a calendar of spot bands cannot come before its period ends.
