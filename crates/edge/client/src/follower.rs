@@ -18,7 +18,7 @@ use std::time::Duration;
 const HANDOVER_BYTES_MAX: usize = 1 << 20;
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// A charter that a gateway keeps up to date.
+/// Keeps a gateway's list of committees up to date, by asking for handovers.
 pub struct HandoverFollower {
     charter: Mutex<Arc<Charter>>,
     http: reqwest::Client,

@@ -1,6 +1,6 @@
-//! A server's own words, which may end up on a terminal.
+//! Cleans text that came from a server, since it may be printed on a terminal.
 
-/// Cut short, and without anything that could steer a terminal.
+/// Shortens the text, and removes any character that could control a terminal.
 pub(crate) fn printable(text: &str) -> String {
     text.chars().filter(|c| !c.is_control()).take(300).collect()
 }

@@ -1,13 +1,16 @@
 //! Bounds the age of live telegrams.
 //!
-//! A telegram's arrival says nothing of when it was measured. Whoever holds up the input can hand over, a quarter of an
-//! hour later, the telegram that followed an interval's first, and the reading would then cover ten seconds.
+//! A telegram's arrival says nothing of when it was measured. An attacker who holds up the input could deliver an
+//! interval's second telegram a quarter of an hour late. It would be taken for the interval's end, and the reading
+//! would cover ten seconds.
 //!
-//! But a delay makes no telegrams. Nothing waits in an input that has just been opened, and from then on the meter sends
-//! no more than one telegram in each period. That gives the earliest moment at which each can have been measured. When
-//! that falls too far behind, the input is opened anew, which discards whatever waits in it.
+//! But delaying telegrams cannot make more of them. Nothing waits in an input that has just been opened, and from then
+//! on the meter sends at most one telegram in each period. Counting them therefore gives the earliest moment at which
+//! each can have been measured. When that moment falls too far behind, the input is opened anew, which discards
+//! whatever waits in it.
 
-/// However tight the tolerance, it leaves room for one telegram of the slowest meters.
+/// A telegram up to this old always counts as fresh, even with a tight tolerance, since the slowest meters send one
+/// every 10 s.
 const AGE_MS_MIN: u64 = 15_000;
 
 /// What is known of the telegrams that may be waiting in one open input.

@@ -34,7 +34,8 @@ impl ClockReading {
         Duration::from_millis(at_ms.saturating_sub(self.now_ms))
     }
 
-    /// The uptime at another time, had the clock always stood as it does now. A delay on the line is then no step.
+    /// Converts a time into an uptime, by the present offset between the two clocks. A telegram that was delayed on the
+    /// line thus does not look like a step of the clock.
     pub fn uptime_at(self, at_ms: UnixMs) -> u64 {
         self.uptime_ms.wrapping_add(at_ms).wrapping_sub(self.now_ms)
     }
@@ -50,7 +51,7 @@ pub(crate) fn uptime_ms() -> u64 {
     Duration::try_from(clock_gettime(ClockId::MonotonicRaw)).map_or(0, |uptime| uptime.as_millis() as u64)
 }
 
-/// Tells this boot from every other.
+/// An id of this boot, which differs from that of every other.
 pub(crate) fn boot() -> Option<u64> {
     let complain = |error: &_| {
         tracing::warn!("cannot read {BOOT_ID}: {error}; each restart will cost the interval under way")

@@ -8,7 +8,8 @@ use gridsum_protocol::UnixMs;
 use gridsum_sheet::{Row, Sheet, SheetError};
 use std::io::Read;
 
-/// A script's stamp is rounded to seconds, and takes a moment to arrive.
+/// A row whose time is this close to the wall clock is taken to have been stamped by it. A script rounds to seconds,
+/// and its row takes a moment to arrive.
 const STAMP_AGE_MS_MAX: u64 = 2000;
 
 /// Tells of each row as soon as it is whole. A bad row is skipped, like a bad telegram.
@@ -55,7 +56,8 @@ pub(crate) fn read(
     if good == 0 && bad > 0 { Err(DaemonError::NoUsableRow) } else { Ok(()) }
 }
 
-/// A row that bears the wall clock's time was stamped by that clock, and shares its error if it is wrong for a moment.
+/// Moves a row's time from the wall clock to the steady clock, if it was stamped by this machine. Otherwise it would
+/// share the error of a wall clock that is wrong for a moment.
 fn correct(at_ms: UnixMs, arrival: ClockReading) -> UnixMs {
     match at_ms.abs_diff(arrival.wall_ms) <= STAMP_AGE_MS_MAX {
         true => at_ms.saturating_add(arrival.now_ms).saturating_sub(arrival.wall_ms),

@@ -1,4 +1,4 @@
-//! One meter at work. Its [`Device`] decides everything; this gives it samples, an uplink and the time.
+//! The event loop of one meter. Its [`Device`] makes every decision. This gives it samples, an uplink and the time.
 
 use crate::clock::{ClockReading, now_ms};
 use crate::error::DaemonError;
@@ -18,16 +18,17 @@ use std::time::{Duration, Instant};
 
 /// The clocks are read at least this often, since the wall clock may be set meanwhile.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
-/// The folder is pruned this often, and by the clock only if nobody has set that for as long.
+/// How often old readings are deleted. The wall clock is trusted for their age only if nobody has set it for this long.
 const PRUNE_PERIOD: Duration = Duration::from_secs(600);
 
 /// One meter, ready to report.
 pub struct MeterDaemon {
     home: Home<Device<Records>>,
     uplink: Uplink,
-    /// Those that are still to be told.
+    /// The outcomes that the caller has not been told of yet.
     outcomes: Vec<ReportOutcome>,
-    /// These are held back while the device looks for a handover, which would explain them and end them.
+    /// Refusals that are held back while the device asks for a handover. If there is one, it explains them, and the
+    /// reports are sent again.
     refusals: Vec<(Instant, ReportOutcome)>,
     /// The device's next timeout.
     due: UnixMs,
@@ -121,7 +122,8 @@ impl MeterDaemon {
             for outcome in std::mem::take(&mut self.outcomes) {
                 if outcome.answer.is_err() {
                     let (is_new, waiting) = (failed.insert(outcome.interval), self.waiting());
-                    // In a long outage the newest come round again before the oldest have had their turn.
+                    // The source has ended and this reading has failed twice, so all that wait are given up. In a long
+                    // outage the newest would otherwise be retried for ever, before the oldest had been tried once.
                     if !is_new && !is_reading {
                         failed.extend(&waiting);
                     }
@@ -145,7 +147,7 @@ impl MeterDaemon {
         Ok(())
     }
 
-    /// Lets the device do what is due, and notes what it has to tell.
+    /// Lets the device do what is due, and collects its events.
     fn step(&mut self) -> Result<(), HomeError> {
         let driven = self.home.drive(|device| self.uplink.drive(device, now_ms));
         self.due = self.device(|device| device.poll_timeout())?;
@@ -220,7 +222,8 @@ impl MeterDaemon {
         Ok(())
     }
 
-    /// Makes an outcome of the receipt in the folder. One that is damaged, or for another report, is simply earned again.
+    /// If the folder has a valid receipt for this interval's report, settles the reading and notes the outcome. A
+    /// receipt that is damaged, or is for another report, is ignored, and the report is sent again.
     fn reuse_receipt(&mut self, interval: Interval) -> Result<(), HomeError> {
         let Ok(Some(receipt)) = self.home.receipt(interval) else { return Ok(()) };
         let (meter, report) = self.identify(interval)?;
@@ -251,7 +254,8 @@ impl MeterDaemon {
         self.refusals.is_empty() && self.waiting().iter().all(|interval| failed.contains(interval))
     }
 
-    /// Nothing that goes wrong with a bill stops the readings.
+    /// Updates the home's copies of its statements. A failure is only logged, because trouble with bills must not stop
+    /// the readings.
     fn copy_statements(&self) {
         if self.home.peek(|meter| meter.bills())
             && let Err(error) = self.home.copy_statements()
@@ -260,7 +264,8 @@ impl MeterDaemon {
         }
     }
 
-    /// Age counts only by a clock that has long been steady, since one that is ahead would remove every receipt.
+    /// Deletes old readings. The wall clock is used for their age only if it has long been steady, since one that is
+    /// far ahead would delete every receipt.
     fn prune(&self) -> Result<(), HomeError> {
         let ClockReading { now_ms, steady_ms, .. } = ClockReading::now();
         self.home.prune(if Duration::from_millis(steady_ms) >= PRUNE_PERIOD { now_ms } else { 0 })
@@ -274,7 +279,7 @@ impl MeterDaemon {
         Duration::from_millis(self.uplink.network().patience_ms)
     }
 
-    /// Two runs on one folder would each move the other's place in the interval recorder.
+    /// Locks the folder against a second `run`. Two would overwrite each other's sample of the last boundary.
     fn lock(&self) -> Result<File, DaemonError> {
         let path = self.home.folder();
         let failed = |error| StoreError::Io(path.into(), error);

@@ -1,7 +1,8 @@
-//! A real home's meter.
+//! The program that reads a real home's meter on Linux.
 //!
-//! A [`SampleSource`] gives samples of the cumulative registers, most often as [`p1`] telegrams. A [`MeterDaemon`] hands them to the
-//! same device that a microcontroller runs, and gives that its folder, its network and its time.
+//! A [`SampleSource`] gives samples of the cumulative registers, from [`p1`] telegrams, Home Assistant or CSV. A
+//! [`MeterDaemon`] hands them to the same device that a microcontroller runs, and provides that device with a folder,
+//! sockets and the time.
 
 mod backlog;
 mod clock;

@@ -58,9 +58,10 @@ impl SampleReader {
     }
 }
 
-/// The meter signs nothing for an interval that has not closed by this machine's clock.
+/// Sleeps until the last interval that a sample closes has opened for reports by this machine's clock, since the meter
+/// would refuse to sign it earlier. This is what plays a recording in real time.
 ///
-/// The wait is reckoned from the sample's arrival. One that this machine stamped never waits, so setting the clock
+/// The wait is reckoned from the sample's arrival. A sample that this machine stamped never waits, so setting the clock
 /// cannot stall the input.
 fn wait_for(schedule: &Schedule, sample: Sample, ahead: Duration) {
     let opening = schedule.last_closed(sample.at_ms).map_or(0, |interval| schedule.opening(interval));

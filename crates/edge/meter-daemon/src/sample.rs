@@ -1,4 +1,5 @@
-//! Samples of the registers, and how a telegram earns the right to be one.
+//! Turns telegrams into samples of the registers, after checking their time and, if they have no checksum, their
+//! values.
 
 use crate::clock::ClockReading;
 use crate::p1::{Telegram, Unusable};
@@ -6,7 +7,7 @@ use gridsum_meter::Sample;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// What a source has to tell.
+/// What a source passes on to the daemon.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum SourceEvent {
     /// A sample, and how far its time was ahead of this machine's when it arrived.
@@ -81,7 +82,8 @@ impl Sampler {
         if checked { Some(SourceEvent::Sample(sample, ahead)) } else { self.confirm(sample, ahead) }
     }
 
-    /// Registers only rise, so a sample that lies between its neighbours cannot have been damaged by much.
+    /// Checks telegrams that have no checksum, one behind. Registers only rise, so a sample that lies between its two
+    /// neighbours cannot have been damaged by much.
     fn confirm(&mut self, sample: Sample, ahead: Duration) -> Option<SourceEvent> {
         self.unconfirmed.push_back(sample);
         let [before, middle, after] = &*self.unconfirmed.make_contiguous() else { return None };

@@ -5,9 +5,11 @@ use gridsum_protocol::UnixMs;
 
 /// How long the wall clock must keep pace with the uptime before it is believed. A true correction waits as long.
 const SETTLE_MS: u64 = 4_000;
-/// The wall clock counts as set if it moves against the uptime by more than this...
+/// The wall clock counts as having been set if it moves against the uptime by more than this, plus an allowance for
+/// drift.
 const STEP_MS: u64 = 1_000;
-/// ...and one part in this many of the time since it was last read, which allows for an RC oscillator.
+/// The allowance for drift is the time since the last reading divided by this number. That is enough for an RC
+/// oscillator.
 const DRIFT_PARTS: u64 = 32;
 
 /// Gives the `now` for every call on a [`crate::Meter`] or a [`crate::Device`].

@@ -12,9 +12,9 @@ use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, Interval, MeterId, Threshold, wire};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-/// One meter, ready to report to one committee.
+/// Makes one meter's reports for one committee. In secret sharing, the dealer is the party that splits the secret.
 ///
-/// It has no memory, and signs whatever it is given. What stops a second reading for an interval is the outbox.
+/// It keeps no state, and signs whatever it is given. It is the outbox that prevents a second reading for an interval.
 pub struct Dealer {
     meter: MeterId,
     class: Class,
@@ -37,7 +37,7 @@ impl Dealer {
         Self { meter, class, secret, signing, epoch, keyset, threshold, pads, ticket_keys }
     }
 
-    /// The same for a meter that is alone on its machine.
+    /// Does what [`Self::new`] does, for a caller that has only one meter and so no [`Recipient`] to share.
     pub fn alone(
         meter: MeterId,
         class: Class,
@@ -50,12 +50,12 @@ impl Dealer {
         Ok(Self::new(meter, class, secret, &recipient))
     }
 
-    /// Names the keys that it deals to.
+    /// The digest of the committee's keys that its reports are made for.
     pub fn keyset(&self) -> Hash {
         self.keyset
     }
 
-    /// The key that it shares with each operator in turn.
+    /// The key that it shares with each operator, in the order of the operators.
     pub fn ticket_keys(&self) -> &[TicketKey] {
         &self.ticket_keys
     }
@@ -106,7 +106,7 @@ impl Dealer {
         Report::sign(header, proof, &self.signing, &self.keyset)
     }
 
-    /// Randomness that depends on the reading, so that two readings never share a mask.
+    /// Derives a report's secret randomness. It depends on the reading, so two different readings never share a mask.
     fn seed(&self, tag: &str, interval: Interval, wh: i64) -> Zeroizing<[u8; 32]> {
         let context = wire::encode(&(self.keyset, self.meter, self.class, interval));
         Zeroizing::new(hash(tag, &[&self.secret.0, &context, &wh.to_le_bytes()]).0)

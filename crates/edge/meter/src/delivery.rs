@@ -57,7 +57,7 @@ impl Notices {
         (1..).zip(self.0).filter_map(|(number, notice)| Some((Operator(number), notice?)))
     }
 
-    /// The notices that asking again would not change. A redirection is not among them.
+    /// The notices that asking again would not change. A redirection to another worker is not among them.
     pub fn refusals(&self) -> impl Iterator<Item = Notice> {
         let lasting = |notice: &Notice| !notice.is_passing() && !matches!(notice, Notice::WrongWorker(_));
         self.0.into_iter().flatten().filter(lasting)
@@ -68,7 +68,7 @@ impl Notices {
         self.refusals().max_by_key(|&notice| self.refusals().filter(|&other| other == notice).count())
     }
 
-    /// The same, if so many refused that an honest operator is among them.
+    /// The refusal that most operators gave, but only if `f + 1` refused, so that an honest operator is among them.
     pub fn certain_refusal(&self, threshold: Threshold) -> Option<Notice> {
         self.main_refusal().filter(|_| self.refusals().count() >= threshold.witnesses())
     }
@@ -84,7 +84,8 @@ impl Notices {
     }
 }
 
-/// All that the receipts of a group are cut from. Reports that finish together share one.
+/// The signed verdicts on one group of reports, from which each report's receipt is built. Reports that finish together
+/// share one.
 #[derive(Debug)]
 pub(crate) struct GroupProof {
     pub epoch: u32,

@@ -1,4 +1,4 @@
-//! The committees that a meter reports to. It keeps the last two and not the chain, which would outgrow its flash.
+//! The committees that a meter reports to. It keeps only the last two, because the whole chain would outgrow its flash.
 
 use crate::storage::{Found, RecordStore};
 use crate::{Error, Record, Storage};
@@ -16,7 +16,8 @@ pub(crate) struct Epochs {
 }
 
 impl Epochs {
-    /// A record that is damaged, or does not descend from `trusted`, is passed over. Its handovers are learned again.
+    /// Reads the stored committees. If the record is damaged or does not descend from `trusted`, the meter starts from
+    /// `trusted` and learns the handovers again.
     pub fn load(store: &mut RecordStore<impl Storage>, trusted: Shared<Committee>) -> Result<Self, Error> {
         let root = trusted.fingerprint();
         if let Found::Intact((began, from, previous, newest)) =
@@ -32,7 +33,7 @@ impl Epochs {
     pub fn adopt(&mut self, store: &mut RecordStore<impl Storage>, handover: Handover) -> Result<(), Error> {
         let from = handover.verify(&self.newest, self.from).or(Err(Error::Committee))?;
         let next = Committee::new(handover.committee).or(Err(Error::Committee))?;
-        // It holds from now on even if it cannot be written: readings must not go to the old keys.
+        // The new committee is used even if the write fails, because readings must not be dealt to the old keys.
         (self.from, self.previous) = (from, core::mem::replace(&mut self.newest, Shared::new(next)));
         Ok(store.write(Record::Epochs, &(self.root, from, self.previous.file(), self.newest.file()))?)
     }

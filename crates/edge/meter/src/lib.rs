@@ -1,13 +1,15 @@
 //! The meter's side of gridsum. Outside [`home`] it needs no `std`, does no I/O and reads no clock.
 //!
-//! A [`Meter`] turns samples of the registers into readings, keeps them in its outbox on a [`Storage`], follows the
-//! committee's handovers, and says which report is due. It never signs two readings for one interval. A [`Device`]
-//! adds the sending, in datagrams. On Linux the same device lives in a folder, and what carries its datagrams
-//! can fall back on HTTP. Either way it can also make the statements for [`billing`]. Every `now` should come from a
-//! [`SteadyClock`].
+//! A [`Meter`] turns samples of the energy registers into readings, keeps them in an outbox on a [`Storage`], follows
+//! the committee's handovers, and says which report is due. It never signs two readings for one interval. It can also
+//! make the statements for [`billing`].
 //!
-//! Beneath both, and all that a simulated fleet needs: a [`Dealer`] turns a reading into a report, an [`exchange`]
-//! delivers one report in datagrams, and a [`Tracker`] follows an upload of many.
+//! A [`Device`] wraps a meter and sends its reports in datagrams. Firmware and the Linux program drive the same device.
+//! Every `now` that is passed to either should come from a [`SteadyClock`].
+//!
+//! Three lower parts are public too, because a simulated fleet or a gateway needs only those. A [`Dealer`] turns a
+//! reading into a report, an [`exchange`] delivers one report in datagrams, and a [`Tracker`] collects the answers to
+//! an upload of many.
 //!
 //! # Example
 //!

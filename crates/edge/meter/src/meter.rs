@@ -1,4 +1,4 @@
-//! One meter: all that it decides, apart from how its bytes travel.
+//! The state and the decisions of one meter. How its reports travel is left to [`crate::Device`].
 
 use crate::billing::Profile;
 use crate::epochs::Epochs;
@@ -18,7 +18,7 @@ use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Interval, MeterId, Shared, UnixMs};
 
-/// How long a reading rests after a sending that brought no receipt.
+/// How long a reading is put off after an attempt to send it has brought no receipt.
 const RESEND_MS: u64 = 300_000;
 
 /// Takes samples or readings, and says which reports to send.
@@ -32,9 +32,9 @@ pub struct Meter<S> {
     recorder: IntervalRecorder,
     epochs: Epochs,
     pub(crate) profile: Profile,
-    /// That of the last report. Its pads take as long to derive as a report does to make.
+    /// The dealer that made the last report. It is kept because deriving its pads takes as long as making a report.
     dealer: Option<Dealer>,
-    /// Readings that rest, and since when.
+    /// The readings that have been put off by [`Self::defer`], each with the time at which that happened.
     deferred: Vec<(Interval, UnixMs)>,
 }
 
@@ -87,15 +87,15 @@ impl<S: Storage> Meter<S> {
         self.change(now, |_, outbox| outbox.post(now, interval, wh))
     }
 
-    /// When each reading that lacks a receipt is to be sent, the newest first. For a new one, that is at this meter's
-    /// own moment in the committee's window.
+    /// Lists the readings that lack a receipt, newest first, each with the time at which it is due to be sent. A new
+    /// reading is due at this meter's own moment in the committee's window.
     pub fn agenda(&self, now: UnixMs) -> impl Iterator<Item = (Interval, UnixMs)> {
         let waiting = self.outbox.readings.iter().rev().filter(|reading| reading.waits);
         waiting.filter(move |reading| now.saturating_sub(reading.posted_ms) < WAIT_MS_MAX).map(
             move |reading| {
                 let interval = reading.interval;
                 let turn = self.committee_at(interval).schedule().send_time(interval, self.phase());
-                // A rest that began in the future is from before the clock was set back.
+                // A deferral that is dated in the future was made before the clock was set back, so it is ignored.
                 let rest = self.deferred.iter().find(|&&(other, since)| other == interval && since <= now);
                 (interval, rest.map_or(turn, |(_, since)| since.saturating_add(RESEND_MS)))
             },
@@ -118,7 +118,8 @@ impl<S: Storage> Meter<S> {
         Ok(Posted { report, ticket_keys: dealer.ticket_keys().into(), first_sent_ms: reading.posted_ms })
     }
 
-    /// Ends a reading's wait. The caller has verified its receipt.
+    /// Notes that a reading has its final answer, so that it is not sent again. The caller must have verified the
+    /// receipt.
     pub fn settle(&mut self, now: UnixMs, interval: Interval) -> Result<(), Error> {
         // If the write fails, the reading is not to be sent again at once.
         self.defer(now, interval);
@@ -130,22 +131,24 @@ impl<S: Storage> Meter<S> {
         Ok(())
     }
 
-    /// The same, once the storage has had the chance to keep the receipt.
+    /// Offers a verified receipt to the storage to keep, and then does what [`Self::settle`] does.
     pub fn settle_with(&mut self, now: UnixMs, receipt: &Receipt) -> Result<(), Error> {
         self.defer(now, receipt.interval);
         self.storage().keep_receipt(receipt)?;
         self.settle(now, receipt.interval)
     }
 
-    /// Lets a reading rest, after a sending that brought no receipt.
+    /// Puts a reading off for five minutes, after an attempt to send it has brought no receipt.
     pub fn defer(&mut self, now: UnixMs, interval: Interval) {
         self.deferred.retain(|&(other, _)| other != interval && self.outbox.reading(other).is_some());
         self.deferred.push((interval, now));
     }
 
-    /// Forgets the readings that are due to be forgotten. That cannot be undone, so the caller must be sure of `now`.
+    /// Deletes the readings that are older than [`Config::keep_ms`]. That cannot be undone, so the caller must be sure
+    /// that `now` is right.
     ///
-    /// Every change forgets too, but only what was due when the last reading but one was posted.
+    /// Every other change of the outbox prunes too, but it does not trust the clock: it measures ages up to the time at
+    /// which the last reading but one was posted.
     pub fn prune(&mut self, now: UnixMs) -> Result<(), Error> {
         self.change(now, |meter, outbox| {
             outbox.prune(now, meter.config.keep_ms, meter.config.readings_max);
@@ -160,8 +163,11 @@ impl<S: Storage> Meter<S> {
         Ok(())
     }
 
-    /// When to ask the next source for a handover. Asked in turn, `gateways` and `f + 1` operators all get the question
-    /// between any handover's adoption and its effect. Each meter has its own moment, or they would all ask at once.
+    /// When to ask the next server whether there is a handover.
+    ///
+    /// Servers are asked in turn. The period is short enough that all `gateways` and `f + 1` operators, of which one is
+    /// honest, are asked between a handover's adoption and the moment that it takes effect. Each meter has its own phase,
+    /// so that a fleet does not ask all at once.
     pub fn next_handover_poll(&self, now: UnixMs, gateways: usize) -> UnixMs {
         let committee = self.newest();
         let notice_ms = committee.schedule().interval_ms.saturating_mul(committee.terms().notice_intervals);
@@ -199,7 +205,8 @@ impl<S: Storage> Meter<S> {
         &mut self.store.storage
     }
 
-    /// The recorder moves on only once its readings are safe, so that after a failure the next sample gives them again.
+    /// Stores the readings that a sample has completed, and only then adopts the recorder's new state. If the write
+    /// fails, the next sample therefore gives the same readings again.
     fn enter(
         &mut self,
         now: UnixMs,
@@ -222,7 +229,8 @@ impl<S: Storage> Meter<S> {
         }
         let bills = self.bills();
         for point in recorder.take_points().into_iter().filter(|_| bills) {
-            // It must not hold up the reading. A point that is not kept is a gap, whose energy is billed all the same.
+            // A failure here must not hold up the reading. A missing point is only a gap in the load profile, whose
+            // energy is still billed.
             let _ = self.profile.push(&mut self.store, point);
         }
         self.recorder = recorder;
@@ -239,6 +247,7 @@ impl<S: Storage> Meter<S> {
         Ok(())
     }
 
+    /// Reloads the outbox, applies `edit` to a copy, and adopts the copy once it is in storage.
     fn change(
         &mut self,
         now: UnixMs,
@@ -247,7 +256,8 @@ impl<S: Storage> Meter<S> {
         self.reload()?;
         let mut outbox = self.outbox.clone();
         edit(self, &mut outbox)?;
-        // The clock may be far ahead just now, and may have been so for the last reading.
+        // Pruning goes by the last reading but one, because the clock may be far ahead now, and may have been so for
+        // the last reading.
         let earlier = outbox.readings.iter().nth_back(1).map_or(0, |reading| reading.posted_ms);
         outbox.prune(now.min(earlier), self.config.keep_ms, self.config.readings_max);
         outbox.store(&mut self.store, Some(&self.outbox), Some(&self.outbox.spent))?;
@@ -276,7 +286,7 @@ pub struct Config {
     pub secret: MeterSecret,
     /// How far from a boundary a sample may be and still stand for it.
     pub tolerance_ms: u64,
-    /// Tells this run of the [uptime](Sample::uptime_ms) counter from every other, as Linux's boot id does.
+    /// An id of this boot, such as Linux's boot id. [Uptimes](Sample::uptime_ms) can be compared only within one boot.
     ///
     /// With it, a process can restart inside an interval and still check that interval's length. Without it, the
     /// interval in which the meter is opened has no reading.
@@ -291,9 +301,10 @@ pub struct Config {
 }
 
 impl Config {
-    /// Suits a microcontroller: it keeps only what still waits, through an outage of eight hours.
+    /// Settings that suit a microcontroller. It keeps only readings that lack a receipt, and enough of those for an
+    /// outage of eight hours.
     ///
-    /// A reading that waits longer than a minute is late, so keeping more would only bring more rejections.
+    /// Keeping more would be of little use, since a reading that is over a minute old is rejected as late.
     pub fn new(meter: MeterId, class: Class, secret: MeterSecret) -> Self {
         Self {
             meter,
@@ -313,7 +324,7 @@ impl Config {
 pub struct Posted {
     /// The report.
     pub report: Report,
-    /// What its tickets are made with, for each operator in turn.
+    /// The keys from which its tickets are made, one for each operator in order.
     pub ticket_keys: Box<[TicketKey]>,
     /// When it was posted.
     pub first_sent_ms: UnixMs,

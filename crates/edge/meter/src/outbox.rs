@@ -1,8 +1,9 @@
-//! The meter's memory: where the registers stood, which readings it keeps, and which intervals it has signed for.
+//! The meter's durable state: the readings that it keeps, the sample at the last interval boundary, and the intervals
+//! that it has signed a reading for, which are called *spent*.
 //!
-//! They are one record, so a reading and the boundary that it ends at are written together or not at all. The intervals
-//! then go to a second record, and only after both writes is anything signed. So whichever record is later lost, the
-//! other still knows of every report that has left.
+//! All three are in one record, so a reading and the boundary that ends it are written together or not at all. The
+//! spent intervals are then copied to a second record, and nothing is signed until both writes are done. If either
+//! record is later lost, the other still knows of every report that has left, so the meter cannot sign a second one.
 
 use crate::recorder::BoundarySample;
 use crate::spent::Spent;
@@ -12,19 +13,22 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::{Interval, UnixMs};
 
-/// A reading without a receipt is sent again for this long. Operators prune their lists, so later is no use.
+/// How long a reading without a receipt goes on being sent. Operators prune their lists of reports, so they could not
+/// answer for a much older one.
 pub(crate) const WAIT_MS_MAX: u64 = 24 * 3_600_000;
 
+/// What [`Record::Outbox`] holds.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Outbox {
+    /// The sample at the start of the interval that is under way, if there was one.
     pub mark: Option<BoundarySample>,
-    /// In the order of posting.
+    /// The readings that are kept, in the order in which they were posted.
     #[borsh(deserialize_with = "gridsum_protocol::wire::read_list")]
     pub readings: Vec<OutboxEntry>,
     pub spent: Spent,
 }
 
-/// Its report is not kept: the same reading always gives the same bytes.
+/// One reading in the outbox. Its report is not stored, because signing the same reading again gives the same bytes.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutboxEntry {
     pub interval: Interval,
@@ -49,7 +53,8 @@ impl Outbox {
         Ok(outbox)
     }
 
-    /// Writes each record that does not already hold this.
+    /// Writes the two records. `stored` and `copy` are what they hold now, so that an unchanged one is not written and
+    /// flash wears less.
     pub fn store(
         &self,
         store: &mut RecordStore<impl Storage>,
@@ -65,7 +70,8 @@ impl Outbox {
         Ok(())
     }
 
-    /// Posting the same reading again makes it wait for a receipt again.
+    /// Adds a reading, unless the interval already has a different one. Posting the same reading again makes it wait
+    /// for a receipt again.
     pub fn post(&mut self, now: UnixMs, interval: Interval, wh: i64) -> Result<(), Error> {
         match self.readings.iter_mut().find(|reading| reading.interval == interval) {
             Some(reading) if reading.wh == wh => reading.waits = true,

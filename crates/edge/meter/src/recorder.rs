@@ -1,12 +1,13 @@
-//! From cumulative registers to each interval's net energy. Nothing here does I/O.
+//! Turns samples of the cumulative registers into each interval's net energy. Nothing here does I/O.
 //!
-//! A reading is the difference between two real samples, one at each boundary of its interval. Nothing is
-//! interpolated or spread over a gap. The sample that ends one interval starts the next, so no Wh is lost or
-//! counted twice, wherever near the boundary it was taken.
+//! A reading is the difference between two real samples, one at each boundary of its interval. Nothing is interpolated
+//! or spread over a gap. The sample that ends one interval starts the next, so no Wh is lost or counted twice, wherever
+//! near the boundary it was taken.
 //!
-//! The clock says which interval it is, and the uptime that a whole one has passed. Whoever sets the clock could otherwise
-//! shrink the neighbours' readings to nothing, and find one home's in the total. So an interval whose two samples cannot
-//! be compared by the uptime, because the machine booted between them, has no reading.
+//! The wall clock only says which interval it is. That a whole interval has passed is checked by the uptime, which
+//! nobody can set. Otherwise an attacker who sets the neighbours' clocks could shrink their readings to nothing, and
+//! the total would show one home's reading. Uptimes from two boots cannot be compared, so an interval in which the
+//! machine booted has no reading.
 
 use crate::Error;
 use crate::billing::ProfilePoint;
@@ -15,23 +16,26 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
 
-/// However tight the tolerance, a reading may cover this much less than its interval. Tick counters drift.
+/// A reading may always cover this much less time than its interval, even with a tight tolerance, because tick counters
+/// drift.
 const SHORTFALL_MS_MIN: u64 = 2000;
-/// However loose the tolerance, a reading may lack no more than one part in this many of its interval.
+/// A reading may never fall short by more than its interval divided by this number, even with a loose tolerance.
 const SHORTFALL_PARTS_MIN: u64 = 4;
 
+/// Picks the sample that stands for each boundary, and subtracts consecutive ones.
 #[derive(Clone)]
 pub(crate) struct IntervalRecorder {
     schedule: Schedule,
     tolerance_ms: u64,
-    /// Where the current interval started, if that is known.
+    /// The sample at the start of the interval that is under way, if there was one. It is called the mark.
     mark: Option<BoundarySample>,
+    /// The latest sample. It stands for the next boundary if no sample comes soon enough after that.
     last: Option<Sample>,
-    /// The marks since [`Self::take_points`]. One sample can set two.
+    /// The boundaries that have been passed since [`Self::take_points`], for the load profile. One sample can add two.
     points: Vec<ProfilePoint>,
     /// See [`crate::Config::boot`].
     boot: Option<u64>,
-    /// Whether the mark's uptime is by the same run of the counter as the samples to come.
+    /// Whether the mark was taken since the last boot, so that its uptime can be compared with those of new samples.
     is_same_boot: bool,
 }
 
@@ -46,12 +50,12 @@ pub struct Sample {
     pub import_wh: u64,
     /// All that has been given to it.
     pub export_wh: u64,
-    /// Whatever tells this meter from its replacement.
+    /// Any number that changes when the meter is replaced, since the registers of two meters must not be subtracted.
     pub device: u64,
 }
 
 impl Sample {
-    /// What stands for a serial number in [`Self::device`].
+    /// Hashes a serial number into a value for [`Self::device`].
     pub fn device_of(serial: &str) -> u64 {
         let hash = gridsum_crypto::hash("gridsum/1 device", &[serial.as_bytes()]).0;
         u64::from_le_bytes(core::array::from_fn(|index| hash[index]))
@@ -127,7 +131,8 @@ impl IntervalRecorder {
         core::mem::take(&mut self.points)
     }
 
-    /// Forgets everything, since nothing to come can be compared with it.
+    /// Forgets the mark and the last sample, because later samples cannot be compared with them. Reports the loss of
+    /// the interval under way, if there was one.
     fn reset(&mut self, loss: Loss) -> Option<Entry> {
         self.last = None;
         self.mark.take().map(|_| Entry::Lost(loss))
@@ -211,7 +216,7 @@ impl IntervalRecorder {
         Ok(())
     }
 
-    /// The last boundary at or before `at_ms`. The first is the start of interval 0.
+    /// The last interval boundary at or before `at_ms`. There is none before the start of interval 0.
     fn boundary_before(&self, at_ms: UnixMs) -> Option<UnixMs> {
         let closed = self.schedule.last_closed(at_ms).map(|interval| self.schedule.close(interval));
         closed.or(Some(self.schedule.start(0)).filter(|&start| start <= at_ms))

@@ -1,4 +1,4 @@
-//! The intervals that a meter has signed for, in a few bytes however long it lives.
+//! The set of intervals that a meter has signed a reading for. It takes a few bytes, however long the meter lives.
 
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -6,10 +6,11 @@ use gridsum_protocol::Interval;
 
 const RUNS_MAX: usize = 8;
 
-/// Runs of intervals, each as its first and last, in rising order. It only ever grows.
+/// A set of intervals that only grows, stored as sorted runs, each with its first and last interval.
 ///
-/// When there are too many, the shortest gap is closed, so it may hold intervals that were never signed for. One
-/// high-water mark would be simpler, but a clock that was once years ahead would then silence the meter for years.
+/// When there are too many runs, the two that are closest are joined. The set may therefore hold intervals that were
+/// never signed for, which is the safe error. A single high-water mark would be simpler, but a clock that was once
+/// years ahead would then silence the meter for years.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Spent(Vec<(Interval, Interval)>);
 

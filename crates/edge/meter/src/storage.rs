@@ -22,12 +22,13 @@ pub trait Storage {
     /// Replaces the record, durably. A power cut should leave the old bytes or the new.
     fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError>;
 
-    /// Is given each verified receipt before its reading stops waiting, in case there is room to keep it.
+    /// Is called with each verified receipt before its reading is marked as settled. A storage that has room may keep
+    /// it.
     fn keep_receipt(&mut self, _: &Receipt) -> Result<(), StorageError> {
         Ok(())
     }
 
-    /// Is likewise given each verified calendar, before any statement is made for it.
+    /// Is called with each verified calendar before any statement is made for it. A storage that has room may keep it.
     fn keep_calendar(&mut self, _: &SignedCalendar) -> Result<(), StorageError> {
         Ok(())
     }
@@ -48,8 +49,8 @@ pub enum Record {
     Epochs,
     /// The last few statements, if the meter bills.
     Statements,
-    /// One of [`Self::PAGES`] pages of the registers at each boundary, if the meter bills. The newest also has a second
-    /// copy of how far it has answered.
+    /// One of the [`Self::PAGES`] pages of the load profile, if the meter bills. The newest page also repeats how far
+    /// statements have been made.
     Page(u8),
 }
 
@@ -76,7 +77,8 @@ impl Record {
     }
 }
 
-/// Values in storage, each as `version || value || checksum`. The checksum is keyed, so another meter's fails too.
+/// Reads and writes typed values in a [`Storage`], each as `version || value || checksum`. The checksum is keyed with
+/// the meter's secret, so another meter's record is rejected like a damaged one.
 pub(crate) struct RecordStore<S> {
     pub storage: S,
     pub secret: MeterSecret,
@@ -100,7 +102,8 @@ impl<S: Storage> RecordStore<S> {
     }
 
     pub fn write(&mut self, record: Record, value: &impl BorshSerialize) -> Result<(), StorageError> {
-        // A vector that grew would need twice the room, and leave readings behind in the heap.
+        // The buffer is allocated at its final size. Growing it would need twice the memory, and would leave unwiped
+        // copies of readings in the heap.
         let length = borsh::object_length(&(VERSION, value)).or(Err(StorageError))?;
         let mut bytes = Zeroizing::new(Vec::with_capacity(length + CHECKSUM_BYTES));
         (VERSION, value).serialize(&mut *bytes).or(Err(StorageError))?;

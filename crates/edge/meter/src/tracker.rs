@@ -1,7 +1,8 @@
-//! Following one upload until each of its reports has a final answer. Nothing here does I/O.
+//! Collects the operators' answers to one upload, until each of its reports has a final answer. Nothing here does I/O.
 //!
-//! A retry carries whole groups, even if one member alone still waits. The group's root then stays the same, so
-//! verdicts from any number of attempts fit one Merkle path, and a receipt never grows.
+//! The reports of an upload are cut into *groups* of [`GROUP_REPORTS`], and an operator signs its verdicts on a group
+//! under one Merkle root. A retry carries whole groups, even if only one member still waits. The root then stays the
+//! same, so verdicts from any number of attempts share one Merkle path, and a receipt does not grow.
 
 use crate::delivery::{Delivery, GroupNames, GroupProof, Notices};
 use alloc::vec;
@@ -149,7 +150,8 @@ impl Attempt {
         self.redirect
     }
 
-    /// Each report is owed exactly one frame, which bounds the length of a response and the work of reading it.
+    /// Marks the reports that a frame answers, and returns the index of their group. Each report is owed exactly one
+    /// frame, which bounds the length of a response and the work of reading it.
     fn cross_off(&mut self, frame: &Frame) -> Result<usize, Misconduct> {
         let (index, owed) = self.groups.get_mut(usize::from(frame.group)).ok_or(Misconduct::Unasked)?;
         if frame.members == 0 || frame.members & !*owed != 0 {
@@ -201,8 +203,8 @@ impl GroupVotes {
         mask(0..self.members.len())
     }
 
-    /// The open members on which this operator has given no verdict. Only its first verdict counts, and a bad
-    /// ticket gets no better for being shown again.
+    /// A bit mask of the unfinished members that still need this operator's verdict. Only its first verdict counts. A
+    /// member whose ticket it has rejected is left out, since sending that again would not help.
     fn wanted_from(&self, operator: Operator) -> u32 {
         mask(positions(self.open).filter(|&position| {
             let ReportVotes { voters, notices, .. } = &self.members[position];

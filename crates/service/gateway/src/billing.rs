@@ -9,7 +9,8 @@ use std::time::Duration;
 
 /// How long requests gather. One batch is under way at a time.
 const LINGER: Duration = Duration::from_millis(100);
-/// That makes 2,560 requests a second at most, so a flood takes no more than 11 Mbit/s of the way out.
+/// The most requests that may wait. With [`LINGER`] that allows 2,560 a second, so a flood takes no more than 11 Mbit/s
+/// of the outgoing link.
 const QUEUE_MAX: usize = 256;
 pub(crate) const UNRELAYED: Response = Response::Refused(Refusal::Unrelayed);
 
@@ -35,7 +36,8 @@ impl Billing {
         has_room
     }
 
-    /// Never returns. Nothing is sent while readings are short of room on the way out.
+    /// Sends the queued requests to the office in batches, for ever. It sends nothing while the outgoing link is
+    /// congested, so that readings go first.
     pub async fn run(&self, is_congested: impl Fn() -> bool) {
         let Some(office) = &self.office else { return std::future::pending().await };
         let mut was_reached = true;

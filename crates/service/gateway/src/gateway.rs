@@ -1,4 +1,4 @@
-//! What is done with a parcel, whether it came in a datagram or over HTTP.
+//! Admits a parcel and forwards it, whether it came in a datagram or over HTTP.
 
 use crate::billing::Billing;
 use crate::metrics::{Event, Metrics};
@@ -27,7 +27,7 @@ pub(crate) struct Gateway {
     vetting: Vetting,
 }
 
-/// Gets the receipt, a refusal, or [`Notice::Missing`] if the uploader has given up.
+/// A callback for a parcel's result: its receipt, a refusal, or [`Notice::Missing`] if the uploader has given up.
 pub(crate) trait OnResult: FnOnce(Result<Receipt, Notice>) + Send + 'static {}
 
 impl<F: FnOnce(Result<Receipt, Notice>) + Send + 'static> OnResult for F {}
@@ -39,7 +39,7 @@ impl Gateway {
         Self { uploaders, billing, limits, callers, metrics, stopping, quotas, vetting }
     }
 
-    /// Starts a parcel on its way, or says why not. It goes on even if its meter has gone to sleep.
+    /// Starts to forward a parcel, or says why not. Forwarding goes on even if the meter stops listening.
     pub fn relay(self: &Arc<Self>, parcel: Parcel, then: impl OnResult) -> Result<(), Notice> {
         let started = self.admit(&parcel).and_then(|(uploader, quota_key)| {
             if !self.quotas.lock().take_unvetted() {
@@ -64,6 +64,7 @@ impl Gateway {
         }
     }
 
+    /// Checks a parcel's epoch and interval, and returns the uploader for it and the quota that it counts against.
     fn admit(&self, parcel: &Parcel) -> Result<(Uploader, QuotaKey), Notice> {
         let uploader = self.uploaders.to(parcel.interval()).or(Err(Notice::Busy))?;
         let (schedule, interval) = (*uploader.committee().schedule(), parcel.interval());
@@ -103,11 +104,14 @@ impl Gateway {
         self.vetting.submit(&uploader, parcel, Box::new(go_on)).inspect(|()| self.metrics.note(Event::Vetted))
     }
 
-    /// A parcel for which there is no room costs its meter no pass.
+    /// Takes room in the uploader, and then one forward from the meter's quota. In that order, a parcel for which there
+    /// is no room does not use up the quota.
     fn has_place(&self, uploader: &Uploader, quota_key: QuotaKey) -> bool {
         uploader.make_room().is_ok() && self.quotas.lock().take_forward(quota_key)
     }
 
+    /// Hands a parcel to the uploader. `trusted` is set if it has not been vetted, and is to be refunded if it is
+    /// saved.
     fn forward(
         self: &Arc<Self>,
         uploader: &Uploader,

@@ -1,10 +1,10 @@
-//! A gateway: takes one parcel from each meter, batches them to the operators, and hands back receipts.
+//! A gateway: takes one parcel from each meter, uploads them to the operators in batches, and hands back receipts.
 //!
-//! It holds no secret of a meter's and keeps nothing on disk. A meter keeps its own report until it has verified
-//! the receipt, so a gateway that crashes or lies can cost time and nothing else.
+//! It holds no secret of a meter's and keeps nothing on disk. A meter keeps its own report until it has verified the
+//! receipt, so a gateway that crashes or lies can cost time and nothing else.
 //!
-//! Meters speak CoAP to a `coap_server`, or HTTP where UDP is blocked. Either way the parcel goes through `gateway` to an uploader.
-//! What they have to say about `billing` goes to the utility's office.
+//! Parcels arrive at the `coap_server`, or by `http` where UDP is blocked. Either way `gateway` admits them within the
+//! `quotas`, and passes them to an uploader. Requests about `billing` are relayed to the utility's office.
 
 mod admin;
 mod billing;
@@ -26,7 +26,7 @@ pub use uploaders::{MakeUploader, Uploaders};
 
 use std::time::Duration;
 
-/// What a gateway takes on. With its server's limits and its uploaders', these bound its memory.
+/// A gateway's own limits. Together with those of its HTTP server and its uploaders, they bound its memory.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Receipts that are kept in case a meter asks again.

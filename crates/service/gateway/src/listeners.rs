@@ -9,10 +9,10 @@ use std::num::NonZeroUsize;
 use std::thread::available_parallelism;
 
 const ADMIN_PORT: u16 = 7490;
-/// A CoAP thread does half of the work for a reading, and the uploader the rest.
+/// There is one CoAP thread for so many cores. It does half of the work for a reading, and the uploader does the rest.
 const CORES_PER_COAP_THREAD: usize = 2;
 const DESKS_MAX: usize = 4;
-/// A port that the kernel chooses for TCP is now and then taken for UDP.
+/// How many ports are tried when the kernel chooses. One that is free for TCP is now and then taken for UDP.
 const PORT_TRIES: usize = 8;
 
 /// Where a gateway listens.

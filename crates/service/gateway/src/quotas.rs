@@ -1,38 +1,50 @@
-//! How much may go out to the operators, whoever sends it and from whatever address.
+//! Limits what a gateway forwards to the operators, whoever sends it and from whatever address.
 //!
-//! A parcel leaves once for each operator, so junk would fill the way out long before the way in. Only a few thousand
-//! parcels may therefore be out *on trust*, and each that turns out to be a reading makes room for another. The rest
-//! are vetted first. Either way a meter gets a few passes an interval, so its parcels cannot be replayed without end.
+//! A gateway cannot check a parcel, and forwards it once for each operator. Junk would therefore fill the outgoing link
+//! long before the incoming one. There are three quotas:
+//!
+//! - A few thousand parcels may be forwarded *unvetted*, and each of those that is saved is refunded. Beyond that, the
+//!   operators are first asked whether a parcel's tickets are valid.
+//! - Each meter may have a few parcels forwarded in an interval, so that a valid one cannot be replayed without end.
+//! - Parcels for old intervals have a rate limit of their own.
 
 use gridsum_protocol::{Interval, MeterId};
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-/// Parcels share an upload only with others of their interval. So one for an old interval may cost seven requests,
-/// and it can bring nothing but a receipt.
+/// The rate limit on parcels for old intervals. Parcels share an upload only with others of their interval, so each of
+/// these may cost seven requests. And it is too late to count, so it can bring only a receipt.
 const OLD_PARCELS_PER_S: u32 = 1000;
-/// 20 MB on the way out.
+/// The most parcels that may have been forwarded unvetted, and not been saved. They take 20 MB on the outgoing link.
 const UNVETTED_MAX: u32 = 4096;
-/// Some honest parcels are never saved. This is also all that a lasting flood gets through: 4 Mbit/s.
+/// How fast that quota refills by itself, since some honest parcels are never saved. This is also all that a lasting
+/// flood gets through: 4 Mbit/s.
 const UNVETTED_REFILL_PER_S: u32 = 100;
-/// A meter needs one, and another if the gateway gives up on the first.
+/// How many of one meter's parcels are forwarded in an interval. It needs one, and another if the gateway gives up on
+/// the first.
 const FORWARDS_MAX: u8 = 3;
 
-/// Whose pass a parcel uses.
+/// Names the quota of [`FORWARDS_MAX`] that a parcel counts against.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct QuotaKey {
     pub meter: MeterId,
-    /// Replays of a meter's earlier parcels must not use up the passes for its new one.
+    /// Whether the parcel is for the newest interval. Older ones are counted apart, so that replays of them cannot use
+    /// up the quota for a meter's new parcel.
     pub is_newest: bool,
 }
 
 pub(crate) struct Quotas {
+    /// When the quotas for each second were last refilled.
     since: Instant,
+    /// How many more parcels for old intervals may be taken in this second.
     old: u32,
+    /// How many more parcels may be forwarded unvetted.
     unvetted: u32,
-    /// The newest interval that has opened, by the earliest and by the latest time that it can be.
+    /// The newest interval that has opened, by the earliest and by the latest time that is plausible. The two differ
+    /// only after a step of the clock.
     newest: [Interval; 2],
-    /// Only meters that an honest operator knows get in, so the roster bounds it.
+    /// How many parcels have been forwarded for each meter. Only meters that an honest operator knows get an entry, so
+    /// the roster bounds its size.
     forwards: HashMap<QuotaKey, u8>,
 }
 
@@ -47,7 +59,8 @@ impl Quotas {
         }
     }
 
-    /// Any change of the newest interval renews the passes, since a clock that was ahead comes back.
+    /// Refills the quotas that are due. The meters' quotas are reset whenever the newest interval changes, even
+    /// backwards, as it does when a clock that was ahead is corrected.
     pub fn renew(&mut self, now: Instant, newest: [Interval; 2]) {
         if now - self.since >= Duration::from_secs(1) {
             (self.since, self.old) = (now, OLD_PARCELS_PER_S);
@@ -67,7 +80,8 @@ impl Quotas {
         take(&mut self.unvetted)
     }
 
-    /// A parcel that went out on trust has been saved.
+    /// Notes that a parcel which was forwarded unvetted has been saved. It is refunded only within its meter's quota,
+    /// so that replays of one good parcel cannot refill the quota for junk.
     pub fn refund_unvetted(&mut self, quota_key: QuotaKey) {
         if self.take_forward(quota_key) {
             self.unvetted = UNVETTED_MAX.min(self.unvetted + 1);

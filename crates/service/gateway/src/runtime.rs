@@ -6,7 +6,8 @@
 use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Runtime};
 
-/// For the uploader. These do more than the CoAP threads can give them, and each further one would only hold memory.
+/// The most threads that the uploader gets. So many can do more than the CoAP threads can give them, and each further
+/// one would only hold memory.
 const THREADS_MAX: usize = 6;
 /// How far their niceness is below that of the process.
 const PRECEDENCE: i32 = 10;

@@ -31,7 +31,7 @@ pub async fn serve(
     let table = Arc::new(Mutex::new(RequestTable::new(limits.receipts_max)));
     let coap_servers =
         datagrams.into_iter().map(|socket| CoapServer::new(gateway.clone(), table.clone(), socket));
-    // Such threads are inside the runtime, as they must be to make a new epoch's uploader.
+    // Blocking tasks run inside the runtime, which they must do to make the uploader for a new epoch.
     let coap_servers: Vec<_> =
         coap_servers.map(|coap_server| spawn_blocking(|| coap_server.run(DRAIN))).collect();
     let stop = async move {
@@ -75,7 +75,8 @@ async fn watch_operators(uploaders: &Uploaders) {
     }
 }
 
-/// A handover is known at least one interval before it takes effect.
+/// Asks for handovers often enough to learn of each in time. One is announced at least an interval before it takes
+/// effect.
 async fn watch_epochs(Uploaders { follower, .. }: &Uploaders) {
     let period_ms = follower.charter().trusted().schedule().interval_ms / 3;
     loop {

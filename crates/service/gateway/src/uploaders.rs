@@ -1,4 +1,4 @@
-//! An uploader for each epoch.
+//! Keeps one uploader for each epoch's committee.
 
 use gridsum_client::{HandoverFollower, Uploader};
 use gridsum_protocol::Interval;
@@ -8,24 +8,27 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// Making an uploader reads files, so a failure stands for this long, however many parcels come.
+/// How long a failure to make an uploader is remembered. Making one reads files, which must not happen for every
+/// parcel.
 const FAILURE_STANDS: Duration = Duration::from_secs(1);
 
 /// Makes an uploader, or says why it cannot.
 pub type MakeUploader = Box<dyn Fn(Arc<Committee>) -> Result<Uploader, String> + Send + Sync>;
 
-/// A gateway's ways to whichever committee is in charge.
+/// Chooses the uploader for whichever committee is in charge of an interval.
 pub struct Uploaders {
     pub(crate) follower: HandoverFollower,
     make: MakeUploader,
-    /// By epoch. One that is not used has no connections.
+    /// The uploaders that have been made, by epoch. One that is no longer used holds no connections.
     made: Mutex<BTreeMap<u32, Creation>>,
 }
 
+/// When making an uploader was last tried, and what came of it.
 type Creation = (Instant, Result<Uploader, String>);
 
 impl Uploaders {
-    /// `make` is called with an epoch's first report, so it can read a newcomer's token as late as possible.
+    /// `make` is not called until an epoch's first report comes, so that it reads the token for a new operator as late
+    /// as possible.
     pub fn new(follower: HandoverFollower, make: MakeUploader) -> Self {
         Self { follower, make, made: Mutex::default() }
     }
@@ -45,7 +48,7 @@ impl Uploaders {
         result
     }
 
-    /// The newest epoch's first.
+    /// All the uploaders, starting with the newest epoch's.
     pub(crate) fn all(&self) -> Vec<Uploader> {
         self.made.lock().values().rev().filter_map(|(_, result)| result.clone().ok()).collect()
     }

@@ -11,12 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// At a kilobyte each. With answers in 100 ms, that is more than a gateway can read.
+/// The most parcels that may wait, at a kilobyte each. If the operators answer in 100 ms, that is more than a gateway
+/// can read in the time.
 const PARCELS_MAX: usize = 100_000;
 /// How long a parcel waits for others to share its manifest.
 const LINGER: Duration = Duration::from_millis(10);
 
-/// Gets a parcel back that is worth sending, or why it is not.
+/// A callback that gets the parcel back if it is worth forwarding, or else the reason why it is not.
 type OnVetted = Box<dyn FnOnce(Result<Parcel, Notice>) + Send>;
 
 #[derive(Clone)]

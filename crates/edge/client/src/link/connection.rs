@@ -20,10 +20,11 @@ const PING_INTERVAL: Duration = Duration::from_secs(5);
 const SILENCE_MAX: Duration = Duration::from_secs(20);
 /// A connection is closed once requests of this size in all have been given up on.
 const ABANDONED_BYTES_MAX: usize = 32 << 20;
-/// How many requests `h2` is given at a time: enough that the socket never waits for the next.
+/// How many request bodies `h2` is given at a time. It is enough that the socket never waits for the next.
 ///
-/// It sends a frame of each in turn. Given a whole backlog, it would finish none until it had nearly finished all, and
-/// the server would see a lull on a full link, and fetch from its peers what is on its way.
+/// `h2` sends a frame of each body in turn. Given a whole backlog, it would finish none until it had nearly finished
+/// all. The server would see no uploads complete, and would fetch from its peers the very reports that are on their
+/// way.
 const SENDING_MAX: usize = 4;
 /// The most response bytes that a server can make one connection buffer.
 const CONNECTION_WINDOW: u32 = 16 << 20;
@@ -62,7 +63,8 @@ impl Connection {
     }
 }
 
-/// A piece of a body, which keeps its request's turn until `h2` has written it to the socket or given it up.
+/// A piece of a request's body. It holds one of the [`SENDING_MAX`] permits until `h2` has written it to the socket or
+/// dropped it.
 struct Unsent {
     bytes: Bytes,
     _turn: Arc<OwnedSemaphorePermit>,
@@ -74,6 +76,7 @@ impl AsRef<[u8]> for Unsent {
     }
 }
 
+/// What decides whether a connection is still to be used.
 #[derive(Default)]
 struct Health {
     /// Set once the connection takes no new requests. Those under way may still finish.

@@ -28,10 +28,11 @@ const PROBLEM_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Requests fail at once for this long after a failed connect, so a dead server costs next to nothing.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-/// The most requests that a server has not yet begun to answer. A sender that went on would be refused.
+/// The most requests that may be waiting for a server to begin its response. A server would refuse more, so further
+/// ones wait here.
 const UNANSWERED_MAX: usize = 4096;
 
-/// The way to one endpoint of one server.
+/// A pool of connections to one URL, which requests use in turn.
 pub(crate) struct Link {
     dialer: Arc<Dialer>,
     token: Option<HeaderValue>,

@@ -8,7 +8,8 @@ use gridsum_protocol::billing::{CALENDAR_BYTES_MAX, SignedCalendar};
 use gridsum_protocol::{Interval, wire};
 use std::time::Duration;
 
-/// Calendars from before the trusted committee may not verify. So many are passed over: twenty years of weeks.
+/// How many calendars that do not verify are skipped. Those from before the trusted committee cannot be verified, and
+/// this allows for twenty years of weekly ones.
 const SKIPS_MAX: usize = 1040;
 
 impl Reader {
@@ -29,7 +30,8 @@ impl Reader {
                 None => return Err(Unanswered::sorted(errors)),
             }
         }
-        // Of copies with different signatures, meters need one that holds now.
+        // A calendar may have been signed again after a handover. Meters need the copy that the newest committee
+        // signed.
         let is_outdated = |signed: &SignedCalendar| signed.verify(self.charter.newest()).is_err();
         all.sort_by_cached_key(|signed| {
             (signed.calendar.first, signed.calendar.digest(), is_outdated(signed))

@@ -21,7 +21,7 @@ use tokio::time::sleep;
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 /// An operator that hangs holds up the other opinions for no longer than this.
 const OPINION_PATIENCE: Duration = Duration::from_secs(10);
-/// The longest first roster that is allowed at the first try: 150 MB.
+/// The most meters that a first roster may have at the first try to download it. That is 150 MB.
 const FIRST_ROSTER_METERS: usize = 1 << 21;
 const COMMITTEE_BYTES_MAX: usize = 1 << 20;
 
@@ -47,7 +47,8 @@ impl Reader {
         Self { charter, may_lack_epochs: denials < needed, ..self.clone() }.in_charge_now()
     }
 
-    /// A reader that verifies against this charter. That of the whole history lets it read totals of any age.
+    /// Returns a reader that verifies against this charter. With one that starts from the first committee, it can read
+    /// totals of any age.
     pub fn with_charter(&self, charter: Charter) -> Self {
         Self { charter: Arc::new(charter), ..self.clone() }.in_charge_now()
     }
@@ -63,12 +64,14 @@ impl Reader {
         Self { committee, operators, ..self.clone() }
     }
 
-    /// Extends a history until a quorum of the committee that it puts in charge now have no later adoption.
+    /// Extends a history of amendments to the present. It is complete when a quorum of the committee that is in charge
+    /// now, by that history, say that they have no later adoption.
     pub async fn complete(&self, mut history: History) -> Result<History, Incomplete> {
         let mut asked = self.clone();
         loop {
             let errors = asked.grow(&mut history).await;
-            // Operators that have handed over hear of no later adoption, and truthfully say so.
+            // The current committee must be asked. Operators that have handed over hear of no later adoption, and would
+            // truthfully say that there is none.
             let current = self.with_charter(history.charter().clone());
             if current.committee.terms().epoch > asked.committee.terms().epoch {
                 asked = current;
@@ -79,7 +82,8 @@ impl Reader {
         }
     }
 
-    /// Adds the adoptions that can be had, and returns why there were no more. They may not be all.
+    /// Adds to a history every further adoption that some operator serves, and returns what the operators said when
+    /// asked for the next. Unlike [`Self::complete`], it does not show that there are no more.
     pub async fn grow(&self, history: &mut History) -> Unanswered {
         let (quorum, mut asked) = (self.committee.threshold().quorum(), self.clone());
         loop {
@@ -92,7 +96,8 @@ impl Reader {
                 Ok(longer) => longer,
                 Err(errors) => return errors,
             };
-            // Otherwise an operator that hangs would cost its head start again for every adoption.
+            // The operator that has just answered is asked first. Otherwise one that hangs would delay every adoption
+            // by its head start.
             asked.operators.sort_by_key(|operator| *operator != served_by);
         }
     }
@@ -142,9 +147,11 @@ impl Reader {
         }
     }
 
-    /// Hands an application and its amendments to the operators, until so many have all of it that one is honest and spreads it.
+    /// Sends an application and its amendments to the operators. It returns once enough have all of it that one of them
+    /// is honest, and will pass it on to the rest.
     ///
-    /// Each operator gets them at its own pace, so that quick liars cannot leave the honest ones with a part.
+    /// Each operator is sent the parts at its own pace, so that liars who answer quickly cannot leave the honest ones
+    /// with only some.
     pub async fn submit(
         &self,
         application: &Application,
@@ -171,7 +178,8 @@ impl Reader {
         Ok(())
     }
 
-    /// What each operator that has judged an application of so many rows holds against each of them.
+    /// Asks the operators what they object to in an application with this many rows. Each that has judged it gives one
+    /// objection, or none, for each row.
     pub async fn opinions(&self, of: &Application, rows: usize) -> Vec<(Operator, Vec<Option<Objection>>)> {
         let ask = |source: WorkerSource| async move {
             let opinion = tokio::time::timeout(OPINION_PATIENCE, source.opinion(rows)).await.ok()?.ok()?;

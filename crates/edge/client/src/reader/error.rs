@@ -110,7 +110,8 @@ impl Unanswered {
         self.count(|failure| matches!(failure, Failure::Absent(_)))
     }
 
-    /// Over a third of those asked is `f + 1` of a committee, or the one operator that a reader was told to ask.
+    /// Whether so many of the operators that were asked include an honest one. Over a third of them is `f + 1` of a
+    /// committee, or the one operator that a reader was told to ask.
     fn is_witnessed(&self, operators: usize) -> bool {
         3 * operators > self.0.len()
     }

@@ -1,8 +1,8 @@
-//! What no signature proves: that nothing newer exists.
+//! Checks that totals are the latest, which no signature can prove.
 //!
 //! An old total verifies as well as a new one, and whoever jams the honest operators leaves a reader alone with the
-//! liars. So the latest takes `f + 1` answers, one of which is then honest, and each must fit the reader's own clock,
-//! since an honest operator may lag. `docs/api.md` has the rule.
+//! liars. So "the latest" needs answers from `f + 1` operators, of which one is then honest. Each answer must also fit
+//! the reader's own clock, since an honest operator may lag. `docs/api.md` has the rule.
 
 use super::{NoTotals, ReadError, Reader, Stale, Unanswered, WorkerSource};
 use crate::now_ms;

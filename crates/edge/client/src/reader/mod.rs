@@ -30,9 +30,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
 
-/// How long one operator has to itself before the next is asked too.
+/// How long one operator is waited for before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(300);
-/// The same for downloads of many megabytes, which are costly to start twice.
+/// The head start for downloads of many megabytes, which are costly to start twice.
 const HEAD_START_BULK: Duration = Duration::from_secs(5);
 /// A long list has this much for each entry, which is 64 Mbit/s. Any less, and a slow link would carry it seven times.
 const HEAD_START_ENTRY: Duration = Duration::from_micros(5);

@@ -36,7 +36,7 @@ pub struct CommitteeHealth {
     pub after_cutoff_ms: i64,
     /// Set if that is too long.
     pub late: Option<LateTotal>,
-    /// Set if so few operators answered that all may be lying. Then no `late` is no news.
+    /// Whether so few operators answered that all of them may be lying. If so, an empty `late` proves nothing.
     pub stale: bool,
     /// What the interval before `next` counted, if there is one and its totals can be had.
     pub readings: Option<CoverageHealth>,

@@ -17,10 +17,11 @@ use std::time::Duration;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 
-/// An upload may take long to arrive, and a node then holds its response open for up to 60 s. Resending in that time
-/// only adds to the load. A dead link is noticed much sooner, by its silence.
+/// How long one request may take. An upload may be slow to arrive, and a node then holds its response open for up to 60
+/// s. Resending in that time would only add to the load. A dead connection is noticed much sooner, by its silence.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(UPLOAD_S_MAX as u64 + 60);
 
+/// Uploads a batch to all its operators at once, and returns when no request is left.
 pub(super) async fn run(shared: Arc<UploaderState>, batch: UploadBatch) {
     let (upload, first_attempts) = ActiveUpload::new(shared, batch);
     let upload = Arc::new(upload);
@@ -31,16 +32,19 @@ pub(super) async fn run(shared: Arc<UploaderState>, batch: UploadBatch) {
     upload.give_up();
 }
 
+/// The state that the requests of one upload share.
 pub(super) struct ActiveUpload {
     shared: Arc<UploaderState>,
     key: BatchKey,
     serial: u64,
-    /// Dropped when the last report finishes, so that slow operators hold on to nothing but their request.
+    /// The reports and their votes. They are dropped when the last report finishes, so that a slow operator keeps only
+    /// its own request in memory.
     open: Mutex<Option<Unfinished>>,
     done: SetOnce<()>,
 }
 
-/// The body is the reports, which all operators' requests share, and then this operator's tickets.
+/// One request to one operator. Its body has two parts: the reports, which all operators' requests share, and this
+/// operator's tickets.
 type UploadRequest = (Attempt, [Bytes; 2]);
 
 impl ActiveUpload {
@@ -65,7 +69,8 @@ impl ActiveUpload {
         (Self { shared, key, serial, open: Mutex::new(Some(open)), done: SetOnce::new() }, first_attempts)
     }
 
-    /// Finishes every report as it stands. Requests that are still to arrive go on as stragglers.
+    /// Finishes every report with the answers that it has. Requests that have not reached their operators go on for a
+    /// while.
     pub fn give_up(&self) {
         self.update(|open| open.tracker.give_up(|_| true, now_ms()));
     }
@@ -126,11 +131,13 @@ impl ActiveUpload {
             let Some(chunk) = chunk else { return Ok(()) };
             self.update(|open| open.tracker.handle_response(attempt, &chunk, now_ms())).transpose()?;
         }
-        // The rest is not needed, but servers take a stream of cancelled requests for an attack.
+        // The rest of the response is not needed. It is read all the same, because servers treat many cancelled
+        // requests as an attack.
         Box::pin(timeout(grace, response.whole(cost))).await.map_err(|_| LinkError::Timeout)?.map(drop)
     }
 
-    /// A quorum includes `f + 1` honest operators, and what those have on time is counted.
+    /// Notes that an operator has received the whole upload. Once a quorum have, it may be evicted: they include `f +
+    /// 1` honest operators, and a report that so many have on time is counted.
     fn note_taken(self: &Arc<Self>, operator: Operator) {
         self.update(|open| {
             let threshold = self.shared.committee.threshold();
@@ -144,7 +151,8 @@ impl ActiveUpload {
         });
     }
 
-    /// Changes the open state, if there still is any, and tells whoever waits for a report that this finished.
+    /// Applies `change` to the unfinished state, if there still is any. It then passes on the result of each report
+    /// that has thereby finished.
     fn update<T>(&self, change: impl FnOnce(&mut Unfinished) -> T) -> Option<T> {
         let mut state = self.open.lock();
         let open = state.as_mut()?;
@@ -163,14 +171,16 @@ impl ActiveUpload {
     }
 }
 
+/// What an upload needs while any of its reports lacks a final answer.
 struct Unfinished {
     tracker: Tracker,
     reports: Bytes,
-    /// By operator.
+    /// The encoded tickets for each operator, in order.
     tickets: Vec<Bytes>,
     replies: Vec<Option<Completion>>,
     /// The operators that have read the whole upload.
     takers: OperatorSet,
+    /// When to give up on reports that were passed to [`super::Uploader::relay`].
     patient_until: Instant,
 }
 

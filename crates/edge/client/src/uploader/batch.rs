@@ -9,12 +9,13 @@ use gridsum_protocol::{Interval, OperatorSet, Slice, UnixMs};
 use std::time::Duration;
 use tokio::sync::oneshot;
 
-/// What counts is arrival at the operators, so a batch waits for at most one part in this many of the time left.
+/// A batch waits for more reports for at most the time left to the cutoff divided by this number. A report is on time
+/// only once it has reached the operators.
 const LINGER_SHARE: u32 = 32;
 
 pub(super) struct UploadBatch {
     pub key: BatchKey,
-    /// Higher in each later batch.
+    /// A number that is higher in each later batch.
     pub serial: u64,
     pub parcels: Vec<Parcel>,
     pub replies: Vec<Option<Completion>>,
@@ -62,7 +63,8 @@ pub(super) struct BatchKey {
     pub slice: Slice,
     pub targets: OperatorSet,
     pub once: bool,
-    /// One late report would make its whole upload late.
+    /// Whether the reports were first sent after the cutoff. An upload has one such flag, so late reports must not
+    /// share one with reports that are on time.
     pub late: bool,
 }
 

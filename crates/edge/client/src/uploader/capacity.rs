@@ -1,9 +1,9 @@
-//! Bounds what an uploader holds for senders that it cannot tell from attackers.
+//! Bounds the memory that an uploader uses for reports from untrusted senders.
 //!
-//! Only the operators can tell a reading from junk, and some junk never gets a final answer: a copy of a real parcel
-//! with two tickets spoiled, say, while a third operator is down. If newcomers were refused for want of room, such junk
-//! would lock out every meter. So room is made by giving up on the oldest upload that a quorum has taken. Its readings
-//! are safe with the operators, and their meters need only ask again for the receipts.
+//! Only the operators can tell a reading from junk, and some junk never gets a final answer. An example is a copy of a
+//! real parcel with two tickets spoiled, while a third operator is down. If new reports were refused when memory is
+//! full, such junk would lock out every meter. So the oldest upload that a quorum have received is evicted instead. Its
+//! readings are safe with the operators, and their meters need only ask again for the receipts.
 
 use super::active_upload::ActiveUpload;
 use parking_lot::Mutex;
@@ -13,18 +13,19 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// An upload's own state takes about as much memory as this many reports.
+/// Memory is counted in *places*, of which each report takes one. An upload's own state takes about this many.
 pub(super) const UPLOAD_PLACES: usize = 16;
-/// An upload that takes this long to reach `f + 1` operators shows that the trouble is at this end.
+/// An upload that takes this long to reach `f + 1` operators shows that our own link is congested, since `f` slow
+/// operators could not cause it.
 const CONGESTED_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Capacity {
-    /// One for each report in an unfinished upload, and [`UPLOAD_PLACES`] for each upload.
+    /// How many places the unfinished uploads take.
     places: AtomicUsize,
-    /// When each upload left, until `f + 1` operators have taken it.
+    /// When each upload started, by its serial number, for those that `f + 1` operators have not yet received.
     leaving: Mutex<BTreeMap<u64, Instant>>,
-    /// The unfinished uploads that a quorum has taken, by age.
+    /// The unfinished uploads that a quorum have received, oldest first. These may be evicted.
     taken: Mutex<BTreeMap<u64, Weak<ActiveUpload>>>,
 }
 
@@ -59,7 +60,8 @@ impl Capacity {
         self.places.fetch_sub(reports + UPLOAD_PLACES, Relaxed);
     }
 
-    /// Frees a place. It fails only if all are held by reports that are still to reach the operators.
+    /// Evicts uploads until a place is free. It fails only if all places are held by reports that have not yet reached
+    /// a quorum.
     pub fn make(&self, places_max: usize) -> Result<(), Full> {
         while self.places() >= places_max {
             let (_, oldest) = self.taken.lock().pop_first().ok_or(Full)?;

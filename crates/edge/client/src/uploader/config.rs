@@ -15,13 +15,14 @@ pub struct UploaderConfig {
     pub connections: usize,
     /// How long a request may go on after all its reports have their final answers.
     ///
-    /// An operator that misses a report has to fetch it from its peers, which costs them more than it costs us.
+    /// It is worth finishing, because an operator that misses a report has to fetch it from its peers, which costs
+    /// more.
     pub straggler_grace: Duration,
     /// The most bytes of such requests to hold for one operator. This is what a paused operator costs.
     pub straggler_bytes_max: usize,
     /// The most reports that [`Uploader::relay`](super::Uploader::relay) holds, at about 2 kB each with their senders' state.
     pub relayed_reports_max: usize,
-    /// How long it goes on asking again about one.
+    /// How long it goes on retrying one of those reports.
     pub relay_patience: Duration,
     /// Certificates, and a token for all operators.
     pub access: Access,

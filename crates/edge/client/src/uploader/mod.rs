@@ -33,9 +33,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 use tokio_util::task::TaskTracker;
 
-/// Takes reports to the operators, and brings back verified answers. Clones share connections and batches.
+/// Uploads reports to the operators, and returns their verified answers. Clones share connections and batches.
 ///
-/// It holds about a kilobyte for each report that a caller waits for, so callers bound how many they wait for.
+/// It holds about a kilobyte for each report that a caller waits for, so callers must bound how many they wait for.
 #[derive(Clone)]
 pub struct Uploader(Arc<UploaderState>);
 
@@ -92,9 +92,10 @@ impl Uploader {
         self.0.capacity.make(self.0.config.relayed_reports_max)
     }
 
-    /// Starts to deliver a stranger's report at once.
+    /// Starts to deliver a report that came from an untrusted sender. Call [`Self::make_room`] first.
     ///
-    /// `then` is called once, on any thread, and must not block. It gets no outcome if the report was given up on.
+    /// `then` is called once, on any thread, and must not block. Its delivery has no outcome if the report was given up
+    /// on.
     pub fn relay(&self, parcel: Parcel, then: impl FnOnce(Delivery) + Send + 'static) {
         self.0.gather(parcel, &SendOptions::default(), Completion::Called(Box::new(then)));
     }
@@ -144,12 +145,14 @@ impl Future for PendingDelivery {
     }
 }
 
+/// What the clones of an [`Uploader`] and its tasks share.
 struct UploaderState {
     committee: Arc<Committee>,
     config: UploaderConfig,
-    /// One for each operator.
+    /// The connections to each operator, in order.
     routes: Vec<OperatorLinks>,
     counter: Arc<ByteCounter>,
+    /// The batches that are still gathering reports.
     batches: Mutex<HashMap<BatchKey, UploadBatch>>,
     batches_begun: AtomicU64,
     capacity: Capacity,
@@ -158,8 +161,10 @@ struct UploaderState {
 }
 
 impl UploaderState {
+    /// Adds a report to the open batch for its key, and starts the upload if that fills the batch.
     fn gather(self: &Arc<Self>, parcel: Parcel, options: &SendOptions, reply: Completion) {
-        // A report that is said to be late is lost, so a clock that has just jumped ahead is not believed.
+        // A report that is marked as late will not count, so this takes the earliest time that is plausible, in case
+        // the clock has just jumped ahead.
         let now = *gridsum_clock::plausible_ms().start();
         let key = BatchKey::new(&self.committee, &parcel, options, options.first_sent_ms.unwrap_or(now));
         self.capacity.occupy(1);
@@ -196,13 +201,15 @@ impl UploaderState {
     }
 }
 
-/// The way to one operator.
+/// The connections to one operator, with one link for each of its workers.
 struct OperatorLinks {
     workers: Vec<Link>,
-    /// On connections of their own, so that they do not queue behind uploads.
+    /// The links for manifests. They have connections of their own, so that they do not queue behind uploads.
     manifests: Vec<Link>,
-    /// Capacity for uploads that have their final answers but have not reached this operator yet.
+    /// Limits the memory of *stragglers*: requests whose reports already have their final answers, but that have not
+    /// reached this operator yet.
     straggler_bytes: Semaphore,
+    /// Why the latest request failed, if it did.
     trouble: Mutex<Option<LinkError>>,
 }
 

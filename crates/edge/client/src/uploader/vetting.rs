@@ -9,19 +9,21 @@ use gridsum_protocol::{Interval, Slice, Threshold, wire};
 use std::time::Duration;
 use tokio::time::timeout;
 
-/// It runs out only if more than `f` operators hang.
+/// How long to wait for an operator's answer. It delays the result only if more than `f` operators hang.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 impl Uploader {
-    /// Says of each parcel whether `f + 1` operators know its ticket, and so at least one honest one, or else why not.
+    /// Asks the operators whether each parcel's ticket is valid, by sending them a manifest of ids and tickets. A
+    /// parcel passes if `f + 1` operators accept it, since one of those is honest. Otherwise its result says why not.
     ///
     /// The parcels must be of this interval and slice, and no more than fit an upload. A quorum's answers are enough,
-    /// since `f + 1` of them are honest. So liars can pass no junk, stop no reading, and delay neither.
+    /// since `f + 1` of them are honest. So liars can neither let junk through, nor stop or delay a reading.
     pub async fn vet(&self, interval: Interval, slice: Slice, parcels: &[Parcel]) -> Vec<Result<(), Notice>> {
         let threshold = self.committee().threshold();
         let ask = |operator| {
             let (shared, manifest) = (self.0.clone(), Manifest::new(interval, parcels, operator));
-            // It goes on when its answer is no longer needed, since servers take cancelled requests for an attack.
+            // The request is finished even if its answer is no longer needed, because servers treat many cancelled
+            // requests as an attack.
             self.0.runtime.spawn(async move {
                 let link = shared.routes[operator.index()].manifests.get(usize::from(slice))?;
                 let answer = link.fetch(wire::encode_versioned(&manifest).into(), MANIFEST_BYTES_MAX);
@@ -39,7 +41,8 @@ impl Uploader {
     }
 }
 
-/// What `f + 1` operators agree on. Without that, the sender should try again.
+/// The answer that `f + 1` operators gave about one parcel. If there is none, the result is "busy", so that the sender
+/// tries again.
 fn conclude(threshold: Threshold, said: impl Iterator<Item = Option<Notice>> + Clone) -> Result<(), Notice> {
     let is_agreed =
         |word: &Option<Notice>| said.clone().filter(|other| other == word).count() >= threshold.witnesses();

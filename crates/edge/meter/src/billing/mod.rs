@@ -1,7 +1,10 @@
-//! Statements: what the utility learns for a bill. The meter is the guard, whoever has signed what it is shown.
+//! Statements: the sums that a meter gives the utility for a bill.
 //!
-//! It keeps the registers of each boundary in its `profile`. Once a period is over, an [`BillingSession`] brings the calendar,
-//! and [`Meter::answer`] makes a `statement_builder` for each stay. It answers for each interval once, and then forgets it.
+//! The meter enforces the rules of privacy itself, whoever has signed the calendar that it is shown. It stores the
+//! registers at each interval boundary in its load `profile`. Once a period is over, a [`BillingSession`] fetches the
+//! period's calendar, and [`Meter::answer`] makes a statement for each *stay*, which is the part of the period in which
+//! one household lived there. Each interval goes into one statement only, because two that overlapped could be
+//! subtracted.
 
 mod profile;
 mod session;
@@ -24,11 +27,12 @@ use profile::Cursor;
 use serde::{Deserialize, Serialize};
 use statement_builder::StatementBuilder;
 
-/// Room for the five stays that one period can have, and one from before.
+/// How many statements are kept: the five stays that one period can have, and one from before.
 const ANSWERS_MAX: usize = 6;
-/// A meter starts a billing session once in so many intervals. That spreads a period's statements over an hour.
+/// A meter starts a billing session once in so many intervals. That spreads a fleet's statements over an hour.
 const SESSION_INTERVALS: u64 = 4;
-/// However fast a rehearsal runs, billing sessions are a second apart.
+/// Sessions are timed as if intervals lasted at least this long, so that they are a second apart even in a fast
+/// rehearsal.
 const INTERVAL_MS_MIN: u64 = 250;
 
 /// A statement that the meter has made, and may send.
@@ -36,11 +40,11 @@ const INTERVAL_MS_MIN: u64 = 250;
 pub struct IssuedStatement {
     /// What it says.
     pub statement: Statement,
-    /// The interval after its last.
+    /// The interval after the last one that it covers.
     pub until: Interval,
     /// Whom it is for.
     pub office: OfficeKeys,
-    /// Until there is one, the statement is sent again.
+    /// The office's receipt. Until there is one, the statement is sent again.
     pub receipt: Option<Receipt>,
 }
 
@@ -48,14 +52,16 @@ pub struct IssuedStatement {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct IssuedStatements {
     answers: Vec<IssuedStatement>,
-    /// Where the last of them left the profile, which keeps the second copy.
+    /// How far the last of them has used up the load profile. The profile keeps a second copy.
     cursor: Cursor,
 }
 
 impl<S: Storage> Meter<S> {
-    /// Makes the statements for a period, cut into stays at the start of these days. They are stored on return.
+    /// Makes and stores the statements for a period. `moves` are the days on which a new household moved in, and cut
+    /// the period into stays.
     ///
-    /// Asked again about the same calendar, it sends what it made the first time, whatever the moves are now.
+    /// If it is asked again about the same calendar, it sends the statements that it made the first time, even if the
+    /// moves have changed.
     pub fn answer(&mut self, now: UnixMs, signed: &SignedCalendar, moves: &[u8]) -> Result<(), Declined> {
         self.verify_calendar(now, signed)?;
         self.answer_verified(now, &signed.calendar, moves)
@@ -63,12 +69,13 @@ impl<S: Storage> Meter<S> {
 
     /// Its last few statements, oldest first.
     ///
-    /// None is given out before a second record says that its intervals are spent, so that losing one loses no guard.
+    /// Before returning them, it makes sure that the load profile also records their intervals as used. Losing either
+    /// record then cannot lead to a second statement about the same intervals.
     pub fn answers(&mut self) -> Result<Vec<IssuedStatement>, Error> {
         Ok(self.answered()?.answers)
     }
 
-    /// One of [`Self::answers`] as it travels. It is the same bytes each time.
+    /// Signs one of [`Self::answers`], and encrypts it to the office. The result is the same bytes each time.
     pub fn seal(&self, answer: &IssuedStatement) -> Option<Sealed> {
         let seed = self.config.secret.as_bytes();
         answer
@@ -78,9 +85,10 @@ impl<S: Storage> Meter<S> {
             .seal(&self.exchange_secret(), &answer.office)
     }
 
-    /// When to go on the next [`BillingSession`]. Each meter has its own moment, in the middle half of an interval.
+    /// When to start the next [`BillingSession`]. Each meter has its own moment, in the middle half of an interval.
     ///
-    /// That keeps billing sessions out of the readings' way, on the network and in a processor that takes seconds to answer.
+    /// That keeps sessions away from the readings, both on the network and in a processor that takes seconds to make a
+    /// statement.
     pub fn next_billing_session(&self, now: UnixMs) -> UnixMs {
         let (schedule, phase) = (self.schedule(), u64::from(self.config.secret.phase()));
         let interval_ms = schedule.interval_ms.max(INTERVAL_MS_MIN);
@@ -96,7 +104,8 @@ impl<S: Storage> Meter<S> {
     }
 
     fn verify_calendar(&self, now: UnixMs, signed: &SignedCalendar) -> Result<(), CalendarError> {
-        // A committee that has handed over has no say in what follows.
+        // A calendar must be signed by the committee in charge now, or by its announced successor. An earlier one has
+        // no say.
         let in_charge = self.committee_at(self.schedule().last_closed(now).unwrap_or(0));
         signed.verify(self.newest()).or_else(|_| signed.verify(in_charge))
     }
@@ -151,7 +160,7 @@ impl<S: Storage> Meter<S> {
 /// Why a meter makes no statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Declined {
-    /// It breaks a rule, or lacks a signature.
+    /// The calendar breaks a rule, or lacks a signature.
     #[error(transparent)]
     Calendar(#[from] CalendarError),
     /// Two answers that share intervals could be subtracted.
@@ -163,7 +172,7 @@ pub enum Declined {
     /// Energy that moved in the period might be left out.
     #[error("the meter has no sample yet from the end of the period, or after it")]
     NotOver,
-    /// It may be tried again.
+    /// The meter's storage failed. The request may be made again.
     #[error(transparent)]
     Meter(#[from] Error),
 }

@@ -1,8 +1,11 @@
-//! The load profile: the registers at each boundary, from which statements are made.
+//! The load profile: the registers at each interval boundary, from which statements are made.
 //!
-//! Bands of spot prices are known only once their period is over, so a meter cannot add up bands as it goes.
-//! It keeps registers and not readings. A power cut, a lost page or a failed write is then only a gap, and the energy
-//! in it is still billed.
+//! Bands of spot prices are known only once their period is over, so a meter cannot add up bands as it goes. The
+//! profile holds cumulative registers and not readings. A power cut, a lost page or a failed write then only leaves a
+//! *gap* between two points, and the energy in the gap is still billed.
+//!
+//! The points are stored in a ring of pages. Each page also carries a [`Cursor`], which says how much of the profile
+//! has gone into statements.
 
 use crate::storage::{Found, RecordStore};
 use crate::{Record, Storage, StorageError};
@@ -11,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use core::ops::Range;
 use gridsum_protocol::Interval;
 
-/// With its header and checksum, a page is 512 bytes at most.
+/// The room for points in a page. With its header and checksum, a page is then 512 bytes at most.
 const POINTS_BYTES_MAX: usize = 512 - 76;
 
 /// The registers at the start of one interval.
@@ -21,23 +24,25 @@ pub(crate) struct ProfilePoint {
     pub import_wh: u64,
     pub export_wh: u64,
     pub device: u64,
-    /// A register of time: how many intervals the meter has seen pass, from end to end, by its uptime.
+    /// A running count of *timed* intervals, which are those whose whole length the meter has confirmed by its uptime.
     pub timed: u32,
 }
 
 impl ProfilePoint {
-    /// The import and the export up to a later point, if the two can be compared.
+    /// The import and the export from this point to a later one. There is none if the meter was replaced or a register
+    /// fell.
     pub fn moved_until(self, to: Self) -> Option<(u64, u64)> {
         let moved = to.import_wh.checked_sub(self.import_wh).zip(to.export_wh.checked_sub(self.export_wh));
         moved.filter(|_| self.device == to.device)
     }
 
-    /// How many timed intervals lie before a later point.
+    /// How many timed intervals lie between this point and a later one.
     pub fn timed_until(self, to: Self) -> usize {
         to.timed.saturating_sub(self.timed) as usize
     }
 
-    /// Where the registers stood inside a gap, if its energy is spread evenly. Its timed intervals all lie behind.
+    /// Interpolates a point inside the gap from this point to `to`, by spreading the gap's energy evenly. All the gap's
+    /// timed intervals are counted as lying before the new point, so they cannot serve as cover twice.
     fn cut(self, to: Self, interval: Interval) -> Self {
         let (passed, length) = (interval - self.interval, to.interval - self.interval);
         let share = |wh: u64| wh / length * passed + passed.min(wh % length);
@@ -47,9 +52,10 @@ impl ProfilePoint {
     }
 }
 
-/// A ring of pages. At four bytes a point, a household's holds 68 days of quarter hours.
+/// Writes the ring of pages. At four bytes a point, a household's ring holds 68 days of quarter hours.
 ///
-/// If the office stays away for longer, what is overwritten becomes one gap, which starts at the [`Cursor::anchor`].
+/// If no statement is asked for in that time, the points that are overwritten become one gap, which starts at
+/// [`Cursor::anchor`].
 #[derive(Default)]
 pub(crate) struct Profile {
     /// The sequence number of the page that is being filled, once it has been looked for.
@@ -57,7 +63,8 @@ pub(crate) struct Profile {
 }
 
 impl Profile {
-    /// The point's count of timed intervals is taken as that since the one before.
+    /// Appends a point. Its `timed` is given as the count since the point before, and is turned into a running count
+    /// here.
     pub fn push(
         &mut self,
         store: &mut RecordStore<impl Storage>,
@@ -83,7 +90,7 @@ impl Profile {
         Ok(())
     }
 
-    /// Reads every page.
+    /// Reads every page, to find the newest one, the furthest cursor and the earliest point.
     pub fn index(store: &mut RecordStore<impl Storage>) -> Result<ProfileIndex, StorageError> {
         let mut index = ProfileIndex { newest: 0, cursor: Cursor::default(), earliest: None };
         for slot in 0..Record::PAGES {
@@ -100,7 +107,8 @@ impl Profile {
         Ok(index)
     }
 
-    /// Takes over a cursor that has got further, and empties the pages that nothing later needs.
+    /// Stores a cursor, unless the profile's own is as far already. Pages from before its anchor are emptied, since no
+    /// later statement needs them.
     pub fn spend(
         &mut self,
         store: &mut RecordStore<impl Storage>,
@@ -122,35 +130,40 @@ impl Profile {
     }
 }
 
-/// What the pages say together.
+/// A summary of all the pages, through which their points are read.
 pub(crate) struct ProfileIndex {
+    /// The sequence number of the newest page.
     newest: u32,
     pub cursor: Cursor,
     /// The lowest interval that has a point.
     pub earliest: Option<Interval>,
 }
 
-/// How far the meter has got. Each page passes it on to the next.
+/// How much of the profile has gone into statements. Each new page copies it from the one before.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Cursor {
-    /// The meter will not answer again for any interval before this.
+    /// The meter will make no further statement about any interval before this one.
     pub answered: Interval,
-    /// The registers up to which energy has been stated, in the place of the last point that was used.
+    /// The registers at which the last statement ended, with the place of the last point that it used. The next
+    /// statement starts here.
     ///
-    /// Earlier points are never used again. Whatever the clock did, no two statements then share a timed interval.
+    /// Points from earlier places are never used again. So no two statements share a timed interval, whatever the clock
+    /// did.
     anchor: Option<PlacedPoint>,
-    /// Whether the anchor was cut from a gap that has enough timed intervals to be stated by itself.
+    /// Whether the anchor was interpolated inside a gap that has enough timed intervals to be stated by itself.
     is_in_timed_gap: bool,
 }
 
-/// A point, behind its page's sequence number and its position there.
+/// A point with its place, which is its page's sequence number and its position in that page.
 type PlacedPoint = ((u32, u8), ProfilePoint);
 
 impl ProfileIndex {
-    /// Gives each pair of neighbouring points that bears on these intervals, unless there is none from their end up to
-    /// `latest`. Points from a clock that was far off, or that went back, are thereby passed over.
+    /// Calls `step` with each pair of consecutive points that overlaps `intervals`, and then moves the cursor to their
+    /// end.
     ///
-    /// It moves the cursor to their end. A gap needs `cover_min` timed intervals to be stated by itself.
+    /// It returns false, and does nothing, if no point lies between the end of `intervals` and `latest`, for then the
+    /// period may not be over. Points that were taken while the clock was far off, or after it went back, are skipped.
+    /// A gap needs `cover_min` timed intervals to be stated by itself.
     pub fn walk(
         &mut self,
         store: &mut RecordStore<impl Storage>,
@@ -185,9 +198,11 @@ impl ProfileIndex {
         Ok(true)
     }
 
-    /// The nearest point at or before the start, and of those taken since, the nearest at or after the end.
+    /// Finds the points that enclose `intervals`: the nearest at or before their start and, among those taken after
+    /// that one, the nearest at or after their end.
     ///
-    /// Of two at one boundary it is the first, so one stay starts with the very registers at which the last ended.
+    /// If a boundary has two points, the first is chosen, so that a stay starts with the very registers at which the
+    /// one before ended.
     fn bounds(
         &self,
         store: &mut RecordStore<impl Storage>,
@@ -204,7 +219,7 @@ impl ProfileIndex {
         Ok((before, after))
     }
 
-    /// The anchor, and then the points from its place on, in the order in which they were taken.
+    /// Visits the anchor, and then the points from its place on, in the order in which they were taken.
     fn each(
         &self,
         store: &mut RecordStore<impl Storage>,
@@ -238,9 +253,12 @@ impl ProfileIndex {
 struct Page {
     sequence: u32,
     cursor: Cursor,
-    /// Each as its differences from the one before, in LEB128. The first is told from zeros.
+    /// The points, each encoded in LEB128 as its differences from the point before. The first is relative to a point of
+    /// zeros.
     ///
-    /// A point starts with 0 for the next interval, timed, on the same device. After a 1, those three differences follow.
+    /// A point starts with 0 in the usual case: it is for the next interval, which was timed, on the same device.
+    /// Otherwise it starts with 1, followed by the differences in those three fields. The differences in import and
+    /// export come last.
     #[borsh(deserialize_with = "gridsum_protocol::wire::read_list")]
     points: Vec<u8>,
 }

@@ -1,4 +1,4 @@
-//! One conversation with the utility's office, by whatever carries it.
+//! One conversation with the utility's office. It does not depend on how the messages are carried.
 
 use super::{Declined, Profile};
 use crate::{Error, Meter, Storage};
@@ -14,15 +14,15 @@ use gridsum_protocol::{Interval, UnixMs, wire};
 /// request left. It may be dropped at any moment. No answer can make it last more than some twenty requests.
 pub struct BillingSession {
     request: Option<Request>,
-    /// Until it has been sent.
+    /// The question whether a statement is due. It is taken from here when it is sent.
     enquiry: Option<Enquiry>,
     download: Option<Download>,
-    /// Statements that end here or before have had their turn.
+    /// Statements that end at or before this interval have already been sent in this session.
     tried_until: Interval,
     error: Option<BillingError>,
 }
 
-/// A call, and its calendar so far.
+/// The office's signed call for a statement, and as much of the calendar that it names as has been fetched.
 struct Download {
     enquiry: Enquiry,
     call: SignedCall,
@@ -151,16 +151,16 @@ impl Download {
     }
 }
 
-/// Why part of a billing session came to nothing. The next session tries it again.
+/// Why part of a billing session failed. The next session tries it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BillingError {
-    /// Only whoever carries the session can tell.
+    /// No answer came. The session does not keep time, so this is reported by whatever carries it.
     #[error("no answer came")]
     Silence,
-    /// A gateway may say so falsely.
+    /// The office said to wait, or a gateway said so in its name.
     #[error("the office is busy")]
     Busy,
-    /// Likewise.
+    /// The office refused the request, or a gateway did so in its name.
     #[error("refused: {0}")]
     Refused(Refusal),
     /// It is damaged, or somebody on the way made it up.

@@ -1,4 +1,10 @@
-//! From one stay's registers to its statement: sums by band, merged where they would be too telling, and rounded.
+//! Builds the statement for one stay from the load profile.
+//!
+//! Energy is added up for each tariff band. A band in which energy flowed in too few intervals would come close to
+//! showing single readings, so such *thin* bands are merged. All figures are rounded to kWh.
+//!
+//! An interval is *timed* if the meter's uptime confirmed its length. Where the profile lacks a boundary, or an
+//! interval was not timed, there is a *gap*, whose energy is spread evenly over its intervals.
 
 use super::ProfilePoint;
 use alloc::vec::Vec;
@@ -15,9 +21,12 @@ pub(super) struct StatementBuilder<'a> {
     is_over_class: bool,
     import: BandSums,
     export: BandSums,
+    /// For each band, how many of its intervals lie in gaps.
     spread: [u16; BANDS_MAX],
+    /// How many of the stay's intervals are accounted for, including those in gaps.
     metered: u16,
-    /// How many timed intervals the stay's energy includes that no other statement can tell apart.
+    /// How many timed intervals are mixed into the stay's energy in a way that no other statement can separate. They
+    /// are what hides a single reading.
     cover: usize,
 }
 
@@ -27,8 +36,8 @@ impl<'a> StatementBuilder<'a> {
         Self { calendar, stay, class, is_over_class: false, import, export, spread, metered, cover }
     }
 
-    /// The fewest timed intervals that a statement may be made of. It is a whole day, since a night and the first
-    /// interval of sunshine would give that interval's export.
+    /// The fewest timed intervals that a statement with figures may be made of. It is at least a whole day. With less,
+    /// a night plus the first interval of sunshine would show that one interval's export.
     pub fn cover_min(&self) -> usize {
         BAND_INTERVALS_MIN.max((DAY_MS / self.calendar.interval_ms.max(1)) as usize)
     }
@@ -41,7 +50,8 @@ impl<'a> StatementBuilder<'a> {
         // An interval that was not timed may have been longer than it seems.
         let net_wh = import_wh.checked_signed_diff(export_wh);
         let is_over_class = !is_gap && net_wh.is_none_or(|wh| !self.class.range().contains(&wh));
-        // A gap covers a stay only if it holds all of it. Another stay in the gap would give its rate, and leave the rest bare.
+        // A gap's timed intervals count as cover only if the whole stay lies inside it. If it merely overlaps, another
+        // stay inside the gap could reveal its even rate, which could then be subtracted from this stay.
         if from.interval <= stay.start && stay.end <= to.interval {
             self.cover = from.timed_until(to);
         }
@@ -51,7 +61,8 @@ impl<'a> StatementBuilder<'a> {
                 // The parts add up to the whole, also where a gap spans two stays.
                 let part = wh / length + u64::from(interval - from.interval < wh % length);
                 register.wh[band] = register.wh[band].saturating_add(part);
-                // All of a gap's energy may have moved in one interval, so a gap gives no cover.
+                // All of a gap's energy may have moved in one interval, so its intervals do not count against a band's
+                // being thin.
                 register.moved[band] += u16::from(!is_gap && wh > 0);
             }
             self.spread[band] += u16::from(is_gap);
@@ -63,7 +74,8 @@ impl<'a> StatementBuilder<'a> {
 
     pub fn into_statement(self, meter: MeterId, calendar: Hash) -> Statement {
         let (bands, intervals) = (self.calendar.names.len(), self.calendar.intervals(self.stay));
-        // A meter that was fitted just before the period's end, or had its clock put forward, would otherwise state one reading.
+        // With too little cover the statement has no figures. A meter that was fitted just before the period's end, or
+        // had its clock put forward, would otherwise state a single reading.
         let is_blank = self.cover < self.cover_min();
         let figures = |register: &BandSums| if is_blank { Vec::new() } else { register.figures(bands) };
         let (import, export, spread) =
@@ -74,6 +86,7 @@ impl<'a> StatementBuilder<'a> {
     }
 }
 
+/// One direction's energy, for each band.
 #[derive(Default)]
 struct BandSums {
     wh: [u64; BANDS_MAX],
@@ -82,8 +95,8 @@ struct BandSums {
 }
 
 impl BandSums {
-    /// Thin bands share one figure. If that is still thin it takes in a neighbour, which is chosen by its number and
-    /// not by its energy, so that the choice tells nothing more.
+    /// Rounds the sums to figures. All thin bands share one figure. If that is still thin, a neighbouring band joins
+    /// it. The neighbour is chosen by its number and not by its energy, so the choice reveals nothing more.
     fn figures(&self, count: usize) -> Vec<Figure> {
         let members = |bands| Figure { bands, kwh: 0 }.bands();
         let is_thin = |bands| {

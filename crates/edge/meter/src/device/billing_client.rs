@@ -1,7 +1,8 @@
-//! BillingClient to the utility's office, in datagrams.
+//! Runs [`BillingSession`]s with the utility's office, in datagrams.
 //!
-//! The gateways and the office itself take turns, so one that only ever says "wait" costs an hour and no bill.
-//! After silence or an error, the next one is tried at once.
+//! A session goes through one of the gateways or straight to the office. These routes are used in turn, so one that
+//! always answers "wait" delays a bill by an hour and cannot prevent it. After silence or an error, the next route is
+//! tried at once.
 
 use super::network::{Address, Network, TokenGenerator, Transmit};
 use crate::billing::{BillingError, BillingSession};
@@ -16,17 +17,18 @@ const TRIES_MAX: u8 = 4;
 
 #[derive(Default)]
 pub(super) struct BillingClient {
-    /// Counts the billing sessions that have begun.
+    /// How many sessions have begun. It selects the next route.
     turn: usize,
-    /// How many more ways may be tried before the next routine session.
+    /// How many more routes may be tried before the next routine session.
     turns_left: usize,
+    /// When the next routine session is due. It is `None` until the first call after a boot.
     next_routine: Option<UnixMs>,
     open: Option<OpenSession>,
-    /// That of the last open, until it is fetched.
+    /// How the last session ended, until the device's driver fetches that.
     pub outcome: Option<BillingOutcome>,
 }
 
-/// How a billing session to the utility's office ended.
+/// How a billing session ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BillingOutcome {
     /// The gateway or the office that it went to.
@@ -35,7 +37,7 @@ pub struct BillingOutcome {
     pub statements: Result<usize, BillingError>,
 }
 
-/// One session, by one way.
+/// A session that is under way, with its route and the retry timer of its current request.
 struct OpenSession {
     session: BillingSession,
     to: Address,

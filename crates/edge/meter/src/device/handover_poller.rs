@@ -1,7 +1,8 @@
-//! Learning of handovers in datagrams.
+//! Finds out whether the committee has handed over to a new one, and fetches the handover in datagrams.
 //!
-//! Gateways and operators are asked in turn whether there is a next epoch: one now and then, and all of them after a
-//! boot or a refusal. One that says yes is asked for the pieces. A liar can only waste its own turn.
+//! Gateways and operators are the *sources*. Each is asked in its turn whether there is a next epoch. Normally one is
+//! asked now and then, and after a boot or a refusal all are. A source that says yes is asked for the handover, piece
+//! by piece. The caller verifies it, so a liar can only waste its own turn.
 
 use super::network::{Address, Network, TokenGenerator, Transmit};
 use crate::exchange::Token;
@@ -17,22 +18,23 @@ const TIMEOUT_MS: u64 = 2_000;
 const SILENCES_MAX: u8 = 3;
 
 pub(super) struct HandoverPoller {
-    /// Counts the turns that have begun.
+    /// How many turns have begun, plus a random start. It selects the next source.
     turn: usize,
-    /// The sources are asked one after another until this many have had their turn. `None` stands for all of them.
+    /// How many more sources are to be asked without a pause. `None` stands for all of them.
     turns_left: Option<usize>,
+    /// When the next routine question is due.
     next_routine: UnixMs,
     query: Option<HandoverQuery>,
 }
 
-/// One source's turn.
+/// The questions to one source, and what it has answered so far.
 struct HandoverQuery {
     source: Address,
     due: UnixMs,
-    /// That of the piece that is awaited, once it has been asked for.
+    /// The CoAP token of the request for the next piece, once that has been sent.
     token: Option<Token>,
     silences: u8,
-    /// 0 until the source has said that there is a handover.
+    /// The handover's length in bytes. It is 0 until the source has said that there is one.
     total: usize,
     bytes: Vec<u8>,
 }
@@ -104,7 +106,7 @@ impl HandoverPoller {
     pub fn handle(&mut self, now: UnixMs, datagram: &[u8], network: &Network) -> Option<Handover> {
         let mut query = self.query.take()?;
         let (_, Response::Piece { total, bytes }) = coap::read_response(datagram)? else { return None };
-        // Short pieces would let a liar make its turn last.
+        // A piece must have the length that was asked for. Otherwise a liar could prolong its turn with short ones.
         if bytes.len() != query.next_piece_bytes() {
             return None;
         }

@@ -1,8 +1,9 @@
-//! A meter with its sending, which needs only datagrams. Firmware and `gridsum-meter` both drive it.
+//! A meter together with the sending of its reports. It needs only datagrams, and both firmware and `gridsum-meter`
+//! drive it.
 //!
-//! It sends one report at a time, and a newer one takes the place of an older. Beside that it asks for handovers,
-//! and goes on billing sessions to the utility's office.
-//! It is not told where a datagram came from: it goes by tokens, tags and signatures.
+//! It has three activities: the [`Transmission`] of one report at a time, in which a newer report replaces an older;
+//! the [`HandoverPoller`]; and the [`BillingClient`]. It is not told where a datagram came from, since addresses can be
+//! forged. It matches responses by their CoAP tokens, and believes them by their tags and signatures.
 
 mod billing_client;
 mod handover_poller;
@@ -25,9 +26,9 @@ use network::TokenGenerator;
 use transmission::Transmission;
 
 const EVENTS_MAX: usize = 4;
-/// A clock that goes back by more than this has been set, and timers that were taken from it start again.
+/// If the time goes back by more than this, the clock has been set, and all timers are started again.
 const STEP_MS: u64 = 1_000;
-/// The year 10000. No timer could be set from a time near the end of the numbers.
+/// The year 10000. Later times are refused, so that adding a timeout to the time cannot overflow.
 const NOW_MAX: UnixMs = 253_402_300_800_000;
 
 /// A [`Meter`] with its sending.
@@ -50,15 +51,15 @@ pub struct Device<S> {
 /// Which readings a device sends.
 #[derive(Clone, Copy, PartialEq)]
 enum SendPolicy {
-    /// Each as the meter's agenda has it due.
+    /// Every reading, when [`Meter::agenda`] has it due.
     Agenda,
     /// This one, at once.
     Only(Interval),
-    /// None but the one in flight.
+    /// No further reading. One that is already in flight is finished.
     Nothing,
 }
 
-/// What a device has to tell.
+/// Something that the device's driver may want to log or act on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A reading has its final answer, and [`Device::receipt`] the proof.
@@ -73,7 +74,7 @@ pub enum Event {
         /// Its interval.
         interval: Interval,
     },
-    /// The same, but every route has refused it, so trying again soon is pointless.
+    /// Every route has refused the reading, so trying again soon is pointless.
     Refused {
         /// Its interval.
         interval: Interval,
@@ -86,7 +87,8 @@ pub enum Event {
 }
 
 impl<S: Storage> Device<S> {
-    /// `entropy` is drawn anew at each boot. It makes the tokens that keep strangers from answering; no key rests on it.
+    /// Wraps a meter. `entropy` must be drawn anew at each boot. It makes the CoAP tokens that keep strangers from
+    /// answering, and no key depends on it.
     pub fn new(meter: Meter<S>, network: Network, entropy: [u8; 32]) -> Self {
         let mut tokens = TokenGenerator::new(entropy);
         let handover_poller = HandoverPoller::new(tokens.draw()[0].into());
@@ -114,7 +116,7 @@ impl<S: Storage> Device<S> {
         self.policy = SendPolicy::Only(interval);
     }
 
-    /// starts a billing session at once, if the meter bills and has a way to the office.
+    /// Starts a billing session at once, if the meter bills and has a route to the office.
     pub fn start_billing(&mut self) {
         if self.meter.bills() && (self.network.office.is_some() || !self.network.gateways.is_empty()) {
             self.billing_client.start();
@@ -139,7 +141,8 @@ impl<S: Storage> Device<S> {
         }
         let due = self.candidates().find(|&(_, due)| due <= now);
         if let Some((interval, _)) = due {
-            // Where intervals are shorter than the patience, no sending would otherwise be known to have failed.
+            // A newer report replaces the one in flight. If that has used half of its patience, it is reported as
+            // failed. Otherwise no failure would ever be reported where intervals are shorter than the patience.
             let soon = now.saturating_add(self.network.patience_ms / 2);
             if let Some(transmission) =
                 self.transmission.take().filter(|transmission| transmission.has_failed(soon, &self.network))
@@ -194,7 +197,8 @@ impl<S: Storage> Device<S> {
         Ok(reception)
     }
 
-    /// Takes the network's word that a server cannot be reached, so that others are tried without waiting for it.
+    /// Tells the device that the network reports a server as unreachable, so that it tries others without waiting for a
+    /// timeout.
     pub fn handle_unreachable(&mut self, server: &Address) {
         if let Some(transmission) = &mut self.transmission {
             transmission.handle_unreachable(server, &self.network);
@@ -203,7 +207,8 @@ impl<S: Storage> Device<S> {
         self.billing_client.handle_unreachable(server);
     }
 
-    /// Takes word that the operator at this address will not relay the report, though it may answer other requests.
+    /// Tells the device that the operator at this address will not relay the report, though it may answer other
+    /// requests.
     pub fn pass_over_relay(&mut self, server: &Address) {
         if let Some(transmission) = &mut self.transmission {
             transmission.pass_over_relay(server);
@@ -241,7 +246,7 @@ impl<S: Storage> Device<S> {
         self.handover_poller.is_busy()
     }
 
-    /// Whether it is on a billing session.
+    /// Whether a billing session is under way or due.
     pub fn is_billing(&self) -> bool {
         self.billing_client.is_busy()
     }
@@ -264,13 +269,13 @@ impl<S: Storage> Device<S> {
     fn handle_piece(&mut self, now: UnixMs, datagram: &[u8]) -> Result<(), Error> {
         let Some(handover) = self.handover_poller.handle(now, datagram, &self.network) else { return Ok(()) };
         let stored = match self.meter.adopt(handover) {
-            // A liar's. Others are asked in their turn.
+            // The handover does not verify, so its source lied. The other sources will be asked in their turn.
             Err(Error::Committee) => return Ok(()),
             stored => stored,
         };
         self.transmission
             .take_if(|transmission| !transmission.is_for(self.meter.committee_at(transmission.interval())));
-        // A meter that was off may have missed several.
+        // A meter that was switched off may have missed several handovers, so it asks for the next one at once.
         self.handover_poller.ask_everyone();
         self.tell(Event::Handover { epoch: self.meter.epoch() });
         stored

@@ -6,16 +6,16 @@ use alloc::vec::Vec;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, Slice};
 
-/// A device's ways to the committee.
+/// The routes by which a device reaches the committee, and the limits on using them.
 #[derive(Clone, Debug)]
 pub struct Network {
-    /// These are tried in order.
+    /// The gateways, which are tried in order.
     pub gateways: Vec<Address>,
     /// Whether the operators are tried after them. Whoever controls a meter's only route can keep it out of totals.
     pub direct: bool,
     /// The utility's office, if statements may go straight to it as well as through the gateways.
     pub office: Option<Address>,
-    /// How long one sending goes on.
+    /// How long the device goes on sending one report before it gives up for the time being.
     pub patience_ms: u64,
     /// The longest handover that is fetched, which bounds what a liar can make the device allocate: about four times this.
     /// Seven operators' takes about 3 kB with one worker each, and about 0.7 kB for each further one.
@@ -93,7 +93,7 @@ impl Address {
     }
 }
 
-/// One token for each exchange, so that no server can guess another's.
+/// Makes an unpredictable CoAP token for each exchange, so that no server can answer in another's place.
 pub(super) struct TokenGenerator {
     entropy: [u8; 32],
     drawn: u64,

@@ -1,4 +1,7 @@
-//! One report on its way. The next route starts when one refuses or has used its share of the time. Earlier ones go on.
+//! The sending of one report over all of a device's routes: each gateway in order, and then the operators.
+//!
+//! The next route starts when the latest refuses the report, or has used its share of the time to the cutoff. Earlier
+//! routes go on, and the first receipt from any of them ends the transmission.
 
 use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
 use crate::Posted;
@@ -18,9 +21,10 @@ pub(super) struct Transmission {
     ticket_keys: Box<[TicketKey]>,
     first_sent_ms: UnixMs,
     began: UnixMs,
-    /// One for each gateway that has had its turn.
+    /// The exchange with each gateway that has been tried so far.
     via_gateway: Vec<(Token, ViaGateway)>,
     relayed: Option<(Token, Relayed)>,
+    /// When the next route is to start.
     next_route: UnixMs,
     has_doubted: bool,
 }
@@ -82,9 +86,10 @@ impl Transmission {
         if is_believed { Reception::Believed } else { Reception::Doubted }
     }
 
-    /// True once: when someone first hints at a refusal, as all do after a handover that the meter has missed.
+    /// Returns true once, after the first unsigned hint that the report is refused. All servers give such hints to a
+    /// meter that has missed a handover, so the caller should then ask for one.
     ///
-    /// That ends nothing. One operator could give hints in the others' names.
+    /// The transmission goes on, because a hint can be forged.
     pub fn take_doubt(&mut self) -> bool {
         let is_refused = self
             .via_gateway
@@ -101,7 +106,7 @@ impl Transmission {
         })
     }
 
-    /// Starts the next route at once, if the latest is through this server. That one goes on all the same.
+    /// Starts the next route at once, if the latest one goes through this server. That route is still listened to.
     pub fn handle_unreachable(&mut self, server: &Address, network: &Network) {
         if network.gateways.iter().take(self.via_gateway.len()).next_back() == Some(server) {
             self.next_route = self.began;

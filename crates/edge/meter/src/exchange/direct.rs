@@ -1,4 +1,8 @@
-//! From a meter to each operator.
+//! Sends a report to every operator separately, and collects their verdicts into a receipt.
+//!
+//! An operator answers in one of three ways. A *verdict* is signed and final. A *notice* is not final, and is
+//! authenticated by the key that the operator shares with the meter. A *hint* is a notice with no authentication, which
+//! anyone on the path could forge. A report is *safe* once a quorum have shown that they hold it.
 
 use super::Token;
 use super::timer::{ExchangeTimes, Timer, jitter_seed};
@@ -13,8 +17,8 @@ use gridsum_protocol::receipt::{Placement, Receipt, SignedVerdict, Votes};
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Bytes, Hash, Operator, OperatorSet, Shared, UnixMs, coap};
 
-/// Once the report is safe or the cutoff has passed, polls are as far apart as the wait has been long, whichever operators
-/// they are for, but no further than this.
+/// The longest pause between two polls to any operators. Such pauses begin once the report is safe or the cutoff has
+/// passed, and grow with the time that has been waited.
 const POLL_PAUSE_MS_MAX: u64 = 8_000;
 
 /// One report on its way to all operators.
@@ -26,32 +30,34 @@ pub struct Direct {
     is_late: bool,
     token: Token,
     times: ExchangeTimes,
-    /// By operator.
+    /// For each operator in order, the key that it shares with the meter, and its retry timer.
     servers: Box<[(TicketKey, Timer)]>,
-    /// No operator is polled before this. Once a quorum have the report, the silent ones will fetch it. And while the
-    /// totals are overdue, one can say so as well as seven. Polls to all could fill the links that they need for either.
+    /// No operator is polled before this time.
+    ///
+    /// Once the report is safe, silent operators will fetch it from their peers. And while the committee is stalled,
+    /// one operator can say so as well as seven. In both cases, a fleet that polled everyone could fill the links that
+    /// the operators need to recover.
     polls_paused_until: UnixMs,
     /// The operators that are still to be asked.
     awaited: OperatorSet,
-    /// Those that have shown that they have the report.
+    /// The operators that have shown that they have the report.
     holders: OperatorSet,
-    /// Those that have said that they lack it.
+    /// The operators that have said that they lack it.
     lacking: OperatorSet,
-    /// Those that have said, under their keys, that asking again is no use.
+    /// The operators that have refused it for good, in an authenticated notice.
     refusers: OperatorSet,
     votes: Votes,
+    /// The signed verdicts with their Merkle paths, from which the receipt is built.
     placements: Vec<Placement>,
     notices: Notices,
 }
 
 /// An answer that verifies.
 pub(super) enum VerifiedAnswer {
-    /// The operator's own, or as a relay those of others.
+    /// It held the operator's own verdict or, from a relay, those of several operators.
     Verdicts,
-    Notice {
-        notice: Notice,
-        wait_ms: u16,
-    },
+    /// It was not final, and asked the meter to wait this long.
+    Notice { notice: Notice, wait_ms: u16 },
 }
 
 impl Direct {
@@ -89,7 +95,7 @@ impl Direct {
         self.poll_transmit_to(self.awaited, now)
     }
 
-    /// The same, for some of the operators that are awaited.
+    /// Does what [`Self::poll_transmit`] does, but only for these operators, which must be awaited.
     pub(super) fn poll_transmit_to(
         &mut self,
         operators: OperatorSet,
@@ -101,7 +107,8 @@ impl Direct {
         if needs_report && now > self.times.cutoff {
             self.lacking.remove(operator);
         }
-        // Verdicts from `f + 1` operators show that the committee is not stalled, and then the rest were just lost.
+        // Verdicts from `f + 1` operators show that the committee is not stalled. The missing ones were then merely
+        // lost, and are asked for without a pause.
         let is_stalled = self.votes.voters().len() < self.committee.threshold().witnesses();
         if !needs_report && is_stalled && (self.is_safe() || now > self.times.cutoff) {
             let since =
@@ -239,8 +246,8 @@ impl Direct {
         !self.is_late && (now <= self.times.cutoff || is_wanted)
     }
 
-    /// The exchange's token, three bytes that no other operator can work out, and the operator's number. So one operator
-    /// cannot give hints in another's name.
+    /// The CoAP token for requests to one operator. It has the exchange's token, three bytes that no other operator can
+    /// work out, and the operator's number. One operator therefore cannot give hints in another's name.
     fn token_for(&self, operator: Operator) -> [u8; 8] {
         let secret = self.servers[operator.index()].0.derive("gridsum/1 token", &self.token);
         let [a, b, c, d] = self.token;
@@ -252,14 +259,15 @@ impl Direct {
         if self.lacking.contains(operator) { due } else { due.max(self.polls_paused_until) }
     }
 
-    /// A silent operator is only polled once the report is safe, or the cutoff has passed. If it still takes reports
-    /// then, it says so.
+    /// Whether to send an operator the whole report, and not just a poll. Once the report is safe or the cutoff has
+    /// passed, only an operator that has said that it lacks the report is sent it.
     fn needs_report(&self, operator: Operator, now: UnixMs) -> bool {
         let may_lack = now <= self.times.cutoff && !self.is_safe() && !self.holders.contains(operator);
         !self.is_late && (may_lack || self.lacking.contains(operator))
     }
 
-    /// A placement is kept only if it has the verdict of an operator that was still awaited, which bounds them.
+    /// Verifies and records signed verdicts. They are kept only if one is from an operator that was still awaited,
+    /// which bounds the memory that they take.
     fn take_verdicts(&mut self, placement: Placement) -> Result<(), Misconduct> {
         if !placement.verdicts.iter().any(|signed| self.awaited.contains(signed.operator)) {
             return Err(Misconduct::Unasked);
@@ -276,9 +284,11 @@ impl Direct {
         Ok(())
     }
 
-    /// An operator that does not know the meter has no key with which to say so, and anyone on the path could say it in
-    /// its name. So hints end nothing while the report can still count. After that, `f + 1` refusals are believed,
-    /// unless as many operators have shown that they have the report, and so know the meter.
+    /// Records an unauthenticated refusal.
+    ///
+    /// An operator that does not know the meter shares no key with it, and so can refuse only by a hint. Hints can be
+    /// forged, so they end nothing before the cutoff. After it, `f + 1` refusals end the exchange, unless as many
+    /// operators have shown that they hold the report, which proves that the meter is known.
     fn take_hint(&mut self, operator: Operator, notice: Notice, now: UnixMs) {
         self.notices.set(operator, Some(notice));
         let threshold = self.committee.threshold();
@@ -309,7 +319,8 @@ impl Direct {
         }
     }
 
-    /// Stops asking an operator that has had its last word, and everyone if that settles the matter.
+    /// Stops asking an operator that has given its final answer. If the answers so far decide the outcome, it stops
+    /// asking all of them.
     fn dismiss(&mut self, operator: Operator) {
         self.awaited.remove(operator);
         let threshold = self.committee.threshold();

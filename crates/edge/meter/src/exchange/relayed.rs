@@ -1,12 +1,13 @@
-//! From a meter to one operator at a time, which passes the report on to the rest and brings back the receipt.
+//! Sends a report to one operator at a time. That operator, the *relay*, passes it on to the rest and brings back the
+//! receipt.
 //!
-//! Seven datagrams from every meter fill the operators' links, and nothing tells a meter to slow down. One datagram is a
-//! seventh of that, and the other six copies travel between operators, in streams that share a link fairly.
+//! Seven datagrams from every meter would fill the operators' links, and nothing tells a meter to slow down. One
+//! datagram is a seventh of that. The other six copies travel between operators over TCP, which shares a link fairly.
 //!
-//! A relay is trusted with nothing. It may say that all is well and do nothing, and a meter cannot tell that from a slow
-//! committee. So it does not try to: while it has no receipt, it goes on to the next operator at a steady pace. That costs
-//! little, since a relay that already has the report passes on only the question. The pace is such that a quorum of
-//! operators have had the report from the meter itself before the cutoff, which is all that [`Direct`] achieves.
+//! A relay is not trusted. It may say that all is well and do nothing, which a meter cannot tell from a slow committee.
+//! So the meter gives each relay a *turn* of limited length, and goes on to the next until it has a receipt. That costs
+//! little, since a relay that already has the report passes on only the question. The turns are short enough that a
+//! quorum of operators get the report from the meter itself before the cutoff, which is all that [`Direct`] achieves.
 
 use super::direct::VerifiedAnswer;
 use super::timer::{ExchangeTimes, WAIT_MS_MAX, jitter, jitter_seed};
@@ -20,34 +21,39 @@ use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Operator, OperatorSet, Shared, Threshold, UnixMs};
 
-/// With less time than this to the cutoff, there is no room to try liars first, and a meter sends to all at once.
+/// If less than this is left to the cutoff, the meter sends to all operators at once, since it has no time to lose on
+/// relays that lie.
 const TIME_LEFT_MS_MIN: u64 = 10_000;
-/// A meter whose report is not safe yet sends it to all between this long before the cutoff, and twice as long.
+/// A meter whose report has not reached a quorum sends it to all operators, at a random moment between this long and
+/// twice this long before the cutoff.
 const LAST_RESORT_MS: u64 = 4_000;
 /// The least time that a relay which answers is given to bring the receipt.
 const TURN_MS_MIN: u64 = 3_000;
-/// Once the report is safe, a turn is at least one part in this many of the time waited so far, so a stalled committee is asked ever more rarely.
+/// Once a quorum have the report, a turn lasts at least the time waited so far divided by this number. A stalled
+/// committee is thus asked less and less often.
 const WAIT_SHARE: u64 = 4;
-/// How soon the next operator is asked, after one has said all that it can.
+/// How long a relay's turn lasts if it has answered, and can be expected to bring nothing more.
 const HURRY_MS: u64 = 300;
 
 /// One report on its way through the operators' relays.
 pub struct Relayed {
-    /// It keeps what each operator has said, as a relay or alone.
+    /// Records what each operator has said, whether as a relay or for itself. It also does the sending in the last
+    /// resort.
     direct: Direct,
     parcel: Parcel,
     threshold: Threshold,
     times: ExchangeTimes,
     /// The operators, the next to be asked first and the latest last.
     order: Vec<Operator>,
-    /// When the latest relay was asked, and when the next one is.
+    /// When the latest relay was asked.
     asked: UnixMs,
+    /// When the next relay is to be asked.
     due: UnixMs,
     /// How many relays in a row have not answered.
     silences: u8,
-    /// The relays that were not waited for.
+    /// The relays whose turn was ended by [`Self::pass_over`].
     passed_over: OperatorSet,
-    /// When the report is sent to all, unless a quorum have shown that they have it.
+    /// The time during which the report is sent to all operators, unless a quorum have shown that they have it.
     last_resort: RangeInclusive<UnixMs>,
 }
 
@@ -68,8 +74,8 @@ impl Relayed {
             ..TIME_LEFT_MS_MIN => left_ms,
             _ => (LAST_RESORT_MS + jitter(LAST_RESORT_MS, jitter_seed(&parcel.id(), 0))).min(left_ms / 2),
         };
-        // Each operator can work out only its own rank, and nothing is remembered from one interval to the next. So
-        // liars can neither foresee whom a meter will ask, nor draw the fleet to themselves by serving it well.
+        // The order comes from the keys that the meter shares with each operator, and changes in every interval. So
+        // liars cannot foresee whom a meter will ask, and cannot attract the fleet by serving it well.
         let mut order: Vec<_> = threshold.operators().take(keys.len()).collect();
         order.sort_unstable_by_key(|it| {
             keys[it.index()].derive("gridsum/1 relay", &parcel.interval().to_le_bytes())
@@ -156,10 +162,10 @@ impl Relayed {
         self.order.last().copied().filter(|_| self.silences > 0)
     }
 
-    /// Ends the turn of [`Self::silent_relay`] at once, because its port is closed, say.
+    /// Ends the turn of [`Self::silent_relay`] at once, for example because its port is closed.
     ///
-    /// That is no sign of a full link, so the next timeout is no longer for it. Once all have been passed over, the meter
-    /// goes back to its timers, and so never sends in a loop.
+    /// That is no sign of congestion, so it does not lengthen the next timeout. Once every operator has been passed
+    /// over, the meter waits for its timers again, so that it never sends in a tight loop.
     pub fn pass_over(&mut self) {
         let Some(relay) = self.silent_relay() else { return };
         self.passed_over.insert(relay);
@@ -184,8 +190,9 @@ impl Relayed {
 
     /// How long the latest relay has to bring the receipt.
     ///
-    /// A quorum of relays are to have the report when four fifths of the time to the cutoff have passed. The first `f`
-    /// share half of it, so that a burst is mostly over before any meter asks again. The next `f` share the rest.
+    /// The aim is that `2f + 1` relays have been sent the report when four fifths of the time to the cutoff have
+    /// passed. The first `f` turns share half of that time, so that the fleet's burst is mostly over before any meter
+    /// asks again. The next `f` share three tenths.
     fn turn_ms(&self) -> u64 {
         let (left_ms, faults) =
             (self.times.cutoff.saturating_sub(self.times.began), self.threshold.faults() as u64);
@@ -198,7 +205,8 @@ impl Relayed {
         turn_ms.clamp(TURN_MS_MIN, WAIT_MS_MAX)
     }
 
-    /// Turns are shortened at random, so that a fleet that began together drifts apart.
+    /// Sets the end of the latest relay's turn. It is shortened at random, so that meters that began together drift
+    /// apart.
     fn end_turn_after(&mut self, turn_ms: u64) {
         let turn_ms = turn_ms.min(WAIT_MS_MAX);
         self.due = self.asked.saturating_add(turn_ms - jitter(turn_ms / 8, self.jitter_seed(self.asked)));

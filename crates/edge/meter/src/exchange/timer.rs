@@ -1,4 +1,4 @@
-//! When to send the next datagram to one server.
+//! The retry timer for the datagrams to one server.
 
 use gridsum_protocol::datagram::HOLD_MS;
 use gridsum_protocol::schedule::Schedule;
@@ -6,26 +6,31 @@ use gridsum_protocol::{Hash, Interval, UnixMs};
 
 /// CoAP's `ACK_TIMEOUT`. It doubles with each silence.
 const TIMEOUT_MS: u64 = 2_000;
-/// Just before the cutoff it shrinks to this, so that a meter with 3 s left has a second try for certain.
+/// The shortest timeout, which is used just before the cutoff. A meter that has 3 s left is then sure of a second try.
 const TIMEOUT_MS_MIN: u64 = HOLD_MS + 300;
-/// Before the cutoff a timeout is at most one part in this many of the time that is left. There is no lower limit than
-/// that, because silence is all that a meter sees of a full link, and the fleet's load must fall until the link carries it.
+/// Before the cutoff, a timeout is at most the time that is left divided by this number. Nothing else limits the
+/// doubling, because silence is the only sign of a congested link, and the fleet must slow down until the link carries
+/// its load.
 const TRIES_LEFT_MIN: u64 = 3;
+/// The longest timeout after the cutoff.
 const TIMEOUT_MS_MAX_LATE: u64 = 16_000;
-/// Before the cutoff, how long a meter has waited puts its next poll off by no more than this, since a server that has
-/// lost the report must hear from it in time.
+/// Before the cutoff, the pause that [`WAIT_SHARE`] adds between polls is no longer than this. A server that has lost
+/// the report must hear from the meter again in time.
 const WAIT_MS_MAX_EARLY: u64 = 4_000;
-/// Whatever a server says, polls are this far apart...
+/// The shortest pause between polls, whatever a server asks for.
 const WAIT_MS_MIN: u64 = 300;
-/// ...and one part in this many of the time waited so far, so a stalled committee does not drain a battery...
+/// The pause between polls is at least the time waited so far divided by this number, so that a stalled committee does
+/// not drain a battery.
 const WAIT_SHARE: u64 = 4;
-/// ...but no further.
+/// The longest pause between polls, whatever a server asks for.
 pub(super) const WAIT_MS_MAX: u64 = 30_000;
-/// How often a server may ask for the report at once. An honest one does after a loss or a restart, a liar always.
+/// How many times a server may ask for the report to be sent again at once. An honest one does so after a loss or a
+/// restart. A liar could do so for ever.
 const HURRIES_MAX: u8 = 2;
-/// The counter follows the clock in steps this long, so that it goes on rising after a reboot.
+/// Each request carries a rising counter, against replays. It is derived from the clock in steps of this length, so
+/// that it goes on rising after a reboot.
 const COUNTER_MS: u64 = 10;
-/// How long a route has to itself once the cutoff has passed, and nothing is left to hurry for.
+/// How long one route is tried alone, once the cutoff has passed and there is no more reason to hurry.
 const HEAD_START_LATE_MS: u64 = 5_000;
 
 /// The lowest counter that a request about `interval` should carry at `now`.
@@ -38,7 +43,7 @@ pub fn head_start_ms(cutoff: UnixMs, now: UnixMs, routes_left: usize) -> u64 {
     cutoff.checked_sub(now).map_or(HEAD_START_LATE_MS, |left| left / routes_left.max(1) as u64)
 }
 
-/// The times of one exchange.
+/// When an exchange began, and when its interval opens for reports and has its cutoff.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ExchangeTimes {
     pub began: UnixMs,
@@ -64,20 +69,23 @@ impl ExchangeTimes {
         timeout + jitter(timeout.min(longest / 2), jitter_seed)
     }
 
-    /// Never 0, which is for uploads.
+    /// The counter that the clock gives. It is never 0, since that value is reserved for uploads.
     fn counter(&self, now: UnixMs) -> u32 {
         (now.saturating_sub(self.opening) / COUNTER_MS + 1).try_into().unwrap_or(u32::MAX)
     }
 }
 
+/// When the next request to one server is due, and which requests it has not answered.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Timer {
     pub due: UnixMs,
-    /// That of the last request. Its low 16 bits are the message id.
+    /// The counter of the last request. Its low 16 bits are the CoAP message id.
     pub counter: u32,
-    /// How many requests in a row have had no answer, and the counter of the first.
+    /// How many requests in a row have had no answer.
     unanswered: u8,
+    /// The counter of the first of those.
     oldest_counter: u32,
+    /// How often the server has asked for the report at once: see [`HURRIES_MAX`].
     hurries: u8,
 }
 
@@ -86,7 +94,7 @@ impl Timer {
         Self { due, ..Self::default() }
     }
 
-    /// Notes a request. `jitter_seed` differs between meters, and is stirred for each use.
+    /// Notes that a request is being sent, and starts its timeout. `jitter_seed` must differ between meters.
     pub fn sent(&mut self, now: UnixMs, times: &ExchangeTimes, jitter_seed: u32) {
         self.counter = self.counter.saturating_add(1).max(times.counter(now));
         if self.unanswered == 0 {
@@ -102,7 +110,8 @@ impl Timer {
         (self.unanswered > 0 && counter >= self.oldest_counter).then_some(counter)
     }
 
-    /// Notes a notice. It answers every request so far, so a copy of it cannot put the next one off.
+    /// Notes an answer that is not final, and sets the time of the next poll. It counts as the answer to every request
+    /// so far, so that a replayed copy cannot put the next poll off.
     pub fn answered(&mut self, now: UnixMs, wait_ms: u16, times: &ExchangeTimes, jitter_seed: u32) {
         self.unanswered = 0;
         let mut least = now.saturating_sub(times.began) / WAIT_SHARE;
@@ -116,12 +125,13 @@ impl Timer {
     }
 }
 
-/// A time of up to `most`, as the jitter_seed fall.
+/// A pseudorandom time from 0 up to `most`.
 pub(super) fn jitter(most: u64, jitter_seed: u32) -> u64 {
     most.saturating_mul(jitter_seed.wrapping_mul(0x9e37_79b9).into()) >> u32::BITS
 }
 
-/// Bits of a report's id, which is as good as random.
+/// A seed for [`jitter`] that differs by report and by server. It is taken from the report's id, which is a hash, so
+/// the meter needs no source of randomness.
 pub(super) fn jitter_seed(id: &Hash, server: usize) -> u32 {
     u32::from_le_bytes(core::array::from_fn(|index| id.0[(3 * server + index) % id.0.len()]))
 }

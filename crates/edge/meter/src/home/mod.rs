@@ -53,7 +53,7 @@ impl Home {
         Ok(Self { folder: folder.into(), meter })
     }
 
-    /// Gives the meter its sending: see [`Device::new`].
+    /// Wraps the meter in a [`Device`], so that it can send. See [`Device::new`].
     pub fn connect(self, network: Network, entropy: [u8; 32]) -> Home<Device<Records>> {
         let meter = self.meter.into_inner().unwrap_or_else(PoisonError::into_inner);
         Home { folder: self.folder, meter: Mutex::new(Device::new(meter, network, entropy)) }
@@ -61,12 +61,12 @@ impl Home {
 }
 
 impl<M: BorrowMut<Meter<Records>>> Home<M> {
-    /// Does something with the meter, while nobody else can.
+    /// Runs `act` on the meter, under a lock that excludes other threads and other processes.
     pub fn with<T>(&self, act: impl FnOnce(&mut Meter<Records>) -> Result<T, Error>) -> Result<T, HomeError> {
         self.drive(|meter| act(meter.borrow_mut()))
     }
 
-    /// The same with the device, if it has been given one.
+    /// Does what [`Self::with`] does, but gives `act` the [`Device`], if the meter has been wrapped in one.
     pub fn drive<T>(&self, act: impl FnOnce(&mut M) -> Result<T, Error>) -> Result<T, HomeError> {
         let mut meter = self.meter.lock().unwrap_or_else(PoisonError::into_inner);
         let _turn = take_turn(&self.folder)?;
@@ -98,9 +98,10 @@ impl<M: BorrowMut<Meter<Records>>> Home<M> {
         &self.folder
     }
 
-    /// Forgets old readings, and removes their receipts: with the key, a report's id gives its reading away.
+    /// Deletes old readings and their receipts. Whoever has the key can work out a reading from its report's id, which
+    /// is in the receipt.
     ///
-    /// So do the drafts that power cuts leave, and the files in which earlier versions kept each reading.
+    /// It also deletes the drafts that power cuts leave behind, and the files in which earlier versions kept readings.
     pub fn prune(&self, now: UnixMs) -> Result<(), HomeError> {
         let doomed = |meter: &Meter<Records>| {
             let (receipts, readings) = (self.folder.join("receipts"), self.folder.join("readings"));
@@ -116,7 +117,7 @@ impl<M: BorrowMut<Meter<Records>>> Home<M> {
     }
 }
 
-/// Waits until no other process is using the records.
+/// Takes the folder's lock, waiting for any other process that holds it. Dropping the file releases it.
 fn take_turn(folder: &Path) -> Result<File, StoreError> {
     let path = folder.join("receipts");
     File::open(&path).and_then(|file| file.lock().map(|()| file)).map_err(StoreError::at(&path))
@@ -126,7 +127,7 @@ fn files(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
-/// Each `K.json`, with its `K`.
+/// Lists the files in a folder that are named `K.json`, each with its number `K`.
 fn numbered(folder: &Path) -> impl Iterator<Item = (Interval, PathBuf)> + use<> {
     files(folder)
         .filter_map(|path| Some((path.file_name()?.to_str()?.strip_suffix(".json")?.parse().ok()?, path)))

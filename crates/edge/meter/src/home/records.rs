@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex};
 #[derive(Clone)]
 pub struct Records {
     folder: PathBuf,
-    /// The last one, which [`StorageError`] has no room for.
+    /// The last I/O error. It is kept here because [`StorageError`] carries no details.
     failure: Arc<Mutex<Option<StoreError>>>,
 }
 
@@ -25,7 +25,7 @@ impl Records {
         Self { folder: folder.into(), failure: Arc::default() }
     }
 
-    /// Adds the file and the system's reason, where the meter cannot know them.
+    /// Adds to one of the meter's errors the path and the system's reason, which the meter itself does not know.
     pub(super) fn explain(&self, error: Error) -> HomeError {
         match (error, self.failure.lock().ok().and_then(|mut failure| failure.take())) {
             (Error::Storage, Some(failure)) => failure.into(),

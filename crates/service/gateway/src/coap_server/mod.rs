@@ -1,8 +1,9 @@
-//! CoAP: a thread for each socket, which takes parcels and answers for them. All share one table, since a meter's NAT
-//! may move it to another socket, and a replay may come to any.
+//! Serves meters by CoAP, with one thread for each UDP socket. All threads share one [`RequestTable`], since a meter's
+//! NAT may move it to another socket, and a replay may arrive at any.
 //!
-//! Parcels go to the uploader as they are read, and their receipts go out as they come. All else waits until the socket
-//! is empty. Sending is half of a datagram's cost, so a flood that would crowd out readings first loses its answers.
+//! New parcels go to the uploader as they are read, and their receipts are sent as they come. Every other request is
+//! *deferred* until the socket is empty. Sending is half of a datagram's cost, so under a flood the gateway stops
+//! answering junk before it loses readings.
 
 mod request_table;
 mod response_cache;
@@ -27,10 +28,10 @@ use std::sync::{Arc, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-/// While meters wait, the thread works this often and not for each datagram. Waking costs more than relaying.
+/// While meters wait, the thread wakes this often and not for each datagram, because waking costs more than forwarding.
 const TICK: Duration = Duration::from_millis(5);
 const IDLE_TICK: Duration = Duration::from_millis(200);
-/// How many batches are read before those who already wait get their answers.
+/// How many batches of datagrams are read before the meters that already wait get their answers.
 const READS_MAX: usize = 32;
 /// How many requests may wait for the socket to be empty. More get no answer, and their senders try again.
 const DEFERRED_MAX: usize = 16_384;
@@ -43,7 +44,8 @@ pub(crate) struct CoapServer {
     socket: Socket,
     sender: Sender,
     deferred: VecDeque<(Instant, Deferred)>,
-    /// The uploader sends one for each parcel that this CoAP thread took, and all are handled between reads.
+    /// The channel on which the uploader returns the result of each parcel that this thread took. It is emptied between
+    /// reads, which bounds it.
     results: (mpsc::Sender<ParcelResult>, mpsc::Receiver<ParcelResult>),
 }
 
@@ -58,6 +60,7 @@ struct ReceivedParcel {
     parcel: Parcel,
 }
 
+/// A response that can wait until the socket is empty.
 enum Deferred {
     Poll(Requester, Hash),
     Hint(Requester, Notice),
@@ -90,7 +93,7 @@ impl CoapServer {
         }
     }
 
-    /// Takes one batch, and returns whether that was all.
+    /// Reads and handles one batch of datagrams. Returns whether the socket is now empty.
     fn read(&mut self, receiver: &mut Receiver) -> bool {
         let Ok(batch) = receiver.read().inspect_err(|error| tracing::warn!(%error, "cannot read datagrams"))
         else {
@@ -108,7 +111,7 @@ impl CoapServer {
         drained
     }
 
-    /// Returns a parcel, and defers anything else.
+    /// Decodes a datagram. It returns a parcel, and relays or defers any other request.
     fn sort(&mut self, Datagram { from: peer, bytes, .. }: Datagram, at: Instant) -> Option<ReceivedParcel> {
         let request =
             coap::read_request(bytes).map(|(caller, request)| (Requester { peer, caller }, request));
@@ -176,7 +179,8 @@ impl CoapServer {
         }
     }
 
-    /// Tells those who wait what there is to tell.
+    /// Sends the results that the uploader has returned, and tells meters whose responses have been held too long to
+    /// wait.
     fn answer(&mut self) {
         let now = Instant::now();
         loop {
@@ -204,7 +208,7 @@ impl CoapServer {
         }
     }
 
-    /// Serves a batch, so that the socket is soon read again.
+    /// Answers one batch of deferred requests, and no more, so that the socket is soon read again.
     fn serve_deferred(&mut self) {
         let (now, count, mut polls) = (Instant::now(), self.deferred.len().min(BATCH_DATAGRAMS), Vec::new());
         for (since, request) in self.deferred.drain(..count) {
@@ -229,7 +233,7 @@ impl CoapServer {
         });
     }
 
-    /// Changes the table, and sends what that gives once the others can use it again.
+    /// Changes the shared table, and sends the resulting responses after releasing its lock.
     fn update(&mut self, change: impl FnOnce(&mut RequestTable)) {
         let mut table = self.table.lock();
         change(&mut table);

@@ -1,8 +1,9 @@
-//! Who waits for which parcel, and what each is told. Nothing here does I/O or reads a clock.
+//! Tracks which meter waits for which parcel, and decides what each is told. Nothing here does I/O or reads a clock.
 //!
-//! A parcel's sender gets its receipt in the response if that is ready within [`HOLD_MS`]. If not, it is told to wait,
-//! and is sent the receipt unasked: a hint and a receipt together are shorter than a parcel. So a poll is needed
-//! only when that is lost, and the gateway need not guess how long the operators will take.
+//! A parcel's sender gets its receipt in the response, if that is ready within [`HOLD_MS`]. If not, it is told to wait,
+//! and is later sent the receipt unasked. Those two datagrams together are shorter than a parcel, so a forged sender's
+//! address amplifies nothing. The meter needs to poll only if the receipt is lost, and the gateway need not guess how
+//! long the operators will take.
 
 use super::hint;
 use super::response_cache::ResponseCache;
@@ -15,7 +16,7 @@ use gridsum_udp::Peer;
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-/// Leaves a CoAP thread time to send within [`HOLD_MS`].
+/// How long a response is held back for the receipt. It leaves the thread time to send within [`HOLD_MS`].
 const HOLD: Duration = Duration::from_millis(HOLD_MS - 50);
 /// A meter is told to wait this many times as long as it has so far, within these limits. It then polls about 5, 20,
 /// 50 and 80 s after sending.
@@ -31,17 +32,18 @@ pub(crate) struct Requester {
 }
 
 pub(crate) struct RequestTable {
-    /// One for each parcel that the uploader has, which bounds them.
+    /// The sender of each parcel that the uploader holds, by the parcel's digest. The uploader's capacity bounds it.
     waiting: HashMap<Hash, Waiter>,
     /// When each parcel's sender must be answered, soonest first.
     holds: VecDeque<(Instant, Hash)>,
     receipts: ResponseCache,
-    /// Apart from the receipts, so that junk displaces none of those.
+    /// Refusals have a cache of their own, so that junk cannot push receipts out.
     refusals: ResponseCache,
     outbox: Vec<(Peer, Vec<u8>)>,
 }
 
-/// The first to send a parcel. Anyone who has overheard it may come later, and must not take its place.
+/// The first sender of a parcel. Anyone who has overheard the parcel may send it again, and must not take that sender's
+/// place.
 struct Waiter {
     requester: Requester,
     arrived: Instant,
