@@ -2,12 +2,13 @@
 
 use crate::seed;
 use crate::world::FOUR;
-use gridsum_audit::{Published, bundle};
+use gridsum_audit::{Claims, bundle};
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::list::{Page, Part};
 use gridsum_protocol::sums::{Basis, PartialSums};
 use gridsum_protocol::totals::{Publication, SignedTotal};
 use gridsum_protocol::{Hash, wire};
+use std::io::Cursor;
 
 pub fn run(input: &[u8]) {
     let Some((decoder, bytes)) = input.split_first() else { return };
@@ -20,7 +21,7 @@ pub fn run(input: &[u8]) {
         3 => drop(serde_json::from_slice(bytes).map(|(part, page): (Part, Page)| part.holds(&page))),
         4 => drop(wire::decode(bytes).map(|evidence: Evidence| evidence.verify(committee, roster))),
         5 => drop(serde_json::from_slice(bytes).map(|Accusation(proof)| proof.verify(committee, roster))),
-        _ => drop(bundle::audit(committee, bytes).map(|audit| audit.conclude())),
+        _ => drop(bundle::audit(committee, Cursor::new(bytes), Claims::default()).map(|audit| audit.conclude())),
     }
 }
 
@@ -49,14 +50,13 @@ pub fn seeds() -> Vec<Vec<u8>> {
     ];
     seeds.extend(evidence.iter().map(|evidence| seed(4, wire::encode(evidence))));
 
-    let lists = vec![list.districts().iter().map(|(_, entries)| entries.clone()).collect()];
-    let published = Published { publication: totals, roster: FOUR.roster.clone(), lists };
     let mut bytes = Vec::new();
     let history = gridsum_protocol::history::History::new(FOUR.committee.clone().into());
-    let mut writer = bundle::Writer::new(&mut bytes, &history, &FOUR.roster, &published).unwrap();
+    let mut writer = bundle::Writer::new(&mut bytes, &history, Cursor::new(FOUR.roster.encode()), &totals).unwrap();
+    writer.begin_slice(&Vec::from_iter(list.districts().iter().map(|(_, entries)| entries.clone()))).unwrap();
     let stubs: Vec<_> = FOUR.choices.iter().chain(&FOUR.crowd).map(|report| report.stub()).collect();
     writer.add_stubs(&Vec::from_iter(&stubs)).unwrap();
-    writer.finish(&evidence).unwrap();
+    writer.end_slice(&evidence).unwrap();
     seeds.push(seed(6, bytes));
     seeds
 }

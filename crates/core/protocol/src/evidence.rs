@@ -5,7 +5,7 @@ use crate::keys::Endorsement;
 use crate::label::Label;
 use crate::lane::Link;
 use crate::report::Stub;
-use crate::roster::Roster;
+use crate::roster::{Enrolment, Roster};
 use crate::sums::{Basis, PartialSums};
 use crate::totals::{SignedSummary, Summary};
 use crate::wire::{self, DecodeError};
@@ -66,6 +66,15 @@ impl Evidence {
 
     /// Returns the culprit if the evidence holds. Accusing a meter takes the interval's roster.
     pub fn verify(&self, committee: &Committee, roster: Option<&Roster>) -> Option<Culprit> {
+        self.verify_with(committee, |meter| Some(*roster?.find(meter)?.1))
+    }
+
+    /// The same for one who has only a part of that roster, and finds an accused meter's row in it.
+    pub fn verify_with(
+        &self,
+        committee: &Committee,
+        find: impl FnOnce(MeterId) -> Option<Enrolment>,
+    ) -> Option<Culprit> {
         let endorsed = |summary: &Summary, by: &Endorsement| {
             summary.committee == committee.fingerprint()
                 && committee.signed_by(by.operator, &summary.digest(), &by.signature)
@@ -84,7 +93,7 @@ impl Evidence {
                     && endorsed(summary, by)
                     && published.verify(committee).is_ok()
             }
-            Self::TwoReadings(stubs) => are_two_readings(stubs, committee, roster?),
+            Self::TwoReadings(stubs) => are_two_readings(stubs, committee, &find(stubs[0].meter)?),
         };
         holds.then(|| self.accused())
     }
@@ -107,8 +116,7 @@ fn are_bad_sums(basis: &Basis, sums: &PartialSums, committee: &Committee) -> boo
             || !basis.commitments.iter().zip(&sums.shares).all(fits))
 }
 
-fn are_two_readings([a, b]: &[Stub; 2], committee: &Committee, roster: &Roster) -> bool {
-    let Some((_, enrolment)) = roster.find(a.meter) else { return false };
+fn are_two_readings([a, b]: &[Stub; 2], committee: &Committee, enrolment: &Enrolment) -> bool {
     // A meter whose class was changed signs its reading afresh, and only the enrolled class counts.
     let signed = |stub: &Stub| {
         stub.class == enrolment.class && stub.claim(enrolment.signing_key).verify(&committee.keyset())

@@ -1,7 +1,7 @@
 //! One interval's audit, from the first check to the conclusion.
 
 use crate::finding::{Finding, Findings, Flaw};
-use crate::list::{Entry, List};
+use crate::list::List;
 use crate::statements;
 use crate::sums::{self, Sum};
 use gridsum_crypto::schnorr;
@@ -11,68 +11,81 @@ use gridsum_protocol::committee::Committee;
 use gridsum_protocol::cover::Fate;
 use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::history::History;
+use gridsum_protocol::lane::Slot;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::report::Stub;
-use gridsum_protocol::roster::Roster;
+use gridsum_protocol::slice_roster::SliceRoster;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, MeterId, OperatorSet, Slice};
 use rayon::prelude::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Signatures in one batch check. A larger batch saves little more, and leaves cores idle.
 const BATCH_SIGNATURES: usize = 512;
 
-/// An audit in progress.
+/// An audit in progress. It is given one slice after another, and keeps of each only a sum for each district.
 ///
-/// Reports are added in pieces and not kept, so memory holds only the roster and the list.
+/// Reports are added in pieces and not kept, so memory holds only one slice's meters and list.
 #[derive(Debug)]
 pub struct Audit {
     committee: Committee,
     publication: Publication,
-    roster: Roster,
     signers: OperatorSet,
-    fates: Vec<Fate>,
-    list: List,
-    /// For each entry of the list, whether its report has been added.
-    shown: Vec<bool>,
-    /// For each district; `None` once it is known that it cannot be added up.
-    sums: Vec<Option<Sum>>,
+    claims: Claims,
+    /// The first slice that is still to be given.
+    next_slice: Slice,
+    /// What the rule says of each district. `None` unless the statements are laid out as the roster is.
+    fates: Option<Vec<Fate>>,
+    districts: Vec<Tally>,
+    reports: u64,
     certificates: Vec<Certificate>,
-    receipts: Vec<Receipted>,
+    /// By position among the claims.
+    receipts: BTreeMap<usize, Result<Receipted, Finding>>,
     offences: BTreeSet<Offence>,
     findings: Findings,
 }
 
+/// What the slices so far come to in one district.
+#[derive(Clone, Copy, Debug)]
+struct Tally {
+    /// `None` once it is known that it cannot be added up.
+    sum: Option<Sum>,
+    /// How many listed reports were never added, and the lowest of their meters.
+    unshown: Option<(u64, MeterId)>,
+}
+
+/// What the auditor brings to be checked. It is needed at the start, since each is held against its meter's slice.
+#[derive(Clone, Debug, Default)]
+pub struct Claims {
+    /// Each must be genuine, and agree with the list.
+    pub receipts: Vec<Receipt>,
+    /// Each must prove its accusation.
+    pub evidence: Vec<Evidence>,
+}
+
 impl Audit {
-    /// Checks the signatures, the statements and the lists.
-    pub fn new(committee: &Committee, published: Published) -> Self {
+    /// Checks the signatures.
+    pub fn new(committee: &Committee, publication: Publication, claims: Claims) -> Self {
         let mut findings = Findings::default();
-        let signers = published.publication.verify(committee).unwrap_or_else(|error| {
+        let signers = publication.verify(committee).unwrap_or_else(|error| {
             findings.push(Finding::Unsigned(error));
             OperatorSet::default()
         });
-        let (fates, list) = match statements::check_layout(&published.publication, &published.roster) {
-            Ok(()) => (
-                statements::check(committee, &published, &mut findings),
-                List::check(committee, &published, &mut findings),
-            ),
-            Err(finding) => {
-                findings.push(finding);
-                Default::default()
-            }
-        };
         Self {
             committee: committee.clone(),
-            publication: published.publication,
-            roster: published.roster,
+            districts: vec![
+                Tally { sum: Some(Sum::default()), unshown: None };
+                publication.districts().len()
+            ],
+            publication,
             signers,
-            fates,
-            shown: vec![false; list.entries.len()],
-            sums: list.sound.iter().map(|sound| sound.then(Sum::default)).collect(),
-            list,
+            claims,
+            next_slice: 0,
+            fates: None,
+            reports: 0,
             certificates: Vec::new(),
-            receipts: Vec::new(),
+            receipts: BTreeMap::new(),
             offences: BTreeSet::new(),
             findings,
         }
@@ -84,6 +97,72 @@ impl Audit {
         self.certificates = in_force.iter().map(|adoption| adoption.certificate.clone()).collect();
     }
 
+    /// Checks the next slice's part of each district's list, and with the first slice the statements.
+    ///
+    /// `roster` is that slice of the roster that the history makes for the interval. The list is not trusted.
+    pub fn next_slice(&mut self, roster: SliceRoster, parts: Vec<Vec<Listed>>) -> SliceAudit<'_> {
+        if self.next_slice == 0 {
+            match statements::check_layout(&self.publication, &roster) {
+                Ok(()) => {
+                    let (committee, publication) = (&self.committee, &self.publication);
+                    self.fates = Some(statements::check(committee, publication, &roster, &mut self.findings));
+                }
+                Err(finding) => self.findings.push(finding),
+            }
+        }
+        let mut list = List::new(self.next_slice, roster);
+        self.next_slice += 1;
+        if self.fates.is_some() {
+            let found = list.fill(&self.committee, self.publication.districts(), &parts);
+            for (district, found) in self.districts.iter_mut().zip(found) {
+                // Adding up a list that has a flaw would show nothing new.
+                district.sum = district.sum.filter(|_| found.kept.is_empty());
+                self.findings.append(found);
+            }
+        }
+        SliceAudit { audit: self, list }
+    }
+
+    /// Checks the totals against the reports that were added.
+    ///
+    /// # Panics
+    /// Unless each of the committee's slices has been given.
+    pub fn conclude(mut self) -> Conclusion {
+        assert_eq!(self.next_slice, self.committee.slices(), "an audit takes every slice");
+        let receipts = self.receipts.into_values();
+        let receipts =
+            receipts.filter_map(|it| it.map_err(|finding| self.findings.push(finding)).ok()).collect();
+        let mut sums = Vec::new();
+        for (statement, Tally { sum, unshown }) in self.publication.statements.iter().zip(self.districts) {
+            if let Some((count, meter)) = unshown {
+                self.findings.flaw(statement, Flaw::Unshown { count, meter });
+            }
+            sums.push(sum.filter(|_| unshown.is_none()));
+        }
+        if let Some(fates) = &self.fates {
+            sums::check(&self.publication, &sums, fates, &mut self.findings);
+        }
+        Conclusion {
+            publication: self.publication,
+            signers: self.signers,
+            reports: self.reports,
+            certificates: self.certificates,
+            receipts,
+            offences: self.offences.into_iter().collect(),
+            findings: self.findings.kept,
+            findings_omitted: self.findings.omitted,
+        }
+    }
+}
+
+/// The audit of one slice, which takes its reports. The slice is finished when this is dropped.
+#[derive(Debug)]
+pub struct SliceAudit<'a> {
+    audit: &'a mut Audit,
+    list: List,
+}
+
+impl SliceAudit<'_> {
     /// Checks reports and adds them up, on all cores, and returns those that it took.
     ///
     /// It passes over any that is not listed or was added before. That is the fault of whoever served it, and
@@ -91,95 +170,66 @@ impl Audit {
     pub fn add_stubs<'a>(&mut self, stubs: &'a [Stub]) -> Vec<&'a Stub> {
         let find = |stub: &'a Stub| Some((self.list.find(stub.meter, &stub.id())?, stub));
         let mut listed: Vec<_> = stubs.par_iter().filter_map(find).collect();
-        listed.retain(|&(position, _)| !std::mem::replace(&mut self.shown[position], true));
+        listed.retain(|&(slot, _)| self.list.show(slot));
+        self.audit.reports += listed.len() as u64;
 
         let judged: Vec<_> = listed.par_chunks(BATCH_SIGNATURES).map(|batch| self.judge(batch)).collect();
-        for (&(position, _), judgement) in listed.iter().zip(judged.into_iter().flatten()) {
-            let sum = &mut self.sums[usize::from(self.list.entries[position].district)];
-            let addend = judgement.map_err(|finding| self.findings.push(finding)).ok();
+        for (&(slot, _), judgement) in listed.iter().zip(judged.into_iter().flatten()) {
+            let sum = &mut self.audit.districts[self.list.roster.district_of(slot)].sum;
+            let addend = judgement.map_err(|finding| self.audit.findings.push(finding)).ok();
             *sum = sum.zip(addend).map(|(sum, addend)| sum + addend);
         }
         listed.into_iter().map(|(_, stub)| stub).collect()
     }
 
     /// Whether any report on this slice's list is still to be added.
-    pub fn lacks_stubs(&self, slice: Slice) -> bool {
-        self.unshown().any(|entry| entry.slice == slice)
+    pub fn lacks_stubs(&self) -> bool {
+        self.list.unshown().next().is_some()
     }
 
-    /// Checks that a receipt is genuine, and that the list agrees with it.
-    pub fn add_receipt(&mut self, receipt: &Receipt) {
-        match self.judge_receipt(receipt) {
-            Ok(verdict) => {
-                let enrolled = self.roster.find(receipt.meter);
-                let district = enrolled.map(|(index, _)| self.roster.districts()[index].name.clone());
-                self.receipts.push(Receipted { meter: receipt.meter, verdict, district });
-            }
-            Err(finding) => self.findings.push(finding),
+    /// Whether evidence is to be judged with this slice: that of the accused meter, or for an operator the first.
+    pub fn concerns(&self, evidence: &Evidence) -> bool {
+        match evidence.accused() {
+            Culprit::Meter(meter) => self.serves(meter),
+            Culprit::Operator(_) => self.list.slice == 0,
         }
     }
 
-    /// Whether evidence proves its accusation.
+    /// Whether evidence that concerns this slice proves its accusation.
     pub fn upholds(&self, evidence: &Evidence) -> bool {
-        evidence.verify(&self.committee, Some(&self.roster)).is_some()
+        let find = |meter| self.list.roster.slot(meter).map(|slot| *self.list.roster.meter(slot));
+        evidence.verify_with(&self.audit.committee, find).is_some()
     }
 
-    /// Records the culprit that evidence names, or the finding that it does not hold.
+    /// Records the culprit that such evidence names, or the finding that it does not hold.
     pub fn add_evidence(&mut self, evidence: &Evidence) {
         let (kind, accused) = (evidence.kind(), evidence.accused());
         if self.upholds(evidence) {
-            self.offences.insert(Offence { culprit: accused, interval: evidence.interval(), kind });
+            self.audit.offences.insert(Offence { culprit: accused, interval: evidence.interval(), kind });
         } else {
-            self.findings.push(Finding::FalseAccusation { kind, accused });
+            self.audit.findings.push(Finding::FalseAccusation { kind, accused });
         }
     }
 
-    /// Checks the totals against the reports that were added.
-    pub fn conclude(mut self) -> Conclusion {
-        let mut unshown = vec![None; self.sums.len()];
-        for entry in self.unshown() {
-            unshown[usize::from(entry.district)].get_or_insert((0, entry.meter)).0 += 1;
-        }
-        for ((statement, sum), unshown) in self.publication.statements.iter().zip(&mut self.sums).zip(unshown)
-        {
-            if let Some((count, meter)) = unshown {
-                self.findings.flaw(statement, Flaw::Unshown { count, meter });
-                *sum = None;
-            }
-        }
-        if self.sums.len() == self.roster.districts().len() {
-            sums::check(&self.publication, &self.sums, &self.fates, &mut self.findings);
-        }
-        Conclusion {
-            publication: self.publication,
-            signers: self.signers,
-            reports: self.shown.iter().filter(|shown| **shown).count() as u64,
-            certificates: self.certificates,
-            receipts: self.receipts,
-            offences: self.offences.into_iter().collect(),
-            findings: self.findings.kept,
-            findings_omitted: self.findings.omitted,
-        }
+    fn serves(&self, meter: MeterId) -> bool {
+        self.audit.committee.slice_of(meter) == self.list.slice
     }
 
-    fn unshown(&self) -> impl Iterator<Item = &Entry> {
-        self.list.entries.iter().zip(&self.shown).filter(|(_, shown)| !**shown).map(|(entry, _)| entry)
-    }
+    fn judge(&self, batch: &[(Slot, &Stub)]) -> Vec<Result<Sum, Finding>> {
+        let (Audit { committee, publication, .. }, roster) = (&*self.audit, &self.list.roster);
+        let claims: Vec<_> =
+            batch.iter().map(|&(at, stub)| stub.claim(roster.meter(at).signing_key)).collect();
+        let signed = schnorr::verify_all(&committee.keyset(), &claims, &mut rand::rng());
 
-    fn judge(&self, batch: &[(usize, &Stub)]) -> Vec<Result<Sum, Finding>> {
-        let enrolment = |position: usize| self.list.entries[position].enrolment(&self.roster);
-        let claims: Vec<_> = batch.iter().map(|&(at, stub)| stub.claim(enrolment(at).signing_key)).collect();
-        let signed = schnorr::verify_all(&self.committee.keyset(), &claims, &mut rand::rng());
-
-        let judge = |(&(at, stub), signed): (&(usize, &Stub), bool)| {
+        let judge = |(&(slot, stub), signed): (&(Slot, &Stub), bool)| {
             let Stub { epoch, meter, interval, class, commitment, .. } = *stub;
             if !signed {
                 return Err(Finding::Forged { meter });
             }
-            if (epoch, interval) != (self.committee.terms().epoch, self.publication.interval()) {
+            if (epoch, interval) != (committee.terms().epoch, publication.interval()) {
                 return Err(Finding::OtherInterval { meter, epoch, interval });
             }
-            if class != enrolment(at).class {
+            if class != roster.meter(slot).class {
                 return Err(Finding::OtherClass { meter });
             }
             Ok(Sum {
@@ -190,37 +240,49 @@ impl Audit {
         batch.iter().zip(signed).map(judge).collect()
     }
 
-    fn judge_receipt(&self, receipt: &Receipt) -> Result<Verdict, Finding> {
-        let Receipt { meter, interval, .. } = *receipt;
-        let verdict = receipt.verify(&self.committee).map_err(|error| Finding::Receipt { meter, error })?;
-        if interval != self.publication.interval() {
+    fn judge_claims(&mut self) {
+        let claims = std::mem::take(&mut self.audit.claims);
+        for (position, receipt) in claims.receipts.iter().enumerate() {
+            if self.serves(receipt.meter) {
+                let judgement = self.judge_receipt(receipt);
+                self.audit.receipts.insert(position, judgement);
+            }
+        }
+        for evidence in &claims.evidence {
+            if self.concerns(evidence) {
+                self.add_evidence(evidence);
+            }
+        }
+        self.audit.claims = claims;
+    }
+
+    fn judge_receipt(&self, receipt: &Receipt) -> Result<Receipted, Finding> {
+        let (&Receipt { meter, interval, .. }, roster) = (receipt, &self.list.roster);
+        let verdict =
+            receipt.verify(&self.audit.committee).map_err(|error| Finding::Receipt { meter, error })?;
+        if interval != self.audit.publication.interval() {
             return Err(Finding::ReceiptInterval { meter, interval });
         }
+        let district =
+            roster.slot(meter).map(|slot| roster.districts()[roster.district_of(slot)].name.clone());
         match (verdict == Verdict::Saved, self.list.find(meter, &receipt.report).is_some()) {
             (true, false) => Err(Finding::SavedNotListed { meter }),
             (false, true) => Err(Finding::RejectedListed { meter, verdict }),
-            _ => Ok(verdict),
+            _ => Ok(Receipted { meter, verdict, district }),
         }
     }
 }
 
-/// What an audit starts from. None of it is trusted.
-#[derive(Clone, Debug)]
-pub struct Published {
-    /// The totals.
-    pub publication: Publication,
-    /// The roster that the history makes for their interval.
-    pub roster: Roster,
-    /// For each slice, its part of each district's list.
-    pub lists: Vec<Vec<Vec<Listed>>>,
-}
-
-impl Published {
-    pub(crate) fn list(&self, slice: Slice, district: usize) -> &[Listed] {
-        self.lists
-            .get(usize::from(slice))
-            .and_then(|districts| districts.get(district))
-            .map_or(&[], Vec::as_slice)
+/// This is no method of its own, so that no caller can leave it out and have missing reports pass.
+impl Drop for SliceAudit<'_> {
+    fn drop(&mut self) {
+        self.judge_claims();
+        for slot in self.list.unshown() {
+            let (roster, districts) = (&self.list.roster, &mut self.audit.districts);
+            let (count, lowest) =
+                districts[roster.district_of(slot)].unshown.get_or_insert((0, MeterId::MAX));
+            (*count, *lowest) = (*count + 1, roster.meter(slot).meter.min(*lowest));
+        }
     }
 }
 

@@ -1,20 +1,21 @@
 //! A bundle: one interval's public data in one file, to audit after the operators have pruned it.
 //!
-//! The file is [`MAGIC`], a version byte, then sections, each a 32-bit little-endian length and that many bytes
-//! of Borsh: the first committee file, the adoptions, the publication, the first roster, the lists, any number of runs of
-//! stubs, an empty run, and the evidence. It needs no checksum, because
+//! The file is [`MAGIC`], a version byte, then sections, each a 64-bit little-endian length and that many bytes
+//! of Borsh: the first committee file, the adoptions, the publication and the first roster, and then for each slice its
+//! list, any number of runs of stubs, an empty run, and its evidence. It needs no checksum, because
 //! the audit checks all of it against the committee's signatures.
 
-use crate::{Audit, Published};
+use crate::{Audit, Claims};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::history::{Adoption, History};
+use gridsum_protocol::list::Listed;
 use gridsum_protocol::report::Stub;
-use gridsum_protocol::roster::Roster;
+use gridsum_protocol::slice_roster::{self, ScanError};
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::wire;
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::sync::Arc;
 
 /// How every bundle starts.
@@ -22,8 +23,12 @@ pub const MAGIC: &[u8; 15] = b"gridsum bundle\n";
 /// The version of the layout.
 pub const VERSION: u8 = 3;
 
-/// Audits a bundle against its own committee or an earlier one, holding one run of stubs at a time.
-pub fn audit(committee: &Committee, mut input: impl Read) -> Result<Audit, BundleError> {
+/// Audits a bundle against its own committee or an earlier one, holding one slice at a time.
+pub fn audit(
+    committee: &Committee,
+    mut input: impl Read + Seek,
+    claims: Claims,
+) -> Result<Audit, BundleError> {
     let mut start = Vec::new();
     input.by_ref().take(MAGIC.len() as u64 + 1).read_to_end(&mut start)?;
     match start.strip_prefix(MAGIC) {
@@ -49,22 +54,39 @@ pub fn audit(committee: &Committee, mut input: impl Read) -> Result<Audit, Bundl
     }
     let committee =
         if is_trusted { history.charter().committee_at(publication.interval()) } else { committee };
-    let roster = Roster::decode(&section(&mut input, "roster")?).map_err(|error| damaged("roster", error))?;
-    if roster.digest() != history.charter().trusted().terms().first_roster {
+    let (roster_bytes, roster_start) = (length(&mut input, "roster")?, input.stream_position()?);
+    let mut resume = roster_start.saturating_add(roster_bytes);
+    if resume > input.seek(SeekFrom::End(0))? {
+        return Err(damaged("roster", "the file ends early"));
+    }
+    if committee.terms().first_roster != history.charter().trusted().terms().first_roster {
         return Err(damaged("roster", "it is not the one that the committee signed"));
     }
-    let roster = history.roster_at(roster, publication.interval());
-    let lists = read(&mut input, "lists")?;
-    let mut audit = Audit::new(committee, Published { publication, roster, lists });
+    let interval = publication.interval();
+    let mut audit = Audit::new(committee, publication, claims);
     audit.add_history(&history);
-    loop {
-        let stubs: Vec<Stub> = read(&mut input, "reports")?;
-        if stubs.is_empty() {
-            break;
+    for slice in 0..committee.slices() {
+        input.seek(SeekFrom::Start(roster_start))?;
+        let changes = history.amendments_at(interval).map(|amendment| amendment.change());
+        let roster = match slice_roster::scan(input.by_ref().take(roster_bytes), changes, committee, slice) {
+            Ok(roster) => roster,
+            Err(ScanError::Io(error)) => return Err(error.into()),
+            Err(_) => return Err(damaged("roster", "it is not the one that the committee signed")),
+        };
+        input.seek(SeekFrom::Start(resume))?;
+        let mut slice = audit.next_slice(roster, read(&mut input, "lists")?);
+        loop {
+            let stubs: Vec<Stub> = read(&mut input, "reports")?;
+            if stubs.is_empty() {
+                break;
+            }
+            slice.add_stubs(&stubs);
         }
-        audit.add_stubs(&stubs);
+        read::<Vec<Evidence>>(&mut input, "evidence")?
+            .iter()
+            .for_each(|evidence| slice.add_evidence(evidence));
+        resume = input.stream_position()?;
     }
-    read::<Vec<Evidence>>(&mut input, "evidence")?.iter().for_each(|evidence| audit.add_evidence(evidence));
     if input.read(&mut [0])? > 0 {
         return Err(damaged("evidence", "more follows it"));
     }
@@ -76,22 +98,28 @@ pub fn audit(committee: &Committee, mut input: impl Read) -> Result<Audit, Bundl
 pub struct Writer<W>(W);
 
 impl<W: Write> Writer<W> {
-    /// Writes everything that comes before the reports.
+    /// Writes everything that comes before the slices.
     pub fn new(
         mut output: W,
         history: &History,
-        first_roster: &Roster,
-        published: &Published,
+        mut first_roster: impl Read + Seek,
+        publication: &Publication,
     ) -> io::Result<Self> {
         output.write_all(MAGIC)?;
         output.write_all(&[VERSION])?;
         let mut writer = Self(output);
         writer.write(history.charter().trusted().file())?;
         writer.write(history.adoptions())?;
-        writer.write(&published.publication)?;
-        first_roster.encode().serialize(&mut writer.0)?;
-        writer.write(&published.lists)?;
+        writer.write(publication)?;
+        first_roster.seek(SeekFrom::End(0))?.serialize(&mut writer.0)?;
+        first_roster.rewind()?;
+        io::copy(&mut first_roster, &mut writer.0)?;
         Ok(writer)
+    }
+
+    /// Begins the next slice, with its part of each district's list.
+    pub fn begin_slice(&mut self, list: &[Vec<Listed>]) -> io::Result<()> {
+        self.write(list)
     }
 
     /// Writes one run of stubs.
@@ -99,15 +127,16 @@ impl<W: Write> Writer<W> {
         if stubs.is_empty() { Ok(()) } else { self.write(stubs) }
     }
 
-    /// Ends the bundle.
-    pub fn finish(mut self, evidence: &[Evidence]) -> io::Result<()> {
+    /// Ends the slice, with the evidence that concerns it. After the last, the bundle is whole.
+    pub fn end_slice(&mut self, evidence: &[Evidence]) -> io::Result<()> {
         self.write(&Vec::<Stub>::new())?;
         self.write(evidence)?;
         self.0.flush()
     }
 
     fn write(&mut self, value: &(impl BorshSerialize + ?Sized)) -> io::Result<()> {
-        wire::encode(value).serialize(&mut self.0)
+        (borsh::object_length(value)? as u64).serialize(&mut self.0)?;
+        value.serialize(&mut self.0)
     }
 }
 
@@ -135,13 +164,17 @@ pub enum BundleError {
     Io(#[from] io::Error),
 }
 
+/// The vector grows as bytes arrive, so a false length cannot choose an allocation.
 fn read<T: BorshDeserialize>(input: &mut impl Read, name: &'static str) -> Result<T, BundleError> {
-    wire::decode(&section(input, name)?).map_err(|error| damaged(name, error))
+    let (length, mut bytes) = (length(input, name)?, Vec::new());
+    if (input.take(length).read_to_end(&mut bytes)? as u64) < length {
+        return Err(damaged(name, "the file ends early"));
+    }
+    wire::decode(&bytes).map_err(|error| damaged(name, error))
 }
 
-/// Borsh grows the vector as bytes arrive, so a false length cannot choose an allocation.
-fn section(input: &mut impl Read, name: &'static str) -> Result<Vec<u8>, BundleError> {
-    Vec::deserialize_reader(input).map_err(|error| match error.kind() {
+fn length(input: &mut impl Read, name: &'static str) -> Result<u64, BundleError> {
+    u64::deserialize_reader(input).map_err(|error| match error.kind() {
         io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => damaged(name, "the file ends early"),
         _ => error.into(),
     })

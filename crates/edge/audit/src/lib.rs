@@ -2,7 +2,7 @@
 //!
 //! An [`Audit`] is handed the data and does no I/O. It checks the statements against the roster and the rules,
 //! the lists against the statements, and each listed report against the lists, and it ends in a [`Conclusion`]
-//! that names every [`Finding`]. The data comes from the operators ([`online`]) or from a file ([`bundle`]).
+//! that names every [`Finding`]. It holds one slice at a time. The data comes from the operators ([`online`]) or from a file ([`bundle`]).
 //! What only the lists of many intervals show is in [`flapping`].
 //!
 //! # Example
@@ -10,17 +10,20 @@
 //! Audits an interval of 60 meters. Then the whole committee signs a total that is 1 Wh too high, and is found out.
 //!
 //! ```
-//! use gridsum_audit::{Audit, Published, Receipted};
-//! use gridsum_protocol::committee::Committee;
-//! use gridsum_protocol::report::Stub;
+//! use gridsum_audit::{Audit, Claims};
+//! use gridsum_protocol::slice_roster::SliceRoster;
 //! use gridsum_protocol::totals::Outcome;
 //! # #[allow(dead_code)]
 //! # #[path = "../tests/audit/world.rs"]
 //! # mod world;
 //!
-//! fn passes(committee: &Committee, published: &Published, stubs: &[Stub]) -> bool {
-//!     let mut audit = Audit::new(committee, published.clone());
-//!     audit.add_stubs(stubs);
+//! fn passes(world::World { committee, published, stubs, .. }: &world::World) -> bool {
+//!     let stubs: Vec<_> = stubs.values().cloned().collect();
+//!     let mut audit = Audit::new(committee, published.publication.clone(), Claims::default());
+//!     for (list, slice) in published.lists.iter().zip(0..) {
+//!         let roster = SliceRoster::new(&published.roster, |meter| committee.slice_of(meter) == slice);
+//!         audit.next_slice(roster, list.clone()).add_stubs(&stubs);
+//!     }
 //!     let conclusion = audit.conclude();
 //!     conclusion.findings.iter().for_each(|finding| println!("{finding}"));
 //!     conclusion.passed()
@@ -28,15 +31,14 @@
 //!
 //! // A test committee, with all its keys at hand.
 //! let mut world = world::World::new(&[60]);
-//! let stubs: Vec<_> = world.stubs.values().cloned().collect();
-//! assert!(passes(&world.committee, &world.published, &stubs));
+//! assert!(passes(&world));
 //!
 //! if let Outcome::Published { wh, .. } = &mut world.published.publication.statements[0].outcome {
 //!     *wh += 1;
 //! }
 //! world.sign();
 //! assert!(world.published.publication.verify(&world.committee).is_ok(), "the signatures are good");
-//! assert!(!passes(&world.committee, &world.published, &stubs));
+//! assert!(!passes(&world));
 //! ```
 
 mod audit;
@@ -48,5 +50,5 @@ pub mod online;
 mod statements;
 mod sums;
 
-pub use audit::{Audit, Conclusion, Offence, Published, Receipted};
+pub use audit::{Audit, Claims, Conclusion, Offence, Receipted, SliceAudit};
 pub use finding::{FINDINGS_MAX, Finding, Flaw, Subject};

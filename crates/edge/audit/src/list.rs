@@ -1,94 +1,94 @@
-//! The inclusion lists: checked against the statements and the roster, then merged to look reports up in.
+//! One slice's inclusion list: checked against the statements and the roster, then kept to look reports up in.
 
-use crate::Published;
 use crate::finding::{Finding, Findings, Flaw};
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::list::Part;
-use gridsum_protocol::roster::{Enrolment, Roster};
+use gridsum_protocol::lane::Slot;
+use gridsum_protocol::list::{Listed, Part};
+use gridsum_protocol::slice_roster::SliceRoster;
+use gridsum_protocol::totals::Statement;
 use gridsum_protocol::{Hash, MeterId, Slice};
 use rayon::prelude::*;
 
-/// Every listed report of an enrolled meter, in order of meter.
-#[derive(Debug, Default)]
+/// The listed report of each enrolled meter of one slice.
+#[derive(Debug)]
 pub struct List {
-    pub entries: Vec<Entry>,
-    /// For each district, whether its list is without flaw. If not, adding it up would show nothing new.
-    pub sound: Vec<bool>,
+    pub slice: Slice,
+    pub roster: SliceRoster,
+    /// By slot.
+    entries: Vec<Option<Entry>>,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Entry {
-    pub meter: MeterId,
-    pub report: Hash,
-    pub slice: Slice,
-    pub district: u16,
-    /// The meter's position in its district.
-    position: u32,
-}
-
-impl Entry {
-    pub fn enrolment<'a>(&self, roster: &'a Roster) -> &'a Enrolment {
-        &roster.districts()[usize::from(self.district)].meters[self.position as usize]
-    }
+struct Entry {
+    report: Hash,
+    /// Whether the report has been added to the audit.
+    is_shown: bool,
 }
 
 impl List {
-    /// The statements must be laid out as the roster is.
-    pub fn check(committee: &Committee, published: &Published, findings: &mut Findings) -> Self {
-        let districts = 0..published.roster.districts().len();
-        let checked: Vec<_> =
-            districts.into_par_iter().map(|d| check_district(committee, published, d)).collect();
-        let mut list = Self::default();
-        for (entries, found) in checked {
-            list.entries.extend(entries);
-            list.sound.push(found.kept.is_empty());
-            findings.append(found);
-        }
-        list.entries.par_sort_unstable_by_key(|entry| entry.meter);
-        list.entries.dedup_by(|a, b| {
-            let twice = a.meter == b.meter;
-            if twice {
-                findings.push(Finding::ListedTwice { meter: a.meter });
-                list.sound[usize::from(a.district)] = false;
-            }
-            twice
-        });
-        list
+    /// A list with nothing on it.
+    pub fn new(slice: Slice, roster: SliceRoster) -> Self {
+        Self { slice, entries: vec![None; roster.meters().len()], roster }
     }
 
-    /// The position of this report, if it is listed.
-    pub fn find(&self, meter: MeterId, report: &Hash) -> Option<usize> {
-        let position = self.entries.binary_search_by_key(&meter, |entry| entry.meter).ok()?;
-        (self.entries[position].report == *report).then_some(position)
-    }
-}
-
-fn check_district(committee: &Committee, published: &Published, district: usize) -> (Vec<Entry>, Findings) {
-    let statement = &published.publication.statements[district];
-    let enrolled = &published.roster.districts()[district].meters;
-    let (mut entries, mut findings) = (Vec::new(), Findings::default());
-    let mut flaw = |flaw| findings.flaw(statement, flaw);
-    for (slice, part) in (0..=Slice::MAX).zip(&statement.list) {
-        let listed = published.list(slice, district);
-        if Part::of(listed) != *part {
-            flaw(Flaw::ListRoot { slice });
-        }
-        if let Some(pair) = listed.windows(2).find(|pair| pair[0].meter > pair[1].meter) {
-            flaw(Flaw::Unsorted { slice, meter: pair[1].meter });
-        }
-        for listed in listed {
-            let meter = listed.meter;
-            if committee.slice_of(meter) != slice {
-                flaw(Flaw::OtherSlice { slice, meter });
+    /// Takes in the slice's part of each district's list, and returns what is wrong with each. The statements must be
+    /// laid out as the roster is.
+    pub fn fill(
+        &mut self,
+        committee: &Committee,
+        statements: &[Statement],
+        parts: &[Vec<Listed>],
+    ) -> Vec<Findings> {
+        let (slice, roster, mut rest) = (self.slice, &self.roster, &mut self.entries[..]);
+        let entries =
+            roster.districts().iter().map(|it| rest.split_off_mut(..it.slots.len()).unwrap_or_default());
+        let check = |(district, (entries, statement)): (usize, (&mut [Option<Entry>], &Statement))| {
+            let mut findings = Findings::default();
+            // A statement that lacks this part has been found at fault already.
+            let Some(part) = statement.list.get(usize::from(slice)) else { return findings };
+            let listed = parts.get(district).map_or(&[][..], Vec::as_slice);
+            if Part::of(listed) != *part {
+                findings.flaw(statement, Flaw::ListRoot { slice });
             }
-            let Ok(position) = enrolled.binary_search_by_key(&meter, |enrolment| enrolment.meter) else {
-                flaw(Flaw::Stranger { meter });
-                continue;
-            };
-            // A roster has too few districts and meters for either to be cut short.
-            let (district, position) = (district as u16, position as u32);
-            entries.push(Entry { meter, report: listed.report, slice, district, position });
-        }
+            if let Some(pair) = listed.windows(2).find(|pair| pair[0].meter > pair[1].meter) {
+                findings.flaw(statement, Flaw::Unsorted { slice, meter: pair[1].meter });
+            }
+            let slots = &roster.districts()[district].slots;
+            for &Listed { meter, report } in listed {
+                let Some(slot) = roster.slot(meter).filter(|slot| slots.contains(slot)) else {
+                    let is_ours = committee.slice_of(meter) == slice;
+                    let flaw =
+                        if is_ours { Flaw::Stranger { meter } } else { Flaw::OtherSlice { slice, meter } };
+                    findings.flaw(statement, flaw);
+                    continue;
+                };
+                match &mut entries[(slot - slots.start) as usize] {
+                    Some(_) => findings.push(Finding::ListedTwice { meter }),
+                    vacant => *vacant = Some(Entry { report, is_shown: false }),
+                }
+            }
+            findings
+        };
+        Vec::from_iter(entries).into_par_iter().zip(statements).enumerate().map(check).collect()
     }
-    (entries, findings)
+
+    /// The meter's slot, if this report of it is listed.
+    pub fn find(&self, meter: MeterId, report: &Hash) -> Option<Slot> {
+        let is_listed =
+            |slot: &Slot| self.entries[*slot as usize].is_some_and(|entry| entry.report == *report);
+        self.roster.slot(meter).filter(is_listed)
+    }
+
+    /// Notes that a slot's report has been added, and returns whether that is news.
+    pub fn show(&mut self, slot: Slot) -> bool {
+        self.entries[slot as usize]
+            .as_mut()
+            .is_some_and(|entry| !std::mem::replace(&mut entry.is_shown, true))
+    }
+
+    /// The slots whose listed reports have not been added.
+    pub fn unshown(&self) -> impl Iterator<Item = Slot> {
+        let slots = self.entries.iter().zip(0..);
+        slots.filter(|(entry, _)| entry.is_some_and(|entry| !entry.is_shown)).map(|(_, slot)| slot)
+    }
 }

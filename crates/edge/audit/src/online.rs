@@ -1,15 +1,16 @@
 //! Feeds an audit from the operators, going round any that is down or lies.
 
-use crate::{Audit, Published, bundle};
-use futures::future::{join_all, try_join_all, try_join3};
+use crate::{Audit, Claims, SliceAudit, bundle};
+use futures::future::{join_all, try_join};
 use gridsum_client::reader::{Failure, Incomplete, ReadError, Reader, Unanswered, WorkerSource};
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::history::History;
 use gridsum_protocol::report::Stub;
-use gridsum_protocol::roster::Roster;
+use gridsum_protocol::slice_roster::{self, ScanError};
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, Slice};
 use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
 use std::io::{self, Write};
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -26,7 +27,7 @@ const EVIDENCE_PATIENCE: Duration = Duration::from_secs(3);
 /// An audit that has been given all that the operators have.
 #[derive(Debug)]
 pub struct Fetched {
-    /// Ready for receipts, and to conclude.
+    /// Ready to conclude.
     pub audit: Audit,
     /// Workers that failed or lied on the way. That is no flaw in the totals.
     pub complaints: Vec<ReadError>,
@@ -41,6 +42,9 @@ pub enum FetchError {
     /// The history is not known to be whole, so it cannot be held against the totals.
     #[error("the totals name a roster that does not follow from the amendments that could be had")]
     History(#[from] Incomplete),
+    /// The temporary copy of the first roster.
+    #[error("cannot keep the first roster in a temporary file; set TMPDIR to a folder with more room")]
+    Roster(#[from] ScanError),
     /// The bundle's file.
     #[error("cannot write the bundle")]
     Bundle(#[from] io::Error),
@@ -53,50 +57,71 @@ pub fn audit(
     runtime: &Handle,
     reader: &Reader,
     publication: &Publication,
+    claims: Claims,
     bundle: Option<&mut dyn Write>,
 ) -> Result<Fetched, FetchError> {
     let reader = &reader.at(publication.interval());
-    let slices = 0..reader.committee().slices();
-    let sources = slices.clone().flat_map(|slice| reader.sources(slice));
-    let accusers: Vec<_> =
-        sources.map(|source| runtime.spawn(evidence(source, publication.interval()))).collect();
+    let (committee, interval) = (reader.committee(), publication.interval());
+    let sources = (0..committee.slices()).flat_map(|slice| reader.sources(slice));
+    let accusers: Vec<_> = sources.map(|source| runtime.spawn(evidence(source, interval))).collect();
 
-    let (published, history, first_roster) = runtime.block_on(published(reader, publication))?;
-    let writer = |output| bundle::Writer::new(output, &history, &first_roster, &published);
-    let bundle = bundle.map(writer).transpose()?;
-    drop(first_roster);
-    let mut audit = Audit::new(reader.committee(), published);
-    audit.add_history(&history);
-    drop(history);
-    let mut download = Download { runtime, publication, bundle, audit, complaints: Vec::new() };
-    for slice in slices {
-        download.stubs(reader, slice)?;
+    // The roster is made from the history, and not fetched: who is enrolled must not rest on the signers' word.
+    let (mut history, first_roster) = runtime.block_on(history_and_first_roster(reader, publication))?;
+    let scan = |history: &History, slice| {
+        let changes = history.amendments_at(interval).map(|amendment| amendment.change());
+        slice_roster::scan(&first_roster, changes, committee, slice)
+    };
+    let mut scanned = Some(scan(&history, 0)?).filter(|it| it.digest() == publication.signed.summary.roster);
+    if scanned.is_none() {
+        history = runtime.block_on(reader.complete(history))?;
     }
-    download.finish(runtime.block_on(join_all(accusers)).into_iter().flatten())
+    let writer = |output| bundle::Writer::new(output, &history, &first_roster, publication);
+    let (bundle, complaints) = (bundle.map(writer).transpose()?, Vec::new());
+    let mut download = Download { runtime, publication, bundle, accusations: Vec::new(), complaints };
+    for (source, evidence) in runtime.block_on(join_all(accusers)).into_iter().flatten() {
+        match evidence {
+            Ok(evidence) => download.accusations.push((source, evidence)),
+            Err(error) => download.complaints.push(error),
+        }
+    }
+
+    let mut audit = Audit::new(committee, publication.clone(), claims);
+    audit.add_history(&history);
+    for slice in 0..committee.slices() {
+        let roster = scanned.take().map_or_else(|| scan(&history, slice), Ok)?;
+        let list = runtime.block_on(reader.list(publication, slice)).map_err(unanswered("list"))?;
+        download.bundle.iter_mut().try_for_each(|bundle| bundle.begin_slice(&list))?;
+        let mut slice_audit = audit.next_slice(roster, list);
+        download.stubs(&mut slice_audit, reader, slice)?;
+        let proofs = download.proofs(&mut slice_audit);
+        download.bundle.iter_mut().try_for_each(|bundle| bundle.end_slice(&proofs))?;
+    }
+    let mut complaints = download.complaints;
+    complaints.sort_by_key(|error| (error.operator, error.slice));
+    complaints.dedup();
+    Ok(Fetched { audit, complaints })
 }
 
-/// The roster is made from the history, and not fetched: who is enrolled must not rest on the signers' word.
-async fn published(
+async fn history_and_first_roster(
     reader: &Reader,
     publication: &Publication,
-) -> Result<(Published, History, Roster), FetchError> {
-    let unanswered = |what| move |error| FetchError::Unanswered(what, error);
+) -> Result<(History, File), FetchError> {
     let history = async {
         let mut history =
             History::new(reader.first_committee().await.map_err(unanswered("first committee file"))?);
         reader.grow(&mut history).await;
         Ok(history)
     };
-    let first = async { reader.first_roster().await.map_err(unanswered("first roster")) };
-    let list = async |slice| reader.list(publication, slice).await.map_err(unanswered("list"));
-    let lists = try_join_all((0..reader.committee().slices()).map(list));
-    let (mut history, first, lists) = try_join3(history, first, lists).await?;
-    let mut roster = history.roster_at(first.clone(), publication.interval());
-    if roster.digest() != publication.signed.summary.roster {
-        history = reader.complete(history).await?;
-        roster = history.roster_at(first.clone(), publication.interval());
-    }
-    Ok((Published { publication: publication.clone(), roster, lists }, history, first))
+    let enrolled = publication.statements.last().map_or(0, |system| system.enrolled);
+    let first = async {
+        let file = reader.first_roster_file(enrolled.try_into().unwrap_or(0)).await;
+        Ok(file.map_err(unanswered("first roster"))?.map_err(ScanError::Io)?)
+    };
+    try_join(history, first).await
+}
+
+fn unanswered(what: &'static str) -> impl Fn(Unanswered) -> FetchError {
+    move |error| FetchError::Unanswered(what, error)
 }
 
 async fn evidence(
@@ -113,7 +138,8 @@ struct Download<'a, W> {
     runtime: &'a Handle,
     publication: &'a Publication,
     bundle: Option<bundle::Writer<W>>,
-    audit: Audit,
+    /// What each worker holds against operators and meters, not yet checked.
+    accusations: Vec<(WorkerSource, Vec<Evidence>)>,
     complaints: Vec<ReadError>,
 }
 
@@ -122,13 +148,13 @@ impl<W: Write> Download<'_, W> {
     ///
     /// A liar could drip its answer for an hour. So each is first given a trial, and only if nobody is fast, as
     /// on a slow link, are the slow ones given all the time that they need.
-    fn stubs(&mut self, reader: &Reader, slice: Slice) -> Result<(), FetchError> {
+    fn stubs(&mut self, audit: &mut SliceAudit, reader: &Reader, slice: Slice) -> Result<(), FetchError> {
         let mut turns: VecDeque<_> = reader.sources(slice).map(|source| (source, RUN_PATIENCE)).collect();
         let mut errors = Vec::new();
-        while self.audit.lacks_stubs(slice)
+        while audit.lacks_stubs()
             && let Some((source, patience)) = turns.pop_front()
         {
-            match self.stubs_from(&source, slice, patience)? {
+            match self.stubs_from(audit, &source, patience)? {
                 Ending::Served => {}
                 Ending::Slow => turns.push_back((source, Duration::MAX)),
                 Ending::Failed(error) => errors.push(error),
@@ -137,14 +163,19 @@ impl<W: Write> Download<'_, W> {
         // An honest worker serves all or nothing. Unless more than `f` served too few, it may be the liars' doing.
         let short = errors.iter().filter(|error| matches!(error.failure, Failure::Wrong(_))).count();
         let witnesses = reader.committee().threshold().witnesses().min(errors.len());
-        if self.audit.lacks_stubs(slice) && short < witnesses {
+        if audit.lacks_stubs() && short < witnesses {
             return Err(FetchError::Unanswered("reports", Unanswered(errors)));
         }
         self.complaints.extend(errors);
         Ok(())
     }
 
-    fn stubs_from(&mut self, source: &WorkerSource, slice: Slice, patience: Duration) -> io::Result<Ending> {
+    fn stubs_from(
+        &mut self,
+        audit: &mut SliceAudit,
+        source: &WorkerSource,
+        patience: Duration,
+    ) -> io::Result<Ending> {
         let (sender, mut runs) = mpsc::channel(1);
         let download = self.runtime.spawn(send_runs(source.clone(), self.publication.clone(), sender));
         loop {
@@ -153,45 +184,38 @@ impl<W: Write> Download<'_, W> {
                 return Ok(Ending::Slow);
             };
             let Some(run) = run else { break };
-            let taken = self.audit.add_stubs(&run);
+            let taken = audit.add_stubs(&run);
             self.bundle.as_mut().map_or(Ok(()), |bundle| bundle.add_stubs(&taken))?;
         }
         Ok(match self.runtime.block_on(download)? {
             Err(error) => Ending::Failed(error),
-            Ok(()) if !self.audit.lacks_stubs(slice) => Ending::Served,
+            Ok(()) if !audit.lacks_stubs() => Ending::Served,
             Ok(()) => Ending::Failed(
                 source.error(Failure::Wrong("it left out or changed some listed reports".into())),
             ),
         })
     }
 
-    fn finish(
-        mut self,
-        served: impl Iterator<Item = (WorkerSource, Result<Vec<Evidence>, ReadError>)>,
-    ) -> Result<Fetched, FetchError> {
+    /// Adds one proof of each offence that concerns the slice, and returns them. A false accuser is heard no further.
+    fn proofs(&mut self, audit: &mut SliceAudit) -> Vec<Evidence> {
         let mut proofs = BTreeMap::new();
-        for (source, evidence) in served {
-            let evidence = evidence.map_err(|error| self.complaints.push(error)).unwrap_or_default();
-            for evidence in evidence.into_iter().filter(|e| e.interval() == self.publication.interval()) {
+        self.accusations.retain(|(source, evidence)| {
+            for evidence in evidence.iter().filter(|it| it.interval() == self.publication.interval()) {
                 let offence = (evidence.accused(), evidence.kind());
-                if proofs.contains_key(&offence) {
+                if !audit.concerns(evidence) || proofs.contains_key(&offence) {
                     continue;
                 }
-                if !self.audit.upholds(&evidence) {
+                if !audit.upholds(evidence) {
                     self.complaints
                         .push(source.error(Failure::Wrong(format!("it accuses {} falsely", offence.0))));
-                    break;
+                    return false;
                 }
-                self.audit.add_evidence(&evidence);
-                proofs.insert(offence, evidence);
+                audit.add_evidence(evidence);
+                proofs.insert(offence, evidence.clone());
             }
-        }
-        if let Some(bundle) = self.bundle {
-            bundle.finish(&proofs.into_values().collect::<Vec<_>>())?;
-        }
-        self.complaints.sort_by_key(|error| (error.operator, error.slice));
-        self.complaints.dedup();
-        Ok(Fetched { audit: self.audit, complaints: self.complaints })
+            true
+        });
+        proofs.into_values().collect()
     }
 }
 

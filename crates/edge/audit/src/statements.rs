@@ -1,15 +1,14 @@
 //! The statements' counts, and the rule on which sums may be opened.
 
-use crate::Published;
 use crate::finding::{Finding, Findings, Flaw, Subject};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::cover::{Count, Fate};
-use gridsum_protocol::roster::Roster;
+use gridsum_protocol::slice_roster::SliceRoster;
 use gridsum_protocol::totals::{Outcome, Publication, Refusal, Statement};
 
 /// Checks that there is one statement for each district of the signed roster, and one for the system. Nothing
 /// else can be checked unless there is.
-pub fn check_layout(publication: &Publication, roster: &Roster) -> Result<(), Finding> {
+pub fn check_layout(publication: &Publication, roster: &SliceRoster) -> Result<(), Finding> {
     let signed = publication.signed.summary.roster;
     if signed != roster.digest() {
         return Err(Finding::OtherRoster { signed, given: roster.digest() });
@@ -27,12 +26,16 @@ pub fn check_layout(publication: &Publication, roster: &Roster) -> Result<(), Fi
 
 /// Checks each statement's counts, and that it is refused exactly if the rule demands it. Returns what the rule
 /// says of each district.
-pub fn check(committee: &Committee, published: &Published, findings: &mut Findings) -> Vec<Fate> {
-    let Published { publication, roster, .. } = published;
+pub fn check(
+    committee: &Committee,
+    publication: &Publication,
+    roster: &SliceRoster,
+    findings: &mut Findings,
+) -> Vec<Fate> {
     let mut counts = Vec::new();
     for (statement, district) in publication.districts().iter().zip(roster.districts()) {
         let counted: u64 = statement.list.iter().map(|part| u64::from(part.count)).sum();
-        counts.push(Count { counted, ..district.count() });
+        counts.push(Count { counted, ..district.count });
     }
     let ruling = committee.terms().rule().apply(counts.iter().copied());
     for ((statement, count), fate) in publication.districts().iter().zip(counts).zip(&ruling.fates) {

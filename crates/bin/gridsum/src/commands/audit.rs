@@ -6,7 +6,7 @@ use crate::remote::{self, Remote};
 use anstream::println;
 use anyhow::Context;
 use gridsum_audit::online::{self, Fetched};
-use gridsum_audit::{Conclusion, Receipted, bundle};
+use gridsum_audit::{Claims, Conclusion, Receipted, bundle};
 use gridsum_client::reader::ReadError;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::certificate::Certificate;
@@ -50,26 +50,25 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     let receipts = args.receipt.iter().map(|path| read_receipt(path));
     let receipts: Vec<Receipt> = receipts.collect::<Result<_, _>>()?;
     let accusations = args.evidence.as_deref().map(|path| read_json::<Vec<Accusation>>(path, "evidence"));
-    let accusations = accusations.transpose()?.unwrap_or_default();
+    let evidence = accusations.transpose()?.into_iter().flatten().map(|accusation| accusation.0).collect();
+    let claims = Claims { receipts, evidence };
 
-    let (Fetched { mut audit, complaints }, watched) = if let Some(path) = &args.bundle {
+    let (Fetched { audit, complaints }, watched) = if let Some(path) = &args.bundle {
         let committee = args.remote.connection.committee()?;
-        let read = || anyhow::Ok(bundle::audit(&committee, BufReader::new(File::open(path)?))?);
+        let read = || anyhow::Ok(bundle::audit(&committee, BufReader::new(File::open(path)?), claims)?);
         let audit = read().with_context(|| format!("cannot audit {}", path.display()))?;
         (Fetched { audit, complaints: Vec::new() }, None)
     } else {
-        args.remote.default_to(receipts.first().map(|receipt| receipt.interval));
+        args.remote.default_to(claims.receipts.first().map(|receipt| receipt.interval));
         let (mut reader, runtime) = (args.remote.connection.reader()?, tokio::runtime::Runtime::new()?);
         let publication = match runtime.block_on(args.remote.publication(&mut reader)) {
             Ok(publication) => publication,
             Err(error) => return remote::no_totals(error),
         };
         // The lists are kept far longer than the reports, so they can wait.
-        let fetched = online::audit(runtime.handle(), &reader, &publication, None)?;
+        let fetched = online::audit(runtime.handle(), &reader, &publication, claims, None)?;
         (fetched, runtime.block_on(args.flapping.watch(&reader, publication.interval())))
     };
-    receipts.iter().for_each(|receipt| audit.add_receipt(receipt));
-    accusations.iter().for_each(|accusation| audit.add_evidence(&accusation.0));
     let conclusion = audit.conclude();
     let code = print(&conclusion, &complaints, watched.as_ref(), args.json);
     warn_of_other_districts(&args, &conclusion.receipts);

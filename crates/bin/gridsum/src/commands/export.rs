@@ -2,7 +2,7 @@
 
 use crate::remote::{self, Remote};
 use anyhow::Context;
-use gridsum_audit::online;
+use gridsum_audit::{Claims, online};
 use gridsum_files::Draft;
 use std::io::BufWriter;
 use std::path::PathBuf;
@@ -30,8 +30,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Ok(publication) => publication,
         Err(error) => return remote::no_totals(error),
     };
-    let fetched =
-        online::audit(runtime.handle(), &reader, &publication, Some(&mut BufWriter::new(&mut file)))?;
+    let fetched = online::audit(
+        runtime.handle(),
+        &reader,
+        &publication,
+        Claims::default(),
+        Some(&mut BufWriter::new(&mut file)),
+    )?;
     file.replace().with_context(cannot_write)?;
     eprintln!("Wrote {}.", args.out.display());
     Ok(super::audit::print(&fetched.audit.conclude(), &fetched.complaints, None, args.json))

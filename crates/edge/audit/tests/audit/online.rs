@@ -1,10 +1,11 @@
 //! Reading and auditing over HTTP while operators are down or lie.
 
+use crate::bundle;
 use crate::server::Conduct::{self, Dawdling, Flooding, Hanging, Honest, Lacking, Lagging, Stale, Tampering};
 use crate::server::serve;
 use crate::world::{INTERVAL, LARGE_POOL, World, in_district, meter};
 use gridsum_audit::online::{self, FetchError};
-use gridsum_audit::{Finding, Flaw, bundle};
+use gridsum_audit::{Claims, Finding, Flaw};
 use gridsum_client::reader::{Failure, NoTotals, ReadError, Which};
 use gridsum_protocol::Operator;
 use gridsum_protocol::evidence::Culprit;
@@ -30,6 +31,7 @@ async fn no_changed_or_endless_answer_is_believed() {
         assert_eq!(is_wrong(source.list(publication).await), lies);
         assert_eq!(is_wrong(source.page(INTERVAL, &publication.statements[0], 0).await), lies);
         assert_eq!(is_wrong(source.roster(publication.signed.summary.roster, 164).await), lies);
+        assert_eq!(is_wrong(source.roster_file(publication.signed.summary.roster, 164).await), lies);
     }
 }
 
@@ -65,12 +67,18 @@ fn audit_and_export_go_round_liars() {
     let conduct = [Tampering, Tampering, Flooding, Honest, Lacking, Tampering, Tampering];
     let (world, reader) = runtime.block_on(serve(World::new(LARGE_POOL), conduct));
     let mut file = Vec::new();
-    let fetched =
-        online::audit(runtime.handle(), &reader, &world.published.publication, Some(&mut file)).unwrap();
+    let fetched = online::audit(
+        runtime.handle(),
+        &reader,
+        &world.published.publication,
+        Claims::default(),
+        Some(&mut file),
+    )
+    .unwrap();
     assert!(fetched.complaints.iter().any(|error| error.operator == Operator(1)));
     assert!(fetched.complaints.iter().all(|error| error.operator != Operator(4)));
 
-    for audit in [fetched.audit, bundle::audit(&world.committee, &file[..]).unwrap()] {
+    for audit in [fetched.audit, bundle::read(&world.committee, &file[..]).unwrap()] {
         let conclusion = audit.conclude();
         assert_eq!((&conclusion.findings[..], conclusion.reports), (&[][..], 160));
         let culprits: Vec<_> = conclusion.offences.iter().map(|offence| offence.culprit).collect();
@@ -85,7 +93,7 @@ fn missing_report_is_a_finding_only_if_more_than_two_operators_leave_it_out() {
         let mut world = World::new(&[50]);
         world.stubs.remove(&meter(0, 1));
         let (world, reader) = runtime.block_on(serve(world, conduct));
-        online::audit(runtime.handle(), &reader, &world.published.publication, None)
+        online::audit(runtime.handle(), &reader, &world.published.publication, Claims::default(), None)
     };
     let two = audit([Honest, Honest, Lacking, Lacking, Lacking, Lacking, Lacking]);
     assert!(matches!(two, Err(FetchError::Unanswered("reports", _))));
@@ -98,9 +106,15 @@ fn a_roster_that_no_amendment_made_is_a_finding() {
     let (runtime, mut world, mut file) = (Runtime::new().unwrap(), World::new(&[50]), Vec::new());
     world.put_in_roster(|districts| _ = districts[0].meters.pop());
     let (world, reader) = runtime.block_on(serve(world, [Honest; 7]));
-    let fetched =
-        online::audit(runtime.handle(), &reader, &world.published.publication, Some(&mut file)).unwrap();
-    for audit in [fetched.audit, bundle::audit(&world.committee, &file[..]).unwrap()] {
+    let fetched = online::audit(
+        runtime.handle(),
+        &reader,
+        &world.published.publication,
+        Claims::default(),
+        Some(&mut file),
+    )
+    .unwrap();
+    for audit in [fetched.audit, bundle::read(&world.committee, &file[..]).unwrap()] {
         let (signed, given) = (world.published.roster.digest(), world.first_roster.digest());
         assert_eq!(audit.conclude().findings, [Finding::OtherRoster { signed, given }]);
     }
@@ -111,6 +125,8 @@ fn slow_operator_gets_its_time_when_nobody_is_faster() {
     let runtime = Runtime::new().unwrap();
     let conduct = [Dawdling, Tampering, Lacking, Lacking, Lacking, Lacking, Lacking];
     let (world, reader) = runtime.block_on(serve(World::new(&[50]), conduct));
-    let fetched = online::audit(runtime.handle(), &reader, &world.published.publication, None).unwrap();
+    let fetched =
+        online::audit(runtime.handle(), &reader, &world.published.publication, Claims::default(), None)
+            .unwrap();
     assert_eq!(fetched.audit.conclude().findings, []);
 }

@@ -1,7 +1,7 @@
 //! Receipts and evidence.
 
 use crate::world::{INTERVAL, SMALL_POOL, World, meter};
-use gridsum_audit::{Finding, Offence};
+use gridsum_audit::{Claims, Finding, Offence};
 use gridsum_protocol::Operator;
 use gridsum_protocol::answer::{Group, Verdict};
 use gridsum_protocol::evidence::{Accusation, Culprit, Evidence};
@@ -45,11 +45,11 @@ pub fn slander(world: &World, operator: u8) -> Evidence {
 fn receipts_that_agree_with_the_list_pass() {
     let world = World::new(SMALL_POOL);
     let (saved, late) = (meter(0, 1), meter(0, 60));
-    let mut audit = world.audit();
-    audit.add_receipt(&receipt(&world, &world.stubs[&saved], Verdict::Saved, 5));
-    audit.add_receipt(&receipt(&world, &world.report(late, |_| {}), Verdict::Late, 3));
-    audit.add_receipt(&receipt(&world, &world.report(saved, |h| h.nonce[0] ^= 1), Verdict::Conflict, 3));
-    let conclusion = audit.conclude();
+    let mut claims = Claims::default();
+    claims.receipts.push(receipt(&world, &world.stubs[&saved], Verdict::Saved, 5));
+    claims.receipts.push(receipt(&world, &world.report(late, |_| {}), Verdict::Late, 3));
+    claims.receipts.push(receipt(&world, &world.report(saved, |h| h.nonce[0] ^= 1), Verdict::Conflict, 3));
+    let conclusion = world.audit_with(claims).conclude();
     assert_eq!(conclusion.findings, []);
     assert_eq!(
         Vec::from_iter(conclusion.receipts.iter().map(|it| (it.meter, it.verdict))),
@@ -61,12 +61,12 @@ fn receipts_that_agree_with_the_list_pass() {
 fn each_wrong_receipt_is_named() {
     let world = World::new(SMALL_POOL);
     let (listed, silent) = (meter(0, 1), meter(0, 60));
-    let mut audit = world.audit();
-    audit.add_receipt(&receipt(&world, &world.report(silent, |_| {}), Verdict::Saved, 5));
-    audit.add_receipt(&receipt(&world, &world.report(listed, |h| h.nonce[0] ^= 1), Verdict::Saved, 5));
-    audit.add_receipt(&receipt(&world, &world.stubs[&listed], Verdict::Late, 3));
-    audit.add_receipt(&receipt(&world, &world.stubs[&listed], Verdict::Saved, 4));
-    audit.add_receipt(&receipt(&world, &world.report(listed, |h| h.interval = 9), Verdict::Saved, 5));
+    let mut claims = Claims::default();
+    claims.receipts.push(receipt(&world, &world.report(silent, |_| {}), Verdict::Saved, 5));
+    claims.receipts.push(receipt(&world, &world.report(listed, |h| h.nonce[0] ^= 1), Verdict::Saved, 5));
+    claims.receipts.push(receipt(&world, &world.stubs[&listed], Verdict::Late, 3));
+    claims.receipts.push(receipt(&world, &world.stubs[&listed], Verdict::Saved, 4));
+    claims.receipts.push(receipt(&world, &world.report(listed, |h| h.interval = 9), Verdict::Saved, 5));
     let expected = [
         Finding::SavedNotListed { meter: silent },
         Finding::SavedNotListed { meter: listed },
@@ -74,17 +74,17 @@ fn each_wrong_receipt_is_named() {
         Finding::Receipt { meter: listed, error: ReceiptError::TooFew },
         Finding::ReceiptInterval { meter: listed, interval: 9 },
     ];
-    assert_eq!(audit.conclude().findings, expected);
+    assert_eq!(world.audit_with(claims).conclude().findings, expected);
 }
 
 #[test]
 fn evidence_names_its_culprit_and_the_totals_still_pass() {
     let (world, cheat) = (World::new(SMALL_POOL), meter(1, 2));
     let readings = [world.stubs[&cheat], world.report(cheat, |header| header.nonce[0] ^= 1)];
-    let mut audit = world.audit();
-    audit.add_evidence(&false_root(&world, 6));
-    audit.add_evidence(&Evidence::TwoReadings(Box::new(readings)));
-    let conclusion = audit.conclude();
+    let mut claims = Claims::default();
+    claims.evidence.push(false_root(&world, 6));
+    claims.evidence.push(Evidence::TwoReadings(Box::new(readings)));
+    let conclusion = world.audit_with(claims).conclude();
     assert!(conclusion.passed());
     let offence = |culprit, kind| Offence { culprit, interval: INTERVAL, kind };
     let expected = [
@@ -97,9 +97,9 @@ fn evidence_names_its_culprit_and_the_totals_still_pass() {
 #[test]
 fn slander_names_nobody() {
     let world = World::new(SMALL_POOL);
-    let mut audit = world.audit();
-    audit.add_evidence(&slander(&world, 2));
-    let conclusion = audit.conclude();
+    let mut claims = Claims::default();
+    claims.evidence.push(slander(&world, 2));
+    let conclusion = world.audit_with(claims).conclude();
     assert_eq!(conclusion.offences, []);
     assert_eq!(
         conclusion.findings,

@@ -1,7 +1,7 @@
 //! Each kind of tampering is named exactly, also when a whole quorum has signed it.
 
 use crate::world::{INTERVAL, LARGE_POOL, SMALL_POOL, TOO_FEW, World, in_district, in_system, meter};
-use gridsum_audit::{Audit, Finding, Flaw, Subject};
+use gridsum_audit::{Audit, Claims, Finding, Flaw, Subject};
 use gridsum_crypto::Point;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::roster::Class;
@@ -204,6 +204,15 @@ fn meter_listed_in_another_slice() {
 }
 
 #[test]
+fn meter_listed_in_its_own_slice_and_in_another() {
+    let mut world = World::new(SMALL_POOL);
+    let copied = world.published.lists[0][0][0];
+    world.published.lists[1][0][0] = copied;
+    world.published.lists[1][0].sort_by_key(|listed| listed.meter);
+    assert_eq!(world.signed_findings(), [in_district(0, Flaw::OtherSlice { slice: 1, meter: copied.meter })]);
+}
+
+#[test]
 fn reading_in_the_total_but_not_on_the_list() {
     let mut world = World::new(SMALL_POOL);
     world.published.lists[0][0].pop();
@@ -241,7 +250,8 @@ fn signed_reports_that_must_not_count() {
         Finding::OtherClass { meter: promoted },
         Finding::Commitment { meter: garbled },
     ];
-    assert_eq!(world.signed_findings(), expected);
+    let findings = world.signed_findings();
+    assert!(findings.len() == 3 && expected.iter().all(|finding| findings.contains(finding)), "{findings:?}");
 }
 
 #[test]
@@ -249,8 +259,11 @@ fn repeated_and_unlisted_reports_are_passed_over() {
     let world = World::new(SMALL_POOL);
     let mut stubs = vec![world.report(meter(0, 60), |_| {}), world.report(meter(0, 1), |h| h.nonce[0] ^= 1)];
     stubs.extend(world.stubs.values().chain(world.stubs.values()).cloned());
-    let mut audit = Audit::new(&world.committee, world.published.clone());
-    assert_eq!(audit.add_stubs(&stubs).len(), 159);
-    assert_eq!(audit.add_stubs(&stubs).len(), 0);
+    let mut audit = Audit::new(&world.committee, world.published.publication.clone(), Claims::default());
+    for (list, slice) in world.published.lists.iter().zip(0..) {
+        let mut audit = audit.next_slice(world.roster_of(slice), list.clone());
+        assert_eq!(audit.add_stubs(&stubs).len(), list.concat().len());
+        assert_eq!(audit.add_stubs(&stubs).len(), 0);
+    }
     assert_eq!(audit.conclude().findings, []);
 }

@@ -1,6 +1,6 @@
 //! One published interval, with every key at hand, so that a test can tamper and have the committee sign it.
 
-use gridsum_audit::{Audit, Finding, Flaw, Published, Subject};
+use gridsum_audit::{Audit, Claims, Finding, Flaw, Subject};
 use gridsum_crypto::{Share, Threshold};
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::committee::Committee;
@@ -10,6 +10,7 @@ use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::{Header, Stub};
 use gridsum_protocol::roster::{Class, District, Roster};
+use gridsum_protocol::slice_roster::SliceRoster;
 use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
 use gridsum_protocol::{Interval, MeterId, Operator, Slice};
 use rand::SeedableRng;
@@ -24,6 +25,16 @@ pub const SLICES: Slice = 2;
 pub const SMALL_POOL: &[u64] = &[60, 50, 20, 29];
 /// The same, but the small ones together are just enough.
 pub const LARGE_POOL: &[u64] = &[60, 50, 20, 30];
+
+/// What an auditor is served, apart from the reports.
+#[derive(Clone)]
+pub struct Published {
+    pub publication: Publication,
+    /// The roster that the totals name.
+    pub roster: Roster,
+    /// For each slice, its part of each district's list.
+    pub lists: Vec<Vec<Vec<Listed>>>,
+}
 
 pub struct World {
     pub rehearsal: Rehearsal,
@@ -190,9 +201,20 @@ impl World {
     }
 
     pub fn audit(&self) -> Audit {
-        let mut audit = Audit::new(&self.committee, self.published.clone());
-        audit.add_stubs(&self.stubs.values().rev().cloned().collect::<Vec<_>>());
+        self.audit_with(Claims::default())
+    }
+
+    pub fn audit_with(&self, claims: Claims) -> Audit {
+        let mut audit = Audit::new(&self.committee, self.published.publication.clone(), claims);
+        let stubs: Vec<_> = self.stubs.values().rev().cloned().collect();
+        for (list, slice) in self.published.lists.iter().zip(0..) {
+            audit.next_slice(self.roster_of(slice), list.clone()).add_stubs(&stubs);
+        }
         audit
+    }
+
+    pub fn roster_of(&self, slice: Slice) -> SliceRoster {
+        SliceRoster::new(&self.published.roster, |meter| self.committee.slice_of(meter) == slice)
     }
 
     pub fn findings(&self) -> Vec<Finding> {

@@ -2,7 +2,8 @@
 
 use super::body::Body;
 use super::{
-    Failure, HEAD_START, HEAD_START_BULK, Incomplete, ReadError, Reader, Unanswered, WorkerSource, shuffled,
+    Failure, HEAD_START, HEAD_START_BULK, HEAD_START_ENTRY, Incomplete, ReadError, Reader, Unanswered,
+    WorkerSource, shuffled,
 };
 use crate::{follower, now_ms};
 use futures::StreamExt;
@@ -14,6 +15,8 @@ use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
 use gridsum_protocol::roster::{METERS_MAX, Roster};
 use gridsum_protocol::{Interval, Operator, wire};
+use std::fs::File;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -126,15 +129,36 @@ impl Reader {
     }
 
     /// The roster that the history starts from.
-    ///
-    /// Nothing signed says how long it is. So that a liar cannot send gigabytes, a longer one is allowed only once
-    /// more operators have sent too much than can be lying.
     pub async fn first_roster(&self) -> Result<Roster, Unanswered> {
-        let (digest, mut meters_max) = (self.committee.terms().first_roster, FIRST_ROSTER_METERS);
+        let digest = self.committee.terms().first_roster;
+        self.download_roster(0, |source, meters_max| async move { source.roster(digest, meters_max).await })
+            .await
+    }
+
+    /// The same in a temporary file, for one who expects about so many meters. The inner error is that file's.
+    pub async fn first_roster_file(&self, meters: u32) -> Result<io::Result<File>, Unanswered> {
+        let digest = self.committee.terms().first_roster;
+        let read =
+            |source: WorkerSource, meters_max| async move { source.roster_file(digest, meters_max).await };
+        self.download_roster(meters, read).await
+    }
+
+    /// Nothing signed says how long the first roster is. So that a liar cannot send gigabytes, a longer one than was
+    /// expected is allowed only once more operators have sent too much than can be lying.
+    async fn download_roster<T, F>(
+        &self,
+        meters: u32,
+        read: impl Fn(WorkerSource, usize) -> F,
+    ) -> Result<T, Unanswered>
+    where
+        F: Future<Output = Result<T, ReadError>>,
+    {
+        let mut meters_max = FIRST_ROSTER_METERS.max(2 * meters as usize).min(METERS_MAX);
+        // A row is about twice as long as an entry of a list.
+        let head_start = HEAD_START_BULK.max(2 * HEAD_START_ENTRY * meters);
         let witnesses = self.committee.threshold().witnesses().min(self.operators.len());
         loop {
-            let read = |source: WorkerSource| async move { source.roster(digest, meters_max).await };
-            match self.first(0, HEAD_START_BULK, read).await {
+            match self.first(0, head_start, |source| read(source, meters_max)).await {
                 Err(errors)
                     if meters_max < METERS_MAX
                         && errors.0.iter().filter(|e| matches!(e.failure, Failure::Wrong(_))).count()

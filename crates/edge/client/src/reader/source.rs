@@ -8,11 +8,14 @@ use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::list::{Listed, Page, Part};
 use gridsum_protocol::report::Stub;
 use gridsum_protocol::roster::{DISTRICTS_MAX, Enrolment, Roster};
+use gridsum_protocol::slice_roster::{ScanError, check_file};
 use gridsum_protocol::status::Status;
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
 use gridsum_protocol::{Hash, Interval, Operator, Slice, wire};
 use reqwest::Method;
 use reqwest::header::AUTHORIZATION;
+use std::fs::File;
+use std::io::{self, Seek, Write};
 use std::time::Duration;
 
 /// The longest that a worker holds a request for totals that are not published yet.
@@ -124,12 +127,30 @@ impl WorkerSource {
     /// The roster with this digest. `meters_max` bounds the download.
     pub async fn roster(&self, digest: Hash, meters_max: usize) -> Result<Roster, ReadError> {
         self.blame(async {
-            let bytes_max = meters_max.saturating_mul(Enrolment::BYTES).saturating_add(NAMES_BYTES_MAX);
-            let body = Body::open(self.get(&format!("rosters/{digest}"))?, Duration::ZERO, bytes_max).await?;
+            let body = self.roster_body(digest, meters_max).await?;
             let roster = Roster::decode(&body.all().await?).map_err(Failure::wrong)?;
             if roster.digest() == digest { Ok(roster) } else { Err(Failure::wrong("it is another roster")) }
         })
         .await
+    }
+
+    /// The same in a temporary file. The inner error is this machine's, and no fault of the worker.
+    pub async fn roster_file(&self, digest: Hash, meters_max: usize) -> Result<io::Result<File>, ReadError> {
+        let download = async {
+            let (mut body, mut file) = (self.roster_body(digest, meters_max).await?, tempfile::tempfile());
+            while let Ok(output) = &mut file
+                && let Some(chunk) = body.chunk().await?
+            {
+                file = output.write_all(&chunk).and(file);
+            }
+            let checked = file.and_then(|mut file| file.rewind().map(|()| (check_file(&file, digest), file)));
+            match checked {
+                Ok((Ok(()), file)) => Ok(Ok(file)),
+                Ok((Err(ScanError::Io(error)), _)) | Err(error) => Ok(Err(error)),
+                Ok((Err(_), _)) => Err(Failure::wrong("it is another roster")),
+            }
+        };
+        self.blame(download).await
     }
 
     /// The stubs of the reports on this worker's list. Matching them to the list is the auditor's job.
@@ -183,6 +204,11 @@ impl WorkerSource {
         read: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, ReadError> {
         read.await.map_err(|failure| self.error(failure))
+    }
+
+    async fn roster_body(&self, digest: Hash, meters_max: usize) -> Result<Body, Failure> {
+        let bytes_max = meters_max.saturating_mul(Enrolment::BYTES).saturating_add(NAMES_BYTES_MAX);
+        Body::open(self.get(&format!("rosters/{digest}"))?, Duration::ZERO, bytes_max).await
     }
 
     fn part(&self, statement: &Statement) -> Part {

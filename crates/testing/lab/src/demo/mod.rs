@@ -134,7 +134,8 @@ impl Demo {
         let sent = sent.chain(self.visitor.sent(interval)).collect();
         let true_wh = true_sums(&sent, &list).context("a listed report is none that a meter sent")?;
         let (runtime, reader) = (Handle::current(), self.reader.clone());
-        let audit = move || gridsum_audit::online::audit(&runtime, &reader, &publication, None);
+        let audit =
+            move || gridsum_audit::online::audit(&runtime, &reader, &publication, Default::default(), None);
         let audit = spawn_blocking(audit).await??.audit.conclude();
         Ok(Round { fleet: running_fleet.figures(), after_cutoff_ms, true_wh, audit })
     }
