@@ -3,12 +3,13 @@
 //! This is the part that needs the operator's own files. It has a thread of its own and works an interval
 //! ahead, so no round waits for it.
 
+use crate::Config;
 use crate::first_roster::FirstRoster;
-use crate::pads::{self, PadCache};
+use crate::pads::{self, Derivers, PadCache};
+use crate::preparer::{ComingChange, Preparer};
 use crate::runtime::Context;
 use crate::slice_file::{self, SliceFile};
-use crate::worker::{Seating, Worker, WorkerIdentity};
-use crate::{Config, cores};
+use crate::worker::{Membership, Preparation, Seating, Worker, WorkerIdentity};
 use anyhow::{Context as _, ensure};
 use gridsum_aggregator::Seat;
 use gridsum_ceremony::KeyFolder;
@@ -32,7 +33,10 @@ pub(crate) struct Epochs {
     keys: KeyFolder,
     roster_file: FirstRoster,
     data_dir: PathBuf,
-    derivers: Arc<rayon::ThreadPool>,
+    derivers: Derivers,
+    preparer: Preparer,
+    /// The coming committees that the operator had approved at the last look.
+    approved: Vec<Arc<Committee>>,
     /// By term.
     seats: BTreeMap<Interval, PreparedSeat>,
     /// Whether the pads that the worker needs first are all at hand.
@@ -47,7 +51,7 @@ pub(crate) struct Epochs {
     /// Whether it may hold one of an epoch that is over, which cannot wait.
     sweep_now: bool,
     /// Seats that were left while their caches might still be written.
-    leaving: Vec<JoinHandle<()>>,
+    leaving: Vec<JoinHandle<bool>>,
     complaint: Option<String>,
 }
 
@@ -55,7 +59,7 @@ struct PreparedSeat {
     seat: Arc<Seat>,
     slice_file: Option<SliceFile>,
     /// The thread that derives and caches its pads, if the cache lacked any.
-    deriving: Option<JoinHandle<()>>,
+    deriving: Option<JoinHandle<bool>>,
 }
 
 impl Epochs {
@@ -80,11 +84,14 @@ impl Epochs {
         // A worker that has a copy of its slice has checked the whole roster before, and will at the next change.
         let has_slice = slice_file::list(&config.data_dir).is_ok_and(|copies| !copies.is_empty());
         if has_slice { roster_file.check_present() } else { roster_file.check() }?;
+        let derivers = Derivers::new(threads, config.data_dir.clone())?;
         let epochs = Self {
             keys,
             roster_file,
             data_dir: config.data_dir.clone(),
-            derivers: Arc::new(cores::pool("pads", threads, 19)?),
+            preparer: Preparer::new(config.worker, config.data_dir.clone(), derivers.clone()),
+            derivers,
+            approved: Vec::new(),
             seats: BTreeMap::new(),
             pads_ready: Arc::default(),
             next_look: Instant::now(),
@@ -124,18 +131,23 @@ impl Epochs {
     fn step(&mut self, worker: &Worker<Context>, seating: &Seating) {
         // This is read first, so that an epoch that it shows to be over has no seat left when it is swept.
         let oldest_live = worker.membership.oldest_live();
-        let (needed, configuration) =
-            (worker.membership.terms_needed(worker.now()), worker.membership.configuration());
-        let history = &configuration.history;
+        // Pads pass from a change that waits to one that is adopted, and on to its seat. If an adoption fell between
+        // these readings, none of them would claim the pads, and they would be erased.
+        let (waiting, history) = (worker.amendments.confirmed(), &worker.membership.configuration().history);
+        let needed = worker.membership.terms_needed(worker.now());
+        if worker.membership.configuration().history.next_place() != history.next_place() {
+            return;
+        }
         if Instant::now() >= self.next_look {
             self.next_look = Instant::now() + KEYS_PERIOD;
             let approved = self.keys.approved(history.charter().newest().terms().epoch + 1);
-            let prepared = approved.iter().filter(|next| self.keys.secrets(next).is_ok());
-            seating.prepare(prepared.map(Committee::fingerprint).collect());
-            seating.approve(approved.into_iter().map(Arc::new).collect());
+            self.approved = approved.into_iter().map(Arc::new).collect();
+            seating.approve(self.approved.clone());
         }
-        // New seats come first, as they take their pads from the old.
-        let mut outcome = Ok(());
+        // New seats take their pads from the old seats and from the preparer, so they come before either lets any go.
+        let mut changes = ComingChange::runs(history, oldest_live, waiting.as_deref());
+        changes.extend(self.approved.iter().filter_map(|next| ComingChange::handover(history, next)));
+        let mut outcome = self.begin(&changes, &worker.membership, history);
         for &term in &needed {
             if !self.seats.contains_key(&term) {
                 outcome = outcome.and(self.seat(seating, worker.membership.slice(), history, term));
@@ -146,6 +158,8 @@ impl Epochs {
             self.leaving.extend(prepared.deriving);
             self.unswept = true;
         }
+        outcome = outcome.and(self.preparer.retain(&changes));
+        seating.prepare(self.preparations(&changes, &worker.membership, history));
         let deriving = self.seats.values().next().and_then(|prepared| prepared.deriving.as_ref());
         self.pads_ready.store(deriving.is_none_or(JoinHandle::is_finished), Ordering::Relaxed);
 
@@ -153,8 +167,10 @@ impl Epochs {
         let erased_before = self.erased_below;
         outcome = outcome.and(self.erase_keys(oldest_live, history));
         self.sweep_now |= self.erased_below > erased_before;
+        let in_use = self.caches_in_use(worker, history);
+        outcome = outcome.and(self.preparer.erase_dropped(&in_use));
         if !history.adoptions().is_empty() {
-            outcome = outcome.and(self.sweep(self.seats.len() == needed.len()));
+            outcome = outcome.and(self.sweep(&in_use, self.seats.len() == needed.len()));
         }
 
         let complaint = outcome.err().map(|error| format!("{error:#}"));
@@ -181,12 +197,18 @@ impl Epochs {
         let roster = copy.map_or_else(|| self.roster_file.scan(history, term, &committee, slice), Ok)?;
         let seat = Arc::new(Seat::with_slice(committee, roster, secrets, slice)?);
         let (cache, meters) = (PadCache::of(&seat), seat.roster.meters().len());
-        let carry_over = || self.seats.values().map(|old| pads::carry_over(&old.seat, &seat)).max();
-        let carried = if cache.path(&self.data_dir).exists() { 0 } else { carry_over().unwrap_or(0) };
+        let from_seats = || self.seats.values().map(|old| pads::carry_over(&old.seat, &seat)).max();
+        let carry_over = || from_seats().unwrap_or(0).max(self.preparer.carry_over(&seat));
+        let carried = if cache.path(&self.data_dir).exists() { 0 } else { carry_over() };
         // A round replays its log without pads, so after a restart the two are read side by side.
         seating.take_seat(term, seat.clone());
         let is_cached = cache.load(&self.data_dir, &seat);
-        let deriving = if is_cached { None } else { Some(self.derive(cache, &seat, carried)?) };
+        // Until that is done reports are judged all the same, only more slowly.
+        let derive = || {
+            tracing::info!(meters, carried, "deriving the meters' pads");
+            self.derivers.start(cache, &seat)
+        };
+        let deriving = (!is_cached).then(derive).transpose()?;
         let took_ms = began.elapsed().as_millis();
         tracing::info!(from = term, epoch, operator = %seat.me.operator, meters, scanned, took_ms, "seated");
         if let Some(file) = slice_file.filter(|_| scanned)
@@ -198,26 +220,70 @@ impl Epochs {
         Ok(())
     }
 
-    /// Until that is done reports are judged all the same, only more slowly.
-    fn derive(&self, cache: PadCache, seat: &Arc<Seat>, carried: usize) -> std::io::Result<JoinHandle<()>> {
-        tracing::info!(meters = seat.roster.meters().len(), carried, "deriving the meters' pads");
-        let (seat, data_dir, pool) = (Arc::downgrade(seat), self.data_dir.clone(), self.derivers.clone());
-        std::thread::Builder::new().spawn(move || match cache.rebuild(&data_dir, &seat, &pool) {
-            Ok(true) => tracing::info!("the pads are ready"),
-            Ok(false) => {}
-            Err(error) => {
-                tracing::warn!(%error, "cannot write the pad cache, so the next start will be slow too")
+    /// Begins on the pads of each change that is new. One whose secrets this worker lacks is left for later.
+    fn begin(
+        &mut self,
+        changes: &[ComingChange],
+        membership: &Membership,
+        history: &History,
+    ) -> anyhow::Result<()> {
+        for change in changes.iter().filter(|change| membership.place_in(&change.committee).is_some()) {
+            if !self.preparer.has_begun(change)
+                && let Ok(secrets) = self.keys.secrets(&change.committee)
+            {
+                let seats = self.seats.values().map(|prepared| &prepared.seat);
+                self.preparer.begin(change, secrets, (history, &self.roster_file), seats)?;
             }
-        })
+        }
+        Ok(())
     }
 
-    /// Erases the pad caches and slices that no seat uses. Within an epoch, each stays until the next one is written.
-    fn sweep(&mut self, is_seated: bool) -> anyhow::Result<()> {
+    /// The changes that wait and that this worker is ready for. It needs no pads for a committee that it is not in.
+    ///
+    /// Rows wait while a handover's pads are being derived. Each adopted run adds to those, so a thief of the
+    /// utility's key could otherwise keep the handover from ever being ready.
+    fn preparations(
+        &self,
+        changes: &[ComingChange],
+        membership: &Membership,
+        history: &History,
+    ) -> Vec<Preparation> {
+        let preparation = |change: &ComingChange| match membership.place_in(&change.committee) {
+            Some(_) => self.preparer.preparation(change),
+            None => Some(Preparation {
+                change: change.digest,
+                committee: change.committee.clone(),
+                is_patient: false,
+            }),
+        };
+        let is_unready =
+            |it: &ComingChange| it.run.is_none() && self.preparer.has_begun(it) && preparation(it).is_none();
+        let rows_wait = changes.iter().any(is_unready);
+        let waits = |change: &&ComingChange| match &change.run {
+            Some(run) => !rows_wait && run.first().is_some_and(|first| first.place() == history.next_place()),
+            None => true,
+        };
+        changes.iter().filter(waits).filter_map(preparation).collect()
+    }
+
+    /// The caches to keep. That of an application is among them even before a restarted node has judged it again.
+    fn caches_in_use(&self, worker: &Worker<Context>, history: &History) -> Vec<PadCache> {
+        let (newest, applied) = (history.charter().newest(), worker.amendments.applied());
+        let applied = applied.filter(|applied| applied.application.head == history.next_place());
+        let waiting = applied.zip(worker.membership.place_in(newest)).and_then(|(applied, me)| {
+            let (keyset, roster, slices) = (newest.keyset(), applied.run.last()?.digest(), newest.slices());
+            Some(PadCache { keyset, roster, operator: me.operator, slice: me.slice, slices })
+        });
+        let seated = self.seats.values().map(|prepared| PadCache::of(&prepared.seat));
+        seated.chain(self.preparer.caches()).chain(waiting).collect()
+    }
+
+    /// Erases the pad caches and slices that nothing uses. Within an epoch, each stays until the next one is written.
+    fn sweep(&mut self, in_use: &[PadCache], is_seated: bool) -> anyhow::Result<()> {
         self.leaving.retain(|deriving| !deriving.is_finished());
         let is_quiet = is_seated && self.leaving.is_empty() && self.pads_ready.load(Ordering::Relaxed);
         if self.sweep_now || (self.unswept && is_quiet) {
-            let in_use: Vec<_> = self.seats.values().map(|prepared| PadCache::of(&prepared.seat)).collect();
-            pads::erase_except(&self.data_dir, &in_use)?;
+            pads::erase_except(&self.data_dir, in_use)?;
             let in_use = self.seats.values().filter_map(|prepared| prepared.slice_file);
             slice_file::remove_except(&self.data_dir, &Vec::from_iter(in_use))?;
             self.sweep_now &= !self.leaving.is_empty();

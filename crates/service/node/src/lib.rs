@@ -29,6 +29,7 @@ mod metrics;
 pub mod net;
 pub mod pads;
 mod participation;
+mod preparer;
 mod reach;
 mod register_source;
 mod registrar;

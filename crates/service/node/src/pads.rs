@@ -15,9 +15,11 @@ use rayon::ThreadPool;
 use rayon::prelude::*;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::sync::Weak;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
+use std::thread::JoinHandle;
 use zeroize::Zeroizing;
 
 const BLOCK_METERS: usize = 4096;
@@ -28,7 +30,7 @@ const LOADERS_MAX: usize = 8;
 type PadBlock = (Hash, Zeroizing<Vec<u8>>);
 
 /// Names one worker's cache.
-#[derive(Clone, Copy, Debug, borsh::BorshSerialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize)]
 pub struct PadCache {
     /// The committee's keyset.
     pub keyset: Hash,
@@ -116,20 +118,6 @@ impl PadCache {
         restored.into_inner() == meters
     }
 
-    /// Derives every pad that the seat lacks, and writes the cache. Gives up, and returns `false`, if the seat
-    /// is left meanwhile. The pool gets a block at a time, so a short job never waits behind a whole epoch's.
-    pub(crate) fn rebuild(&self, data_dir: &Path, seat: &Weak<Seat>, pool: &ThreadPool) -> io::Result<bool> {
-        let meters = seat.upgrade().map_or(0, |seat| seat.roster.meters().len());
-        for start in (0..meters).step_by(BLOCK_METERS) {
-            let Some(seat) = seat.upgrade() else { break };
-            let block = start..meters.min(start + BLOCK_METERS);
-            pool.install(|| block.into_par_iter().for_each(|slot| seat.warm(slot as Slot)));
-        }
-        let Some(seat) = seat.upgrade() else { return Ok(false) };
-        let pads = (0..meters).map(|slot| seat.keyring.get(slot as Slot).unwrap_or_default());
-        pool.install(|| self.write(data_dir, pads)).map(|()| true)
-    }
-
     fn open_block(&self, index: u32, (checksum, bytes): PadBlock) -> Option<Vec<Vec<Pad>>> {
         (checksum == self.checksum(index, &bytes)).then(|| wire::decode_versioned(&bytes).ok())?
     }
@@ -140,6 +128,53 @@ impl PadCache {
 
     fn digest(&self) -> Hash {
         wire::digest("gridsum/1 pad cache", self)
+    }
+}
+
+/// The threads that derive pads, in the time that all other work leaves.
+#[derive(Clone)]
+pub(crate) struct Derivers {
+    pool: Arc<ThreadPool>,
+    data_dir: PathBuf,
+    /// Two seats can have one cache, and must not write it at once.
+    writing: Arc<Mutex<()>>,
+}
+
+impl Derivers {
+    pub fn new(threads: NonZeroUsize, data_dir: PathBuf) -> anyhow::Result<Self> {
+        let pool = Arc::new(crate::cores::pool("pads", threads, 19)?);
+        Ok(Self { pool, data_dir, writing: Arc::default() })
+    }
+
+    /// Starts a thread that derives every pad that the seat lacks, and writes the cache. It returns whether it did.
+    pub fn start(&self, cache: PadCache, seat: &Arc<Seat>) -> io::Result<JoinHandle<bool>> {
+        let (derivers, seat) = (self.clone(), Arc::downgrade(seat));
+        std::thread::Builder::new().spawn(move || {
+            let outcome = derivers.rebuild(cache, &seat);
+            match &outcome {
+                Ok(true) => tracing::info!("the pads are ready"),
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot write the pad cache, so the next start will be slow too")
+                }
+            }
+            outcome.unwrap_or(false)
+        })
+    }
+
+    /// Gives up, and returns `false`, if the seat is left meanwhile. The pool gets a block at a time, so a short job
+    /// never waits behind a whole epoch's.
+    fn rebuild(&self, cache: PadCache, seat: &Weak<Seat>) -> io::Result<bool> {
+        let meters = seat.upgrade().map_or(0, |seat| seat.roster.meters().len());
+        for start in (0..meters).step_by(BLOCK_METERS) {
+            let Some(seat) = seat.upgrade() else { break };
+            let block = start..meters.min(start + BLOCK_METERS);
+            self.pool.install(|| block.into_par_iter().for_each(|slot| seat.warm(slot as Slot)));
+        }
+        let _turn = self.writing.lock();
+        let Some(seat) = seat.upgrade() else { return Ok(false) };
+        let pads = (0..meters).map(|slot| seat.keyring.get(slot as Slot).unwrap_or_default());
+        self.pool.install(|| cache.write(&self.data_dir, pads)).map(|()| true)
     }
 }
 

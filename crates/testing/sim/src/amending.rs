@@ -9,11 +9,12 @@ use crate::stock::{SCHEDULE, Stock};
 use crate::succession::ADOPTION;
 use crate::town::Term;
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use gridsum_node::worker::{Confirmation, Seating, Worker};
+use gridsum_node::worker::{Confirmation, Preparation, Seating, Worker};
 use gridsum_protocol::Interval;
 use gridsum_protocol::amendment::{Amendment, Change};
 use gridsum_protocol::application::Application;
 use gridsum_protocol::certificate::Ground;
+use gridsum_protocol::committee::Committee;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,11 +31,11 @@ pub(crate) fn start(machine: &Machine, host: &Arc<Host>, worker: &Arc<Worker<Mac
     let (host, worker) = (host.clone(), worker.clone());
     machine.child("epochs").spawn(async move |machine| {
         let mut seated = BTreeSet::from_iter(host.has_first_secrets().then_some(0));
-        approve(&host, &worker, &seating);
+        prepare(&worker, &seating, approve(&host, &worker, &seating));
         loop {
             machine.sleep(PERIOD).await;
             reseat(&host, &worker, &seating, &mut seated);
-            approve(&host, &worker, &seating);
+            prepare(&worker, &seating, approve(&host, &worker, &seating));
             if is_late_and_needed(&host) {
                 rejoin(&worker).await;
             }
@@ -51,8 +52,12 @@ pub(crate) fn start(machine: &Machine, host: &Arc<Host>, worker: &Arc<Worker<Mac
 
 /// Every operator comes to approve the handover, and some a rival too. A newcomer needs its committee from the start,
 /// to find its peers, and has no signature to give.
-fn approve(Host { plan, stock, index, .. }: &Host, worker: &Worker<Machine>, seating: &Seating) {
-    let Some(handover) = plan.handover else { return };
+fn approve(
+    Host { plan, stock, index, .. }: &Host,
+    worker: &Worker<Machine>,
+    seating: &Seating,
+) -> Vec<Arc<Committee>> {
+    let Some(handover) = plan.handover else { return Vec::new() };
     let adopted = worker.membership.configuration().history.adoptions().len();
     let rivals = stock.rivals.iter().zip(handover.backers).filter(|(_, backers)| {
         backers.contains(plan.hosts[*index].operator) && handover.rivals_at.is_some_and(|at| at <= adopted)
@@ -64,8 +69,24 @@ fn approve(Host { plan, stock, index, .. }: &Host, worker: &Worker<Machine>, sea
         && worker.now() + APPROVING_MS >= ORIGIN_MS + SCHEDULE.close(ADOPTION);
     let approved = rivals.into_iter().chain((is_due || plan.is_newcomer(*index)).then_some(next));
     let approved: Vec<_> = approved.cloned().collect();
-    seating.prepare(approved.iter().map(|committee| committee.fingerprint()).collect());
-    seating.approve(approved);
+    seating.approve(approved.clone());
+    approved
+}
+
+/// The stock's seats come with their pads, so a worker is prepared at once for every change that it knows of.
+fn prepare(worker: &Worker<Machine>, seating: &Seating, approved: Vec<Arc<Committee>>) {
+    let history = worker.membership.configuration().history;
+    let handover = |next: Arc<Committee>| {
+        (Amendment::handing_over(history.next_place(), next.file().clone()).digest(), next)
+    };
+    let applied = worker.amendments.applied().and_then(|applied| applied.application.run.last().copied());
+    let changes = approved
+        .into_iter()
+        .map(handover)
+        .chain(applied.map(|last| (last, history.charter().newest().clone())));
+    seating.prepare(
+        changes.map(|(change, committee)| Preparation { change, committee, is_patient: false }).collect(),
+    );
 }
 
 /// A newcomer that first starts after its epoch has looks like a machine that was rebuilt from a backup, so it sits out

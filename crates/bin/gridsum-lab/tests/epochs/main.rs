@@ -11,6 +11,7 @@ mod handing_in;
 mod liars;
 mod office;
 mod outages;
+mod pads;
 mod privacy;
 mod refusals;
 mod rosters;

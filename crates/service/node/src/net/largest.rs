@@ -152,6 +152,7 @@ fn largest_of_amendment(kind: AmendmentMessage) -> Vec<AmendmentMessage> {
             }),
             backings: vec![(motion, backing); MOTIONS_MAX],
             certificates: vec![certificate; MOTIONS_MAX],
+            confirmed: Some(any),
             prepared: vec![any; MOTIONS_MAX],
         })),
         AmendmentMessage::Certificate(_) => AmendmentMessage::Certificate(certificate),

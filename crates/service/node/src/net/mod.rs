@@ -190,14 +190,16 @@ pub struct Waiting {
     pub backings: Vec<(Motion, Backing)>,
     /// The certificates that it has for that interval.
     pub certificates: Vec<Certificate>,
-    /// The fingerprints of the coming committees whose secrets it has. Only its operator's lead worker heeds these.
+    /// The digest of the application whose pads it derives, since an honest operator has had grounds for it.
+    pub confirmed: Option<Hash>,
+    /// The changes whose pads it has on disk, each by its last amendment. A lead worker speaks for all its operator's.
     pub prepared: Vec<Hash>,
 }
 
 impl Waiting {
     /// Whether it is no longer than an honest worker's can be.
     pub(crate) fn is_within_limits(&self) -> bool {
-        let Self { application, backings, certificates, prepared } = self;
+        let Self { application, backings, certificates, prepared, confirmed: _ } = self;
         [backings.len(), certificates.len(), prepared.len()].iter().all(|count| *count <= MOTIONS_MAX)
             && application.iter().all(|application| application.run.len() <= RUN_AMENDMENTS_MAX)
             && certificates.iter().all(|certificate| certificate.backings.len() <= OPERATORS_MAX)

@@ -1,6 +1,6 @@
 //! Which committee and roster hold for an interval, and what that makes of this worker.
 
-use super::Confirmation;
+use super::{Confirmation, Preparation};
 use gridsum_aggregator::{Peer, Seat};
 use gridsum_protocol::committee::{self, Committee};
 use gridsum_protocol::datagram::{Response, Wanted};
@@ -69,8 +69,8 @@ pub struct Membership {
 /// What a worker needs, beside an approval, before it signs for a change.
 #[derive(Default)]
 pub(super) struct Grounds {
-    /// The fingerprints of the coming committees whose secrets it has on disk.
-    pub prepared: Vec<Hash>,
+    /// The changes whose pads it has on disk.
+    pub prepared: Vec<Preparation>,
     pub confirmation: Option<Confirmation>,
 }
 
@@ -201,8 +201,8 @@ impl Membership {
         self.approved.clone()
     }
 
-    /// The fingerprints of those whose secrets this worker has on disk.
-    pub(super) fn prepared(&self) -> Vec<Hash> {
+    /// The changes whose pads this worker has on disk.
+    pub(super) fn prepared(&self) -> Vec<Preparation> {
         self.grounds.borrow().prepared.clone()
     }
 

@@ -41,7 +41,7 @@ pub use clock::CLOCK_STEP_MS_MAX;
 pub use force_seal::ForceRefusal;
 pub use ingress::{Ingress, Intake, Relay, Reply, Responder, Stamp};
 pub use membership::{Configuration, Membership, WorkerIdentity, neighbours};
-pub use reconfiguration::{AmendmentDesk, Applied, Confirmation, SubmitError};
+pub use reconfiguration::{AmendmentDesk, Applied, Confirmation, Preparation, SubmitError};
 pub use router::Router;
 pub use seating::Seating;
 

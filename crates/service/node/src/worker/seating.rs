@@ -1,11 +1,11 @@
 //! The part of a worker's membership that rests on its operator's own files: its seats, and what it has approved.
 
-use super::Confirmation;
 use super::membership::Grounds;
+use super::{Confirmation, Preparation};
 use crate::net::Outbox;
 use gridsum_aggregator::Seat;
+use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::{Hash, Interval};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::watch;
@@ -39,9 +39,9 @@ impl Seating {
         self.approved.send_replace(committees);
     }
 
-    /// Says, by their fingerprints, which of those committees' secrets this worker has on disk.
-    pub fn prepare(&self, committees: Vec<Hash>) {
-        self.grounds.send_modify(|grounds| grounds.prepared = committees);
+    /// Says which of the changes that wait this worker has the pads for. Its lead worker signs for no other.
+    pub fn prepare(&self, changes: Vec<Preparation>) {
+        self.grounds.send_modify(|grounds| grounds.prepared = changes);
     }
 
     /// Says which application the operator has grounds for. Its lead worker signs for no other rows.

@@ -61,6 +61,7 @@ impl Attack for Filibuster {
                 application: self.applications.first().cloned(),
                 backings: backed.chain(invented).take(MOTIONS_MAX).map(|it| (it, back(plot, it))).collect(),
                 certificates: real.iter().map(|motion| self.forge_certificate(plot, *motion)).collect(),
+                confirmed: None,
                 prepared: Vec::new(),
             };
             let claim = Envelope::Amendment(AmendmentMessage::Waiting(Box::new(waiting)));

@@ -17,17 +17,24 @@ pub struct AmendmentDesk<E: Runtime> {
     services: Arc<Services<E>>,
     requests: mpsc::Sender<AmendmentRequest>,
     applied: watch::Receiver<Option<Arc<Applied>>>,
+    confirmed: watch::Receiver<Option<Arc<Applied>>>,
 }
 
 impl<E: Runtime> AmendmentDesk<E> {
     pub(in crate::worker) fn new(services: Arc<Services<E>>) -> (Self, DeskEnds) {
         let ((requests, receiver), (sender, applied)) = (mpsc::channel(QUEUE_MAX), watch::channel(None));
-        (Self { services, requests, applied }, DeskEnds { requests: receiver, applied: sender })
+        let ends = DeskEnds { requests: receiver, applied: sender, confirmed: watch::Sender::default() };
+        (Self { services, requests, applied, confirmed: ends.confirmed.subscribe() }, ends)
     }
 
     /// The application that waits here, if all its amendments have come. Another change may have taken its place.
     pub fn applied(&self) -> Option<Arc<Applied>> {
         self.applied.borrow().clone()
+    }
+
+    /// The last application that an honest operator has had grounds for. No other is worth deriving pads for.
+    pub fn confirmed(&self) -> Option<Arc<Applied>> {
+        self.confirmed.borrow().clone()
     }
 
     /// Reads an amendment from anyone, and submits it. One is taken at a time, and parties take turns, so all that
@@ -37,8 +44,9 @@ impl<E: Runtime> AmendmentDesk<E> {
         party: u64,
         bytes: Bytes,
     ) -> Result<Result<(), SubmitError>, DecodeError> {
-        let Self { services, requests, applied } = self;
-        let desk = Self { services: services.clone(), requests: requests.clone(), applied: applied.clone() };
+        let (services, requests) = (self.services.clone(), self.requests.clone());
+        let desk =
+            Self { services, requests, applied: self.applied.clone(), confirmed: self.confirmed.clone() };
         let submit = async move {
             let (application, amendment) = wire::decode_versioned(&bytes)?;
             Ok(desk.submit(application, amendment).await)
@@ -72,6 +80,7 @@ pub struct Applied {
 pub(in crate::worker) struct DeskEnds {
     pub(super) requests: mpsc::Receiver<AmendmentRequest>,
     pub(super) applied: watch::Sender<Option<Arc<Applied>>>,
+    pub(super) confirmed: watch::Sender<Option<Arc<Applied>>>,
 }
 
 /// An amendment that was handed in, and who waits for the answer.

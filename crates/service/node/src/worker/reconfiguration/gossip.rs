@@ -16,9 +16,10 @@ impl<E: Runtime> Reconfiguration<E> {
         let (head, votable) = (self.membership.configuration().history.next_place(), self.votable());
         let application = self.applied.borrow().as_ref().map(|applied| applied.application.clone());
         let certificates = self.pending.certificates.iter().filter(|it| votable.contains(&it.motion.last));
-        let prepared = self.membership.prepared().into_iter().filter(|_| self.membership.slice() > 0);
+        let prepared = self.prepared().into_iter().map(|preparation| preparation.change);
         let waiting = Waiting {
             application: application.filter(|application| application.head == head),
+            confirmed: self.confirmed.borrow().as_ref().map(|applied| applied.application.digest()),
             backings: self.signed.clone(),
             certificates: certificates.take(MOTIONS_MAX).cloned().collect(),
             prepared: prepared.take(MOTIONS_MAX).collect(),

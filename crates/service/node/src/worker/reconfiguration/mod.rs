@@ -3,6 +3,7 @@
 //! | step | file |
 //! |---|---|
 //! | The utility hands in an application, and its amendments. | `desk` |
+//! | Workers derive the pads that a change needs, and say when they have them. | `readiness` |
 //! | A lead worker signs for each change that its operator has grounds for. | `signing` |
 //! | Workers tell each other what waits, and five signatures make a certificate. | `gossip` |
 //! | A worker asks its peers for what it lacks. | `fetching` |
@@ -15,10 +16,12 @@ mod desk;
 mod fetching;
 mod gossip;
 mod pending;
+mod readiness;
 mod signing;
 
 pub use desk::{AmendmentDesk, Applied, SubmitError};
 pub(super) use pending::Amendments;
+pub use readiness::Preparation;
 pub use signing::Confirmation;
 
 use super::clock::MonotonicMs;
@@ -60,6 +63,8 @@ pub(super) struct Reconfiguration<E: Runtime> {
     applied: watch::Sender<Option<Arc<Applied>>>,
     /// Since when they have been.
     applied_since: UnixMs,
+    /// The last application that an honest operator was known to have grounds for, while it continues the history.
+    confirmed: watch::Sender<Option<Arc<Applied>>>,
     store: AmendmentStore<E>,
     pending: PendingChanges,
     /// The amendments that waited when peers were last told, from which the router answers them.
@@ -105,6 +110,7 @@ impl<E: Runtime> Reconfiguration<E> {
             peers,
             applied: desk.applied.clone(),
             applied_since: 0,
+            confirmed: desk.confirmed.clone(),
             store,
             pending,
             on_offer: watch::Sender::default(),
@@ -145,6 +151,7 @@ impl<E: Runtime> Reconfiguration<E> {
             }
             self.settle().await;
             self.tidy().await;
+            self.note_confirmation();
             let has_signed = self.sign().await;
             self.certify().await;
             // Peers hear first, so that a certificate reaches the voters no later than a proposal that rests on it.

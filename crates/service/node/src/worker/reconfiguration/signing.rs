@@ -1,7 +1,7 @@
 //! When a lead worker signs for a change.
 //!
-//! It signs anew for each interval, and only for what it has on disk. Its grounds come from its operator's own
-//! files, through [`crate::worker::Seating`].
+//! It signs anew for each interval, and only for what it has on disk, pads included. Its grounds come from its
+//! operator's own files, through [`crate::worker::Seating`].
 
 use super::{Configuration, Reconfiguration};
 use crate::Runtime;
@@ -9,7 +9,6 @@ use crate::net::MOTIONS_MAX;
 use gridsum_protocol::Hash;
 use gridsum_protocol::amendment::{Amendment, Change};
 use gridsum_protocol::certificate::{Ground, Motion};
-use gridsum_protocol::committee::Committee;
 use std::sync::Arc;
 
 /// That an operator has grounds for every row of an application, on the history that ends at its head.
@@ -31,13 +30,14 @@ impl<E: Runtime> Reconfiguration<E> {
         if self.services.now() >= charter.adoption_deadline(settled) || self.missing.is_some() {
             return false;
         }
-        let mut changes = Vec::from_iter(self.confirmed_rows());
+        let ready = self.ready_changes(committee);
+        let mut changes = Vec::from_iter(self.confirmed_rows().filter(|(last, _)| ready.contains(last)));
         // Only the committee in charge adopts the next, so that each handover verifies against the file before it.
         let approved = self.membership.approved().borrow().clone();
         for next in approved.iter().filter(|_| charter.is_newest_in_charge(settled)) {
-            if next.terms().may_follow(committee).is_ok() && self.is_ready_for(next) {
-                let handover = Arc::new(Amendment::handing_over(head, next.file().clone()));
-                let last = handover.digest();
+            let handover = Arc::new(Amendment::handing_over(head, next.file().clone()));
+            let last = handover.digest();
+            if next.terms().may_follow(committee).is_ok() && ready.contains(&last) {
                 match self.admit_amendment(handover).await {
                     Ok(()) => changes.push((last, Ground::Approval)),
                     Err(error) => self.raise(&error),
@@ -73,16 +73,5 @@ impl<E: Runtime> Reconfiguration<E> {
             && self.services.now() >= schedule.opening(settled)
             && !self.signed.iter().any(|(motion, _)| self.pending.get(&motion.last).is_some_and(is_rows));
         Some((applied.run.last().filter(|_| may_sign)?.digest(), ground))
-    }
-
-    /// Whether each worker that this operator has in the next committee has its secrets on disk. Otherwise a handover
-    /// could leave the new committee short of the very operators that signed for it.
-    fn is_ready_for(&self, next: &Committee) -> bool {
-        let Some(me) = next.operator_of(&self.membership.key().public()) else { return true };
-        let has_secrets = |slice| {
-            let heard = next.worker(me, slice).and_then(|worker| self.heard.get(&worker.link_key));
-            heard.is_some_and(|(_, waiting)| waiting.prepared.contains(&next.fingerprint()))
-        };
-        self.membership.prepared().contains(&next.fingerprint()) && (1..next.slices()).all(has_secrets)
     }
 }

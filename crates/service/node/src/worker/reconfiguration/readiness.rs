@@ -1,0 +1,97 @@
+//! Which changes are worth deriving pads for, and when enough workers have them for a lead worker to sign.
+//!
+//! What peers say here is unsigned, and none of it is needed for safety. A liar that claims pads only spares others
+//! the wait for it, and one that never claims them delays a change by a bounded time.
+
+use super::{Applied, Reconfiguration};
+use crate::Runtime;
+use crate::net::Waiting;
+use crate::worker::neighbours;
+use gridsum_protocol::Hash;
+use gridsum_protocol::committee::{self, Committee};
+use std::sync::Arc;
+
+/// That a worker has on disk all the pads that a change needs.
+#[derive(Clone, Debug)]
+pub struct Preparation {
+    /// The digest of the change's last amendment.
+    pub change: Hash,
+    /// The committee that will serve when the change first holds.
+    pub committee: Arc<Committee>,
+    /// Whether it still waits for that committee's other members. It does for as long again as its own pads took.
+    pub is_patient: bool,
+}
+
+impl<E: Runtime> Reconfiguration<E> {
+    /// Notes the application once its own operator has grounds for it, or `f + 1` others say that someone has.
+    ///
+    /// So an operator whose register lags derives the pads with the rest. It will have to serve the rows all the same.
+    pub(super) fn note_confirmation(&self) {
+        let history = self.membership.configuration().history;
+        let (newest, is_next) =
+            (history.charter().newest(), |it: &Arc<Applied>| it.application.head == history.next_place());
+        self.confirmed.send_if_modified(|confirmed| confirmed.take_if(|it| !is_next(it)).is_some());
+        let (applied, before) =
+            (self.applied.borrow().clone().filter(is_next), self.confirmed.borrow().clone());
+        let (Some(applied), Some(me)) = (applied, self.membership.place_in(newest)) else { return };
+        // Whether this operator's lead worker names an application, and how many other operators do.
+        let named_by = |applied: &Applied| {
+            let digest = Some(applied.application.digest());
+            let peers = neighbours(newest, me)
+                .filter(|(_, worker)| self.has_said(worker, |it| it.confirmed == digest));
+            let (own, others): (Vec<_>, Vec<_>) = peers.partition(|(peer, _)| peer.operator == me.operator);
+            (me.slice > 0 && !own.is_empty(), others.len())
+        };
+        // A run that is signed for may yet be adopted, so the utility cannot have its pads thrown away by replacing it.
+        let is_kept = |before: Arc<Applied>| {
+            before.application == applied.application
+                || named_by(&before).0
+                || self.wanted_motions().iter().any(|it| Some(&it.last) == before.application.run.last())
+        };
+        if before.is_some_and(is_kept) {
+            return;
+        }
+        let has_grounds =
+            self.membership.confirmation().is_some_and(|it| it.application == applied.application.digest());
+        let (by_lead, by_others) = named_by(&applied);
+        if has_grounds || by_lead || by_others >= newest.threshold().witnesses() {
+            self.confirmed.send_replace(Some(applied));
+        }
+    }
+
+    /// The changes that this worker has the pads for. A lead worker counts one only if all its operator's workers do.
+    pub(super) fn prepared(&self) -> Vec<Preparation> {
+        let mut prepared = self.membership.prepared();
+        prepared.retain(|Preparation { change, committee, .. }| {
+            let Some(me) = self.membership.place_in(committee).filter(|me| me.slice == 0) else {
+                return true;
+            };
+            let mut own = neighbours(committee, me).filter(|(peer, _)| peer.operator == me.operator);
+            own.all(|(_, worker)| self.has_said(worker, |waiting| waiting.prepared.contains(change)))
+        });
+        prepared
+    }
+
+    /// The changes that a lead worker of the committee in charge need wait no longer for.
+    ///
+    /// Five signers may include two liars, so the two honest operators that did not sign may be needed for every ack.
+    /// Waiting for all would give each a veto, so they are waited for only for a time. But newcomers give no signature,
+    /// and if more than `f` of them are unready the next committee cannot work, so that is waited out.
+    pub(super) fn ready_changes(&self, in_charge: &Committee) -> Vec<Hash> {
+        let me = self.membership.key().public();
+        let is_ready = |Preparation { change, committee, is_patient }: &Preparation| {
+            let is_prepared =
+                |lead: &committee::Worker| self.has_said(lead, |it| it.prepared.contains(change));
+            let others = committee.terms().members.iter().filter(|member| member.key != me);
+            let unready: Vec<_> =
+                others.filter(|member| !member.workers.first().is_some_and(is_prepared)).collect();
+            let newcomers = unready.iter().filter(|member| in_charge.operator_of(&member.key).is_none());
+            unready.is_empty() || (!is_patient && newcomers.count() <= committee.threshold().faults())
+        };
+        self.prepared().into_iter().filter(is_ready).map(|preparation| preparation.change).collect()
+    }
+
+    fn has_said(&self, worker: &committee::Worker, holds: impl FnOnce(&Waiting) -> bool) -> bool {
+        self.heard.get(&worker.link_key).is_some_and(|(_, waiting)| holds(waiting))
+    }
+}
