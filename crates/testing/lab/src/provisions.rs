@@ -106,7 +106,10 @@ impl Provisions {
         data_dir: &Path,
     ) -> Result<()> {
         let cache = self.pad_cache(worker);
-        link(&cache.path(&self.derived), &cache.path(data_dir))?;
+        // A node overwrites pads that it has done with, which through a link would spoil the cache.
+        let (source, target) = (cache.path(&self.derived), cache.path(data_dir));
+        make_way(&target)?;
+        fs::copy(&source, target).with_context(|| format!("cannot copy {}", source.display()))?;
         if let Some(whole) = &self.roster {
             return link(whole, roster);
         }
@@ -198,12 +201,18 @@ impl Provisions {
     }
 }
 
-/// Nodes only read these files, or replace them whole, so they can share them with the cache.
+/// Nodes only read rosters, or replace them whole, so they can share them with the cache.
 fn link(source: &Path, target: &Path) -> Result<()> {
-    target.parent().map_or(Ok(()), fs::create_dir_all)?;
-    let _ = fs::remove_file(target);
+    make_way(target)?;
     let linked = fs::hard_link(source, target).or_else(|_| fs::copy(source, target).map(drop));
     linked.with_context(|| format!("cannot copy {}", source.display()))
+}
+
+/// Makes a file's folder, and removes any file of that name, which may be a link to another.
+fn make_way(target: &Path) -> Result<()> {
+    target.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let _ = fs::remove_file(target);
+    Ok(())
 }
 
 /// Names all that the roster depends on.
