@@ -59,7 +59,7 @@ No promise limits these, but a meter's battery and an operator would notice.
   A meter asks one relay at a time, up to 30 s apart, and a lying relay uses up its turn, which would explain it. We did not trace a single meter.
 - Totals came 10 s after the healing in run 5, where the wiped nodes led the first two views, and 17 s after it in run 6, where most reports were still to be certified.
 
-One message misleads. In run 3 every honest node logged, as an error, that `operator 4 speaks 97` and that whoever has the lower number must upgrade. The liars had sent junk.
+One message misled. In run 3 every honest node logged, as an error, that `operator 4 speaks 97` and that whoever has the lower number must upgrade. The liars had sent junk. It now says that it cannot tell the two apart.
 
 ## Repeated on a later build
 

@@ -78,12 +78,14 @@ impl Contacts {
             .collect();
         let others: Vec<_> = others
             .iter()
-            .map(|(operator, protocol)| format!("operator {operator} speaks {protocol}"))
+            .map(|(operator, protocol)| {
+                format!("operator {operator} sends what claims to be protocol {protocol}")
+            })
             .collect();
         (!others.is_empty()).then(|| {
             format!(
-                "this is gridsum {}, which speaks peer protocol {PEER_PROTOCOL}, but {}; whoever has the lower \
-                 number must upgrade",
+                "this is gridsum {}, which speaks peer protocol {PEER_PROTOCOL}, but {}; that is either junk \
+                 or another version, so compare versions with them, and upgrade the older if they differ",
                 env!("CARGO_PKG_VERSION"),
                 others.join(", ")
             )

@@ -121,7 +121,12 @@ fn a_peer_of_another_protocol_is_named_for_as_long_as_it_speaks_it() {
             let seen: Vec<_> = status.peers.iter().map(|it| (it.up, it.other_protocol)).collect();
             assert_eq!(seen, [(false, Some(protocol)), (false, None), (false, None)]);
             let trouble = status.trouble.unwrap();
-            assert!(trouble.contains(&format!("but operator 2 speaks {protocol};")), "{trouble}");
+            assert!(
+                trouble.contains(&format!(
+                    "but operator 2 sends what claims to be protocol {protocol}; that is either junk"
+                )),
+                "{trouble}"
+            );
 
             peer.wait(3_000).await;
             assert!(!peer.worker.readiness().unwrap_err().contains("speaks"));
