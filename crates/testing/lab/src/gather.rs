@@ -10,6 +10,7 @@ use axum::extract::{Path as Segment, State};
 use axum::http::{HeaderMap, StatusCode};
 use futures::StreamExt;
 use gridsum_client::access::Access;
+use gridsum_protocol::Interval;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::net::SocketAddr;
@@ -62,6 +63,17 @@ impl Gatherer {
         (1..=self.inbox.parts).filter(|part| !received.contains_key(&(part % self.inbox.parts))).collect()
     }
 
+    /// The last interval that any part has an outcome for.
+    pub fn last_interval(&self) -> Result<Option<Interval>> {
+        let mut last = None;
+        for (path, _) in self.inbox.received.borrow().values() {
+            for row in csv::Reader::from_path(path)?.deserialize::<Timing>() {
+                last = last.max(Some(row.with_context(|| path.display().to_string())?.interval));
+            }
+        }
+        Ok(last)
+    }
+
     /// The figures of the parts received, taken together.
     pub fn figures(&self) -> Result<FleetFigures> {
         let (mut readings, mut waits) = (0, Vec::new());
@@ -84,6 +96,7 @@ impl Gatherer {
 
 #[derive(serde::Deserialize)]
 struct Timing {
+    interval: Interval,
     sent_ms: i64,
     outcome: String,
     outcome_ms: Option<i64>,

@@ -71,6 +71,11 @@ impl Observer {
         }
     }
 
+    /// Neither waits for nor reports any interval after this one.
+    pub fn end_with(&mut self, last: Interval) {
+        self.intervals.truncate(usize::try_from(last.saturating_add(1)).unwrap_or(usize::MAX));
+    }
+
     /// Stops, and returns what was seen of each interval.
     pub fn finish(mut self) -> Vec<Observed> {
         self.tasks.abort_all();

@@ -111,13 +111,14 @@ impl Placement {
     }
 }
 
-/// Reads a committee file, or fetches it if `source` is a node's URL.
+/// Reads a committee file, or fetches it if `source` is a node's URL. That may end in `?epoch=E`.
 pub async fn committee(source: &str) -> Result<Arc<Committee>> {
     if !source.contains("://") {
         return read_committee(source.as_ref()).map(Arc::new);
     }
     let http = Access::default().client()?.timeout(Duration::from_secs(10)).build()?;
-    let url = format!("{}/v1/committee", source.trim_end_matches('/'));
+    let (node, query) = source.split_at(source.find('?').unwrap_or(source.len()));
+    let url = format!("{}/v1/committee{query}", node.trim_end_matches('/'));
     let deadline = Instant::now() + COMMITTEE_PATIENCE;
     loop {
         match async { http.get(&url).send().await?.error_for_status()?.bytes().await }.await {
@@ -142,6 +143,8 @@ pub struct Detachment<'a> {
     pub program: &'a Path,
     /// The gatherer's URL, if there is one.
     pub upload: Option<&'a str>,
+    /// Its number among the gatherer's parts, if that is not its own.
+    pub upload_as: Option<usize>,
 }
 
 impl Detachment<'_> {
@@ -202,7 +205,8 @@ impl Detachment<'_> {
         let own = figures.own.get_or_insert_default();
         own.gateways = gateways.stop()?;
         if let Some(url) = self.upload {
-            gather::upload(url, part.index, &path, own, left_for_uploads(clock, self.scenario)).await?;
+            let number = self.upload_as.unwrap_or(part.index);
+            gather::upload(url, number, &path, own, left_for_uploads(clock, self.scenario)).await?;
         }
         let _ = timeout(STRAGGLERS, running_fleet.idle()).await;
         Ok(figures)
@@ -210,10 +214,13 @@ impl Detachment<'_> {
 }
 
 /// Watches a committee and writes the rest of the record. With `gather`, it also receives that many parts.
+///
+/// With `ends_with_parts`, the record ends at the last interval that those played, which may be before the scenario's.
 pub async fn observe(
     scenario: &Scenario,
     committee: Arc<Committee>,
     gather: Option<(SocketAddr, usize)>,
+    ends_with_parts: bool,
     out: &Path,
 ) -> Result<Ending> {
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
@@ -224,16 +231,22 @@ pub async fn observe(
         None => None,
     };
     let (everyone, deadline_ms) = (committee.threshold().operators().collect(), scenario.deadline_ms());
-    let observer = Observer::start(committee, scenario.script.intervals)?;
-    let mut complete =
-        timeout(clock.until(deadline_ms), observer.complete(OperatorSet::default())).await.is_ok();
-    let mut fleet = FleetFigures::default();
+    let mut observer = Observer::start(committee, scenario.script.intervals)?;
+    let (mut complete, mut fleet) = (true, FleetFigures::default());
+    if !ends_with_parts {
+        complete = timeout(clock.until(deadline_ms), observer.complete(OperatorSet::default())).await.is_ok();
+    }
     if let Some(mut gatherer) = gatherer {
         if timeout(left_for_uploads(clock, scenario), gatherer.complete()).await.is_err() {
             tracing::error!("parts {:?} never sent their outcomes", gatherer.missing());
             complete = false;
         }
         fleet = gatherer.figures()?;
+        if ends_with_parts {
+            observer.end_with(gatherer.last_interval()?.unwrap_or(0));
+            complete &=
+                timeout(clock.until(deadline_ms), observer.complete(OperatorSet::default())).await.is_ok();
+        }
     }
     let _ = timeout(STRAGGLERS, observer.complete(everyone)).await;
 

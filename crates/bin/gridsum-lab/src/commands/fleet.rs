@@ -37,6 +37,9 @@ pub struct Args {
     /// Also send the outcomes to `gridsum-lab lab observe --gather` at this URL
     #[arg(long, value_name = "URL")]
     upload: Option<String>,
+    /// Send them as this one of the observer's --parts, where several fleets play one after another [default: I]
+    #[arg(long, value_name = "NUMBER", requires = "upload")]
+    upload_as: Option<usize>,
     #[command(flatten)]
     transport: Transport,
     /// Play the meters that have no row as hacked, at their worst just before each cutoff
@@ -71,8 +74,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let upload = args.upload.as_deref();
     let batching = Batching { linger: Duration::from_millis(args.linger_ms), ..Batching::default() };
     let (program, transport) = (&std::env::current_exe()?, args.transport);
-    let detachment =
-        Detachment { scenario: &scenario, part: args.part, transport, batching, program, upload };
+    let detachment = Detachment {
+        scenario: &scenario,
+        part: args.part,
+        transport,
+        batching,
+        program,
+        upload,
+        upload_as: args.upload_as,
+    };
     lab::until_interrupted(async {
         let figures = detachment.play(fleet, hacked, remote::committee(committee).await?, out).await?;
         if args.json {

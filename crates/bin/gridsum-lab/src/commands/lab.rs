@@ -20,6 +20,11 @@ pub enum Step {
     Observe(Observe),
     /// Write the utility's key, and the roster as CSV, for `gridsum roster change` and for registers.
     Utility(Utility),
+    /// Print the committee file that a node serves, waiting up to five minutes for it.
+    Committee {
+        /// The node's URL. End it with `?epoch=E` for another epoch than the current one
+        url: String,
+    },
     /// Flood a committee on this machine with junk.
     Flood(flood::Args),
     /// Besiege a committee on this machine with reads, from many addresses, and take few of the responses.
@@ -79,6 +84,9 @@ pub struct Observe {
     /// How many parts to wait for
     #[arg(long, requires = "gather")]
     parts: Option<usize>,
+    /// End the record with the last interval that the parts played, if the scenario has more
+    #[arg(long, requires = "gather")]
+    end_with_parts: bool,
     /// Print the summary as JSON
     #[arg(long)]
     json: bool,
@@ -100,6 +108,10 @@ pub fn run(step: Step) -> anyhow::Result<ExitCode> {
         Step::Prepare(args) => prepare(args),
         Step::Observe(args) => observe(&args),
         Step::Utility(args) => utility(&args),
+        Step::Committee { url } => lab::until_interrupted(async {
+            print!("{}", remote::committee(&url).await?.to_toml());
+            Ok(ExitCode::SUCCESS)
+        }),
         Step::Flood(args) => flood::run(args),
         Step::Siege(args) => super::siege::run(&args),
         Step::Tether { parent, arguments } => match gridsum_lab::testbed::tether(parent, &arguments)? {},
@@ -136,7 +148,14 @@ fn observe(args: &Observe) -> anyhow::Result<ExitCode> {
     lab::until_interrupted(async {
         let committee = remote::committee(&args.committee).await?;
         let scenario = Scenario::load(&args.scenario_dir, committee.threshold())?;
-        let ending = remote::observe(&scenario, committee, args.gather.zip(args.parts), &args.out).await?;
+        let ending = remote::observe(
+            &scenario,
+            committee,
+            args.gather.zip(args.parts),
+            args.end_with_parts,
+            &args.out,
+        )
+        .await?;
         lab::print_ending(&ending, args.json)?;
         Ok(ExitCode::SUCCESS)
     })
