@@ -105,12 +105,14 @@ pub enum Objection {
     OverLimit,
     /// The operator approved the row, but was shown a larger district than this run would leave.
     PartOfApproval,
+    /// More rows would have been enrolled, in all, than the operator allows its node to hold.
+    OverCeiling,
 }
 
 impl Objection {
     /// Whether the operator can overrule it by approving the row.
     pub fn yields_to_approval(self) -> bool {
-        !matches!(self, Self::NoChange | Self::Repeated | Self::RosterFull)
+        !matches!(self, Self::NoChange | Self::Repeated | Self::RosterFull | Self::OverCeiling)
     }
 }
 
@@ -129,6 +131,7 @@ impl std::fmt::Display for Objection {
             Self::StillRegistered => "STILL IN THE REGISTER",
             Self::OverLimit => "the district has changed as much as it may without approval",
             Self::PartOfApproval => "APPROVED FOR A LARGER DISTRICT THAN THESE ROWS LEAVE",
+            Self::OverCeiling => "the operator must first raise `roster_rows_max` in its node's settings",
         })
     }
 }

@@ -30,6 +30,9 @@ pub struct Config {
     /// Whether, having no register, to sign for rows on the utility's word alone, within the limits.
     #[serde(default)]
     pub take_utilitys_word: bool,
+    /// The node signs for no row once this many have ever been enrolled. By default half as many again as the first
+    /// roster has, or three million if that is more.
+    pub roster_rows_max: Option<u64>,
     /// Which of the operator's workers this is.
     #[serde(default)]
     pub worker: Slice,

@@ -24,6 +24,7 @@ const PERIOD: Duration = Duration::from_millis(100);
 pub(crate) struct Registrar {
     source: Option<RegisterSource>,
     takes_utilitys_word: bool,
+    rows_max: Option<u64>,
     approvals: ApprovalFolder,
     first_roster: FirstRoster,
     data_dir: PathBuf,
@@ -63,6 +64,7 @@ impl Registrar {
         Ok(Self {
             source: RegisterSource::of(config)?,
             takes_utilitys_word: config.take_utilitys_word,
+            rows_max: config.roster_rows_max,
             approvals: ApprovalFolder::beside(&config.key_file),
             first_roster: FirstRoster::new(config, first),
             data_dir: config.data_dir.clone(),
@@ -141,8 +143,10 @@ impl Registrar {
             Ok(judgement) => (applied.zip(judgement), None),
             Err(error) => (None, Some(error)),
         };
-        let review = judged.as_ref().map(|(_, judgement)| &judgement.review).filter(|it| !it.rows.is_empty());
-        let rows_waiting = review.map_or(0, |review| review.rows.len());
+        let review =
+            judged.as_ref().map(|(_, judgement)| &judgement.review).filter(|it| it.rows_waiting() > 0);
+        let rows_waiting = review.map_or(0, Review::rows_waiting);
+        let advice = review.and_then(|review| review.ceiling.advice());
         let error = error.or(Review::write(review, &self.data_dir).err()).map(|error| format!("{error:#}"));
 
         // An application that another change has overtaken is judged only so that its rows can still be approved.
@@ -160,6 +164,7 @@ impl Registrar {
             }
             if rows_waiting > 0 && rows_waiting != findings.rows_waiting {
                 tracing::warn!(rows_waiting, "rows wait for this operator; run `gridsum roster review`");
+                advice.iter().for_each(|advice| tracing::warn!("{advice}"));
             }
             findings.opinion = opinion.map(|opinion| wire::encode_versioned(&opinion).into());
             (findings.rows_waiting, findings.judging_error) = (rows_waiting, error);
@@ -182,7 +187,14 @@ impl Registrar {
                 Err(anyhow::anyhow!("the utility has applied for something other than rows"))
             }
         });
-        let case = Case { first: &first, adopted: &adopted, rule, approvals: &approvals, basis };
+        let case = Case {
+            first: &first,
+            adopted: &adopted,
+            rule,
+            approvals: &approvals,
+            basis,
+            rows_max: self.rows_max,
+        };
         let mut judgement = judge(&case, &run.collect::<Result<Vec<_>, _>>()?);
         judgement.review.register_error = self.findings.borrow().register_error.clone();
         Ok(judgement)

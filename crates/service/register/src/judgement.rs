@@ -1,7 +1,7 @@
 //! Which rows of an application a node signs for by itself.
 
 use crate::allowance::Ledger;
-use crate::{Approval, Register, Review, RowChange, WaitingRow};
+use crate::{Approval, Ceiling, Register, Review, RowChange, WaitingRow};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::amendment::{Change, RosterChange};
 use gridsum_protocol::application::Objection;
@@ -22,6 +22,8 @@ pub struct Case<'a> {
     pub approvals: &'a [Approval],
     /// What else it goes by.
     pub basis: Basis<'a>,
+    /// The most rows that may ever have been enrolled, if the operator has set that.
+    pub rows_max: Option<u64>,
 }
 
 /// What confirms a row that no person has approved.
@@ -54,7 +56,8 @@ pub fn judge<'a>(case: &Case<'a>, run: &[&'a RosterChange]) -> Judgement {
     let ledger = Ledger::replay(case.first, case.adopted, case.approvals, counts_additions);
     let meters = ledger.registry.sizes().values().sum();
     let (named, opened, taken) = Default::default();
-    let mut hearing = Hearing { case, ledger: &ledger, named, meters, opened, taken };
+    let ceiling = Ceiling::of(case);
+    let mut hearing = Hearing { case, ledger: &ledger, ceiling, named, meters, opened, taken };
     let (mut ground, rows) =
         (Ground::Register, Vec::from_iter(run.iter().flat_map(|it| RowChange::all_of(it))));
     let hear = |row: &RowChange<'a>| hearing.hear(*row).map(|needed| ground = ground.max(needed)).err();
@@ -70,7 +73,7 @@ pub fn judge<'a>(case: &Case<'a>, run: &[&'a RosterChange]) -> Judgement {
         **piece == RosterChange::default() || piece.enrol.iter().any(|rows| rows.meters.is_empty())
     };
     let signs = !run.is_empty() && !run.iter().any(is_padded) && objections.iter().all(Option::is_none);
-    let review = Review::new(case.adopted.len() as u64, case.rule, waiting, &ledger);
+    let review = Review::new(case.adopted.len() as u64, case.rule, waiting, &ledger, hearing.ceiling);
     Judgement { ground: signs.then_some(ground), objections, review }
 }
 
@@ -78,6 +81,7 @@ pub fn judge<'a>(case: &Case<'a>, run: &[&'a RosterChange]) -> Judgement {
 struct Hearing<'a, 'b> {
     case: &'b Case<'a>,
     ledger: &'b Ledger<'a>,
+    ceiling: Ceiling,
     named: HashSet<MeterId>,
     /// How many meters the roster would have. Removals are left out, since they may be adopted later or never.
     meters: u64,
@@ -110,6 +114,10 @@ impl<'a> Hearing<'a, '_> {
             let is_move = record.zip(row.district()).is_some_and(|(record, to)| record.district != to);
             self.hear_unattended(row, is_move)?
         };
+        // There is at most one removal for each enrolment, so removals need no limit, and a stolen key can always go.
+        if row.district().is_some() && !self.ceiling.admit() {
+            return Err(Objection::OverCeiling);
+        }
         self.meters += u64::from(enrolled.is_none());
         self.opened.extend(new_district);
         Ok(ground)

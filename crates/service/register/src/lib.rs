@@ -8,6 +8,7 @@
 
 mod allowance;
 mod approval;
+mod ceiling;
 mod judgement;
 mod register;
 mod review;
@@ -16,6 +17,7 @@ mod row;
 
 pub use allowance::{Allowance, UNATTENDED_PERCENT};
 pub use approval::{Approval, ApprovalFolder};
+pub use ceiling::Ceiling;
 pub use judgement::{Basis, Case, Judgement, judge};
 pub use register::Register;
 pub use review::{Review, WaitingRow};

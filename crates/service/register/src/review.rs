@@ -1,7 +1,7 @@
 //! What waits for a person at one node. The node writes it to its data folder, and the operator's commands read it.
 
 use crate::allowance::Ledger;
-use crate::{Approval, RowChange};
+use crate::{Approval, Ceiling, RowChange};
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_files::Draft;
@@ -27,6 +27,8 @@ pub struct Review {
     pub rows: Vec<WaitingRow>,
     /// For every district, its meters, and how many rows have counted against its allowance.
     pub districts: BTreeMap<String, (u64, u64)>,
+    /// How the application stands against the operator's limit on rows, which no approval lifts.
+    pub ceiling: Ceiling,
     /// Why the register cannot be read, if it cannot.
     pub register_error: Option<String>,
 }
@@ -45,12 +47,18 @@ pub struct WaitingRow {
 }
 
 impl Review {
-    pub(crate) fn new(seen: u64, rule: Rule, rows: Vec<WaitingRow>, ledger: &Ledger) -> Self {
+    pub(crate) fn new(
+        seen: u64,
+        rule: Rule,
+        rows: Vec<WaitingRow>,
+        ledger: &Ledger,
+        ceiling: Ceiling,
+    ) -> Self {
         let spent = |name| ledger.allowances.get(name).map_or(0, |allowance| allowance.spent);
         let sizes = ledger.registry.sizes().iter();
         let districts = sizes.map(|(name, size)| ((*name).to_owned(), (*size, spent(name)))).collect();
         let Rule { meters_min, coverage_min_percent } = rule;
-        Self { seen, meters_min, coverage_min_percent, rows, districts, register_error: None }
+        Self { seen, meters_min, coverage_min_percent, rows, districts, ceiling, register_error: None }
     }
 
     /// The review in a node's data folder. There is none unless rows wait.
@@ -74,6 +82,11 @@ impl Review {
                 .or_else(|e| (e.kind() == ErrorKind::NotFound).then_some(()).ok_or(e)),
         };
         written.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// How many rows wait for the operator, whether for an approval or for a higher limit.
+    pub fn rows_waiting(&self) -> usize {
+        self.rows.len() + self.ceiling.held_back as usize
     }
 
     /// The committee's minimums.

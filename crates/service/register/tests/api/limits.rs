@@ -94,3 +94,24 @@ fn not_even_a_person_can_approve_more_districts_than_a_roster_holds() {
     operator.approve(&rows);
     assert_eq!(operator.offer(Basis::Nothing, &rows)[DISTRICTS_MAX - 2..], [None, Some(RosterFull)]);
 }
+
+#[test]
+fn a_register_that_the_utility_feeds_cannot_grow_the_history_past_the_operators_ceiling() {
+    let mut operator = Operator::new(&[("Harbour", 100)]);
+    let additions =
+        |meters: std::ops::Range<u64>| Vec::from_iter(meters.map(|it| (it, Some(("Harbour", 2)))));
+    assert_eq!(operator.judge(Basis::Nothing, &[]).review.ceiling.rows_max, 3_000_000);
+    operator.rows_max = Some(110);
+    assert_eq!(offer(&mut operator, &additions(500..512))[9..], [None, Some(OverCeiling), Some(OverCeiling)]);
+
+    // A removal still passes, but gives no room back, and neither new keys nor an approval get round the limit.
+    assert_eq!(offer(&mut operator, &removals([500])), [None]);
+    assert_eq!(offer(&mut operator, &additions(0..1)), [Some(OverCeiling)]);
+    operator.approve(&additions(510..512));
+    let review = operator.judge(Basis::Nothing, &additions(510..512)).review;
+    assert_eq!((review.rows.len(), review.rows_waiting()), (0, 2));
+    assert!(review.ceiling.advice().unwrap().contains("set `roster_rows_max` to 112 or more"));
+
+    operator.rows_max = Some(112);
+    assert_eq!(operator.offer(Basis::Nothing, &additions(510..512)), [None, None]);
+}

@@ -20,6 +20,7 @@ pub struct Operator {
     first: Roster,
     pub adopted: Vec<Change>,
     approvals: Vec<Approval>,
+    pub rows_max: Option<u64>,
 }
 
 impl Operator {
@@ -28,13 +29,24 @@ impl Operator {
         let meters = districts.iter().zip(0..).flat_map(|(&(name, size), position)| {
             (0..size).map(move |meter| (name, enrolment(1000 * position + meter, OWN_KEYS)))
         });
-        Self { first: Roster::new(meters).unwrap(), adopted: Vec::new(), approvals: Vec::new() }
+        Self {
+            first: Roster::new(meters).unwrap(),
+            adopted: Vec::new(),
+            approvals: Vec::new(),
+            rows_max: None,
+        }
     }
 
     pub fn judge_pieces(&self, basis: Basis, run: &[RosterChange]) -> Judgement {
         let adopted: Vec<_> = self.adopted.iter().collect();
-        let case =
-            Case { first: &self.first, adopted: &adopted, rule: RULE, approvals: &self.approvals, basis };
+        let case = Case {
+            first: &self.first,
+            adopted: &adopted,
+            rule: RULE,
+            approvals: &self.approvals,
+            basis,
+            rows_max: self.rows_max,
+        };
         judge(&case, &Vec::from_iter(run))
     }
 

@@ -50,7 +50,7 @@ pub fn review(args: &Args) -> anyhow::Result<ExitCode> {
             println!("{}", if args.json { effects.to_json().to_string() } else { effects.to_text()? });
         }
         (_, None) if args.json => println!("{}", json!({ "rows": [] })),
-        (_, None) => println!("No rows wait for you."),
+        (_, None) => println!("No rows wait for your approval."),
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -82,6 +82,9 @@ impl Args {
         let leave_out = self.leave_out.as_deref().map_or(Ok(Vec::new()), roster_csv::read_rows)?;
         let leave_out: HashSet<_> = leave_out.iter().map(|row| row.meter).collect();
         let mut review = Review::read(&config.data_dir)?;
+        if let Some(advice) = review.as_ref().and_then(|review| review.ceiling.advice()) {
+            eprintln!("warning: {advice}.");
+        }
         review.iter_mut().for_each(|review| review.rows.retain(|row| !leave_out.contains(&row.meter)));
         Ok((config, review.filter(|review| !review.rows.is_empty())))
     }
