@@ -63,7 +63,7 @@ async fn wait(next: &Committee, waiting: &Waiting) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(
         waiting.until(&reader, &mut history, |history| handover(history).is_some()).await,
         "it is not adopted yet, and still may be. An operator's node signs once it has approved the committee, \
-         and each of its workers in that committee is running and has the new keys"
+         and each of its workers in that committee is running and has derived the new pads"
     );
     let ours = handover(&history).filter(|handover| handover.committee.terms == *next.terms());
     let Some(adoption) =

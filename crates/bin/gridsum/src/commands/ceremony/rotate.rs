@@ -59,7 +59,7 @@ impl Rotating {
             json!({ "epoch": epoch, "fingerprint": fingerprint, "file": file }),
             format!(
                 "Epoch {epoch} has new keys, and the fingerprint {fingerprint}.\nYour node signs for the handover \
-                 once each of its workers has them, and `gridsum epoch wait {}` shows it adopted.",
+                 once each of its workers has its pads, and `gridsum epoch wait {}` shows it adopted.",
                 file.display()
             ),
         );
