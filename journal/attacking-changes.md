@@ -44,6 +44,6 @@ A row is now limited to 1 MiB, and lines without keys to four million.
 ## Left as it is
 
 A register that the utility feeds can add meters without limit, since a roll-out must. With them the utility reads homes and starves districts of coverage, as the design admits. It can also grow the roster past the nodes' memory,
-by 2.7 million rows an interval, and no removal takes those rows out of the history. A ceiling in each operator's settings would close that last one, and was not built.
+by 2.7 million rows an interval, and no removal takes those rows out of the history. [A ceiling](certified-changes.md#the-ceiling) in each operator's settings has since closed that last one.
 
 The utility can also replace its application without end, and each node then fetches, checks and writes every new one. Memory and disk stay bounded. What that costs a round under full load was not measured.
