@@ -3,10 +3,12 @@
 use crate::deployment::{Deployment, eventually, own_keys, reports, row};
 use crate::support::Guarded;
 use crate::workers::cross;
+use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::committee::Committee;
 use rustix::process::{Pid, Signal, kill_process};
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 #[test]
 fn the_roster_and_the_committee_change_with_two_of_seven_down_at_every_step() {
@@ -43,11 +45,7 @@ fn the_roster_and_the_committee_change_with_two_of_seven_down_at_every_step() {
 fn a_wholly_new_committee_can_start_after_the_old_one_has_retired() {
     let mut it = Deployment::start();
     let new = it.ceremony("epoch1", &[11, 12, 13, 14], 1, "--after epoch0");
-    for operator in 1..=4 {
-        let approve = format!("epoch approve epoch1/committee.toml --dir op{operator}");
-        it.run(0, &format!("{approve} --fingerprint {}", new.fingerprint()));
-    }
-    let from = it.handover("epoch1");
+    let from = hand_over_to_newcomers_who_then_vanish(&mut it, &new);
     eventually("the old keys to be erased", || (1..=4).all(|operator| is_erased(&it, operator)));
     (11..=14).for_each(|operator| it.start_node((operator, 0)));
     it.publication(from).verify(&new).unwrap();
@@ -62,10 +60,7 @@ fn a_utility_that_looks_only_after_the_handover_learns_of_it_from_the_old_commit
     let mut said = BufReader::new(utility.0.stderr.take().unwrap()).lines();
     assert!(said.any(|line| line.unwrap().contains("Waiting")));
     kill_process(Pid::from_child(&utility.0), Signal::STOP).unwrap();
-    for operator in 1..=4 {
-        let approve = format!("epoch approve epoch1/committee.toml --dir op{operator}");
-        it.run(0, &format!("{approve} --fingerprint {}", new.fingerprint()));
-    }
+    hand_over_to_newcomers_who_then_vanish(&mut it, &new);
     eventually("the old keys to be erased", || is_erased(&it, 1));
     kill_process(Pid::from_child(&utility.0), Signal::CONT).unwrap();
     assert!(utility.0.wait().unwrap().success(), "{:?}", said.last());
@@ -93,6 +88,28 @@ fn an_old_epochs_pads_are_erased_even_without_the_next_keys_and_after_a_failure(
     it.write("op2/data/pads/left", String::new());
     std::fs::remove_dir_all(&stubborn).unwrap();
     eventually("another try", || it.files("op2/data/pads", "").len() == 1);
+}
+
+/// A handover waits until newcomers have their pads. Once it is adopted they are killed, and their folders are put back
+/// as they were before their first start. Returns the new committee's first interval.
+fn hand_over_to_newcomers_who_then_vanish(it: &mut Deployment, new: &Committee) -> Interval {
+    for operator in 11..=14 {
+        let folders = [format!("op{operator}"), format!("unused{operator}")].map(|name| it.path(&name));
+        assert!(Command::new("cp").arg("-Rp").args(folders).status().unwrap().success());
+        it.start_node((operator, 0));
+    }
+    for operator in 1..=4 {
+        let approve = format!("epoch approve epoch1/committee.toml --dir op{operator}");
+        it.run(0, &format!("{approve} --fingerprint {}", new.fingerprint()));
+    }
+    let from = it.handover("epoch1");
+    for operator in 11..=14 {
+        it.kill_node((operator, 0));
+        let folder = it.path(&format!("op{operator}"));
+        std::fs::remove_dir_all(&folder).unwrap();
+        std::fs::rename(it.path(&format!("unused{operator}")), folder).unwrap();
+    }
+    from
 }
 
 fn is_erased(it: &Deployment, operator: usize) -> bool {

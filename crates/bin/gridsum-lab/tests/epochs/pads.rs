@@ -7,7 +7,7 @@ const FOUR: [usize; 4] = [1, 2, 3, 4];
 #[test]
 fn neither_rows_nor_a_committee_are_adopted_until_a_quorum_have_their_pads_on_disk() {
     let meters = (1..=100).map(|meter| row(meter, "Harbour", meter)).collect();
-    let mut it = Deployment::found(&FOUR, meters, "--interval 1s --cutoff 1s --notice 3");
+    let mut it = Deployment::found(&FOUR, meters, "--interval 2s --cutoff 2s --notice 6");
     for operator in FOUR {
         it.set(operator, "take_utilitys_word = true");
         it.start_node((operator, 0));
@@ -37,7 +37,7 @@ fn a_committee_with_more_newcomers_than_it_can_do_without_waits_for_their_pads()
 }
 
 fn is_adopted_only_once_the_third_can_write(it: &Deployment, adopted_before: usize) {
-    it.publication(it.next_interval() + 2);
+    it.publication(it.next_interval() + 1);
     assert_eq!(it.history().len(), adopted_before);
     std::fs::remove_file(it.path("op3/data/pads")).unwrap();
     eventually("the adoption", || it.history().len() > adopted_before);
