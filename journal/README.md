@@ -67,6 +67,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Dialling](dialling.md): one of each pair calls.
 - [Disks](disks.md): three things look like a damaged file.
 - [One owner in the node](one-owner-in-the-node.md): views that can only read, and the names that changed.
+- [Names at the edge](names-at-the-edge.md): what the meter's, the client's and the gateway's types used to be called.
 - [Seeing it](seeing-it.md): saying why a total is late.
 - [Losing readings in silence](silent-outages.md): an alarm from the signed totals, and an authority that outlives its certificates.
 - [Answers that an analyst cannot misread](analysts.md): whole CSVs, sums with coverage, a faster Python, and meters' own ids.
