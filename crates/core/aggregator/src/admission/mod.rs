@@ -87,6 +87,7 @@ impl Admission {
         if std::mem::take(&mut self.review_due) {
             self.waiters.slots(table).into_iter().for_each(|slot| self.review(slot, stage, table, cx));
         }
+        self.waiters.shrink();
         for (request, answers) in self.waiters.take_answers() {
             cx.act(Action::Answer(request, answers));
         }

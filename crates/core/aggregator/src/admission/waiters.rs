@@ -3,15 +3,17 @@
 use super::final_answer;
 use crate::params::EXTRA_WAITERS_MAX;
 use crate::{Asker, Context, RequestId, Stage, Table};
+use foldhash::fast::FixedState;
 use gridsum_protocol::Hash;
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::lane::{Entry, Slot};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 /// A known report's first waiter is kept in its candidate, where it costs no search. The rest are here.
 #[derive(Default)]
 pub(super) struct Waiters {
-    extras: BTreeMap<Slot, Vec<(Asker, Hash)>>,
+    /// The oldest first. When receipts are slow, most meters ask a second relay, and so have an entry here.
+    extras: HashMap<Slot, Vec<(Asker, Hash)>, FixedState>,
     answers: BTreeMap<RequestId, Vec<(u16, Answer)>>,
 }
 
@@ -26,9 +28,11 @@ impl Waiters {
             return;
         }
         let extras = self.extras.entry(entry.slot).or_default();
+        let oldest = (extras.len() == EXTRA_WAITERS_MAX).then(|| extras.remove(0));
+        // Left to itself, a vector would make room for four.
+        extras.reserve_exact(1);
         extras.push((asker, entry.id));
-        if extras.len() > EXTRA_WAITERS_MAX {
-            let (oldest, _) = extras.remove(0);
+        if let Some((oldest, _)) = oldest {
             self.answer(oldest, Answer::Notice(Notice::Pending));
         }
     }
@@ -43,18 +47,27 @@ impl Waiters {
                 self.answer(asker, answer);
             }
         });
-        for (asker, id) in self.extras.remove(&slot).unwrap_or_default() {
-            match final_answer(&Entry { slot, id }, stage, table, cx) {
-                Some(answer) => self.answer(asker, answer),
-                None => self.extras.entry(slot).or_default().push((asker, id)),
-            }
+        let mut extras = self.extras.remove(&slot).unwrap_or_default();
+        extras.retain(|&(asker, id)| {
+            let answer = final_answer(&Entry { slot, id }, stage, table, cx);
+            answer.inspect(|&answer| self.answer(asker, answer)).is_none()
+        });
+        if !extras.is_empty() {
+            self.extras.insert(slot, extras);
         }
     }
 
     /// The meters for which someone waits.
     pub fn slots(&self, table: &Table) -> Vec<Slot> {
+        let mut extras: Vec<_> = self.extras.keys().copied().collect();
+        extras.sort_unstable();
         let firsts = table.keys().map(|key| &table[key]).filter(|candidate| candidate.waiter.is_some());
-        firsts.map(|candidate| candidate.slot).chain(self.extras.keys().copied()).collect()
+        firsts.map(|candidate| candidate.slot).chain(extras).collect()
+    }
+
+    /// Gives back the memory that a burst took, once most of its waiters are answered.
+    pub fn shrink(&mut self) {
+        self.extras.shrink_to(4 * self.extras.len());
     }
 
     pub fn take_answers(&mut self) -> BTreeMap<RequestId, Vec<(u16, Answer)>> {
