@@ -3,6 +3,7 @@
 use super::Local;
 use crate::Uptime;
 use crate::params::BEHIND_SHARE;
+use std::collections::VecDeque;
 
 /// Counts the reports that are stored, over periods of `fetch_delay_ms`.
 #[derive(Default)]
@@ -32,5 +33,30 @@ impl Inflow {
     /// Never after the cutoff, so that no sender can delay the totals by it.
     pub fn is_behind(&self, local: &Local) -> bool {
         local.is_admitting && BEHIND_SHARE * self.overtaken[1] > self.best
+    }
+}
+
+/// How many batches a peer's statuses have lately claimed for its own lane.
+///
+/// How late a lane is cannot be told from how many batches are missing, since a burst has more of them to the second.
+#[derive(Default)]
+pub(super) struct LaneLengths {
+    /// The claim at each tick, until it is overdue.
+    recent: VecDeque<(Uptime, u32)>,
+    overdue: u32,
+}
+
+impl LaneLengths {
+    /// Notes the peer's latest claim, whose batches have `delay_ms` to arrive.
+    pub fn note(&mut self, now: Uptime, batches: u32, delay_ms: u64) {
+        self.recent.push_back((now, batches));
+        while let Some((_, batches)) = self.recent.pop_front_if(|(at, _)| *at + delay_ms <= now) {
+            self.overdue = batches;
+        }
+    }
+
+    /// How many batches should have arrived by now.
+    pub fn overdue(&self) -> u32 {
+        self.overdue
     }
 }

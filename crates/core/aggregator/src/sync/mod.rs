@@ -28,7 +28,7 @@ use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::{Batch, Proposal};
 use gridsum_protocol::report::REPORT_BYTES_MAX;
 use gridsum_protocol::{Hash, Operator, OperatorSet};
-use inflow::Inflow;
+use inflow::{Inflow, LaneLengths};
 use scheduler::Scheduler;
 use std::collections::VecDeque;
 use supplier::Supplier;
@@ -88,6 +88,7 @@ struct Counterpart {
     latest: Option<(Status, Uptime)>,
     /// Its status of some time ago, and the next to be that. What it had then is no longer on its way here.
     aged: [Option<Status>; 2],
+    lane_lengths: LaneLengths,
     next_reminder: Uptime,
 }
 
@@ -142,7 +143,10 @@ impl Synchronizer {
         self.inflow.tick(local.cx.now(), local.cx.tuning.fetch_delay_ms);
         self.scheduler.tick(local.cx).into_iter().for_each(|lost| self.end(lost, local));
         for peer in local.cx.others() {
-            self.peers[peer.index()].stalled_at = None;
+            let counterpart = &mut self.peers[peer.index()];
+            let batches = counterpart.status().map_or(0, |status| status.heads[peer.index()].batches);
+            counterpart.lane_lengths.note(local.cx.now(), batches, local.cx.tuning.fetch_delay_ms);
+            counterpart.stalled_at = None;
             self.follow_waiting(peer, local);
             self.serve_next(peer, local);
         }

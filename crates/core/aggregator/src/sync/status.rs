@@ -83,16 +83,12 @@ impl Synchronizer {
         claims.into_iter().nth_back(cx.threshold.faults()).unwrap_or(0)
     }
 
-    /// How many peers are further in their own lanes than they are followed, by more than a report may be late.
+    /// How many peers wrote batches longer ago than a report may be late, which have still not been followed.
     pub(super) fn late_lanes(&self, local: &Local) -> usize {
-        let batches = (local.cx.tuning.fetch_delay_ms / local.cx.tuning.tick_ms) as u32;
-        let claim =
-            |peer: Operator| self.peers[peer.index()].status().map_or(0, |it| it.heads[peer.index()].batches);
-        local
-            .cx
-            .others()
-            .filter(|&peer| claim(peer) > local.lanes.lane(peer).head().batches + batches)
-            .count()
+        let is_late = |&peer: &Operator| {
+            self.peers[peer.index()].lane_lengths.overdue() > local.lanes.lane(peer).head().batches
+        };
+        local.cx.others().filter(is_late).count()
     }
 
     /// What a peer's status shows that it has missed; and requests for batches that would prove a fork.

@@ -123,6 +123,8 @@ fn a_link_that_is_too_full_for_three_lanes_gets_a_trickle_of_reports_while_meter
         for operator in (3..3 + late_lanes).map(Operator) {
             bench.tell(1, Event::Message(Peer { operator, slice: 0 }, Message::Status(status.clone())));
         }
+        // The batches that those statuses claim have a second to come.
+        bench.run_until(1_100);
         bench.send(&(0..100).map(|meter| bench.report(meter, 1)).collect::<Vec<_>>(), &[2]);
         loop {
             if bench.now.is_multiple_of(100) {

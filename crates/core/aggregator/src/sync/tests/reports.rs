@@ -43,10 +43,12 @@ fn a_link_is_behind_while_peers_pass_reports_first_at_over_a_third_of_its_best_r
 
 #[test]
 fn a_link_is_behind_too_while_three_lanes_are_more_than_a_second_late() {
-    for (peers, batches, expected) in [(2..5, 51, true), (2..4, 51, false), (2..5, 50, false)] {
+    for (peers, late_ms, expected) in [(2..5, 1_000, true), (2..4, 1_000, false), (2..5, 999, false)] {
         let mut rig = Rig::new();
-        peers.for_each(|peer| rig.hear_status(peer, peer, head(batches, batches)));
-        admit(&mut rig, 0..4, 0);
+        peers.for_each(|peer| rig.hear_status(peer, peer, head(1, 1)));
+        rig.run_to(0);
+        rig.run_to(late_ms);
+        admit(&mut rig, 0..4, 2);
         assert_eq!(is_behind(&mut rig), expected);
     }
 }
