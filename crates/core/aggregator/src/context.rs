@@ -12,6 +12,8 @@ pub(crate) struct Context {
     pub threshold: Threshold,
     pub tuning: Tuning,
     pub clock: Clock,
+    /// How far apart ticks are at present: one of the two periods in `tuning`.
+    pub tick_ms: u64,
     /// Only ever added to. A part that decides by a count keeps its own.
     pub counters: Counters,
     actions: VecDeque<Action>,
@@ -19,7 +21,8 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(scope: Scope, me: Operator, threshold: Threshold, tuning: Tuning, clock: Clock) -> Self {
-        Self { scope, me, threshold, tuning, clock, counters: Counters::default(), actions: VecDeque::new() }
+        let (counters, actions) = Default::default();
+        Self { scope, me, threshold, tuning, clock, tick_ms: tuning.tick_ms, counters, actions }
     }
 
     pub fn now(&self) -> Uptime {

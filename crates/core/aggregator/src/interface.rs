@@ -15,7 +15,7 @@ use std::sync::Arc;
 /// Something that has happened.
 #[derive(Debug)]
 pub enum Event {
-    /// Time has passed. Due every [`crate::Tuning::tick_ms`].
+    /// Time has passed. [`crate::Round::tick_ms`] says when the next is due.
     Tick,
     /// These have arrived, and so has all else that reached this machine before this time. Due with every tick.
     Arrived(Vec<Arrival>, UnixMs),

@@ -8,6 +8,9 @@ pub(crate) const JOBS_PER_SERVICE: u8 = 5;
 pub(crate) const SLACK_PARTS: u64 = 8;
 /// The most such slack. A long wait says more about a pause or a partition than about anyone's pace.
 pub(crate) const SLACK_MS_MAX: u64 = 1_000;
+/// How long before the cutoff a round goes from its relaxed ticks to the short ones. What is then on its way to a
+/// certificate has about time to get there.
+pub(crate) const SHORT_TICKS_LEAD_MS: u64 = 1_000;
 /// How long before the cutoff a relay stops waiting for its peers, and verifies the reports that none has passed.
 pub(crate) const DEFERRED_LEAD_MS: u64 = 3_000;
 /// How many more askers than one may wait on a meter: a retry, a reboot and a second gateway.
@@ -52,8 +55,11 @@ pub(crate) const SERVE_REPORT_US: usize = 80;
 /// How long a round waits for things, and the two sizes that a simulation must scale down.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// How often batches and answers go out. Shorter means quicker acks, and more signatures and syncs.
+    /// How often arrivals are stored, and batches and answers go out, from shortly before the cutoff on. Shorter means
+    /// earlier totals.
     pub tick_ms: u64,
+    /// The same until then. Shorter means quicker receipts, and more signatures, syncs and small jobs.
+    pub relaxed_tick_ms: u64,
     /// How often peers hear where this worker stands, which is how losses and forks are noticed.
     pub status_ms: u64,
     /// How long until what may have been lost is sent again. The window holds this much of a full link.
@@ -86,6 +92,7 @@ impl Tuning {
 
 const DEFAULT: Tuning = Tuning {
     tick_ms: 20,
+    relaxed_tick_ms: 100,
     status_ms: 100,
     retry_ms: 500,
     linger_ms: 20,
@@ -110,6 +117,7 @@ const _: () = {
         "those ahead in line get to send a pass before others step in"
     );
     assert!(linger_ms + tick_ms < grace_ms, "a peer gets to verify its last reports and end its lane");
+    assert!(DEFAULT.relaxed_tick_ms <= status_ms, "a relaxed round still sends its statuses");
     assert!(JOBS_PER_SERVICE > 1, "peers cannot take every job");
 };
 

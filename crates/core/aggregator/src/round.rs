@@ -8,7 +8,7 @@ use crate::forced_seal::ForcedSeal;
 use crate::job::{Outcome, Task};
 use crate::lanes::{Lane, Lanes, News};
 use crate::losses::Losses;
-use crate::params::{DEFERRED_LEAD_MS, JOBS_PER_SERVICE};
+use crate::params::{DEFERRED_LEAD_MS, JOBS_PER_SERVICE, SHORT_TICKS_LEAD_MS};
 use crate::reports::{Key, Located, Place, ReportIndex, Table};
 use crate::sync::{Local, Synchronizer};
 use crate::totals::Totals;
@@ -144,6 +144,7 @@ impl Round {
         }
         self.spread_news();
         self.advance_stage();
+        self.choose_tick_period();
         self.advance_close();
         self.advance_vote();
         self.advance_totals();
@@ -153,6 +154,11 @@ impl Round {
     /// Says that the clock has been stepped since the last event, so that timers do not take the step for time passed.
     pub fn note_clock_step(&mut self, ahead_ms: i64) {
         self.cx.clock.step(ahead_ms);
+    }
+
+    /// How long from now the next [`Event::Tick`] is due.
+    pub fn tick_ms(&self) -> u64 {
+        self.cx.tick_ms
     }
 
     /// The next thing to do.
@@ -479,6 +485,16 @@ impl Round {
                 self.enqueue(key, true);
             }
         }
+    }
+
+    /// Each tick has a fixed cost, in signatures, syncs and messages, which at low rates is most of what a reading costs.
+    /// So ticks are far apart while only meters wait for them, and neither the totals nor this worker's recovery.
+    fn choose_tick_period(&mut self) {
+        let Tuning { tick_ms, relaxed_tick_ms, .. } = self.cx.tuning;
+        let may_relax = self.stage == Stage::Saving
+            && self.admission.is_open()
+            && !self.cx.clock.is_near_cutoff(SHORT_TICKS_LEAD_MS);
+        self.cx.tick_ms = if may_relax { relaxed_tick_ms } else { tick_ms };
     }
 
     fn enter(&mut self, stage: Stage) {

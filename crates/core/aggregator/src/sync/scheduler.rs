@@ -142,7 +142,7 @@ impl Scheduler {
 
     /// Lets a tick pass, and gives up the requests that are now lost.
     pub fn tick(&mut self, cx: &Context) -> Vec<Request> {
-        let fade = |it: u64, over_ms| it.saturating_sub((it * cx.tuning.tick_ms).div_ceil(over_ms));
+        let fade = |it: u64, over_ms| it.saturating_sub((it * cx.tick_ms).div_ceil(over_ms));
         for source in &mut self.sources {
             source.earned = fade(source.earned as u64, cx.tuning.retry_ms) as usize;
             if self.open.iter().all(|request| request.peer != source.peer) {

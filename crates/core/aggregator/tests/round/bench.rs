@@ -122,6 +122,15 @@ impl Bench {
         }
     }
 
+    /// Starts every round afresh, with these timers.
+    pub fn tuned(mut self, tuning: Tuning) -> Self {
+        for node in &mut self.nodes {
+            let rng = &mut ChaCha20Rng::seed_from_u64(0);
+            node.round = Some(Round::new(node.seat.clone(), 0, false, tuning, rng));
+        }
+        self
+    }
+
     pub fn node(&mut self, operator: u8) -> &mut Node {
         &mut self.nodes[Operator(operator).index()]
     }

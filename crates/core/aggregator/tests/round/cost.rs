@@ -2,20 +2,15 @@
 
 use crate::bench::{ALL, Bench, CUTOFF_MS};
 use gridsum_aggregator::message::Message;
-use gridsum_aggregator::{Event, Round, Tuning};
+use gridsum_aggregator::{Event, Tuning};
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::{Hash, Operator};
-use rand::SeedableRng;
 
 /// A lane may lead by 80 entries and owe 20 reports, and a trickle is one report.
 fn miniature(meters: usize) -> Bench {
-    let mut bench = Bench::new(&[meters]);
     let tuning = Tuning { lead_entries: 80, window_floor_bytes: 4 << 10, ..Tuning::default() };
-    for node in &mut bench.nodes {
-        let rng = &mut rand_chacha::ChaCha20Rng::seed_from_u64(0);
-        node.round = Some(Round::new(node.seat.clone(), 0, false, tuning, rng));
-    }
+    let mut bench = Bench::new(&[meters]).tuned(tuning);
     bench.node(7).round = None;
     bench
 }

@@ -77,3 +77,16 @@ fn a_step_of_the_clock_is_not_taken_for_time_that_has_passed() {
     bench.tell(1, Event::Tick);
     assert!(bench.in_flight.is_empty(), "the next status is not yet due");
 }
+
+#[test]
+fn a_round_ticks_slowly_until_a_second_before_the_cutoff_unless_it_is_recovering() {
+    let mut bench = Bench::new(&[1]);
+    let tick_ms = |bench: &mut Bench, operator| bench.node(operator).round.as_ref().map(|it| it.tick_ms());
+    bench.run_until(1_000);
+    bench.link = |_, to, _| to != 2;
+    bench.restart(2);
+    bench.run_until(CUTOFF_MS - 1_020);
+    assert_eq!([1, 2].map(|operator| tick_ms(&mut bench, operator)), [Some(100), Some(20)]);
+    bench.run_until(CUTOFF_MS - 1_000);
+    assert_eq!(tick_ms(&mut bench, 1), Some(20));
+}

@@ -11,7 +11,7 @@ use crate::worker::ingress::{AdmissionQueue, Submission, Watermark};
 use crate::worker::sitting_out::ShortLog;
 use crate::worker::{Membership, Services};
 use commonware_runtime::Handle;
-use gridsum_aggregator::{Action, Event, Progress, Round, Seat};
+use gridsum_aggregator::{Action, Event, Progress, Record, Round, Seat};
 use gridsum_protocol::{Interval, UnixMs};
 use std::sync::Arc;
 use std::time::Duration;
@@ -136,7 +136,6 @@ impl<E: Runtime> Driver<E> {
         mut events: mpsc::Receiver<Event>,
         turns: mpsc::Sender<Vec<WriterStep>>,
     ) -> anyhow::Result<()> {
-        let period = Duration::from_millis(self.services.tuning.tick_ms);
         let mut tick = Box::pin(self.context.sleep(Duration::ZERO));
         loop {
             let ticked = tokio::select! {
@@ -152,7 +151,7 @@ impl<E: Runtime> Driver<E> {
                 .take(TURN_EVENTS)
                 .for_each(|event| self.handle(event));
             if ticked {
-                tick.set(self.context.sleep(period));
+                tick.set(self.context.sleep(Duration::from_millis(self.round.tick_ms())));
                 self.take_arrivals();
                 self.handle(Event::Tick);
             }
@@ -160,7 +159,11 @@ impl<E: Runtime> Driver<E> {
             let now = self.now();
             self.jobs.start(|| self.round.poll_job(now));
             self.report_progress();
-            if !self.steps.is_empty() {
+            // A followed batch need only be on disk before the next action. So those wait for one, or for the tick, and
+            // one sync then serves the batches of all peers.
+            let can_wait =
+                |step: &_| !ticked && matches!(step, WriterStep::Act(Action::Record(Record::Followed(_))));
+            if !self.steps.iter().all(can_wait) {
                 // If the writer has gone, its own error is the one to report.
                 let _ = turns.send(std::mem::take(&mut self.steps)).await;
             }
