@@ -72,6 +72,11 @@ fn main() {
             points.chunks(batch).for_each(|points| drop(black_box(Commitments::decode_all(points))));
         });
 
+    let forged: Vec<_> = claims.iter().map(|&claim| Claim { digest: KEYSET, ..claim }).collect();
+    row("operator: signature, all bad", READINGS, || {
+        forged.chunks(batch).for_each(|claims| drop(black_box(schnorr::verify_all(&KEYSET, claims, rng))));
+    });
+
     // Half of the bad reports have a bad share, and half a bad proof, both of the kind that is hardest to find.
     let wrong_share = Share::default();
     let mut check = |with_proofs: bool, bad_percent: u32| {
@@ -96,7 +101,7 @@ fn main() {
             .filter(|&good| good);
         assert!(good.count() == READINGS || bad_percent > 0);
     };
-    for (bad_percent, case) in [(0, "all good"), (1, "1% bad")] {
+    for (bad_percent, case) in [(0, "all good"), (1, "1% bad"), (10, "10% bad"), (100, "all bad")] {
         let without = row(&format!("operator: check share, {case}"), READINGS, || check(false, bad_percent));
         let with =
             row(&format!("operator: check share and proof, {case}"), READINGS, || check(true, bad_percent));

@@ -2,17 +2,24 @@
 //!
 //! Each equation says that a sum of multiples is the identity. Times a secret random weight, they are all
 //! added up, and what comes out is their *residue*: the identity if all hold, and otherwise almost surely not.
+//!
+//! False ones are looked for span by span. One more sum finds a lone one, and a span with more is halved. Where many are
+//! false, each is checked by itself. So a sender who spoils every equation can make the check only a few times dearer.
 
+use crate::check::Outlook;
 use alloc::{vec, vec::Vec};
 use core::iter::successors;
 use core::ops::Range;
-use gridsum_curve::{Element, Engine, Factor};
+use gridsum_curve::{Element, Engine, Factor, SharedBases, ShortSum};
 use rand_core::CryptoRng;
 use zeroize::{Zeroize, Zeroizing};
 
-/// Spans up to this long are first searched for a lone false equation. Longer ones are simply halved,
-/// because they so often hold several.
-const LOCATE_SPAN_MAX: usize = 64;
+/// How many equations are searched at a time. Longer spans too often hold several false ones.
+const SPAN_MAX: usize = 64;
+/// A span this short is checked one by one, and not halved. That fills the widest engine's lanes once.
+const SPAN_MIN: usize = 8;
+/// With one false equation in this many, a search costs as much as checking each by itself.
+const DENSE_PARTS: usize = 16;
 
 /// A sum that should be the identity, already multiplied by its weight.
 pub(crate) struct Equation {
@@ -48,53 +55,70 @@ pub(crate) fn weights(count: usize, rng: &mut dyn CryptoRng) -> Vec<Factor> {
 }
 
 /// Says which equations hold. `None` is false from the start.
-pub(crate) fn solve(bases: Fixed<'_>, equations: &[Option<Equation>]) -> Vec<bool> {
+pub(crate) fn solve(bases: Fixed<'_>, equations: &[Option<Equation>], outlook: Outlook) -> Vec<bool> {
     let mut valid: Vec<_> = equations.iter().map(Option::is_some).collect();
     let (positions, equations): (Vec<_>, Vec<_>) =
         equations.iter().enumerate().filter_map(|(i, equation)| Some((i, equation.as_ref()?))).unzip();
-    let mut hunt = Hunt { bases, equations, culprits: Vec::new() };
-    let all = 0..hunt.equations.len();
-    hunt.narrow(all.clone(), hunt.residue(all));
+    let mut hunt = Hunt { bases, equations, tables: None, culprits: Vec::new() };
+    hunt.run(outlook);
     hunt.culprits.iter().for_each(|&culprit| valid[positions[culprit]] = false);
     valid
 }
 
-/// Residues add up, so whenever a span is halved only the left half's is computed.
+/// Goes through the equations from first to last. Residues add up, so no sum is computed that a difference can give.
 struct Hunt<'a> {
     bases: Fixed<'a>,
     equations: Vec<&'a Equation>,
+    /// Made when equations are first checked one by one.
+    tables: Option<SharedBases>,
     culprits: Vec<usize>,
 }
 
-impl Hunt<'_> {
-    /// Halves a span until it is short enough to [`Self::locate`] in.
-    fn narrow(&mut self, span: Range<usize>, residue: Element) {
-        if residue.is_identity() {
-            return;
+impl<'a> Hunt<'a> {
+    fn run(&mut self, outlook: Outlook) {
+        let (mut span, count) = (0..0, self.equations.len());
+        // The residue of all that is still to come, if it is known.
+        let mut rest = (outlook == Outlook::Clean && count > 0).then(|| self.residue(0..count));
+        while span.end < count && !rest.is_some_and(|rest| rest.is_identity()) {
+            // A short first span shows cheaply whether most are false.
+            span = span.end..count.min(span.end + if span.end == 0 { SPAN_MIN } else { SPAN_MAX });
+            let residue = if self.is_dense(span.start) {
+                self.one_by_one(span.clone())
+            } else {
+                let known = rest.filter(|_| span.end == count);
+                let residue = known.unwrap_or_else(|| self.residue(span.clone()));
+                self.locate(span.start, span.clone(), residue, None);
+                residue
+            };
+            rest = rest.map(|rest| rest - residue);
         }
-        if span.len() <= LOCATE_SPAN_MAX {
-            return self.locate(span.start, span.clone(), residue, self.placed(span.start, span));
-        }
-        let [left, right] = halves(span);
-        let left_residue = self.residue(left.clone());
-        self.narrow(left, left_residue);
-        self.narrow(right, residue - left_residue);
+    }
+
+    /// Whether so many of the first equations were false that sums of the next would be wasted.
+    fn is_dense(&self, checked: usize) -> bool {
+        self.culprits.len() > 1 + checked / DENSE_PARTS
     }
 
     /// If only the equation at place `k` is false, `placed` is `k` times the residue. If several are, the
     /// weights make that as unlikely as a residue that is the identity.
-    fn locate(&mut self, origin: usize, span: Range<usize>, residue: Element, placed: Element) {
+    fn locate(&mut self, origin: usize, span: Range<usize>, residue: Element, placed: Option<Element>) {
         if residue.is_identity() {
             return;
         }
-        if span.len() == 1 {
-            return self.culprits.push(span.start);
-        }
+        let is_short = span.len() <= SPAN_MIN;
+        let Some(placed) = placed.or_else(|| (!is_short).then(|| self.placed(origin, span.clone()))) else {
+            self.one_by_one(span);
+            return;
+        };
         let rests = successors(Some(placed), |&rest| Some(rest - residue));
         if let Some((culprit, _)) =
             (origin..span.end).zip(rests).skip(span.start - origin).find(|(_, rest)| rest.is_identity())
         {
             return self.culprits.push(culprit);
+        }
+        if is_short || self.is_dense(span.start) {
+            self.one_by_one(span);
+            return;
         }
         let [left, right] = halves(span);
         let left_residue = self.residue(left.clone());
@@ -105,8 +129,33 @@ impl Hunt<'_> {
         } else {
             self.placed(origin, left.clone())
         };
-        self.locate(origin, left, left_residue, left_placed);
-        self.locate(origin, right, residue - left_residue, placed - left_placed);
+        self.locate(origin, left, left_residue, Some(left_placed));
+        self.locate(origin, right, residue - left_residue, Some(placed - left_placed));
+    }
+
+    /// Finds the false equations at one cost, however many there are. Returns the span's residue.
+    fn one_by_one(&mut self, span: Range<usize>) -> Element {
+        let (engine, equations) = (Engine::fastest(), &self.equations[span.clone()]);
+        let (public_bases, is_secret) = match self.bases {
+            Fixed::Secret => (&[][..], true),
+            Fixed::Public(bases) => (bases, false),
+        };
+        let tables = self.tables.get_or_insert_with(|| engine.shared_bases(public_bases));
+        let public_part =
+            |it: &&'a Equation| ShortSum { own: &it.own, shared: if is_secret { &[] } else { &it.fixed } };
+        let values = engine.public_sums(tables, &equations.iter().map(public_part).collect::<Vec<_>>());
+        let mut residue = Element::IDENTITY;
+        for ((index, equation), mut value) in span.zip(equations).zip(values) {
+            if is_secret {
+                let terms = Zeroizing::new(equation.fixed.iter().copied().enumerate().collect::<Vec<_>>());
+                value += &crate::bases::sum(&terms);
+            }
+            if !value.is_identity() {
+                self.culprits.push(index);
+                residue += &value;
+            }
+        }
+        residue
     }
 
     fn residue(&self, span: Range<usize>) -> Element {

@@ -21,7 +21,7 @@ pub struct Item<'a> {
 /// How many bad proofs to expect. It changes what a check costs, and never what it says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outlook {
-    /// Hardly any. Proofs go into long sums, which cost a tenth less, but far more to search.
+    /// Hardly any. Proofs go into one long sum, which is cheapest, but is wasted if any of them is bad.
     Clean,
     /// Enough that short sums are worth their price.
     Hostile,
@@ -34,13 +34,6 @@ impl Outlook {
     /// strikes can take back what was saved, and little more.
     pub fn after(proofs: u64, bad: u64) -> Self {
         if bad <= proofs / 2048 { Self::Clean } else { Self::Hostile }
-    }
-
-    fn proofs_in_a_sum(self) -> usize {
-        match self {
-            Self::Clean => 512,
-            Self::Hostile => 64,
-        }
     }
 }
 
@@ -64,7 +57,8 @@ fn shares(operator: Operator, items: &[Item<'_>], weights: &[Factor]) -> Vec<boo
         let fixed = [&item.share.value, &item.share.blinding].map(|secret| -weight * to_factor(secret));
         Some(Equation { own: vec![(weight, committed)], fixed: fixed.into() })
     };
-    batch::solve(Fixed::Secret, &items.iter().zip(committed).zip(weights).map(equation).collect::<Vec<_>>())
+    let equations: Vec<_> = items.iter().zip(committed).zip(weights).map(equation).collect();
+    batch::solve(Fixed::Secret, &equations, Outlook::Clean)
 }
 
 /// Checks the proofs of the items that are still valid.
@@ -76,6 +70,6 @@ fn proofs(items: &[Item<'_>], valid: &mut [bool], outlook: Outlook, rng: &mut dy
             verdicts.push(verdict);
         }
     }
-    let holds = range::verify_all(&claims, &batch::weights(claims.len(), rng), outlook.proofs_in_a_sum());
+    let holds = range::verify_all(&claims, &batch::weights(claims.len(), rng), outlook);
     verdicts.into_iter().zip(holds).for_each(|(verdict, holds)| *verdict = holds);
 }

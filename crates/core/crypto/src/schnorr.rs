@@ -4,8 +4,9 @@
 //! on every input, and nobody but the signer can turn one valid signature into another.
 
 use crate::batch::{self, Equation, Fixed};
+use crate::check::Outlook;
 use crate::hash::hash_to_factor;
-use crate::{Hash, Point, hash_to_scalar};
+use crate::{Hash, Point, bases, hash_to_scalar};
 use alloc::{vec, vec::Vec};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use gridsum_curve::{Element, Factor};
@@ -87,7 +88,8 @@ impl Claim {
 
 /// Says of each claim what [`Claim::verify`] would, at a fraction of the cost.
 pub fn verify_all(keyset: &Hash, claims: &[Claim], rng: &mut impl CryptoRng) -> Vec<bool> {
-    batch::solve(Fixed::Secret, &equations(keyset, claims, &batch::weights(claims.len(), rng)))
+    let equations = equations(keyset, claims, &batch::weights(claims.len(), rng));
+    batch::solve(Fixed::Public(&[bases::element(bases::VALUE)]), &equations, Outlook::Clean)
 }
 
 /// `R + c A - s G` for each claim.

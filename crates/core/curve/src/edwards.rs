@@ -147,6 +147,15 @@ impl Addend<Serial> {
 }
 
 impl<F: Field> Addend<F> {
+    /// Writes each lane to `addends[place(lane)]`.
+    #[inline(always)]
+    pub fn scatter(&self, addends: &mut [Addend<Serial>], place: impl Fn(usize) -> usize) {
+        self.sum.scatter(|lane, it| addends[place(lane)].sum = it);
+        self.difference.scatter(|lane, it| addends[place(lane)].difference = it);
+        self.twice_z.scatter(|lane, it| addends[place(lane)].twice_z = it);
+        self.twice_dt.scatter(|lane, it| addends[place(lane)].twice_dt = it);
+    }
+
     #[inline(always)]
     pub fn select(&self, other: &Self, mask: Mask) -> Self {
         Self {

@@ -5,7 +5,7 @@ use crate::comb::{Comb, Tables};
 use crate::field::OneLane;
 #[cfg(target_arch = "x86_64")]
 use crate::field::{EightLanes, FourLanes, Lanes};
-use crate::{Element, Factor, horner, ristretto, secret};
+use crate::{Element, Factor, SharedBases, ShortSum, horner, ristretto, secret, straus};
 use alloc::{boxed::Box, vec::Vec};
 
 /// Does the work that gains from having many elements at hand. Every engine gives the same answers.
@@ -88,6 +88,20 @@ impl Engine {
     /// Adds up multiples. **The time taken reveals the factors**; for secret ones use [`crate::Bases`].
     pub fn public_sum<'a>(self, terms: impl IntoIterator<Item = (Factor, &'a Element)>) -> Element {
         self.sum_of(terms.into_iter().map(|(factor, element)| Term::new(factor, element)).collect())
+    }
+
+    /// Prepares elements for [`Self::public_sums`].
+    pub fn shared_bases(self, bases: &[Element]) -> SharedBases {
+        with_lanes!(self, |lanes| SharedBases::new(lanes, bases))
+    }
+
+    /// Works out many short sums, each by itself. **The time taken reveals the factors.**
+    ///
+    /// # Panics
+    ///
+    /// If a sum has more shared factors than there are bases.
+    pub fn public_sums(self, bases: &SharedBases, sums: &[ShortSum<'_>]) -> Vec<Element> {
+        with_lanes!(self, |lanes| straus::sum_each(lanes, bases, sums))
     }
 
     /// Evaluates each polynomial, given constant term first, at `x`.

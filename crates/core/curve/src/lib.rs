@@ -43,9 +43,11 @@ mod ranking;
 mod ristretto;
 mod secret;
 mod stored;
+mod straus;
 
 pub use comb::Bases;
 pub use element::Element;
 pub use engine::Engine;
 pub use factor::Factor;
 pub use stored::StoredBases;
+pub use straus::{SharedBases, ShortSum};

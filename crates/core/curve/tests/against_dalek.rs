@@ -5,7 +5,7 @@
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use gridsum_curve::{Bases, Element, Engine, Factor};
+use gridsum_curve::{Bases, Element, Engine, Factor, ShortSum};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 
@@ -94,6 +94,29 @@ fn public_sums_of_every_size() {
             let theirs = RistrettoPoint::vartime_multiscalar_mul(&scalars[..count], &points[..count]);
             assert_same(engine, &[ours], &[theirs]);
         }
+    }
+}
+
+/// Neighbouring sums differ in how many terms of each kind they have, and the last lanes stay empty.
+#[test]
+fn many_short_sums_with_own_and_shared_elements() {
+    let points = points(24);
+    let (elements, scalars) = (elements(&points), awkward_scalars());
+    let scalars: Vec<_> = scalars.into_iter().chain(random_scalars().take(100)).collect();
+    let factors: Vec<_> = scalars.iter().map(factor).collect();
+    let own = |i: usize| i % 11..i % 11 + i % 5;
+    let shared = |i: usize| i % 10;
+    let count = scalars.len() - 9;
+    let terms: Vec<Vec<_>> =
+        (0..count).map(|i| factors[i..].iter().copied().zip(elements[own(i)].to_vec()).collect()).collect();
+    let sum = |i: usize| ShortSum { own: &terms[i], shared: &factors[i..][..shared(i)] };
+    let theirs = |i: usize| {
+        RistrettoPoint::vartime_multiscalar_mul(&scalars[i..][..own(i).len()], &points[own(i)])
+            + RistrettoPoint::vartime_multiscalar_mul(&scalars[i..][..shared(i)], &points[..shared(i)])
+    };
+    let (sums, theirs): (Vec<_>, Vec<_>) = (0..count).map(|i| (sum(i), theirs(i))).unzip();
+    for engine in Engine::available() {
+        assert_same(engine, &engine.public_sums(&engine.shared_bases(&elements[..9]), &sums), &theirs);
     }
 }
 

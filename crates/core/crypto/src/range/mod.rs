@@ -11,6 +11,7 @@ mod prover;
 mod transcript;
 mod verifier;
 
+use crate::check::Outlook;
 use crate::{Hash, Point};
 use alloc::vec::Vec;
 use curve25519_dalek::Scalar;
@@ -67,7 +68,7 @@ impl Statement {
     /// Checks one proof.
     pub fn verify(&self, proof: &[u8]) -> bool {
         Point::decode_all([self.commitment])[0].is_some_and(|commitment| {
-            verify_all(&[Claim { statement: *self, commitment, proof }], &[Factor::ONE], 1)[0]
+            verify_all(&[Claim { statement: *self, commitment, proof }], &[Factor::ONE], Outlook::Clean)[0]
         })
     }
 }

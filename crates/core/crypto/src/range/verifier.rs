@@ -5,6 +5,7 @@ use super::{Statement, Width, transcript};
 use crate::Point;
 use crate::bases::{self, BLINDING, VALUE};
 use crate::batch::{self, Equation, Fixed};
+use crate::check::Outlook;
 use alloc::{vec, vec::Vec};
 use core::iter::successors;
 use gridsum_curve::{Element, Factor};
@@ -17,7 +18,7 @@ pub(crate) struct Claim<'a> {
 }
 
 /// Says of each claim whether its proof holds, given one weight for each.
-pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor], proofs_in_a_sum: usize) -> Vec<bool> {
+pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor], outlook: Outlook) -> Vec<bool> {
     let mut valid = vec![false; claims.len()];
     for width in [Width::Bits16, Width::Bits32] {
         let of_width = claims.iter().enumerate().filter(|(_, claim)| claim.statement.width == width);
@@ -52,8 +53,7 @@ pub(crate) fn verify_all(claims: &[Claim<'_>], weights: &[Factor], proofs_in_a_s
         let indices =
             [VALUE, BLINDING].into_iter().chain(bits.clone().map(bases::g)).chain(bits.map(bases::h));
         let elements: Vec<_> = indices.map(bases::element).collect();
-        let bases = Fixed::Public(&elements);
-        let verdicts = equations.chunks(proofs_in_a_sum).flat_map(|group| batch::solve(bases, group));
+        let verdicts = batch::solve(Fixed::Public(&elements), &equations, outlook);
         for (i, holds) in positions.into_iter().zip(verdicts) {
             valid[i] = holds;
         }
