@@ -64,8 +64,8 @@ pub struct Tuning {
     pub status_ms: u64,
     /// How long until what may have been lost is sent again. The window holds this much of a full link.
     pub retry_ms: u64,
-    /// How long a few reports wait for company, since checking many at once is much cheaper.
-    pub linger_ms: u64,
+    /// How far apart jobs that are not full start, until the cutoff. A receipt waits for up to three, or seven beside faults.
+    pub job_spacing_ms: u64,
     /// How long each operator in line waits for those before it to check a proof, before it does so itself.
     pub patience_ms: u64,
     /// How long a report that a peer mentions may take to arrive from its meter, before it is fetched.
@@ -95,7 +95,7 @@ const DEFAULT: Tuning = Tuning {
     relaxed_tick_ms: 100,
     status_ms: 100,
     retry_ms: 500,
-    linger_ms: 20,
+    job_spacing_ms: 200,
     patience_ms: 250,
     fetch_delay_ms: 1_000,
     grace_ms: 150,
@@ -110,14 +110,14 @@ impl Default for Tuning {
 }
 
 const _: () = {
-    let Tuning { tick_ms, status_ms, retry_ms, linger_ms, patience_ms, grace_ms, .. } = DEFAULT;
+    let Tuning { tick_ms, status_ms, retry_ms, job_spacing_ms, patience_ms, grace_ms, .. } = DEFAULT;
     assert!(tick_ms <= status_ms && status_ms < retry_ms, "a status can cancel a retry before it is sent");
     assert!(
-        linger_ms + tick_ms < patience_ms,
+        job_spacing_ms + tick_ms < patience_ms,
         "those ahead in line get to send a pass before others step in"
     );
-    assert!(linger_ms + tick_ms < grace_ms, "a peer gets to verify its last reports and end its lane");
     assert!(DEFAULT.relaxed_tick_ms <= status_ms, "a relaxed round still sends its statuses");
+    assert!(2 * tick_ms < grace_ms, "a peer gets to verify its last reports and end its lane");
     assert!(JOBS_PER_SERVICE > 1, "peers cannot take every job");
 };
 

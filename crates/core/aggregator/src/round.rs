@@ -359,7 +359,7 @@ impl Round {
         // A fetched report takes its meter's place, so it is as due as the copy that may yet come on time would be.
         let due = self.admission.is_open();
         // Reports with the same line are verified together, so each chunk is read back about once.
-        reports.sort_by_cached_key(|(key, _)| self.verifier.position(self.table[*key].slot));
+        reports.sort_by_cached_key(|(key, _)| self.verifier.standing(self.table[*key].slot));
         for (key, place) in self.log.append(&reports, origin, due, &self.table, &mut self.cx) {
             self.shelve(key, place, origin, due);
             self.verifier.expose_conflict(key, &self.table, &mut self.cx);

@@ -1,6 +1,7 @@
 //! Verifying stored reports, and choosing what this operator attests: at most one pass and one fail for each meter.
 
 pub(crate) mod checks;
+mod line;
 mod queue;
 
 use crate::params::CONFLICTS_EXPOSED_MAX;
@@ -9,6 +10,7 @@ use checks::{Checks, Finding};
 use gridsum_crypto::check::Outlook;
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Slot};
+use line::Standing;
 use queue::VerificationQueue;
 use std::collections::VecDeque;
 
@@ -49,9 +51,9 @@ impl Verifier {
         self.backlog
     }
 
-    /// This operator's position in the line for a meter.
-    pub fn position(&self, slot: Slot) -> usize {
-        self.queue.position(slot)
+    /// Where this operator stands in the line for a meter.
+    pub fn standing(&self, slot: Slot) -> Standing {
+        self.queue.standing(slot)
     }
 
     /// Takes a report that is on disk. If it is `due`, the lane may not end before it is verified.

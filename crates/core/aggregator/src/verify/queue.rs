@@ -5,49 +5,53 @@
 //! their share when those passes arrive; if they do not, each in turn loses patience and checks the proof.
 //! Without faults that is 3/7 of the proofs each, and no operator has to decide that another is faulty.
 //!
-//! Patience saves work, and after the cutoff the totals are waiting. From then on the line only orders the work.
+//! A full job starts as soon as there is one. Smaller ones are spaced out, since every job has fixed costs, and leads to a
+//! batch in the lane that seven operators must check and sync.
+//!
+//! Waiting saves work, and after the cutoff the totals are waiting. From then on the line only orders the work.
 
+use super::line::{Lines, Standing};
 use crate::params::{JOB_REPORTS, SLACK_MS_MAX, SLACK_PARTS};
 use crate::{Key, Table, Tuning, Uptime, Verification};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Interval, Operator, Threshold};
 use std::collections::VecDeque;
 
-/// Reports, each with when it joined.
-type Queue = VecDeque<(Key, Uptime)>;
-
 pub(super) struct VerificationQueue {
     threshold: Threshold,
-    /// Turns a slot into this operator's position in its line.
-    rotation: usize,
-    /// Reports whose proofs others have attested.
-    attested: Queue,
+    lines: Lines,
+    /// Reports whose proofs others have attested. They have one turn, which comes at once.
+    attested: Turns,
     /// Reports whose proofs may need checking, by how many others go first. The first are this operator's duty.
-    by_turn: Vec<Queue>,
-    pace: Pace,
+    unattested: Turns,
 }
 
 impl VerificationQueue {
     pub fn new(threshold: Threshold, me: Operator, interval: Interval) -> Self {
-        let rotation = me.index() + (interval % threshold.size() as u64) as usize;
-        let by_turn = vec![Queue::new(); threshold.size() - threshold.faults()];
-        Self { threshold, rotation, attested: Queue::new(), by_turn, pace: Pace::default() }
+        Self {
+            threshold,
+            lines: Lines::new(threshold, me, interval),
+            attested: Turns::new(1),
+            unattested: Turns::new(threshold.size() - threshold.faults()),
+        }
     }
 
-    /// This operator's position in the line for a meter.
-    pub fn position(&self, slot: Slot) -> usize {
-        (slot as usize + self.rotation) % self.threshold.size()
+    pub fn standing(&self, slot: Slot) -> Standing {
+        self.lines.standing(slot)
     }
 
     /// Adds a report that was just stored, or that `f + 1` have just passed.
     pub fn push(&mut self, now: Uptime, key: Key, table: &Table) {
-        let queue = if table[key].passes.len() >= self.threshold.witnesses() {
-            &mut self.attested
+        let turn = if table[key].passes.len() >= self.threshold.witnesses() {
+            &mut self.attested.turns[0]
         } else {
-            let turn = self.position(table[key].slot).saturating_sub(self.threshold.faults());
-            &mut self.by_turn[turn]
+            let position = usize::from(self.standing(table[key].slot).position);
+            &mut self.unattested.turns[position.saturating_sub(self.threshold.faults())]
         };
-        queue.push_back((key, now));
+        turn.waiting.push_back((key, now));
+        // A meter's second report makes passes of its first unlikely, and more are fetched until one is passed here.
+        let rivals = table.keys_of(table[key].slot).filter(|&it| it != key && table.needs_verifying(it));
+        self.unattested.turns[0].waiting.extend(rivals.map(|rival| (rival, now)));
     }
 
     /// Picks the reports for one job, and says whether their proofs are to be checked.
@@ -59,80 +63,128 @@ impl VerificationQueue {
         tuning: &Tuning,
     ) -> Option<(Vec<Key>, bool)> {
         let witnesses = self.threshold.witnesses();
-        let wanted = |table: &Table, key: Key, proofs: bool| {
-            table.needs_verifying(key) && (table[key].passes.len() < witnesses) == proofs
-        };
-        for queue in &mut self.by_turn {
-            while queue.pop_front_if(|(key, _)| !wanted(table, *key, true)).is_some() {}
-        }
-        self.pace.update(now, &self.by_turn, table, tuning);
-
-        // Attested reports go first: they are cheap, and two passes from an ack.
-        let attested = std::iter::once((&mut self.attested, false, 0));
-        let unattested = self.by_turn.iter_mut().zip(0..).map(|(queue, turn)| (queue, true, turn));
-        for (queue, proofs, turn) in attested.chain(unattested) {
-            while queue.pop_front_if(|(key, _)| !wanted(table, *key, proofs)).is_some() {}
-            let waits_for = if patient { turn } else { 0 };
-            let is_due = |since, extra_ms| {
-                self.pace.due(since, waits_for, tuning).is_some_and(|due| due + extra_ms <= now)
-            };
-            let has_waited =
-                |index, extra_ms| queue.get(index).is_some_and(|&(_, since)| is_due(since, extra_ms));
-            if !has_waited(0, tuning.linger_ms) && !has_waited(JOB_REPORTS - 1, 0) {
-                continue;
+        let wanted = |proofs: bool| {
+            move |table: &Table, key: Key| {
+                table.needs_verifying(key) && (table[key].passes.len() < witnesses) == proofs
             }
-            table.prefetch(queue.iter().take(JOB_REPORTS).map(|(key, _)| key.0));
-            let (first, mut keys) = (queue.front().copied(), Vec::new());
-            while keys.len() < JOB_REPORTS
-                && let Some((key, _)) = queue.pop_front_if(|(_, since)| is_due(*since, 0))
-            {
-                if wanted(table, key, proofs) {
+        };
+        self.attested.advance(now, table, wanted(false), tuning);
+        self.unattested.advance(now, table, wanted(true), tuning);
+        // Attested reports go first: they are cheap, and two passes from an ack.
+        let kinds = [(&mut self.attested, false), (&mut self.unattested, true)];
+        let (turns, proofs) = kinds.into_iter().find(|(turns, _)| turns.has_job(now, patient, tuning))?;
+        Some((turns.take(now, patient, table, wanted(proofs)), proofs))
+    }
+}
+
+/// Reports that need the same checks, and so can share a job.
+struct Turns {
+    turns: Vec<Turn>,
+    /// When the last job started that was not full.
+    last_small_job: Option<Uptime>,
+}
+
+impl Turns {
+    fn new(count: usize) -> Self {
+        Self { turns: (0..count).map(|_| Turn::default()).collect(), last_small_job: None }
+    }
+
+    /// Works out which reports' turns have come.
+    ///
+    /// Patience counted from a report's arrival would run out at once in a backlog, and then every operator that
+    /// got ahead would repeat the proofs that the others were about to finish. So it counts from when this operator had
+    /// done its own reports of that age in the turn before, which is the best guess at when its peers had.
+    fn advance(&mut self, now: Uptime, table: &Table, wanted: impl Fn(&Table, Key) -> bool, tuning: &Tuning) {
+        let mut earlier_done_before = None;
+        for turn in &mut self.turns {
+            match earlier_done_before {
+                Some(before) => turn.follow(before, now, tuning),
+                None => turn.due_before = now + 1,
+            }
+            while turn.waiting.pop_front_if(|(key, _)| !wanted(table, *key)).is_some() {}
+            while turn
+                .in_hand
+                .pop_front_if(|(key, _)| table[*key].verification != Verification::Pending)
+                .is_some()
+            {}
+            let unfinished = turn.in_hand.front().into_iter().chain(turn.waiting.front());
+            earlier_done_before =
+                Some(unfinished.fold(turn.due_before.min(now), |it, &(_, since)| it.min(since)));
+        }
+    }
+
+    /// Whether enough is due for a full job, or it is time for a smaller one.
+    ///
+    /// Time is cut into periods with one smaller job each, so that both kinds of job share a batch of the lane.
+    fn has_job(&self, now: Uptime, patient: bool, tuning: &Tuning) -> bool {
+        let period = |time: Uptime| time.0 / tuning.job_spacing_ms.max(1);
+        let is_spaced = !patient || self.last_small_job.is_none_or(|last| period(last) < period(now));
+        let has_lingered = |turn: &Turn| turn.due(patient) > 0 && turn.waiting[0].1 + tuning.tick_ms <= now;
+        self.turns.iter().map(|turn| turn.due(patient)).sum::<usize>() >= JOB_REPORTS
+            || (is_spaced && self.turns.iter().any(has_lingered))
+    }
+
+    /// Takes a job's reports, earlier turns first.
+    fn take(
+        &mut self,
+        now: Uptime,
+        patient: bool,
+        table: &mut Table,
+        wanted: impl Fn(&Table, Key) -> bool,
+    ) -> Vec<Key> {
+        let mut keys = Vec::new();
+        for turn in &mut self.turns {
+            let (count, room) = (turn.due(patient), JOB_REPORTS - keys.len());
+            table.prefetch(turn.waiting.iter().take(count.min(room)).map(|(key, _)| key.0));
+            turn.in_hand.extend(turn.waiting.front().filter(|_| count.min(room) > 0));
+            for _ in 0..count {
+                let Some((key, _)) = turn.waiting.pop_front_if(|_| keys.len() < JOB_REPORTS) else { break };
+                if wanted(table, key) {
                     table[key].verification = Verification::Pending;
                     keys.push(key);
                 }
             }
-            self.pace.in_hand.extend(first.filter(|_| proofs && turn == 0));
-            return Some((keys, proofs));
         }
-        None
+        if keys.len() < JOB_REPORTS {
+            self.last_small_job = Some(now);
+        }
+        keys
     }
 }
 
-/// How fast this operator gets through its own duty, which is the best guess at how fast its peers do.
-///
-/// Patience counted from a report's arrival would run out at once in a backlog, and then every operator that
-/// got ahead would repeat the proofs that the others were about to finish.
+/// The reports for which the same number of operators are to step in before this one.
 #[derive(Default)]
-struct Pace {
-    /// The first report of each job of duty that is out.
-    in_hand: Queue,
-    /// By the second time, all the duty that had joined before the first was done. Both only rise.
-    marks: VecDeque<(Uptime, Uptime)>,
+struct Turn {
+    /// Each with when it joined.
+    waiting: VecDeque<(Key, Uptime)>,
+    /// The first that each job has taken, while that job is out.
+    in_hand: VecDeque<(Key, Uptime)>,
+    /// The turn has come for those that joined before this.
+    due_before: Uptime,
+    /// The coming values of `due_before`, each with its time. None is further off than the patience and the most slack.
+    coming: VecDeque<(Uptime, Uptime)>,
 }
 
-impl Pace {
-    fn update(&mut self, now: Uptime, by_turn: &[Queue], table: &Table, tuning: &Tuning) {
-        let oldest = |queue: &Queue| queue.front().map_or(now, |&(_, since)| since);
-        while self
-            .in_hand
-            .pop_front_if(|(key, _)| table[*key].verification != Verification::Pending)
-            .is_some()
-        {}
-        let done_before = oldest(&self.in_hand).min(by_turn.first().map_or(now, oldest));
-        if self.marks.back().is_none_or(|&(before, at)| before < done_before && at + tuning.tick_ms <= now) {
-            self.marks.push_back((done_before, now));
+impl Turn {
+    /// For how many of the waiting reports the turn has come.
+    fn due(&self, patient: bool) -> usize {
+        if patient {
+            self.waiting.partition_point(|&(_, since)| since < self.due_before)
+        } else {
+            self.waiting.len()
         }
-        let needed = by_turn.iter().map(oldest).min().unwrap_or(now);
-        while self.marks.len() > 1 && self.marks.pop_front_if(|(before, _)| *before <= needed).is_some() {}
     }
 
-    /// When to check the proof of a report that joined at `since`, once that can be said.
-    fn due(&self, since: Uptime, turn: u64, tuning: &Tuning) -> Option<Uptime> {
-        if turn == 0 {
-            return Some(since);
+    /// Hears that the turn before has done all that joined before this time.
+    fn follow(&mut self, before: Uptime, now: Uptime, tuning: &Tuning) {
+        let known = self.coming.back().map_or(self.due_before, |&(known, _)| known);
+        if known < before {
+            let slack_ms = ((now - known) / SLACK_PARTS).min(SLACK_MS_MAX);
+            self.coming.push_back((before, now + slack_ms + tuning.patience_ms));
         }
-        let &(_, done) = self.marks.get(self.marks.partition_point(|&(before, _)| before <= since))?;
-        Some(done + ((done - since) / SLACK_PARTS).min(SLACK_MS_MAX) + turn * tuning.patience_ms)
+        while let Some((before, _)) = self.coming.pop_front_if(|(_, at)| *at <= now) {
+            self.due_before = before;
+        }
     }
 }
 
@@ -142,7 +194,7 @@ mod tests {
     use crate::Origin;
     use crate::testing::{context, entry, operators, store};
 
-    /// Operator 1's queue, with these meters' reports from time 0. A meter's position is its slot modulo 7.
+    /// Operator 1's queue, with these meters' reports from time 0. A low slot's position is that slot modulo 7.
     fn queue_of(slots: impl Iterator<Item = Slot>, passes: u8) -> (VerificationQueue, Table) {
         let cx = context();
         let (mut queue, mut table) = (VerificationQueue::new(cx.threshold, cx.me, 0), Table::new(10_000));
@@ -154,30 +206,53 @@ mod tests {
         (queue, table)
     }
 
-    #[test]
-    fn a_full_job_starts_at_once_and_a_smaller_one_lingers() {
-        for (reports, at_once) in
-            [(JOB_REPORTS - 1, None), (JOB_REPORTS, Some(JOB_REPORTS)), (600, Some(JOB_REPORTS))]
-        {
-            let (mut queue, mut table) = queue_of(0..reports as Slot, 3);
-            let job = queue.take(Uptime(0), true, &mut table, &Tuning::default());
-            assert_eq!(job.map(|(keys, _)| keys.len()), at_once);
+    /// Takes a job every 20 ms, and lets each run for `job_ms`. Returns when each started, with its meters.
+    fn run(queue: &mut VerificationQueue, table: &mut Table, job_ms: u64) -> Vec<(u64, Vec<Slot>)> {
+        let mut jobs: Vec<(u64, Vec<Slot>)> = Vec::new();
+        for now in (0..5_000).step_by(20) {
+            let finished =
+                jobs.iter().filter(|(start, _)| start + job_ms == now).flat_map(|(_, slots)| slots);
+            finished.for_each(|&slot| table[Key(slot)].verification = Verification::Passed);
+            let job = queue.take(Uptime(now), true, table, &Tuning::default());
+            jobs.extend(job.map(|(keys, _)| (now, keys.iter().map(|key| key.0).collect())));
         }
+        jobs
     }
 
     #[test]
-    fn patience_counts_from_when_this_operators_own_duty_is_done_with_some_slack() {
-        let (mut queue, mut table) = queue_of([0, 4].into_iter(), 0);
-        let tuning = Tuning::default();
-        let mut starts = Vec::new();
-        for now in (0..3_000).step_by(20) {
-            if now == 800 {
-                table[Key(0)].verification = Verification::Passed;
+    fn full_jobs_start_at_once_and_smaller_ones_are_spaced_out_until_the_cutoff() {
+        let (mut queue, mut table) = queue_of(0..1, 3);
+        let (tuning, mut next_slot) = (Tuning::default(), 1..);
+        let mut job_after = |now, arrivals, patient| {
+            for slot in next_slot.by_ref().take(arrivals) {
+                let key = store(&mut table, entry(slot, 1), Origin::Meter);
+                table[key].passes = operators(3);
+                queue.push(Uptime(now), key, &table);
             }
-            starts.extend(queue.take(Uptime(now), true, &mut table, &tuning).map(|(keys, _)| (now, keys)));
-        }
-        let second_in_line = 800 + 800 / SLACK_PARTS + 2 * tuning.patience_ms + tuning.linger_ms;
-        assert_eq!(starts, [(tuning.linger_ms, vec![Key(0)]), (second_in_line, vec![Key(4)])]);
-        assert_eq!(queue.pace.marks.len(), 1, "marks that no report needs are dropped");
+            queue.take(Uptime(now), patient, &mut table, &tuning).map(|(keys, _)| keys.len())
+        };
+        assert_eq!([0, 20].map(|now| job_after(now, 0, true)), [None, Some(1)]);
+        assert_eq!(job_after(20, JOB_REPORTS - 1, true), None);
+        assert_eq!(job_after(40, 11, true), Some(JOB_REPORTS));
+        assert_eq!(job_after(tuning.job_spacing_ms - 1, 5, true), None);
+        assert_eq!(job_after(tuning.job_spacing_ms, 0, true), Some(15));
+        assert_eq!(job_after(tuning.job_spacing_ms, 2, false), None);
+        assert_eq!(job_after(tuning.job_spacing_ms + tuning.tick_ms, 0, false), Some(2));
+    }
+
+    #[test]
+    fn patience_counts_from_when_the_turn_before_was_done_here_with_some_slack() {
+        let (mut queue, mut table) = queue_of([0, 3, 4].into_iter(), 0);
+        // The patience is 250 ms, and the slack is an eighth of 820 ms and then of 1,980 ms. Jobs start on a tick.
+        assert_eq!(run(&mut queue, &mut table, 800), [(20, vec![0]), (1_180, vec![3]), (2_480, vec![4])]);
+        let coming = queue.unattested.turns.iter().map(|turn| turn.coming.len()).max();
+        assert!(coming < Some(40), "times that have come are dropped");
+    }
+
+    #[test]
+    fn one_job_takes_from_every_turn_that_has_come_and_earlier_turns_first() {
+        let (mut queue, mut table) = queue_of((0..7).rev(), 0);
+        let (keys, _) = queue.take(Uptime(20), false, &mut table, &Tuning::default()).unwrap();
+        assert_eq!(keys, [2, 1, 0, 3, 4, 5, 6].map(Key));
     }
 }

@@ -87,7 +87,7 @@ impl Draft {
         (plan.theme, plan.threshold, plan.workers, plan.intervals) = ("plan.burn", threshold, 1, 1);
         plan.roles = threshold.operators().map(role).collect();
         plan.hosts = threshold.operators().flat_map(|operator| super::peers(operator, 1)).collect();
-        plan.tuning = Tuning { tick_ms: 100, linger_ms: 100, status_ms: 400, ..Tuning::default() };
+        plan.tuning = Tuning { tick_ms: 100, job_spacing_ms: 100, status_ms: 400, ..Tuning::default() };
         // A link that delivered in order would stay slow for 18 seconds after it was mended.
         plan.links = Links { delay_ms: 10, jitter_ms: 0, reorder: true, are_real: false };
         (plan.sync_ms, plan.unread_ms, plan.deadline_ms, plan.last_interval_heard) = (1, 0, deadline_ms, 0);

@@ -194,7 +194,11 @@ impl Plan {
             tuning: Tuning {
                 tick_ms,
                 status_ms: one_of(&mut rng, &[200, 300, 400]),
-                linger_ms: tick_ms,
+                job_spacing_ms: if seed.is_multiple_of(2) {
+                    Tuning::default().job_spacing_ms
+                } else {
+                    tick_ms
+                },
                 patience_ms: one_of(&mut rng, &[0, 250, 250, 1_000]),
                 fetch_delay_ms: one_of(&mut rng, &[100, 1_000]),
                 grace_ms: one_of(&mut rng, &[0, 150, 150, 1_000]),
