@@ -6,19 +6,25 @@ use crate::edwards::Point;
 use crate::field::{Field, LANES_MAX, Lanes, Mask, Serial};
 use alloc::vec::Vec;
 
+/// A square root is a chain of 250 squarings, each of which waits for the last. This many chains fill the waits.
+const CHAINS: usize = 2;
+
 #[inline(always)]
 pub(crate) fn decode_all<L: Lanes>(lanes: L, encodings: &[[u8; 32]]) -> Vec<Option<Element>> {
     let mut elements = Vec::with_capacity(encodings.len());
-    for encodings in encodings.chunks(L::COUNT) {
-        let (mut s, mut points) = ([ZERO; LANES_MAX], [Point::IDENTITY; LANES_MAX]);
-        for (s, bytes) in s.iter_mut().zip(encodings) {
-            *s = Serial::from_bytes(*bytes);
+    for encodings in encodings.chunks(CHAINS * L::COUNT) {
+        let mut decodings = [Decoding::begin(lanes, &encodings[..L::COUNT.min(encodings.len())]); CHAINS];
+        for (decoding, encodings) in decodings.iter_mut().zip(encodings.chunks(L::COUNT)).skip(1) {
+            *decoding = Decoding::begin(lanes, encodings);
         }
-        let (decoded, valid) = decode(lanes, lanes.gather(|lane| &s[lane]));
-        decoded.scatter(&mut points, |lane| lane);
-        for (lane, bytes) in encodings.iter().enumerate() {
-            let canonical = s[lane].to_bytes() == *bytes && bytes[0] & 1 == 0;
-            elements.push((canonical && valid >> lane & 1 == 1).then_some(Element(points[lane])));
+        let powers = power_p_minus_5_over_8(decodings.map(|it| it.radicand));
+        for ((decoding, power), encodings) in decodings.iter().zip(powers).zip(encodings.chunks(L::COUNT)) {
+            let (decoded, valid) = decoding.finish(lanes, power);
+            let mut points = [Point::IDENTITY; LANES_MAX];
+            decoded.scatter(&mut points, |lane| lane);
+            for (lane, point) in points[..encodings.len()].iter().enumerate() {
+                elements.push((valid >> lane & 1 == 1).then_some(Element(*point)));
+            }
         }
     }
     elements
@@ -35,24 +41,51 @@ pub(crate) fn encode_all<L: Lanes>(lanes: L, elements: &[Element]) -> Vec<[u8; 3
     encodings
 }
 
-#[inline(always)]
-fn decode<L: Lanes>(lanes: L, s: L::Field) -> (Point<L::Field>, Mask) {
-    let (one, ss) = (lanes.splat(&ONE), s.square());
-    let (u1, u2) = (one - ss, one + ss);
-    let u2_squared = u2.square();
-    let v = lanes.splat(&ZERO) - lanes.splat(&D) * u1.square() - u2_squared;
-    let (inverse, was_square) = inverse_square_root(lanes, v * u2_squared);
-    let den_x = inverse * u2;
-    let x = absolute(lanes, (s + s) * den_x);
-    let y = u1 * inverse * den_x * v;
-    let t = x * y;
-    (Point { x, y, z: one, t }, was_square & !t.is_negative() & !y.is_zero())
+/// Encodings that wait for their square roots.
+#[derive(Clone, Copy)]
+struct Decoding<F> {
+    canonical: Mask,
+    s: F,
+    u1: F,
+    u2: F,
+    v: F,
+    radicand: F,
+}
+
+impl<F: Field> Decoding<F> {
+    #[inline(always)]
+    fn begin(lanes: impl Lanes<Field = F>, encodings: &[[u8; 32]]) -> Self {
+        let (mut numbers, mut canonical) = ([ZERO; LANES_MAX], 0);
+        for (lane, bytes) in encodings.iter().enumerate() {
+            numbers[lane] = Serial::from_bytes(*bytes);
+            canonical |= Mask::from(numbers[lane].to_bytes() == *bytes && bytes[0] & 1 == 0) << lane;
+        }
+        let s = lanes.gather(|lane| &numbers[lane]);
+        let (one, ss) = (lanes.splat(&ONE), s.square());
+        let (u1, u2) = (one - ss, one + ss);
+        let u2_squared = u2.square();
+        let v = lanes.splat(&ZERO) - lanes.splat(&D) * u1.square() - u2_squared;
+        Self { canonical, s, u1, u2, v, radicand: v * u2_squared }
+    }
+
+    /// Takes [`power_p_minus_5_over_8`] of the radicand. Returns the points, and which of them are valid.
+    #[inline(always)]
+    fn finish(&self, lanes: impl Lanes<Field = F>, power: F) -> (Point<F>, Mask) {
+        let &Self { canonical, s, u1, u2, v, radicand } = self;
+        let (inverse, was_square) = inverse_square_root(lanes, radicand, power);
+        let den_x = inverse * u2;
+        let x = absolute(lanes, (s + s) * den_x);
+        let y = u1 * inverse * den_x * v;
+        let t = x * y;
+        (Point { x, y, z: lanes.splat(&ONE), t }, canonical & was_square & !t.is_negative() & !y.is_zero())
+    }
 }
 
 #[inline(always)]
 fn encode<L: Lanes>(lanes: L, &Point { x, y, z, t }: &Point<L::Field>) -> L::Field {
     let (u1, u2) = ((z + y) * (z - y), x * y);
-    let (inverse, _) = inverse_square_root(lanes, u1 * u2.square());
+    let radicand = u1 * u2.square();
+    let (inverse, _) = inverse_square_root(lanes, radicand, power_p_minus_5_over_8([radicand])[0]);
     let (den1, den2) = (inverse * u1, inverse * u2);
     let z_inverse = den1 * den2 * t;
     let rotate = (t * z_inverse).is_negative();
@@ -64,36 +97,41 @@ fn encode<L: Lanes>(lanes: L, &Point { x, y, z, t }: &Point<L::Field>) -> L::Fie
 
 /// Returns a root of `1 / v`, and where there is one. Neither caller depends on which of the two it is.
 #[inline(always)]
-fn inverse_square_root<L: Lanes>(lanes: L, v: L::Field) -> (L::Field, Mask) {
+fn inverse_square_root<L: Lanes>(lanes: L, v: L::Field, r: L::Field) -> (L::Field, Mask) {
     // For r = v^((p - 5) / 8), v r^2 = v^((p - 1) / 4), which is 1 or -1 exactly if v is a nonzero square.
-    let r = power_p_minus_5_over_8(v);
     let (check, one) = (v * r.square(), lanes.splat(&ONE));
     let flipped = (check + one).is_zero();
     (r.select(r * lanes.splat(&SQRT_M1), flipped), flipped | (check - one).is_zero())
 }
 
-/// Raises to `2^252 - 3`. Each `ones_k` is `v^(2^k - 1)`.
+/// Raises each to `2^252 - 3`. Each `ones_k` is `v^(2^k - 1)`.
 #[inline(always)]
-fn power_p_minus_5_over_8<F: Field>(v: F) -> F {
-    let ones_2 = squared(v, 1) * v;
-    let ones_4 = squared(ones_2, 2) * ones_2;
-    let ones_5 = squared(ones_4, 1) * v;
-    let ones_10 = squared(ones_5, 5) * ones_5;
-    let ones_20 = squared(ones_10, 10) * ones_10;
-    let ones_40 = squared(ones_20, 20) * ones_20;
-    let ones_50 = squared(ones_40, 10) * ones_10;
-    let ones_100 = squared(ones_50, 50) * ones_50;
-    let ones_200 = squared(ones_100, 100) * ones_100;
-    let ones_250 = squared(ones_200, 50) * ones_50;
-    squared(ones_250, 2) * v
+fn power_p_minus_5_over_8<F: Field, const N: usize>(v: [F; N]) -> [F; N] {
+    let ones_2 = squared_times(v, 1, v);
+    let ones_4 = squared_times(ones_2, 2, ones_2);
+    let ones_5 = squared_times(ones_4, 1, v);
+    let ones_10 = squared_times(ones_5, 5, ones_5);
+    let ones_20 = squared_times(ones_10, 10, ones_10);
+    let ones_40 = squared_times(ones_20, 20, ones_20);
+    let ones_50 = squared_times(ones_40, 10, ones_10);
+    let ones_100 = squared_times(ones_50, 50, ones_50);
+    let ones_200 = squared_times(ones_100, 100, ones_100);
+    let ones_250 = squared_times(ones_200, 50, ones_50);
+    squared_times(ones_250, 2, v)
 }
 
+/// Squares each value so many times, and then multiplies it by its factor.
 #[inline(always)]
-fn squared<F: Field>(mut value: F, times: usize) -> F {
-    for _ in 0..times {
-        value = value.square();
+fn squared_times<F: Field, const N: usize>(mut values: [F; N], squarings: usize, factors: [F; N]) -> [F; N] {
+    for _ in 0..squarings {
+        for value in &mut values {
+            *value = value.square();
+        }
     }
-    value
+    for (value, factor) in values.iter_mut().zip(factors) {
+        *value = *value * factor;
+    }
+    values
 }
 
 #[inline(always)]
