@@ -6,26 +6,25 @@
 //!
 //! *The lanes are eight neighbouring positions*, so a factor of half the length takes half the passes.
 
-use crate::edwards::{Addend, Point};
-use crate::field::{LANES_MAX, Lanes, Mask, OneLane, Serial};
+use crate::edwards::{Affine, Point};
+use crate::field::{LANES_MAX, Lanes, Mask, Serial};
 use crate::ranking::{POSITIONS, Ranking};
 use crate::{Element, Factor};
 use alloc::{vec, vec::Vec};
 
-/// One multiple, ready to be added.
-pub(crate) struct Term {
-    addend: Addend<Serial>,
+/// A factor, from which digits are taken pass by pass.
+pub(crate) struct Digits {
     /// With room for the last pass to read past the end.
     bytes: [u8; 48],
     /// Comes from the digits of the pass before.
     carry: bool,
 }
 
-impl Term {
-    pub fn new(factor: Factor, element: &Element) -> Self {
+impl Digits {
+    pub fn new(factor: Factor) -> Self {
         let mut bytes = [0; 48];
         bytes[..32].copy_from_slice(&factor.to_bytes());
-        Self { addend: element.0.addend(OneLane), bytes, carry: false }
+        Self { bytes, carry: false }
     }
 
     /// The length of the factor in bytes, with a spare bit for the last digit's sign.
@@ -36,7 +35,7 @@ impl Term {
 
     /// Takes the next eight digits, each from `-2^(width - 1)` up to just below `2^(width - 1)`.
     #[inline(always)]
-    fn digits(&mut self, pass: usize, width: usize) -> [i8; POSITIONS] {
+    fn take(&mut self, pass: usize, width: usize) -> [i8; POSITIONS] {
         let mut bits = u64::from_le_bytes(core::array::from_fn(|i| self.bytes[pass * width + i]));
         core::array::from_fn(|_| {
             let digit = (bits & ((1 << width) - 1)) as i16 + i16::from(self.carry);
@@ -48,16 +47,16 @@ impl Term {
 }
 
 #[inline(always)]
-pub(crate) fn sum<L: Lanes>(lanes: L, terms: &mut [Term]) -> Element {
-    let (width, passes) = plan(terms);
+pub(crate) fn sum<L: Lanes>(lanes: L, factors: &mut [Digits], points: &[Affine]) -> Element {
+    let (width, passes) = plan(factors);
     // Rank 0 has a tail too, which is never read.
     let mut tails = vec![Point::IDENTITY; ((1 << (width - 1)) + 1) * L::COUNT];
     let mut sums = vec![Point::IDENTITY; passes * POSITIONS];
-    let mut ranking = Ranking::new(terms.len());
+    let mut ranking = Ranking::new(factors.len());
     for (pass, sums) in sums.chunks_mut(POSITIONS).enumerate() {
-        ranking.sort(terms.iter_mut().map(|term| term.digits(pass, width)));
+        ranking.sort(factors.iter_mut().map(|factor| factor.take(pass, width)));
         for first in (0..POSITIONS).step_by(L::COUNT) {
-            find_tails(lanes, terms, &ranking, first, &mut tails);
+            find_tails(lanes, points, &ranking, first, &mut tails);
             add_tails(lanes, &tails, &ranking, first).scatter(sums, |lane| first + lane);
         }
     }
@@ -68,7 +67,7 @@ pub(crate) fn sum<L: Lanes>(lanes: L, terms: &mut [Term]) -> Element {
 #[inline(always)]
 fn find_tails<L: Lanes>(
     lanes: L,
-    terms: &[Term],
+    points: &[Affine],
     ranking: &Ranking,
     first: usize,
     tails: &mut [Point<Serial>],
@@ -81,8 +80,8 @@ fn find_tails<L: Lanes>(
             negate |= Mask::from(picks[lane].negative) << lane;
             ends_a_rank |= picks[lane].rank != next[lane].rank;
         }
-        let addend = Addend::gather(lanes, |lane| &terms[picks[lane].term as usize].addend);
-        tail = tail.add(&addend, negate);
+        let addend = Affine::gather(lanes, |lane| &points[picks[lane].term as usize]);
+        tail = tail.add_affine(&addend, negate);
         if ends_a_rank {
             // A lane in the middle of its rank is written too, and again at the end of it.
             tail.scatter(tails, |lane| usize::from(picks[lane].rank) * L::COUNT + lane);
@@ -112,8 +111,8 @@ fn add_tails<L: Lanes>(
 }
 
 /// Picks the width of a digit that takes the fewest additions, and says how many passes that makes.
-fn plan(terms: &[Term]) -> (usize, usize) {
-    let lengths: Vec<_> = terms.iter().map(Term::length).collect();
+fn plan(factors: &[Digits]) -> (usize, usize) {
+    let lengths: Vec<_> = factors.iter().map(Digits::length).collect();
     let passes = |width: usize| lengths.iter().map(move |length| length.div_ceil(width));
     let most = |width| passes(width).max().unwrap_or(0);
     // Each of a pass's `2^(width - 1)` ranks costs about as much as one and a half terms.

@@ -4,6 +4,8 @@
 
 use crate::constants::{ONE, TWICE_D, ZERO};
 use crate::field::{Field, Lanes, Mask, Serial};
+use crate::ristretto::power_p_minus_5_over_8;
+use alloc::vec::Vec;
 
 /// A point in each lane: `(x / z, y / z)`, with `t = x y / z`.
 #[derive(Clone, Copy, Debug)]
@@ -16,11 +18,6 @@ pub(crate) struct Point<F> {
 
 impl Point<Serial> {
     pub const IDENTITY: Self = Self { x: ZERO, y: ONE, z: ONE, t: ZERO };
-
-    /// As [`Self::add`], with one product fewer.
-    pub fn add_affine(&self, other: &Affine, negate: Mask) -> Self {
-        self.add_parts(other.0.each_ref(), self.z + self.z, negate)
-    }
 
     #[inline(always)]
     pub fn splat<L: Lanes>(&self, lanes: L) -> Point<L::Field> {
@@ -63,6 +60,12 @@ impl<F: Field> Point<F> {
     #[inline(always)]
     pub fn add(&self, other: &Addend<F>, negate: Mask) -> Self {
         self.add_parts([&other.sum, &other.difference, &other.twice_dt], self.z * other.twice_z, negate)
+    }
+
+    /// As [`Self::add`], with one product fewer.
+    #[inline(always)]
+    pub fn add_affine(&self, Affine([sum, difference, twice_dt]): &Affine<F>, negate: Mask) -> Self {
+        self.add_parts([sum, difference, twice_dt], self.z + self.z, negate)
     }
 
     /// `d` is twice the product of the two points' `z`.
@@ -168,11 +171,52 @@ impl<F: Field> Addend<F> {
 }
 
 /// An [`Addend`] whose `z` is 1: the sum, the difference and `2 d t`.
-pub(crate) struct Affine(pub [Serial; 3]);
+pub(crate) struct Affine<F = Serial>(pub [F; 3]);
 
 impl Affine {
     /// Takes a point whose `z` is 1.
     pub fn new(&Point { x, y, t, .. }: &Point<Serial>) -> Self {
         Self([y + x, y - x, t * TWICE_D])
+    }
+
+    /// Takes any points. Those whose `z` is not already 1, as it is after decoding, share one inversion.
+    pub fn all(points: &[&Point<Serial>]) -> Vec<Self> {
+        let is_ready = |point: &Point<Serial>| point.z.0 == ONE.0;
+        let mut inverses: Vec<_> = points.iter().filter(|it| !is_ready(it)).map(|it| it.z).collect();
+        invert_all(&mut inverses);
+        let mut inverses = inverses.into_iter();
+        let affine = |point: &&Point<Serial>| match if is_ready(point) { None } else { inverses.next() } {
+            Some(by) => Self::new(&Point { x: point.x * by, y: point.y * by, z: ONE, t: point.t * by }),
+            None => Self::new(point),
+        };
+        points.iter().map(affine).collect()
+    }
+
+    #[inline(always)]
+    pub fn gather<'a, L: Lanes>(lanes: L, lane: impl Fn(usize) -> &'a Self) -> Affine<L::Field> {
+        Affine([
+            lanes.gather(|index| &lane(index).0[0]),
+            lanes.gather(|index| &lane(index).0[1]),
+            lanes.gather(|index| &lane(index).0[2]),
+        ])
+    }
+}
+
+/// Inverts all of them for the price of one. None may be zero, as no point's `z` is.
+fn invert_all(values: &mut [Serial]) {
+    if values.is_empty() {
+        return;
+    }
+    let mut product = ONE;
+    let mut before = Vec::with_capacity(values.len());
+    for &value in values.iter() {
+        before.push(product);
+        product = product * value;
+    }
+    // `p - 2` is eight times `(p - 5) / 8`, and three.
+    let [power] = power_p_minus_5_over_8([product]);
+    let mut inverse = power.square().square().square() * product.square() * product;
+    for (value, before) in values.iter_mut().zip(before).rev() {
+        (*value, inverse) = (inverse * before, inverse * *value);
     }
 }

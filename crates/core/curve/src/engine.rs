@@ -1,7 +1,8 @@
 //! The choice of lanes, made while the program runs.
 
-use crate::buckets::{self, Term};
+use crate::buckets::{self, Digits};
 use crate::comb::{Comb, Tables};
+use crate::edwards::Affine;
 use crate::field::OneLane;
 #[cfg(target_arch = "x86_64")]
 use crate::field::{EightLanes, FourLanes, Lanes};
@@ -87,7 +88,9 @@ impl Engine {
 
     /// Adds up multiples. **The time taken reveals the factors**; for secret ones use [`crate::Bases`].
     pub fn public_sum<'a>(self, terms: impl IntoIterator<Item = (Factor, &'a Element)>) -> Element {
-        self.sum_of(terms.into_iter().map(|(factor, element)| Term::new(factor, element)).collect())
+        let parts = terms.into_iter().map(|(factor, element)| (Digits::new(factor), &element.0));
+        let (mut factors, points): (Vec<_>, Vec<_>) = parts.unzip();
+        self.sum_of(&mut factors, &Affine::all(&points))
     }
 
     /// Prepares elements for [`Self::public_sums`].
@@ -119,7 +122,7 @@ impl Engine {
     }
 
     /// Not generic, so that it is compiled once, and with this crate's optimisations.
-    fn sum_of(self, mut terms: Vec<Term>) -> Element {
-        with_lanes!(self, |lanes| buckets::sum(lanes, &mut terms))
+    fn sum_of(self, factors: &mut [Digits], points: &[Affine]) -> Element {
+        with_lanes!(self, |lanes| buckets::sum(lanes, factors, points))
     }
 }

@@ -106,7 +106,7 @@ fn inverse_square_root<L: Lanes>(lanes: L, v: L::Field, r: L::Field) -> (L::Fiel
 
 /// Raises each to `2^252 - 3`. Each `ones_k` is `v^(2^k - 1)`.
 #[inline(always)]
-fn power_p_minus_5_over_8<F: Field, const N: usize>(v: [F; N]) -> [F; N] {
+pub(crate) fn power_p_minus_5_over_8<F: Field, const N: usize>(v: [F; N]) -> [F; N] {
     let ones_2 = squared_times(v, 1, v);
     let ones_4 = squared_times(ones_2, 2, ones_2);
     let ones_5 = squared_times(ones_4, 1, v);
