@@ -6,6 +6,7 @@
 //! operator needs exactly the pads that it holds; and `T` lacks its own pad, which hides the reading from it.
 
 use crate::hash::SecretHasher;
+use crate::masks::{self, Mask};
 use crate::pad::Pad;
 use crate::{Operator, OperatorSet, Point, Share, Threshold};
 use alloc::{vec, vec::Vec};
@@ -35,8 +36,8 @@ pub fn deal(threshold: Threshold, pads: &[Pad], interval: u64, nonce: &Nonce, va
     let mut hasher = SecretHasher::default();
     let mut sums = vec![MaskSum::default(); threshold.witnesses()];
     for (coalition, pad) in threshold.coalitions().zip(pads) {
-        let mask = mask(&mut hasher, pad, interval, nonce);
-        sums.iter_mut().zip(vanishing(coalition)).for_each(|(sum, factor)| sum.add(mask, factor));
+        let mask = masks::one(&mut hasher, pad, interval, nonce);
+        sums.iter_mut().zip(vanishing(coalition)).for_each(|(sum, factor)| sum.add(&mask, factor));
     }
     let mut coefficients: Vec<_> = sums.iter().map(MaskSum::reduce).collect();
     let offset = value - coefficients[0].value;
@@ -66,19 +67,12 @@ impl ShareKey {
     /// With any other number of pads. The share would not fit, and an honest meter would be blamed.
     pub fn share(&self, pads: &[Pad], interval: u64, nonce: &Nonce, offset: Scalar) -> Share {
         assert_eq!(pads.len(), self.factors.len(), "a share takes every pad that its operator holds");
-        let (mut hasher, mut sum) = (SecretHasher::default(), MaskSum::default());
-        for (pad, &factor) in pads.iter().zip(&self.factors) {
-            sum.add(mask(&mut hasher, pad, interval, nonce), factor);
-        }
+        let mut sum = MaskSum::default();
+        masks::each(pads, interval, nonce, |index, mask| sum.add(mask, self.factors[index]));
         let mut share = sum.reduce();
         share.value += offset;
         share
     }
-}
-
-/// Draws the bytes of `(r_T, s_T)`.
-fn mask<'a>(hasher: &'a mut SecretHasher, pad: &Pad, interval: u64, nonce: &Nonce) -> &'a [u8; 64] {
-    hasher.wide("gridsum/1 mask", &[&pad.0, &interval.to_le_bytes(), nonce])
 }
 
 /// A sum of small multiples of masks, kept as plain integers in base 2^64 and reduced only once.
@@ -88,11 +82,11 @@ fn mask<'a>(hasher: &'a mut SecretHasher, pad: &Pad, interval: u64, nonce: &Nonc
 struct MaskSum([[i128; 4]; 2]);
 
 impl MaskSum {
-    fn add(&mut self, mask: &[u8; 64], factor: i64) {
+    fn add(&mut self, mask: &Mask, factor: i64) {
         // The group's order is barely above 2^252, so 252 bits are within 2^-127 of uniform.
         const KEPT: [u64; 4] = [u64::MAX, u64::MAX, u64::MAX, u64::MAX >> 4];
-        for (i, (limb, word)) in self.0.as_flattened_mut().iter_mut().zip(mask.as_chunks().0).enumerate() {
-            *limb += i128::from(u64::from_le_bytes(*word) & KEPT[i % 4]) * i128::from(factor);
+        for (i, (limb, word)) in self.0.as_flattened_mut().iter_mut().zip(mask).enumerate() {
+            *limb += i128::from(word & KEPT[i % 4]) * i128::from(factor);
         }
     }
 

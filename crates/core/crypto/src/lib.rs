@@ -56,6 +56,7 @@ pub mod check;
 mod dealing;
 mod group;
 mod hash;
+mod masks;
 pub mod merkle;
 pub mod pad;
 pub mod range;

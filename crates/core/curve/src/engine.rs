@@ -117,6 +117,12 @@ impl Engine {
         with_lanes!(self, |lanes| secret::multiples(lanes, element, factors))
     }
 
+    /// Runs `work` compiled for this engine's vector instructions. That reaches only what is inlined into it.
+    #[inline(always)]
+    pub fn vectorize<T>(self, work: impl FnOnce() -> T) -> T {
+        with_lanes!(self, |_lanes| work())
+    }
+
     pub(crate) fn tables(self, bases: &[Element]) -> Box<dyn Tables> {
         with_lanes!(self, |lanes| Box::new(Comb::new(lanes, bases)))
     }
