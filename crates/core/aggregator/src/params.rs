@@ -11,6 +11,8 @@ pub(crate) const SLACK_MS_MAX: u64 = 1_000;
 /// How long before the cutoff a round goes from its relaxed ticks to the short ones. What is then on its way to a
 /// certificate has about time to get there.
 pub(crate) const SHORT_TICKS_LEAD_MS: u64 = 1_000;
+/// How much longer than its patience an operator waits to step in, while its peers have not had its own passes.
+pub(crate) const ECHO_MS_MAX: u64 = 4_000;
 /// How long before the cutoff a relay stops waiting for its peers, and verifies the reports that none has passed.
 pub(crate) const DEFERRED_LEAD_MS: u64 = 3_000;
 /// How many more askers than one may wait on a meter: a retry, a reboot and a second gateway.

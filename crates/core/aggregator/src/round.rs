@@ -341,6 +341,7 @@ impl Round {
         if !self.stage.takes_part() {
             return None;
         }
+        self.verifier.note_lane(self.own_lane().head().entries, self.sync.own_entries_followed(&self.cx));
         let checks = self.verifier.next_checks(self.admission.is_open(), &mut self.table, &mut self.cx)?;
         Some(Task::Verify(checks, self.totals.accumulators.lend()))
     }

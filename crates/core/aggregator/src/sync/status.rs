@@ -83,6 +83,12 @@ impl Synchronizer {
         claims.into_iter().nth_back(cx.threshold.faults()).unwrap_or(0)
     }
 
+    /// How many entries of this operator's lane `f + 1` peers say that they have, if so many have ever been heard.
+    pub fn own_entries_followed(&self, cx: &Context) -> Option<u32> {
+        let are_enough = self.statuses().count() >= cx.threshold.witnesses();
+        are_enough.then(|| self.witnessed(cx, |status| status.heads[cx.me.index()].entries))
+    }
+
     /// How many peers wrote batches longer ago than a report may be late, which have still not been followed.
     pub(super) fn late_lanes(&self, local: &Local) -> usize {
         let is_late = |&peer: &Operator| {

@@ -11,7 +11,7 @@ use gridsum_crypto::check::Outlook;
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Slot};
 use line::Standing;
-use queue::VerificationQueue;
+use queue::{Echo, VerificationQueue};
 use std::collections::VecDeque;
 
 pub(crate) struct Verifier {
@@ -89,6 +89,12 @@ impl Verifier {
     /// The lane need no longer wait for this report to be verified.
     pub fn excuse(&mut self, key: Key, table: &mut Table) {
         self.backlog -= usize::from(std::mem::take(&mut table[key].due));
+    }
+
+    /// Hears how many entries this operator's lane has, and how many of them `f + 1` peers have followed.
+    pub fn note_lane(&mut self, written: u32, followed: Option<u32>) {
+        let unwritten = (self.passes.len() + self.fails.len()) as u32;
+        self.queue.echo = Echo { attested: written.saturating_add(unwritten), followed };
     }
 
     /// The checks for one job, if any are due. Unless it is `patient`, no proof waits for peers to check it.

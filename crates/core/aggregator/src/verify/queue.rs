@@ -11,7 +11,7 @@
 //! Waiting saves work, and after the cutoff the totals are waiting. From then on the line only orders the work.
 
 use super::line::{Lines, Standing};
-use crate::params::{JOB_REPORTS, SLACK_MS_MAX, SLACK_PARTS};
+use crate::params::{ECHO_MS_MAX, JOB_REPORTS, SLACK_MS_MAX, SLACK_PARTS};
 use crate::{Key, Table, Tuning, Uptime, Verification};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Interval, Operator, Threshold};
@@ -24,6 +24,19 @@ pub(super) struct VerificationQueue {
     attested: Turns,
     /// Reports whose proofs may need checking, by how many others go first. The first are this operator's duty.
     unattested: Turns,
+    pub echo: Echo,
+}
+
+/// How far this operator's lane has got, in entries.
+///
+/// While its own passes are held up by a full link or a slow disk, its peers' probably are too. To step in for them
+/// would then be work for nothing, just when there is least to spare.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Echo {
+    /// With those that are still to be written.
+    pub attested: u32,
+    /// What `f + 1` peers say that they have followed. If fewer have ever been heard, there is nobody to wait for.
+    pub followed: Option<u32>,
 }
 
 impl VerificationQueue {
@@ -33,6 +46,7 @@ impl VerificationQueue {
             lines: Lines::new(threshold, me, interval),
             attested: Turns::new(1),
             unattested: Turns::new(threshold.size() - threshold.faults()),
+            echo: Echo::default(),
         }
     }
 
@@ -68,8 +82,8 @@ impl VerificationQueue {
                 table.needs_verifying(key) && (table[key].passes.len() < witnesses) == proofs
             }
         };
-        self.attested.advance(now, table, wanted(false), tuning);
-        self.unattested.advance(now, table, wanted(true), tuning);
+        self.attested.advance(now, self.echo, table, wanted(false), tuning);
+        self.unattested.advance(now, self.echo, table, wanted(true), tuning);
         // Attested reports go first: they are cheap, and two passes from an ack.
         let kinds = [(&mut self.attested, false), (&mut self.unattested, true)];
         let (turns, proofs) = kinds.into_iter().find(|(turns, _)| turns.has_job(now, patient, tuning))?;
@@ -94,11 +108,18 @@ impl Turns {
     /// Patience counted from a report's arrival would run out at once in a backlog, and then every operator that
     /// got ahead would repeat the proofs that the others were about to finish. So it counts from when this operator had
     /// done its own reports of that age in the turn before, which is the best guess at when its peers had.
-    fn advance(&mut self, now: Uptime, table: &Table, wanted: impl Fn(&Table, Key) -> bool, tuning: &Tuning) {
+    fn advance(
+        &mut self,
+        now: Uptime,
+        echo: Echo,
+        table: &Table,
+        wanted: impl Fn(&Table, Key) -> bool,
+        tuning: &Tuning,
+    ) {
         let mut earlier_done_before = None;
         for turn in &mut self.turns {
             match earlier_done_before {
-                Some(before) => turn.follow(before, now, tuning),
+                Some(before) => turn.follow(before, now, echo, tuning),
                 None => turn.due_before = now + 1,
             }
             while turn.waiting.pop_front_if(|(key, _)| !wanted(table, *key)).is_some() {}
@@ -161,8 +182,16 @@ struct Turn {
     in_hand: VecDeque<(Key, Uptime)>,
     /// The turn has come for those that joined before this.
     due_before: Uptime,
-    /// The coming values of `due_before`, each with its time. None is further off than the patience and the most slack.
-    coming: VecDeque<(Uptime, Uptime)>,
+    /// The coming values of `due_before`. None stays longer than the patience, the most slack and the wait for an echo.
+    coming: VecDeque<Step>,
+}
+
+struct Step {
+    due_before: Uptime,
+    /// When patience runs out.
+    at: Uptime,
+    /// How much of this operator's lane its peers should have followed by then.
+    entries: u32,
 }
 
 impl Turn {
@@ -176,14 +205,19 @@ impl Turn {
     }
 
     /// Hears that the turn before has done all that joined before this time.
-    fn follow(&mut self, before: Uptime, now: Uptime, tuning: &Tuning) {
-        let known = self.coming.back().map_or(self.due_before, |&(known, _)| known);
+    fn follow(&mut self, before: Uptime, now: Uptime, echo: Echo, tuning: &Tuning) {
+        let known = self.coming.back().map_or(self.due_before, |step| step.due_before);
         if known < before {
-            let slack_ms = ((now - known) / SLACK_PARTS).min(SLACK_MS_MAX);
-            self.coming.push_back((before, now + slack_ms + tuning.patience_ms));
+            let at = now + ((now - known) / SLACK_PARTS).min(SLACK_MS_MAX) + tuning.patience_ms;
+            self.coming.push_back(Step { due_before: before, at, entries: echo.attested });
         }
-        while let Some((before, _)) = self.coming.pop_front_if(|(_, at)| *at <= now) {
-            self.due_before = before;
+        let has_come = |step: &mut Step| {
+            step.at
+                + if echo.followed.is_some_and(|followed| followed < step.entries) { ECHO_MS_MAX } else { 0 }
+                <= now
+        };
+        while let Some(step) = self.coming.pop_front_if(has_come) {
+            self.due_before = step.due_before;
         }
     }
 }
@@ -247,6 +281,16 @@ mod tests {
         assert_eq!(run(&mut queue, &mut table, 800), [(20, vec![0]), (1_180, vec![3]), (2_480, vec![4])]);
         let coming = queue.unattested.turns.iter().map(|turn| turn.coming.len()).max();
         assert!(coming < Some(40), "times that have come are dropped");
+    }
+
+    #[test]
+    fn patience_lasts_a_while_longer_if_this_operators_own_passes_are_not_getting_through() {
+        let [heard, unheard] = [5, 4].map(|followed| {
+            let (mut queue, mut table) = queue_of([0, 3].into_iter(), 0);
+            queue.echo = Echo { attested: 5, followed: Some(followed) };
+            run(&mut queue, &mut table, 100)[1].0
+        });
+        assert_eq!((heard, unheard), (400, 400 + ECHO_MS_MAX));
     }
 
     #[test]
