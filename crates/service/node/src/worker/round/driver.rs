@@ -6,7 +6,7 @@ use super::writer::{ActionWriter, WriterStep};
 use crate::Runtime;
 use crate::engine::ConsensusEngine;
 use crate::metrics::Stopwatch;
-use crate::store::{ReportLog, RoundFolder, WalEntry, WriteAheadLog, votes};
+use crate::store::{RoundFolder, WalEntry, WriteAheadLog, votes};
 use crate::worker::ingress::{AdmissionQueue, Submission, Watermark};
 use crate::worker::sitting_out::ShortLog;
 use crate::worker::{Membership, Services};
@@ -53,7 +53,12 @@ pub(in crate::worker) fn spawn<E: Runtime>(
         }
         let began_ms = services.monotonic_ms();
         let report_log = services.archive.report_log(interval).await?;
-        let mut jobs = Jobs::new(context.child("jobs"), services.clone(), report_log.clone());
+        let mut jobs = Jobs::new(
+            context.child("jobs"),
+            services.clone(),
+            report_log.clone(),
+            seat.roster.meters().len(),
+        );
         let mut records = 0;
         let wal = WriteAheadLog::open(context.child("wal"), interval, |entry| {
             entries += 1;
@@ -95,7 +100,6 @@ pub(in crate::worker) fn spawn<E: Runtime>(
             watermark,
             interval,
             round,
-            report_log,
             admission: own.admission.clone(),
             progress,
             steps: Vec::new(),
@@ -119,7 +123,6 @@ struct Driver<E: Runtime> {
     watermark: Watermark,
     interval: Interval,
     round: Round,
-    report_log: Arc<ReportLog<E>>,
     admission: Arc<AdmissionQueue>,
     progress: watch::Sender<Option<Progress>>,
     /// What this turn has for the writer.
@@ -199,7 +202,7 @@ impl<E: Runtime> Driver<E> {
         while let Some(action) = self.round.poll_action() {
             self.services.outbox.hook.action(self.interval, &action);
             if let Action::Store(id, chunk) = &action {
-                self.report_log.stage(*id, chunk.clone());
+                self.jobs.stage(*id, chunk);
             }
             self.steps.push(WriterStep::Act(action));
         }

@@ -1,9 +1,10 @@
 //! A round's jobs, from the report log to the cores and back.
 
+use super::chunk_cache::ChunkCache;
 use crate::Runtime;
 use crate::store::ReportLog;
 use crate::worker::Services;
-use gridsum_aggregator::{Done, Job};
+use gridsum_aggregator::{Chunk, ChunkId, Done, Job};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -15,6 +16,7 @@ pub(super) struct Jobs<E: Runtime> {
     context: E,
     services: Arc<Services<E>>,
     report_log: Arc<ReportLog<E>>,
+    cache: ChunkCache,
     /// How many have been started, and not yet taken back.
     out: usize,
     finish: mpsc::Sender<Done>,
@@ -22,10 +24,16 @@ pub(super) struct Jobs<E: Runtime> {
 }
 
 impl<E: Runtime> Jobs<E> {
-    pub fn new(context: E, services: Arc<Services<E>>, report_log: Arc<ReportLog<E>>) -> Self {
+    pub fn new(context: E, services: Arc<Services<E>>, report_log: Arc<ReportLog<E>>, meters: usize) -> Self {
         // A few more than there are cores, so that none idles while its next job is being read.
         let (finish, finished) = mpsc::channel(services.cores.count() * 3 / 2 + 1);
-        Self { context, services, report_log, out: 0, finish, finished }
+        Self { context, services, report_log, cache: ChunkCache::new(meters), out: 0, finish, finished }
+    }
+
+    /// Lets jobs read a new chunk, before it is written and for a while after.
+    pub fn stage(&mut self, id: ChunkId, chunk: &Chunk) {
+        self.report_log.stage(id, chunk.clone());
+        self.cache.insert(id, chunk.clone());
     }
 
     /// Starts as many as there is room for.
@@ -36,15 +44,16 @@ impl<E: Runtime> Jobs<E> {
             self.out += 1;
             let (services, report_log, finish) =
                 (self.services.clone(), self.report_log.clone(), self.finish.clone());
+            let (mut chunks, missing) = self.cache.find(job.chunks());
             self.context.child("job").spawn(async move |context| {
                 // The round takes a report that its job was not given for lost, so a refused read is tried again.
-                let mut read = report_log.read(job.chunks()).await;
+                let mut read = report_log.read(missing.clone()).await;
                 while let Err(error) = read {
                     services.round_alarm.raise(None, &error);
                     context.sleep(REREAD).await;
-                    read = report_log.read(job.chunks()).await.inspect(|_| services.round_alarm.clear());
+                    read = report_log.read(missing.clone()).await.inspect(|_| services.round_alarm.clear());
                 }
-                let chunks = read.unwrap_or_default();
+                chunks.extend(read.unwrap_or_default());
                 let _ = finish.send(services.cores.run(move || job.run(&chunks)).await).await;
             });
         }

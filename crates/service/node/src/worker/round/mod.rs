@@ -1,6 +1,7 @@
 //! One open interval. A `driver` feeds the state machine its events and starts its `jobs`, and a `writer` carries
 //! out its actions behind the disk and answers its `requests`.
 
+mod chunk_cache;
 mod driver;
 mod jobs;
 mod requests;

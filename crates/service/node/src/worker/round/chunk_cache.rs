@@ -1,0 +1,58 @@
+//! The chunks of reports that a round has stored last.
+//!
+//! Unless there is a backlog, a report is verified within a second of its arrival. To read it back from the report log
+//! would cost a trip to another thread, a copy and a checksum.
+
+use gridsum_aggregator::{Chunk, ChunkId};
+use std::collections::BTreeMap;
+
+/// What the cache holds for each of the worker's meters. That is a thirtieth of a report, and so a second of the default window.
+const BYTES_PER_METER: usize = 24;
+
+pub(super) struct ChunkCache {
+    chunks: BTreeMap<ChunkId, Chunk>,
+    bytes: usize,
+    bytes_max: usize,
+}
+
+impl ChunkCache {
+    pub fn new(meters: usize) -> Self {
+        Self { chunks: BTreeMap::new(), bytes: 0, bytes_max: meters * BYTES_PER_METER }
+    }
+
+    /// Keeps a new chunk, and drops the oldest to make room.
+    pub fn insert(&mut self, id: ChunkId, chunk: Chunk) {
+        self.bytes += chunk.0.len();
+        self.chunks.insert(id, chunk);
+        while self.bytes > self.bytes_max
+            && let Some((_, oldest)) = self.chunks.pop_first()
+        {
+            self.bytes -= oldest.0.len();
+        }
+    }
+
+    /// Returns those of the chunks that are here, and the ids of the rest.
+    pub fn find(&self, ids: impl IntoIterator<Item = ChunkId>) -> (BTreeMap<ChunkId, Chunk>, Vec<ChunkId>) {
+        let (mut found, mut missing) = (BTreeMap::new(), Vec::new());
+        for id in ids {
+            match self.chunks.get(&id) {
+                Some(chunk) => drop(found.insert(id, chunk.clone())),
+                None => missing.push(id),
+            }
+        }
+        (found, missing)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_oldest_chunks_make_room_for_new_ones() {
+        let mut cache = ChunkCache::new(2);
+        (0..4).for_each(|id| cache.insert(id, Chunk(vec![0; BYTES_PER_METER].into())));
+        let (found, missing) = cache.find(0..5);
+        assert_eq!((Vec::from_iter(found.into_keys()), missing), (vec![2, 3], vec![0, 1, 4]));
+    }
+}
