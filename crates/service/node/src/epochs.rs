@@ -196,6 +196,8 @@ impl Epochs {
         let scanned = copy.is_none();
         let roster = copy.map_or_else(|| self.roster_file.scan(history, term, &committee, slice), Ok)?;
         let seat = Arc::new(Seat::with_slice(committee, roster, secrets, slice)?);
+        // A round verifies thousands of its peers' signatures. The tables for that take 5 MB, and go with the seat.
+        seat.committee.prepare_keys();
         let (cache, meters) = (PadCache::of(&seat), seat.roster.meters().len());
         let from_seats = || self.seats.values().map(|old| pads::carry_over(&old.seat, &seat)).max();
         let carry_over = || from_seats().unwrap_or(0).max(self.preparer.carry_over(&seat));

@@ -9,14 +9,18 @@ use gridsum_protocol::Interval;
 use gridsum_protocol::answer::GROUP_REPORTS;
 use std::collections::BTreeMap;
 
-/// How long a meter waits for company. A group costs each operator a signature, and its relay six verifications.
-pub(super) const GATHER_MS: u64 = 80;
+/// The longest that a meter waits for company. A group costs each operator a signature and its relay six verifications,
+/// and each forward wakes a chain of threads at six peers. At low rates that is more than the reports themselves cost.
+pub(super) const GATHER_MS: u64 = 100;
+/// Full groups go without waiting that long once there are this many, which is enough to fill a few forwards.
+const FULL_GROUPS_MIN: usize = 8;
 
-/// Jobs that are in no group yet.
-pub(super) struct Gathering<A>(BTreeMap<(Interval, Kind), Alike<A>>);
-
-/// Jobs of one interval and kind, and the time at which the first came.
-type Alike<A> = (Vec<Job<A>>, u64);
+/// Jobs that are in no group yet, by interval and kind.
+pub(super) struct Gathering<A> {
+    jobs: BTreeMap<(Interval, Kind), Vec<Job<A>>>,
+    /// The monotonic time of the last call to [`Self::take_due`], divided by [`GATHER_MS`].
+    period: u64,
+}
 
 /// What the jobs whose verdicts will be ready together have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,30 +33,28 @@ pub(in crate::worker::ingress) struct Kind {
 
 impl<A> Gathering<A> {
     pub fn new() -> Self {
-        Self(BTreeMap::new())
+        Self { jobs: BTreeMap::new(), period: 0 }
     }
 
-    pub fn add(&mut self, job: Job<A>, now_ms: u64) {
-        self.0.entry((job.interval, job.kind)).or_insert_with(|| (Vec::new(), now_ms)).0.push(job);
+    pub fn add(&mut self, job: Job<A>) {
+        self.jobs.entry((job.interval, job.kind)).or_default().push(job);
     }
 
-    /// The jobs that fill a group or have waited long enough, by interval. Every 32 in turn are to be one group.
+    /// The jobs that are to be forwarded now, by interval. Every 32 in turn are to be one group.
+    ///
+    /// All that wait go once in every [`GATHER_MS`]. Those that fill no group of their own kind are then mixed.
     pub fn take_due(&mut self, now_ms: u64) -> BTreeMap<Interval, Vec<Job<A>>> {
+        let is_new_period = std::mem::replace(&mut self.period, now_ms / GATHER_MS) != self.period;
+        let full_groups: usize = self.jobs.values().map(|jobs| jobs.len() / GROUP_REPORTS).sum();
         let mut due = BTreeMap::<_, Vec<_>>::new();
-        for ((interval, _), (jobs, since_ms)) in &mut self.0 {
-            if jobs.len() >= GROUP_REPORTS {
-                due.entry(*interval)
-                    .or_default()
-                    .extend(jobs.drain(..jobs.len() / GROUP_REPORTS * GROUP_REPORTS));
-                *since_ms = now_ms;
+        if is_new_period || full_groups >= FULL_GROUPS_MIN {
+            for ((interval, _), jobs) in &mut self.jobs {
+                let in_full_groups = jobs.len() / GROUP_REPORTS * GROUP_REPORTS;
+                due.entry(*interval).or_default().extend(jobs.drain(..in_full_groups));
             }
         }
-        self.0.retain(|_, (jobs, _)| !jobs.is_empty());
-        // Once one kind is overdue a mixed group is needed, and the others that are half way there go with it.
-        if self.0.values().any(|(_, since_ms)| now_ms.saturating_sub(*since_ms) >= GATHER_MS) {
-            let has_waited = |since_ms: u64| now_ms.saturating_sub(since_ms) >= GATHER_MS / 2;
-            for ((interval, _), (jobs, _)) in self.0.extract_if(.., |_, (_, since_ms)| has_waited(*since_ms))
-            {
+        if is_new_period {
+            for ((interval, _), jobs) in std::mem::take(&mut self.jobs) {
                 due.entry(interval).or_default().extend(jobs);
             }
         }

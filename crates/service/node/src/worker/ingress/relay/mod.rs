@@ -85,7 +85,8 @@ pub(super) struct Job<A> {
 
 /// A peer's message, once it has been checked.
 pub(super) enum FromPeer<E> {
-    Asked(PublicKey, Asked<E>),
+    /// A forward with this number has been admitted. It may have groups that are to be answered.
+    Forward(PublicKey, u64, Option<Asked<E>>),
     Taken(PublicKey, u64),
     Verdicts(Vec<(Operator, GroupSignature)>),
 }
@@ -153,17 +154,18 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
     }
 
     fn gather(&mut self, jobs: Vec<Job<A>>) {
-        let now_ms = self.now_ms();
-        for job in jobs {
-            self.jobs += 1;
-            self.gathering.add(job, now_ms);
-        }
+        self.jobs += jobs.len();
+        jobs.into_iter().for_each(|job| self.gathering.add(job));
     }
 
     fn receive(&mut self, news: FromPeer<E>) {
         let now_ms = self.now_ms();
         match news {
-            FromPeer::Asked(relay, asked) => self.answering.add(relay, asked, now_ms),
+            // Acknowledged here and not on arrival, so that all of one turn's messages to a peer share a write.
+            FromPeer::Forward(relay, number, asked) => {
+                self.ingress.services.outbox.send([relay], &Envelope::Relay(RelayMessage::Taken(number)));
+                asked.into_iter().for_each(|asked| self.answering.add(relay, asked, now_ms));
+            }
             FromPeer::Taken(peer, number) => {
                 let serials = self.windows.get_mut(&peer).map(|window| window.take(number, now_ms));
                 serials.into_iter().flatten().for_each(|serial| self.note_taken(serial, peer));
@@ -208,7 +210,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
             if let Ok(Some(asked)) =
                 self.ingress.take_forward(me, Forward { number: 0, interval, groups: groups.into() })
             {
-                self.receive(FromPeer::Asked(key, asked));
+                self.answering.add(key, asked, self.now_ms());
             }
         }
     }

@@ -2,10 +2,10 @@
 
 use super::FromPeer;
 use crate::Runtime;
+use crate::net::DropReason;
 use crate::net::relay::{
     FORWARD_GROUPS_MAX, Forward, Forwarded, GroupSignature, RelayMessage, SIGNATURES_MAX,
 };
-use crate::net::{DropReason, Envelope};
 use crate::worker::ingress::admission::UNANSWERED;
 use crate::worker::ingress::{AdmissionQueue, Ingress, Reply, Route, Submission, check_ticket};
 use gridsum_aggregator::{Arrival, Asker, Relaying};
@@ -44,10 +44,11 @@ impl<E: Runtime> Ingress<E> {
         let news = match message {
             RelayMessage::Forward(forward) => {
                 let (number, committee) = (forward.number, self.membership.committee_at(forward.interval));
-                let asked = self.take_forward(self.counterpart(&committee, from)?, forward)?;
-                self.services.outbox.send([from], &Envelope::Relay(RelayMessage::Taken(number)));
-                let Some(asked) = asked else { return Ok(()) };
-                FromPeer::Asked(from, asked)
+                FromPeer::Forward(
+                    from,
+                    number,
+                    self.take_forward(self.counterpart(&committee, from)?, forward)?,
+                )
             }
             RelayMessage::Taken(number) => FromPeer::Taken(from, number),
             RelayMessage::Verdicts(signatures) if signatures.len() > SIGNATURES_MAX => {
@@ -98,8 +99,11 @@ impl<E: Runtime> Ingress<E> {
         from: PublicKey,
         signed: GroupSignature,
     ) -> Result<(Operator, GroupSignature), DropReason> {
-        let committee = self.membership.committee_at(signed.interval);
-        let operator = self.counterpart(&committee, from)?;
+        // An open round's copy of the committee has tables that make verifying several times as fast.
+        let (round, plain) =
+            (self.rounds.get(signed.interval), self.membership.committee_at(signed.interval));
+        let committee = round.as_ref().map_or(&*plain, |round| &round.seat.committee);
+        let operator = self.counterpart(committee, from)?;
         let digest = signed.group().digest(&committee.fingerprint(), signed.verdict, signed.members);
         let is_signed = committee.signed_by(operator, &digest, &signed.signature);
         is_signed.then_some((operator, signed)).ok_or(DropReason::ForgedVerdict)
