@@ -10,7 +10,7 @@ use crate::runtime::Context;
 use crate::worker::{Parts, Worker};
 use crate::{Aside, Config, Cores, FaultHook, Participation, data_dir, http, rejoin, udp};
 use anyhow::{Context as _, bail};
-use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
+use commonware_runtime::{Runner as _, Spawner as _, Supervisor as _, tokio as runtime};
 use gridsum_aggregator::Tuning;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -31,7 +31,7 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
     let (outer, archive) = OuterRuntime::start(&config.data_dir.join("archive"))?;
     let runtime = runtime::Config::new()
         .with_storage_directory(config.data_dir.join("store"))
-        .with_worker_threads(threads.get().clamp(2, 8))
+        .with_worker_threads((threads.get() / 2).clamp(2, 8))
         .with_max_blocking_threads(16)
         .with_read_write_timeout(Duration::from_secs(10))
         // The engine panics when it cannot write. That must cost one round a restart, and not the process.
@@ -57,7 +57,9 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
 
         let (mut inbox, mut peers) = (Inbox::new(context.child("inbox"), worker.router.clone()), worker.membership.peers());
         peers.mark_changed();
-        let receive = async {
+        let peer_overrides = config.peer_overrides.clone();
+        // As a task, so that a message passes from the links to its queue without waking another thread.
+        let receive = context.child("receive").spawn(|_| async move {
             loop {
                 tokio::select! {
                     message = links.receive() => match message {
@@ -65,19 +67,19 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
                         None => break,
                     },
                     Ok(()) = peers.changed() => {
-                        let route = |(key, address)| (key, config.peer_overrides.get(address).unwrap_or(address));
+                        let route = |(key, address)| (key, peer_overrides.get(address).unwrap_or(address));
                         links.admit(peers.borrow_and_update().iter().map(route));
                     }
                 }
             }
-        };
+        });
         let stop = gridsum_http::stop_signal()?;
         // Nothing that was promised is only in memory, so stopping owes callers no more than their last answers.
         tokio::select! {
             served = outer.handle.spawn(listeners.serve(node, stop)) => served?.context("the HTTP server failed"),
             served = sockets.serve(context.child("udp"), &worker, unread) => served.context("a UDP socket failed"),
             never = rejoin::obey(&config.data_dir, &worker) => match never {},
-            () = receive => bail!("the links to peers failed"),
+            _ = receive => bail!("the links to peers failed"),
             _ = tasks => bail!("the worker cannot go on, and must be restarted; the log above says why"),
             _ = judging => bail!("the thread that judges rows failed"),
             _ = seated => bail!("the thread that prepares keys and rosters failed"),

@@ -17,9 +17,12 @@ use std::time::{Duration, Instant};
 const CORES_PER_SOCKET: usize = 4;
 const SOCKETS_MAX: usize = 8;
 /// How long datagrams gather between reads. Waking for each would cost more than all else that is done with it.
-const GATHER: Duration = Duration::from_millis(2);
-/// How often a silent socket moves the watermark, and so how long it can delay the end of admission.
-const IDLE: Duration = Duration::from_millis(10);
+/// It is also how long a socket can delay the end of admission.
+const GATHER: Duration = Duration::from_millis(20);
+/// A socket whose buffer is small is read more often: before it could fill at the rate of a gigabit link.
+const LINK_BYTES_PER_US: usize = 125;
+/// While datagrams keep coming, those that have been read are handed on this often.
+const FLUSH: Duration = Duration::from_millis(5);
 
 /// Verifying can wait, and reading cannot: what overflows a socket's buffer is lost. So a reader gets a core first.
 const READER_NICENESS: i32 = -10;
@@ -70,6 +73,8 @@ fn read(
     is_stopped: impl Fn() -> bool,
 ) -> io::Result<()> {
     let mut receiver = Receiver::new(socket);
+    let gather =
+        GATHER.min(Duration::from_micros((socket.receive_buffer_bytes() / LINK_BYTES_PER_US) as u64));
     let (mut read_until, mut flushed) = (stamp.time(), Instant::now());
     while !is_stopped() {
         let now = worker.now();
@@ -81,14 +86,14 @@ fn read(
             read_until = read_ms.saturating_sub(wall_ms.saturating_sub(datagram.arrived_ms));
             intake.take(datagram.from, read_until, datagram.bytes);
         }
-        if is_drained || flushed.elapsed() >= GATHER {
+        if is_drained || flushed.elapsed() >= FLUSH {
             intake.flush();
             stamp.advance(if is_drained { now } else { read_until });
             flushed = Instant::now();
         }
-        match (is_drained, is_idle) {
-            (true, true) => socket.wait(IDLE),
-            (true, false) => std::thread::sleep(GATHER),
+        match (is_drained, is_idle && gather < GATHER) {
+            (true, true) => socket.wait(GATHER),
+            (true, false) => std::thread::sleep(gather),
             (false, _) => {}
         }
     }
