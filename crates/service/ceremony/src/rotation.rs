@@ -113,6 +113,9 @@ pub enum RotationFile {
 }
 
 impl RotationFile {
+    /// All of them, in order.
+    pub const ALL: [Self; 3] = [Self::Card, Self::Contribution, Self::Signature];
+
     /// Its name in a path.
     pub fn name(self) -> &'static str {
         match self {
@@ -124,6 +127,6 @@ impl RotationFile {
 
     /// The file with this name.
     pub fn named(name: &str) -> Option<Self> {
-        [Self::Card, Self::Contribution, Self::Signature].into_iter().find(|file| file.name() == name)
+        Self::ALL.into_iter().find(|file| file.name() == name)
     }
 }

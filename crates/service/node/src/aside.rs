@@ -9,6 +9,9 @@ use std::thread::JoinHandle;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+/// The niceness of every thread whose work no open interval waits for.
+pub(crate) const NICENESS: i32 = 15;
+
 /// The threads for each kind of caller, so that none can crowd out another.
 pub struct Aside(Option<Crews>);
 

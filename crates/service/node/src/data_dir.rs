@@ -2,28 +2,44 @@
 
 use anyhow::{Context, bail, ensure};
 use rustix::fs::Access;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 /// Goes up whenever a folder that a newer program has used would be misread by an older one.
 const FORMAT: u32 = 2;
 const LABEL: &str = "gridsum data, format ";
+/// The one folder in it that the mirror's user may read.
+pub(crate) const PUBLIC: &str = "public";
+/// The folders that hold pads and reports, which only the node's user may enter.
+const PRIVATE: [&str; 2] = ["pads", "store"];
 /// A process that was just killed takes a moment to let go.
 const LOCK_WAIT: Duration = Duration::from_secs(3);
 
 /// Creates the folder if need be, and keeps other processes out of it until the result is dropped.
 pub(crate) fn claim(folder: &Path) -> anyhow::Result<File> {
     let claim = || {
-        // It holds the pads, which are as secret as the key file.
         fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let lock = lock(folder)?;
         check_format(&folder.join("FORMAT"))?;
+        // A node on a full disk must still start. The folder then stays closed, and the next start opens it.
+        if let Err(error) = open_to_mirror(folder) {
+            tracing::warn!(%error, "cannot let the mirror's user into {}", folder.display());
+        }
         anyhow::Ok(lock)
     };
     claim().with_context(|| format!("cannot use data_dir {}", folder.display()))
+}
+
+/// Lets the node's group pass through to the public folder, but only once all that is secret is closed to it.
+fn open_to_mirror(folder: &Path) -> io::Result<()> {
+    for private in PRIVATE.map(|name| folder.join(name)) {
+        fs::create_dir_all(&private)?;
+        fs::set_permissions(private, Permissions::from_mode(0o700))?;
+    }
+    fs::set_permissions(folder, Permissions::from_mode(0o710))
 }
 
 /// What [`claim`] would find, but for the lock. It changes nothing.

@@ -12,7 +12,7 @@ use gridsum_protocol::roster::Roster;
 use gridsum_protocol::slice_roster::{self, ScanError, SliceRoster};
 use gridsum_protocol::{Hash, Interval, Slice};
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 pub(crate) struct FirstRoster {
     path: PathBuf,
@@ -51,6 +51,14 @@ impl FirstRoster {
         let (path, roster) = (self.path.display(), files::read_roster(&self.path)?);
         ensure!(roster.digest() == self.digest, "{path} is not the roster that the committee file names");
         Ok(roster)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn digest(&self) -> Hash {
+        self.digest
     }
 
     /// Its file, if this is its digest.

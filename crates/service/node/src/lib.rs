@@ -4,6 +4,7 @@
 //!   same code runs on real sockets and disks, and in a deterministic simulation.
 //! - [`store`] is the disk, [`net`] the links to peers, and `engine` the BFT agreement.
 //! - `udp` takes meters' datagrams. `http` takes gateways' uploads, and serves readers and the `metrics`.
+//! - `publisher` writes the public folder, from which a mirror serves readers.
 //! - [`Aside`] has the threads for what no open interval waits for.
 //! - `epochs` gives the worker its keys, roster and [`pads`] for each term, and erases them afterwards.
 //! - `registrar` judges the rows that the utility applies for, by the operator's register and approvals.
@@ -27,9 +28,11 @@ mod force_seal;
 mod http;
 mod metrics;
 pub mod net;
+mod node;
 pub mod pads;
 mod participation;
 mod preparer;
+mod publisher;
 mod reach;
 mod register_source;
 mod registrar;

@@ -75,6 +75,7 @@ pub(crate) struct Metrics {
     pub registry: Registry,
     pub peer_sent_bytes: IntCounter,
     pub disk_errors: IntCounter,
+    pub publishing_errors: IntCounter,
     pub clock_unconfirmed: IntGauge,
     pub sync_seconds: Histogram,
     received_bytes: [IntCounter; Traffic::LABELS.len()],
@@ -108,6 +109,7 @@ impl Metrics {
             clock_unconfirmed: register(&registry, IntGauge::with_opts(unconfirmed)),
             peer_sent_bytes: counter("peer_sent_bytes_total", "Messages to peers, before encryption."),
             disk_errors: counter("disk_errors_total", "Failures to use the data folder."),
+            publishing_errors: counter("publishing_errors_total", "Failures to write the public folder."),
             sync_seconds: histogram(
                 "disk_sync_seconds",
                 "Time to sync a round's writes, which every ack waits for.",

@@ -4,11 +4,12 @@ use crate::aside::OuterRuntime;
 use crate::epochs::Epochs;
 use crate::net::Inbox;
 use crate::net::links::Links;
+use crate::node::Node;
 use crate::registrar::Registrar;
 use crate::room::FolderGauge;
 use crate::runtime::Context;
 use crate::worker::{Parts, Worker};
-use crate::{Aside, Config, Cores, FaultHook, Participation, data_dir, http, rejoin, udp};
+use crate::{Aside, Config, Cores, FaultHook, Participation, data_dir, http, publisher, rejoin, udp};
 use anyhow::{Context as _, bail};
 use commonware_runtime::{Runner as _, Spawner as _, Supervisor as _, tokio as runtime};
 use gridsum_aggregator::Tuning;
@@ -47,11 +48,12 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
         let disk = Arc::new(FolderGauge(config.data_dir.join("store")));
         let parts = Parts { identity, transport, cores, aside, tuning, retention: config.retention, participation, disk, hook };
         let (worker, seating, tasks) = Worker::start(context.child("worker"), archive.child("archive"), parts).await?;
-        let node = http::Node::new(worker.clone(), config, epochs.pads_ready.clone(), registrar.findings(), &listeners)?;
+        let node = Node::new(worker.clone(), config, epochs.pads_ready.clone(), registrar.findings(), &listeners)?;
         // What reaches the sockets while the pads are read is on time, though its round may open before it is read.
         let unread = worker.ingress.stamp();
         let seated = epochs.start(&worker, seating.clone())?;
         let judging = registrar.start(&worker, seating)?;
+        let publishing = publisher::start(context.child("publisher"), node.clone());
         let engine = gridsum_crypto::Engine::fastest().name();
         tracing::info!(worker = config.worker, listen = %config.listen, engine, "serving");
 
@@ -81,6 +83,7 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
             never = rejoin::obey(&config.data_dir, &worker) => match never {},
             _ = receive => bail!("the links to peers failed"),
             _ = tasks => bail!("the worker cannot go on, and must be restarted; the log above says why"),
+            _ = publishing => bail!("the task that writes the public folder failed"),
             _ = judging => bail!("the thread that judges rows failed"),
             _ = seated => bail!("the thread that prepares keys and rosters failed"),
         }

@@ -414,7 +414,7 @@ impl Host {
                     continue;
                 }
                 let failures = self.disk.lock().failures;
-                if let Some(stubs) = archive.stubs(interval, 0..usize::MAX).await {
+                if let Ok(Some(stubs)) = archive.stubs(interval, 0..usize::MAX).await {
                     judge.read_stubs(self.index, interval, &stubs);
                 }
                 // An auditor whose request met a failed read asks again.

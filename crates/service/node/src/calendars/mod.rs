@@ -46,6 +46,11 @@ impl Calendars {
         self.published.from(interval)
     }
 
+    /// Changes whenever a calendar is published, or gets other signatures.
+    pub fn changes(&self) -> tokio::sync::watch::Receiver<()> {
+        self.published.changes()
+    }
+
     /// Takes a calendar from the utility or a peer. `now` is the newest interval that has opened.
     pub fn take(
         &self,

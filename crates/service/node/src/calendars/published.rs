@@ -9,11 +9,13 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use tokio::sync::watch;
 
 /// A file for each calendar, named by its first interval. Readers verify them, so a damaged one is only passed over.
 pub(super) struct Published {
     folder: PathBuf,
     held: Mutex<BTreeMap<Interval, SignedCalendar>>,
+    changes: watch::Sender<()>,
 }
 
 impl Published {
@@ -25,7 +27,11 @@ impl Published {
             let signed = signed.filter(|signed| path.ends_with(signed.calendar.first.to_string()));
             held.extend(signed.map(|signed| (signed.calendar.first, signed)));
         }
-        Ok(Self { folder, held: Mutex::new(held) })
+        Ok(Self { folder, held: Mutex::new(held), changes: watch::Sender::default() })
+    }
+
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
     }
 
     pub fn from(&self, interval: Interval) -> Option<SignedCalendar> {
@@ -50,6 +56,7 @@ impl Published {
         let path = self.folder.join(signed.calendar.first.to_string());
         Draft::with(&path, 0o600, &wire::encode_versioned(&signed))?.replace()?;
         self.held.lock().insert(signed.calendar.first, signed);
+        self.changes.send_replace(());
         Ok(())
     }
 }

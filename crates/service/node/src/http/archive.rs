@@ -8,7 +8,7 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::history::History;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Hash, Interval, MeterId, Slice, wire};
+use gridsum_protocol::{Hash, Interval, MeterId, Slice};
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::{Range, RangeInclusive};
@@ -16,8 +16,6 @@ use std::sync::Arc;
 use tokio::runtime::Handle;
 
 const FILE_PIECE_BYTES: u64 = 64 << 10;
-/// How many chunks of reports are read for one piece of stubs.
-const PIECE_CHUNKS: usize = 4;
 
 impl Archive for Node {
     fn history(&self) -> Arc<History> {
@@ -75,15 +73,9 @@ impl Archive for Node {
     }
 
     fn stubs(&self, interval: Interval) -> Result<Pieces, Missing> {
-        if !self.worker.archive().has_reports(interval) {
-            return Err(missing(self.worker.are_reports_pruned(interval)));
-        }
-        let worker = self.worker.clone();
-        let read = move |first| match wait(worker.archive().stubs(interval, first..first + PIECE_CHUNKS)) {
-            Some(stubs) => (!stubs.is_empty()).then(|| Ok(wire::encode_each(&stubs))),
-            None => Some(Err(io::Error::other("the disk has lost some reports"))),
-        };
-        Ok(Box::new((0..).step_by(PIECE_CHUNKS).map_while(read)))
+        let stubs = gridsum_public::Folder::at(self.data_dir.join("public"))
+            .pieces(gridsum_public::Item::Stubs(interval));
+        stubs.map_err(|_| missing(self.worker.are_reports_pruned(interval)))
     }
 
     fn intervals_with_evidence(&self, intervals: RangeInclusive<Interval>) -> Vec<Interval> {

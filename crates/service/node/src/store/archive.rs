@@ -1,6 +1,6 @@
 //! What outlives a round: totals, lists, reports and evidence.
 //!
-//! All of it proves itself, so it is served from memory as soon as it is known and written afterwards.
+//! All of it proves itself, so it is held in memory as soon as it is known and written afterwards.
 
 use super::interval_store::IntervalStore;
 use super::reports::Reports;
@@ -14,7 +14,7 @@ use gridsum_protocol::list::List;
 use gridsum_protocol::report::Stub;
 use gridsum_protocol::totals::Publication;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -41,6 +41,11 @@ pub struct Archive<E: Runtime> {
     unsaved: Mutex<Unsaved>,
     /// The reports of intervals before this one go early, to make room.
     shed_below: AtomicU64,
+    /// The intervals whose stubs are in the public folder, and those of them whose report log has been removed.
+    released: Mutex<BTreeSet<Interval>>,
+    removed: Mutex<BTreeSet<Interval>>,
+    /// The intervals whose evidence has been written since the publisher last asked.
+    evidence_changes: Mutex<BTreeSet<Interval>>,
 }
 
 /// What [`Archive::save`] has yet to write.
@@ -69,6 +74,9 @@ impl<E: Runtime> Archive<E> {
             recent_totals: Mutex::default(),
             unsaved: Mutex::default(),
             shed_below: AtomicU64::new(0),
+            released: Mutex::default(),
+            removed: Mutex::default(),
+            evidence_changes: Mutex::default(),
             context,
         };
         // A crash may have torn these files. Taken for whole, they would get the log that can redo them removed.
@@ -132,9 +140,32 @@ impl<E: Runtime> Archive<E> {
     }
 
     /// The stubs in some of the chunks that hold listed reports: 1 to 32 in each, and none past the last.
-    /// `None` if the reports are gone, or the disk has lost some.
-    pub async fn stubs(&self, interval: Interval, chunks: Range<usize>) -> Option<Vec<Stub>> {
+    /// `None` if the disk has lost some.
+    pub async fn stubs(
+        &self,
+        interval: Interval,
+        chunks: Range<usize>,
+    ) -> Result<Option<Vec<Stub>>, StoreError> {
         self.reports.stubs(interval, chunks).await
+    }
+
+    pub(crate) fn intervals_with_reports(&self) -> Vec<Interval> {
+        self.reports.intervals()
+    }
+
+    /// Gives up on making an interval's stubs, because its report log is damaged.
+    pub(crate) fn forget_reports(&self, interval: Interval) {
+        self.reports.forget(interval);
+    }
+
+    /// Says which intervals have their stubs on disk. Their report logs go as soon as their rounds are retired.
+    pub(crate) fn release_reports(&self, intervals: BTreeSet<Interval>) {
+        self.removed.lock().retain(|interval| intervals.contains(interval));
+        *self.released.lock() = intervals;
+    }
+
+    pub(crate) fn take_evidence_changes(&self) -> BTreeSet<Interval> {
+        std::mem::take(&mut self.evidence_changes.lock())
     }
 
     /// Those of these intervals about which there is evidence.
@@ -203,6 +234,7 @@ impl<E: Runtime> Archive<E> {
             all.dedup_by_key(|evidence| (evidence.accused(), evidence.kind()));
             all.truncate(EVIDENCE_PER_INTERVAL_MAX);
             self.evidence.put(interval, &all).await?;
+            self.evidence_changes.lock().insert(interval);
             self.unsaved.lock().evidence.retain(|other, now| *other != interval || now.len() > fresh.len());
         }
         Ok(())
@@ -286,6 +318,15 @@ impl<E: Runtime> Archive<E> {
             self.finish(interval).await?;
             RoundFolder::Reports.remove(&self.context, interval).await?;
             self.rounds.remove(interval).await?;
+        }
+        let released = Vec::from_iter(self.released.lock().range(..oldest_live).copied());
+        for interval in released {
+            if !self.removed.lock().contains(&interval) {
+                self.finish(interval).await?;
+                self.reports.remove(interval).await?;
+                RoundFolder::Reports.remove(&self.context, interval).await?;
+                self.removed.lock().insert(interval);
+            }
         }
         self.lists.remove_below(self.lists_floor(retention)).await
     }

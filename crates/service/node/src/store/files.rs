@@ -4,6 +4,7 @@ use super::{StoreError, is_file_damage};
 use commonware_runtime::{Error, Storage};
 use gridsum_protocol::Interval;
 use gridsum_protocol::wire::DecodeError;
+use gridsum_public::Damage;
 use std::collections::BTreeSet;
 
 /// Why a file gave no answer.
@@ -13,6 +14,16 @@ pub(super) enum ReadError {
     Disk(#[from] Error),
     #[error(transparent)]
     Format(#[from] DecodeError),
+}
+
+impl From<Damage> for ReadError {
+    fn from(damage: Damage) -> Self {
+        match damage {
+            Damage::Short => Self::Disk(Error::BlobInsufficientLength),
+            Damage::Checksum => Self::Disk(Error::InvalidChecksum),
+            Damage::Format(error) => Self::Format(error),
+        }
+    }
 }
 
 impl ReadError {

@@ -5,14 +5,17 @@
 
 use super::StoreError;
 use super::files::{self, ReadError};
-use super::list_file::ListFile;
 use crate::Runtime;
+use bytes::Bytes;
+use commonware_runtime::{Blob, Error, ReadOptions, WriteOptions};
 use gridsum_protocol::list::{List, Listed, page_leaves};
 use gridsum_protocol::wire::DecodeError;
 use gridsum_protocol::{Hash, Interval, MeterId};
+use gridsum_public::{ListFile, ReadAt, encode_list};
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const FOLDER: &str = "lists";
@@ -32,7 +35,7 @@ pub struct NoList;
 enum KeptList<E: Runtime> {
     /// Until it is written.
     Memory(Arc<List>),
-    Disk(Arc<ListFile<E::Blob>>),
+    Disk(Arc<ListFile<ListBlob<E::Blob>>>),
 }
 
 impl<E: Runtime> Lists<E> {
@@ -43,7 +46,7 @@ impl<E: Runtime> Lists<E> {
         for &interval in &intervals {
             let open = async {
                 let (blob, size) = lists.storage.open(FOLDER, &interval.to_be_bytes()).await?;
-                ListFile::open(blob, size).await
+                ListFile::open(ListBlob(blob), size).await
             };
             match open.await {
                 Ok(file) => drop(lists.kept.get_mut().insert(interval, KeptList::Disk(Arc::new(file)))),
@@ -129,7 +132,12 @@ impl<E: Runtime> Lists<E> {
         self.kept.write().entry(interval).or_insert(KeptList::Memory(list));
     }
 
-    pub(super) fn is_saved(&self, interval: Interval) -> bool {
+    /// The intervals whose list it has.
+    pub(crate) fn intervals(&self) -> Vec<Interval> {
+        self.kept.read().keys().copied().collect()
+    }
+
+    pub(crate) fn is_saved(&self, interval: Interval) -> bool {
         matches!(self.kept.read().get(&interval), Some(KeptList::Disk(_)))
     }
 
@@ -139,7 +147,7 @@ impl<E: Runtime> Lists<E> {
             self.refuse_foreign(interval)?;
             files::remove(&self.storage, FOLDER, interval).await?;
             let (blob, _) = self.storage.open(FOLDER, &interval.to_be_bytes()).await?;
-            let file = ListFile::write(blob, &list).await?;
+            let file = write(blob, &list).await?;
             self.kept.write().insert(interval, KeptList::Disk(Arc::new(file)));
         }
         Ok(())
@@ -179,7 +187,7 @@ impl<E: Runtime> Lists<E> {
     fn or_forget<T>(
         &self,
         interval: Interval,
-        file: &Arc<ListFile<E::Blob>>,
+        file: &Arc<ListFile<ListBlob<E::Blob>>>,
         read: Result<T, ReadError>,
     ) -> Result<T, NoList> {
         read.map_err(|error| {
@@ -202,10 +210,37 @@ impl<E: Runtime> Lists<E> {
     }
 }
 
+/// Where a real node's runtime keeps a list, given the data folder.
+pub(crate) fn list_path(data_dir: &Path, interval: Interval) -> PathBuf {
+    data_dir.join(format!("archive/{FOLDER}/{interval:016x}"))
+}
+
+/// Fills an empty file, and syncs it.
+async fn write<B: Blob>(blob: B, list: &List) -> Result<ListFile<ListBlob<B>>, Error> {
+    let ((head, runs), mut size) = (encode_list(list), 0);
+    for run in runs {
+        let offset = size;
+        size += run.len() as u64;
+        blob.write_at(offset, Bytes::from(run), WriteOptions::default()).await?;
+    }
+    blob.sync().await?;
+    Ok(ListFile::with_head(ListBlob(blob), size, head))
+}
+
+struct ListBlob<B>(B);
+
+impl<B: Blob> ReadAt for ListBlob<B> {
+    type Error = ReadError;
+
+    async fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, ReadError> {
+        Ok(self.0.read_at(offset, length, ReadOptions::default()).await?.coalesce().as_ref().to_vec())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use commonware_runtime::{Blob, Runner, Storage, Supervisor, WriteOptions, deterministic};
+    use commonware_runtime::{Runner, Storage, Supervisor, deterministic};
     use gridsum_protocol::wire;
 
     /// Districts of awkward sizes, whose meters interleave. Only odd meters are listed.

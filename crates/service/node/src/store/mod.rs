@@ -9,11 +9,8 @@
 
 mod amendments;
 mod archive;
-mod blocks;
 mod files;
-mod held;
 mod interval_store;
-mod list_file;
 mod lists;
 mod report_log;
 mod reports;
@@ -22,7 +19,8 @@ mod wal;
 
 pub(crate) use amendments::{AmendmentStore, Kept};
 pub use archive::Archive;
-pub use held::Held;
+pub use gridsum_public::Held;
+pub(crate) use lists::list_path;
 pub use lists::{Lists, NoList};
 pub(crate) use report_log::{Extent, ReportLog};
 pub use wal::records;

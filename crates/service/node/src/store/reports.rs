@@ -1,7 +1,4 @@
-//! The reports under each list, for auditors.
-//!
-//! Their logs stay open from one start to the next. Opening a file takes a lock that an open round needs too, so no
-//! reader ever causes it.
+//! The reports under each list, which are kept until their stubs have been written for auditors.
 
 use super::interval_store::IntervalStore;
 use super::{Extent, ReportLog, StoreError};
@@ -50,21 +47,29 @@ impl<E: Runtime> Reports<E> {
         self.kept.lock().get(&interval).is_some_and(|kept| kept.report_log.is_some())
     }
 
-    pub async fn stubs(&self, interval: Interval, chunks: Range<usize>) -> Option<Vec<Stub>> {
-        let (listed, report_log) = self
-            .kept
-            .lock()
-            .get(&interval)
-            .and_then(|kept| Some((kept.listed.clone(), kept.report_log.clone()?)))?;
+    pub fn intervals(&self) -> Vec<Interval> {
+        self.select(|kept| kept.report_log.is_some())
+    }
+
+    pub async fn stubs(
+        &self,
+        interval: Interval,
+        chunks: Range<usize>,
+    ) -> Result<Option<Vec<Stub>>, StoreError> {
+        let open = |kept: &KeptReports<E>| Some((kept.listed.clone(), kept.report_log.clone()?));
+        let open = self.kept.lock().get(&interval).and_then(open);
+        let (listed, report_log) =
+            open.ok_or_else(|| StoreError::unreadable("the report log is not open"))?;
         let wanted = listed.get(chunks.start..chunks.end.min(listed.len())).unwrap_or_default();
         let mut stubs = Vec::new();
         for &(extent, members) in wanted {
-            let chunk = report_log.read_extent(extent).await.ok()??;
+            let Some(chunk) = report_log.read_extent(extent).await? else { return Ok(None) };
             for position in (0..u32::BITS as usize).filter(|position| members >> position & 1 == 1) {
-                stubs.push(chunk.report(position)?.stub());
+                let Some(report) = chunk.report(position) else { return Ok(None) };
+                stubs.push(report.stub());
             }
         }
-        Some(stubs)
+        Ok(Some(stubs))
     }
 
     pub fn add(&self, interval: Interval, listed: ListedChunks, report_log: Arc<ReportLog<E>>) {
@@ -92,6 +97,17 @@ impl<E: Runtime> Reports<E> {
             self.kept.lock().entry(interval).and_modify(|kept| kept.is_saved = true);
         }
         Ok(())
+    }
+
+    /// Stops offering an interval's reports, until the next start.
+    pub fn forget(&self, interval: Interval) {
+        let old = self.kept.lock().remove(&interval);
+        drop(old);
+    }
+
+    pub async fn remove(&self, interval: Interval) -> Result<(), StoreError> {
+        self.forget(interval);
+        self.store.remove(interval).await
     }
 
     pub async fn remove_below(&self, floor: Interval) -> Result<(), StoreError> {

@@ -211,6 +211,12 @@ impl<E: Runtime> Worker<E> {
         &self.services.archive
     }
 
+    /// The oldest interval whose list is kept, and the oldest whose reports or stubs are.
+    pub(crate) fn floors(&self) -> (Interval, Interval) {
+        let retention = &self.services.retention;
+        (self.archive().lists_floor(retention), self.archive().reports_floor(retention))
+    }
+
     /// Whether an interval is too old for its reports to be kept.
     pub fn are_reports_pruned(&self, interval: Interval) -> bool {
         interval < self.archive().reports_floor(&self.services.retention)

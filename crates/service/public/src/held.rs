@@ -1,10 +1,11 @@
-//! Which totals an archive has.
+//! A set of intervals that is mostly one unbroken run from interval 0.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::Interval;
 use std::collections::BTreeSet;
 
 /// The intervals whose totals are at hand.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Held {
     /// Every interval before this one.
     pub below: Interval,
@@ -23,7 +24,14 @@ impl Held {
         self.others.last().copied().or(self.below.checked_sub(1))
     }
 
-    pub(super) fn insert(&mut self, interval: Interval) -> bool {
+    /// Those that `other` lacks, newest first.
+    pub fn missing_from<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Interval> + 'a {
+        let candidates = self.others.iter().rev().copied().chain((other.below..self.below).rev());
+        candidates.filter(|interval| !other.contains(*interval))
+    }
+
+    /// Adds an interval, and returns whether it is new.
+    pub fn insert(&mut self, interval: Interval) -> bool {
         let new = !self.contains(interval) && self.others.insert(interval);
         while self.others.remove(&self.below) {
             self.below += 1;
@@ -31,7 +39,8 @@ impl Held {
         new
     }
 
-    pub(super) fn remove(&mut self, interval: Interval) {
+    /// Takes an interval out.
+    pub fn remove(&mut self, interval: Interval) {
         self.others.extend(interval..self.below);
         self.others.remove(&interval);
         self.below = self.below.min(interval);

@@ -1,0 +1,114 @@
+//! What a node's HTTP handlers and its publisher share.
+
+use crate::Config;
+use crate::calendars::{Calendars, Signer};
+use crate::first_roster::FirstRoster;
+use crate::http::Listeners;
+use crate::reach::{Endpoint, Probe};
+use crate::registrar::Findings;
+use crate::runtime::Context;
+use crate::worker::Worker;
+use gridsum_ceremony::KeyFolder;
+use gridsum_http::Counts;
+use gridsum_protocol::committee::Worker as Card;
+use gridsum_protocol::outage::Coverage;
+use gridsum_protocol::status::Status;
+use gridsum_protocol::totals::Publication;
+use parking_lot::Mutex;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use tokio::sync::watch;
+
+/// How old a status may be.
+const STATUS_AGE_MAX: Duration = Duration::from_millis(20);
+
+/// A running worker, with what only a real process has: its files, its certificate and its sockets.
+pub(crate) struct Node {
+    pub worker: Arc<Worker<Context>>,
+    /// Its link key, in hex.
+    pub name: String,
+    pub first_roster: FirstRoster,
+    pub calendars: Calendars,
+    pub calendar_turn: Arc<tokio::sync::Mutex<()>>,
+    pub keys: KeyFolder,
+    pub rotation_turn: Arc<tokio::sync::Mutex<()>>,
+    pub pads_ready: Arc<AtomicBool>,
+    pub findings: watch::Receiver<Findings>,
+    pub data_dir: PathBuf,
+    pub callers: Arc<Counts>,
+    pub endpoint: Endpoint,
+    /// The last attempts to reach itself.
+    pub probes: Mutex<Vec<Probe>>,
+    pub recent_status: Mutex<Option<(Instant, Status)>>,
+}
+
+impl Node {
+    pub fn new(
+        worker: Arc<Worker<Context>>,
+        config: &Config,
+        pads_ready: Arc<AtomicBool>,
+        findings: watch::Receiver<Findings>,
+        listeners: &Listeners,
+    ) -> anyhow::Result<Arc<Self>> {
+        let (first_roster, data_dir) =
+            (FirstRoster::new(config, &worker.membership.committee_at(0)), config.data_dir.clone());
+        let (keys, spot_prices) = (KeyFolder::around(&config.key_file), config.spot_prices.clone());
+        let signer = Signer { key: keys.identity()?, keys: keys.clone(), spot_prices };
+        let calendars = Calendars::open(data_dir.join("calendars"), (config.worker == 0).then_some(signer));
+        Ok(Arc::new(Self {
+            name: hex::encode(worker.membership.link_key().0),
+            worker,
+            first_roster,
+            calendars: anyhow::Context::context(calendars, "cannot read the calendars in data_dir")?,
+            calendar_turn: Arc::default(),
+            keys,
+            rotation_turn: Arc::default(),
+            pads_ready,
+            findings,
+            data_dir,
+            callers: listeners.callers(),
+            endpoint: Endpoint::of(config),
+            probes: Mutex::default(),
+            recent_status: Mutex::default(),
+        }))
+    }
+
+    /// Making one takes locks that open rounds take too, so it is done only so often, however many ask.
+    pub fn recent_status(&self) -> Status {
+        let mut recent = self.recent_status.lock();
+        recent.take_if(|(made, _)| made.elapsed() > STATUS_AGE_MAX);
+        recent.get_or_insert_with(|| (Instant::now(), self.status())).1.clone()
+    }
+
+    pub fn status(&self) -> Status {
+        let (dropped, certificate_expires_ms) = (self.callers.dropped(), self.callers.certificate_expiry());
+        let mut status = Status { dropped, certificate_expires_ms, ..self.worker.status() };
+        // These come first, as they do not end by themselves and may be the cause of the rest.
+        let expired = certificate_expires_ms.filter(|expiry| expiry.has_passed(status.now_ms));
+        let expired = expired.and_then(|expiry| expiry.warning(status.now_ms));
+        let mismatch = self.card().and_then(|card| self.endpoint.matches(&card).err());
+        status.trouble = expired.or(mismatch).or(status.trouble);
+        if !self.pads_ready.load(Ordering::Relaxed) {
+            status.trouble.get_or_insert("deriving the meters' pads".into());
+        }
+        status
+    }
+
+    /// Where the committee that it serves in, or will, tells others to find it.
+    pub fn card(&self) -> Option<Card> {
+        let next = self.worker.archive().held().borrow().below;
+        let (committee, me) = self.worker.membership.engagement(next)?;
+        committee.worker(me.operator, me.slice).cloned()
+    }
+
+    /// The newest totals, and what they show.
+    pub async fn coverage(&self) -> Option<(Arc<Publication>, Coverage)> {
+        let latest = self.worker.archive().held().borrow().latest()?;
+        let totals = self.worker.archive().totals(latest).await?;
+        let coverage =
+            Coverage::of(self.worker.membership.committee_at(latest).terms().rule(), totals.districts());
+        Some((totals, coverage))
+    }
+}

@@ -1,0 +1,223 @@
+//! Keeps the public folder in step with what the worker holds, so that a mirror can serve it.
+//!
+//! The folder is a copy. A round never reads it, and a failure to write it never holds one up. Two tasks share the
+//! work, each on a thread of its own, where they may block on the disk:
+//!
+//! - [`Publisher`] writes what is short, and totals first, the moment that the archive has them.
+//! - [`BulkWriter`] writes what is long, at a low priority: stubs, adoptions and the first roster.
+
+mod bulk;
+mod documents;
+
+use crate::node::Node;
+use crate::runtime::Context;
+use bulk::BulkWriter;
+use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
+use documents::Documents;
+use gridsum_protocol::Interval;
+use gridsum_public::{CharterFile, Folder, Held, Index, Item};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Notify;
+
+/// How often the status is rewritten, and everything else is looked over.
+const PERIOD: Duration = Duration::from_millis(250);
+/// A worker that has caught up on many totals writes only so many at a time, so that new ones never wait long.
+const TOTALS_PER_PASS: usize = 64;
+
+/// What the two tasks share.
+struct Shared {
+    node: Arc<Node>,
+    folder: Folder,
+    written: Mutex<Written>,
+    /// Wakes the publisher when the bulk writer has finished a file.
+    bulk_done: Notify,
+}
+
+/// What is in the folder, of the kinds that both tasks look at.
+#[derive(Default)]
+struct Written {
+    totals: Held,
+    stubs: BTreeSet<Interval>,
+    adoptions: u32,
+}
+
+struct Publisher {
+    shared: Arc<Shared>,
+    /// The index as it is to be, and as it was last written.
+    index: Index,
+    index_written: Option<Index>,
+    lists: BTreeSet<Interval>,
+    documents: Documents,
+}
+
+/// Starts both tasks. The handle ends only if one of them panics.
+pub(crate) fn start(context: Context, node: Arc<Node>) -> Handle<()> {
+    let folder = Folder::at(node.data_dir.join(crate::data_dir::PUBLIC));
+    let shared = Arc::new(Shared { node, folder, written: Mutex::default(), bulk_done: Notify::new() });
+    context.dedicated().spawn(async move |context| {
+        let mut alarm = Alarm::default();
+        // On a full disk even the folders cannot be made, and the node must run all the same.
+        let publisher = loop {
+            match alarm.note(&shared.node, Publisher::open(shared.clone())) {
+                Some(publisher) => break publisher,
+                None => context.sleep(PERIOD).await,
+            }
+        };
+        let bulk = context.child("bulk").dedicated().spawn(|context| BulkWriter::new(shared).run(context));
+        tokio::select! {
+            never = publisher.run(&context, alarm) => never,
+            _ = bulk => {}
+        }
+    })
+}
+
+impl Publisher {
+    fn open(shared: Arc<Shared>) -> io::Result<Self> {
+        let (folder, mut written) = (&shared.folder, Written::default());
+        folder.prepare()?;
+        folder.numbers(Item::Totals)?.into_iter().for_each(|interval| _ = written.totals.insert(interval));
+        written.stubs = folder.numbers(Item::Stubs)?;
+        *shared.written.lock() = written;
+        // The archive may have replaced a list since it was linked, so all are linked afresh.
+        let lists = shared.node.worker.archive().lists();
+        for interval in folder.numbers(Item::List)?.into_iter().filter(|interval| !lists.is_saved(*interval))
+        {
+            folder.remove(Item::List(interval))?;
+        }
+        let index = Index { slice: shared.node.worker.membership.slice(), ..Index::default() };
+        let documents = Documents::new(&shared.node);
+        Ok(Self { shared, index, index_written: None, lists: BTreeSet::new(), documents })
+    }
+
+    async fn run(mut self, context: &Context, mut alarm: Alarm) -> ! {
+        let (shared, node) = (self.shared.clone(), self.shared.node.clone());
+        let (mut held, mut calendars) = (node.worker.archive().held(), node.calendars.changes());
+        loop {
+            alarm.note(&node, self.pass().await);
+            tokio::select! {
+                Ok(()) = held.changed() => {}
+                Ok(()) = calendars.changed() => {}
+                () = shared.bulk_done.notified() => {}
+                () = context.sleep(PERIOD) => {}
+            }
+        }
+    }
+
+    /// Whatever fails, the index tells of all that was written. The status follows only if nothing failed, because a
+    /// mirror takes a fresh status to mean that what the folder lacks does not exist.
+    async fn pass(&mut self) -> io::Result<()> {
+        let shared = self.shared.clone();
+        // This comes first because it makes room, which the rest may need.
+        let pruned = self.remove_old_lists();
+        let totals = self.write_totals().await;
+        let charter = self.write_charter();
+        let first_index = self.write_index();
+        let lists = self.link_lists();
+        let documents = self.documents.write(&shared.node, &shared.folder, &mut self.index).await;
+        pruned.and(totals).and(charter).and(first_index).and(lists).and(documents).and(self.write_index())?;
+        shared.folder.write_plain(Item::Status, &serde_json::to_vec(&shared.node.status())?[..])
+    }
+
+    async fn write_totals(&self) -> io::Result<()> {
+        let Shared { node, folder, written, .. } = &*self.shared;
+        let (archive, present) = (node.worker.archive(), written.lock().totals.clone());
+        let missing = Vec::from_iter(archive.held().borrow().missing_from(&present).take(TOTALS_PER_PASS));
+        for interval in missing {
+            if let Some(totals) = archive.totals(interval).await {
+                folder.write_value(Item::Totals(interval), &*totals)?;
+                written.lock().totals.insert(interval);
+            }
+        }
+        Ok(())
+    }
+
+    fn write_charter(&mut self) -> io::Result<()> {
+        let history = self.shared.node.worker.membership.configuration().history;
+        let newest = history.charter().newest().fingerprint();
+        if self.index.newest_committee != newest {
+            self.shared.folder.write_value(Item::Charter, &CharterFile::of(history.charter()))?;
+            self.index.newest_committee = newest;
+        }
+        self.index.adoptions = history.adoptions().len() as u32;
+        Ok(())
+    }
+
+    /// A list can be drawn up before its totals are signed, and is not public until they are.
+    fn link_lists(&mut self) -> io::Result<()> {
+        let Shared { node, folder, .. } = &*self.shared;
+        for interval in self.pending_lists() {
+            if node.worker.archive().lists().is_saved(interval) {
+                folder.link(Item::List(interval), &crate::store::list_path(&node.data_dir, interval))?;
+                self.lists.insert(interval);
+            }
+        }
+        Ok(())
+    }
+
+    fn pending_lists(&self) -> BTreeSet<Interval> {
+        let archive = self.shared.node.worker.archive();
+        let unlinked =
+            archive.lists().intervals().into_iter().filter(|interval| !self.lists.contains(interval));
+        unlinked.filter(|interval| archive.is_published(*interval)).collect()
+    }
+
+    /// Removes the links to lists that the archive has pruned, or has found damaged.
+    fn remove_old_lists(&mut self) -> io::Result<()> {
+        let lists = self.shared.node.worker.archive().lists();
+        for interval in
+            Vec::from_iter(self.lists.iter().copied().filter(|interval| !lists.is_saved(*interval)))
+        {
+            self.shared.folder.remove(Item::List(interval))?;
+            self.lists.remove(&interval);
+        }
+        Ok(())
+    }
+
+    fn write_index(&mut self) -> io::Result<()> {
+        let Shared { node, folder, written, .. } = &*self.shared;
+        (self.index.lists_floor, self.index.stubs_floor) = node.worker.floors();
+        (self.index.lists_pending, self.index.stubs_pending) =
+            (self.pending_lists(), self.shared.pending_stubs());
+        self.index.totals = written.lock().totals.clone();
+        self.index.adoptions_written = written.lock().adoptions;
+        if self.index_written.as_ref() != Some(&self.index) {
+            folder.write_value(Item::Index, &self.index)?;
+            self.index_written = Some(self.index.clone());
+        }
+        Ok(())
+    }
+}
+
+impl Shared {
+    /// The published intervals whose reports the worker has, and whose stubs are not yet written.
+    fn pending_stubs(&self) -> BTreeSet<Interval> {
+        let (archive, (_, floor)) = (self.node.worker.archive(), self.node.worker.floors());
+        let mut intervals = archive.intervals_with_reports();
+        intervals.retain(|interval| *interval >= floor && archive.is_published(*interval));
+        let written = self.written.lock();
+        intervals.into_iter().filter(|interval| !written.stubs.contains(interval)).collect()
+    }
+}
+
+/// Logs the first of a run of failures, and counts them all.
+#[derive(Default)]
+struct Alarm {
+    is_raised: bool,
+}
+
+impl Alarm {
+    fn note<T>(&mut self, node: &Node, outcome: io::Result<T>) -> Option<T> {
+        let was_raised = std::mem::replace(&mut self.is_raised, outcome.is_err());
+        if let Err(error) = &outcome {
+            node.worker.metrics().publishing_errors.inc();
+            if !was_raised {
+                tracing::error!(%error, "cannot write the public folder, so the mirror falls behind; is the disk full?");
+            }
+        }
+        outcome.ok()
+    }
+}

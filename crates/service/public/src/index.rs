@@ -1,0 +1,60 @@
+//! The two files that describe the rest: which files there are, and which committees signed them.
+
+use crate::Held;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_protocol::charter::{Charter, Handover};
+use gridsum_protocol::committee::{Committee, CommitteeFile};
+use gridsum_protocol::{Hash, Interval, Slice};
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+/// What the folder holds. The node rewrites it after each change, so a mirror need watch no other file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Index {
+    /// The slice whose lists and stubs these are.
+    pub slice: Slice,
+    /// The fingerprint of the newest committee in the charter.
+    pub newest_committee: Hash,
+    /// The intervals that have totals.
+    pub totals: Held,
+    /// Lists of earlier intervals are no longer kept.
+    pub lists_floor: Interval,
+    /// Stubs of earlier intervals are no longer kept.
+    pub stubs_floor: Interval,
+    /// The intervals whose list the node has and is still writing.
+    pub lists_pending: BTreeSet<Interval>,
+    /// The intervals whose stubs it is still writing.
+    pub stubs_pending: BTreeSet<Interval>,
+    /// How many adoptions the node knows of.
+    pub adoptions: u32,
+    /// How many of those it has written. The rest will follow.
+    pub adoptions_written: u32,
+    /// The interval at which each calendar's period ends.
+    pub calendars: BTreeSet<Interval>,
+    /// The intervals about which there is evidence.
+    pub evidence: BTreeSet<Interval>,
+}
+
+/// The first committee and every handover since.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct CharterFile {
+    first: CommitteeFile,
+    handovers: Vec<Handover>,
+}
+
+impl CharterFile {
+    /// What is written for a charter.
+    pub fn of(charter: &Charter) -> Self {
+        Self { first: charter.trusted().file().clone(), handovers: charter.handovers().cloned().collect() }
+    }
+
+    /// Checks each committee against the one before it.
+    pub fn verify(self) -> io::Result<Charter> {
+        let mut charter = Charter::new(Arc::new(Committee::new(self.first).map_err(io::Error::other)?));
+        for handover in self.handovers {
+            charter.extend(handover).map_err(io::Error::other)?;
+        }
+        Ok(charter)
+    }
+}
