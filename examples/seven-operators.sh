@@ -8,12 +8,12 @@
 # gridsum and gridsum-meter come from the path, or else from this repository's release build.
 #
 #   examples/seven-operators.sh [FOLDER]    FOLDER must be new, and is kept. By default a temporary one is used.
-#   PORTS     18 free ports on 127.0.0.1 (default: 7400 to 7417)
+#   PORTS     26 free ports on 127.0.0.1 (default: 7400 to 7425)
 set -euo pipefail
 
 PATH=$PATH:$(realpath -m "$(dirname "$0")/../target/release")
 hash gridsum gridsum-meter || { echo "run: cargo build --release" >&2 && exit 1; }
-read -ra PORTS <<<"${PORTS:-$(seq -s ' ' 7400 7417)}"
+read -ra PORTS <<<"${PORTS:-$(seq -s ' ' 7400 7425)}"
 INTERVAL=3
 EARLY=5 # An interval opens this many seconds before its close.
 METERS=52
@@ -43,6 +43,7 @@ start() { "${@:2}" <&0 &>>"logs/$1.log" & running[$1]=$!; }
 await() { wait "${running[$1]}" && unset "running[$1]"; }
 stop() { kill "${running[$1]}" && await "$1"; }
 start_node() { start "operator$1" gridsum node --config "operator$1/node.toml" --log error,gridsum=info; }
+start_mirror() { start "operator$1-mirror" gridsum mirror --config "operator$1/node.toml"; }
 is_up() { curl -fsS --cacert authorities.pem "$(url "$1")/healthz"; }
 is_ready() { curl -fsS --cacert authorities.pem "$(url "$1")/readyz"; }
 
@@ -55,6 +56,7 @@ ceremony() {
         details=() # Those who stay need not say it again.
         if [[ ! -d operator$i ]]; then
             details=(--name "Operator $i" --url "$(url "$i")" --peer-address "127.0.0.1:${PORTS[2 * i]}")
+            details+=(--upload-url "https://127.0.0.1:${PORTS[17 + i]}")
             newcomers+=("$i")
         fi
         start "$exchange-join$i" gridsum ceremony join "$relay" --dir "operator$i" "${details[@]}" \
@@ -142,7 +144,7 @@ export GRIDSUM_COMMITTEE=epoch0/committee.toml GRIDSUM_CA=authorities.pem
 as_utility=(--utility-key utility/utility.key --tokens utility/tokens.toml --wait 120 --json)
 
 say "The operators, a gateway and the meters start"
-for i in {1..7}; do start_node "$i"; done
+for i in {1..7}; do start_node "$i" && start_mirror "$i"; done
 gridsum certificate --host 127.0.0.1 --out "$PWD/gateway/tls" >gateway/gateway.toml 2>/dev/null
 start gateway gridsum gateway --listen "127.0.0.1:${PORTS[0]}" --config gateway/gateway.toml --tokens gateway/tokens.toml
 for i in {1..7}; do eventually is_ready "$i"; done
@@ -181,7 +183,9 @@ propose_calendars
 say "A rolling restart"
 for i in {1..7}; do
     stop "operator$i"
+    stop "operator$i-mirror"
     start_node "$i"
+    start_mirror "$i"
     eventually is_ready "$i"
     echo "Operator $i is back."
 done
@@ -195,6 +199,7 @@ rm utility/utility.key
 new_key=$(gridsum key utility utility/utility.key)
 ceremony epoch3 "1 2 3 4 5 6 8" --after operator1 --utility "$new_key"
 start_node 8
+start_mirror 8
 new_epoch=$(gridsum epoch wait epoch3/committee.toml --wait 120 --json | field holds_from)
 eventually is_ready 8
 
@@ -214,6 +219,7 @@ say "The old keys are erased, and operator 7 leaves"
 no_old_keys() { ! compgen -G 'operator*/keys/epoch-[012]-*.key'; }
 eventually no_old_keys
 stop operator7
+stop operator7-mirror
 
 say "Every interval has its exact total"
 last=$(gridsum totals --json | field interval | tail -n 1)

@@ -12,7 +12,7 @@ from formats import Archiver, Entry, Tree
 
 DEBIAN_ARCHITECTURES = {"x86_64": "amd64", "aarch64": "arm64"}
 # Each program is a Debian package, with these services. The lab is apart so that no node's machine has it.
-SERVICES = {"gridsum": ["node", "gateway", "office", "rotate"], "gridsum-meter": ["meter"], "gridsum-lab": []}
+SERVICES = {"gridsum": ["node", "mirror", "gateway", "office", "rotate"], "gridsum-meter": ["meter"], "gridsum-lab": []}
 # These services are started by a timer of the same name.
 TIMED = {"rotate"}
 COMPLETIONS = {
@@ -76,7 +76,7 @@ class Release:
             "etc/gridsum/node.toml": read("deploy/node.toml"),
             "etc/passwd": Entry(f"gridsum:x:{IMAGE_USER}:{IMAGE_USER}::/var/lib/gridsum:/bin/false\n".encode()),
             "etc/group": Entry(f"gridsum:x:{IMAGE_USER}:\n".encode()),
-            "var/lib/gridsum": Entry(mode=0o700, owner=IMAGE_USER),
+            "var/lib/gridsum": Entry(mode=0o710, owner=IMAGE_USER),
             "tmp": Entry(mode=0o1777),
         }
         # A release needs none, but a developer's build does.
@@ -88,7 +88,7 @@ class Release:
             "Cmd": ["node", "--config", "/etc/gridsum/node.toml"],
             "WorkingDir": "/var/lib/gridsum",
             "Volumes": {"/var/lib/gridsum": {}},
-            "ExposedPorts": {"7100/tcp": {}, "7100/udp": {}, "7200/tcp": {}},
+            "ExposedPorts": {"7100/tcp": {}, "7100/udp": {}, "7200/tcp": {}, "8200/tcp": {}},
             "Labels": {"org.opencontainers.image.version": self.version},
         }
         return self.archiver.image("localhost/gridsum", self.version, architecture, config, tree)

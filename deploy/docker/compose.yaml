@@ -1,6 +1,6 @@
-# One operator: its node, a Prometheus with the alert rules, and an Alertmanager.
+# One operator: its node, its mirror, a Prometheus with the alert rules, and an Alertmanager.
 #
-# ./config holds node.toml and tls/, readable by user 7100. The operator's folder is the volume. See docs/installing.md.
+# ./config holds node.toml and tls/, readable by group 7100. The operator's folder is the volume. See docs/installing.md.
 # Install ../sysctl/60-gridsum.conf on the host: a container cannot raise the limit on a socket's buffer.
 name: gridsum
 
@@ -14,6 +14,7 @@ services:
       - "7100:7100"
       - "7100:7100/udp"
       - "7200:7200"
+      - "8200:8200"
       - "127.0.0.1:9090:9090"
     volumes:
       - ./config:/etc/gridsum:ro
@@ -28,6 +29,22 @@ services:
       core: 0
       nofile: 262144
     stop_grace_period: 15s
+
+  mirror:
+    image: localhost/gridsum:0.3.0
+    restart: always
+    command: [mirror, --config, /etc/gridsum/node.toml]
+    # Another user, in the node's group, which may read only the public folder.
+    user: "7101:7100"
+    network_mode: service:node
+    volumes:
+      - ./config:/etc/gridsum:ro
+      - state:/var/lib/gridsum:ro
+    read_only: true
+    cap_drop: [ALL]
+    security_opt: ["no-new-privileges:true"]
+    mem_limit: 2g
+    cpu_shares: 100
 
   prometheus:
     image: prom/prometheus:v2.53.0

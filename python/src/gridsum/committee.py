@@ -55,9 +55,10 @@ class Worker(_Closed):
     link_key: Bytes32
     peer_address: str
     url: str
+    upload_url: str
 
     def encode(self) -> bytes:
-        return self.link_key + string(self.peer_address) + string(self.url)
+        return self.link_key + string(self.peer_address) + string(self.url) + string(self.upload_url)
 
 
 class Member(_Closed):
@@ -120,7 +121,7 @@ class Committee(_Closed):
         """The binary form, which an amendment carries."""
 
         def worker(it: Reader) -> object:
-            return {"link_key": it.hex(32), "peer_address": it.string(), "url": it.string()}
+            return {"link_key": it.hex(32), "peer_address": it.string(), "url": it.string(), "upload_url": it.string()}
 
         def member(it: Reader) -> object:
             return {"name": it.string(), "key": it.hex(32), "workers": it.sequence(worker)}

@@ -30,7 +30,7 @@ pub struct Rehearsal {
 }
 
 impl Rehearsal {
-    /// Makes all the keys. `addresses` gives each worker's peer address and URL.
+    /// Makes all the keys. `addresses` gives each worker's peer address, and one URL for both readers and uploads.
     pub fn new(
         threshold: Threshold,
         slices: Slice,
@@ -48,7 +48,8 @@ impl Rehearsal {
         let member = |(operator, secrets): (Operator, &OperatorSecrets)| {
             let worker = |slice| {
                 let (peer_address, url) = addresses(operator, slice);
-                Worker { link_key: secrets.signing.link_key(slice).public(), peer_address, url }
+                let link_key = secrets.signing.link_key(slice).public();
+                Worker { link_key, peer_address, upload_url: url.clone(), url }
             };
             let workers = (0..slices).map(worker).collect();
             Member { name: format!("Operator {operator}"), key: secrets.signing.public(), workers }

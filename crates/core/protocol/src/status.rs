@@ -3,6 +3,9 @@
 use crate::{Interval, Operator, Slice, UnixMs};
 use serde::{Deserialize, Serialize};
 
+/// `/healthz` names the worker's link key in this header. That shows a wrong address; it proves nothing.
+pub const NAME_HEADER: &str = "gridsum-worker";
+
 /// One worker's view of itself, its open intervals and its peers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

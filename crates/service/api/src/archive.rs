@@ -1,9 +1,9 @@
-//! What the API needs from a node.
+//! What the API needs from whoever holds the data.
 
 use futures::stream::BoxStream;
+use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::history::History;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Interval, MeterId, Slice, UnixMs};
@@ -13,12 +13,12 @@ use std::sync::Arc;
 
 /// The public data that one worker holds. Methods that can fail may block, and are called only where that is safe.
 pub trait Archive: Send + Sync + 'static {
-    /// The amendments so far.
-    fn history(&self) -> Arc<History>;
+    /// The committees so far.
+    fn charter(&self) -> Arc<Charter>;
 
     /// The committee of the newest interval that is published.
     fn committee(&self) -> Arc<Committee> {
-        self.history().charter().committee_at(self.latest().unwrap_or(0)).clone()
+        self.charter().committee_at(self.latest().unwrap_or(0)).clone()
     }
 
     /// The slice whose lists and stubs this worker holds.
@@ -27,7 +27,7 @@ pub trait Archive: Send + Sync + 'static {
     /// The newest interval that is published.
     fn latest(&self) -> Option<Interval>;
 
-    /// Yields whenever any interval has been published since the last item, or since this call.
+    /// Yields whenever anything has been published since the last item, or since this call.
     fn changes(&self) -> BoxStream<'static, ()>;
 
     /// An interval's totals.
@@ -40,6 +40,14 @@ pub trait Archive: Send + Sync + 'static {
     fn now_ms(&self) -> UnixMs {
         gridsum_clock::wall_ms()
     }
+
+    /// Whether a file is on its way, so that a reader who waits a moment will get it. It does not block.
+    fn is_being_written(&self, _file: LongFile) -> bool {
+        false
+    }
+
+    /// The versioned adoption with this number.
+    fn adoption(&self, number: u32) -> Result<Pieces, Missing>;
 
     /// The roster file with this digest.
     fn roster(&self, digest: &Hash) -> Result<Pieces, Missing>;
@@ -62,6 +70,17 @@ pub trait Archive: Send + Sync + 'static {
 
     /// The evidence that this worker holds about an interval. It may block.
     fn evidence(&self, interval: Interval) -> Vec<Evidence>;
+}
+
+/// A file that takes a while to write, and so follows the totals that it belongs to.
+#[derive(Clone, Copy, Debug)]
+pub enum LongFile {
+    /// An interval's list.
+    List(Interval),
+    /// The stubs of its reports.
+    Stubs(Interval),
+    /// The adoption with this number.
+    Adoption(u32),
 }
 
 /// Bytes that are read as they are asked for, in pieces of any size. Between two pieces it holds no file and little

@@ -1,7 +1,7 @@
 //! What belongs to no one interval: committee files, amendments, rosters and evidence.
 
 use crate::service::Service;
-use crate::{Archive, Pieces, Problem};
+use crate::{Archive, LongFile, Missing, Problem};
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::header::CONTENT_TYPE;
@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use gridsum_protocol::charter::Handover;
 use gridsum_protocol::committee::CommitteeFile;
 use gridsum_protocol::evidence::{Accusation, Labelled};
-use gridsum_protocol::{Hash, Interval, wire};
+use gridsum_protocol::{Hash, Interval};
 use serde::Deserialize;
 use std::iter::once;
 use utoipa::IntoParams;
@@ -25,9 +25,9 @@ const EVIDENCE_INTERVALS: Interval = 96;
     responses((status = OK, description = "The file.", body = CommitteeFile)),
 )]
 pub async fn committee(service: Service, Query(of): Query<Of>) -> Result<Json<CommitteeFile>, Problem> {
-    let (history, epoch) =
-        (service.archive.history(), of.epoch.unwrap_or(service.archive.committee().terms().epoch));
-    let found = history.charter().epochs().find(|(_, committee)| committee.terms().epoch == epoch);
+    let (charter, epoch) =
+        (service.archive.charter(), of.epoch.unwrap_or(service.archive.committee().terms().epoch));
+    let found = charter.epochs().find(|(_, committee)| committee.terms().epoch == epoch);
     let file = found.map(|(_, committee)| Json(committee.file().clone()));
     file.ok_or_else(|| Problem::not_found(format!("there is no epoch {epoch}")))
 }
@@ -49,7 +49,7 @@ pub struct Of {
     responses((status = OK, description = "The committee file, and the old committee's signatures.", body = Handover)),
 )]
 pub async fn handover(service: Service, Path(epoch): Path<u32>) -> Result<Json<Handover>, Problem> {
-    let handover = service.archive.history().charter().handover(epoch).cloned();
+    let handover = service.archive.charter().handover(epoch).cloned();
     handover
         .map(Json)
         .ok_or_else(|| Problem::not_found(format!("no committee has handed over to epoch {epoch}")))
@@ -64,20 +64,14 @@ pub async fn handover(service: Service, Path(epoch): Path<u32>) -> Result<Json<H
     responses((status = OK, description = "The adoption.", content_type = "application/octet-stream")),
 )]
 pub async fn adoption(service: Service, Path(number): Path<u32>) -> Result<Response, Problem> {
-    let pieces = move |archive: &dyn Archive| {
-        let adoption = archive.history().adoptions().get(number as usize).cloned();
-        let adoption =
-            adoption.ok_or_else(|| Problem::not_found(format!("there is no adoption {number}")))?;
-        // One amendment at a time, since an adoption may hold millions of rows.
-        let start = wire::encode_versioned(&(
-            &adoption.proof,
-            &adoption.certificate,
-            adoption.amendments.len() as u32,
-        ));
-        let amendments = adoption.amendments.clone().into_iter().map(|amendment| wire::encode(&amendment));
-        Ok(Box::new([start].into_iter().chain(amendments).map(Ok)) as Pieces)
+    service.wait_for(LongFile::Adoption(number)).await?;
+    let open = move |archive: &dyn Archive| {
+        archive.adoption(number).map_err(|missing| match missing {
+            Missing::Absent => Problem::not_found(format!("there is no adoption {number}")),
+            other => other.problem(format_args!("adoption {number}")),
+        })
     };
-    service.download(pieces).await
+    service.download(open).await
 }
 
 /// The first roster

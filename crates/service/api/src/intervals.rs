@@ -2,7 +2,7 @@
 
 use crate::selection::{PAGE_INTERVALS_MAX, no_district};
 use crate::service::Service;
-use crate::{Archive, Missing, Problem};
+use crate::{Archive, LongFile, Missing, Problem};
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::header::CONTENT_TYPE;
@@ -11,7 +11,7 @@ use futures::StreamExt;
 use gridsum_protocol::outage::Coverage;
 use gridsum_protocol::schedule::Which;
 use gridsum_protocol::totals::{Publication, SignedTotal};
-use gridsum_protocol::wire;
+use gridsum_protocol::{Interval, wire};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -84,7 +84,7 @@ pub fn signed_total(publication: &Publication, district: Option<&str>) -> Option
 pub async fn coverage(service: Service, Path(at): Path<At>) -> Result<Json<Coverage>, Problem> {
     let judge = move |archive: &dyn Archive| {
         let publication = at.publication(archive)?;
-        let rule = archive.history().charter().committee_at(publication.interval()).terms().rule();
+        let rule = archive.charter().committee_at(publication.interval()).terms().rule();
         Ok(Coverage::of(rule, publication.districts()))
     };
     service.read(judge).await.map(Json)
@@ -130,16 +130,25 @@ pub struct At {
 }
 
 impl At {
+    /// Settles which interval `latest` is, and waits until this file of it is no longer being written.
+    pub async fn written(self, service: &Service, file: fn(Interval) -> LongFile) -> Result<Self, Problem> {
+        let Some(interval) = self.number(&*service.archive) else { return Ok(self) };
+        service.wait_for(file(interval)).await.map(|()| Self { interval: Which::Interval(interval) })
+    }
+
+    fn number(self, archive: &dyn Archive) -> Option<Interval> {
+        match self.interval {
+            Which::Interval(interval) => Some(interval),
+            Which::Latest => archive.latest(),
+        }
+    }
+
     pub fn publication(self, archive: &dyn Archive) -> Result<Arc<Publication>, Problem> {
         self.find(archive)?.ok_or_else(|| self.unpublished())
     }
 
     pub fn find(self, archive: &dyn Archive) -> Result<Option<Arc<Publication>>, Problem> {
-        let interval = match self.interval {
-            Which::Interval(interval) => Some(interval),
-            Which::Latest => archive.latest(),
-        };
-        let Some(interval) = interval else { return Ok(None) };
+        let Some(interval) = self.number(archive) else { return Ok(None) };
         match archive.publication(interval) {
             Ok(publication) => Ok(Some(publication)),
             Err(Missing::Absent) => Ok(None),

@@ -1,6 +1,6 @@
 //! The HTTP API through which anyone reads what a committee has published.
 //!
-//! It serves an [`Archive`], and knows nothing else of the node that keeps one. Each handler is declared once,
+//! It serves an [`Archive`], and knows nothing else of the mirror that keeps one. Each handler is declared once,
 //! and both the router and the OpenAPI document at `/openapi.json` are made from those declarations.
 
 mod archive;
@@ -17,7 +17,7 @@ mod service;
 mod totals;
 mod whole;
 
-pub use archive::{Archive, Missing, Pieces};
+pub use archive::{Archive, LongFile, Missing, Pieces};
 pub use gridsum_http::Problem;
 
 use axum::body::Bytes;
@@ -33,7 +33,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-/// Serves `archive`, beside the node's `own` routes. Every error of either becomes a [`Problem`].
+/// Serves `archive`, beside the caller's `own` routes. Every error of either becomes a [`Problem`].
 ///
 /// It starts the threads that read the archive, which use the calling runtime for files.
 pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> io::Result<Router> {
@@ -69,7 +69,7 @@ pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> io::Result<Route
 }
 
 /// Lets a page from any host read. One that verifies totals is best served from a host that its reader trusts,
-/// which need not be an operator. Answers to meters go without, since they pay for every header.
+/// which need not be an operator.
 pub fn any_origin() -> CorsLayer {
     CorsLayer::new()
         .allow_origin(Any)

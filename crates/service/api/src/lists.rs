@@ -3,7 +3,7 @@
 use crate::intervals::At;
 use crate::selection::no_district;
 use crate::service::Service;
-use crate::{Archive, Missing, Pieces, Problem};
+use crate::{Archive, LongFile, Missing, Pieces, Problem};
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::response::Response;
@@ -33,6 +33,7 @@ pub async fn page(
     Path(at): Path<At>,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page>, Problem> {
+    let at = at.written(&service, LongFile::List).await?;
     let cut = move |archive: &dyn Archive| {
         let (list, name) = (Lists::open(archive, at)?, Some(&*query.district));
         let district =
@@ -65,7 +66,7 @@ pub async fn inclusion(
     Path((interval, meter)): Path<(Which, Label)>,
 ) -> Result<Json<Inclusion>, Problem> {
     let committee = match interval {
-        Which::Interval(interval) => service.archive.history().charter().committee_at(interval).clone(),
+        Which::Interval(interval) => service.archive.charter().committee_at(interval).clone(),
         Which::Latest => service.archive.committee(),
     };
     let slice = committee.slice_of(meter.0);
@@ -74,8 +75,9 @@ pub async fn inclusion(
             "meter {meter} is served by each operator's worker {slice}; ask there"
         )));
     }
+    let at = At { interval }.written(&service, LongFile::List).await?;
     let prove = move |archive: &dyn Archive| {
-        let lists = Lists::open(archive, At { interval })?;
+        let lists = Lists::open(archive, at)?;
         let unlisted = || format!("meter {meter} is on no list of interval {}", lists.publication.interval());
         lists.prove(meter.0)?.ok_or_else(|| Problem::not_found(unlisted()))
     };
@@ -107,6 +109,7 @@ pub struct Inclusion {
     )),
 )]
 pub async fn entries(service: Service, Path(at): Path<At>) -> Result<Response, Problem> {
+    let at = at.written(&service, LongFile::List).await?;
     let shared = service.archive.clone();
     let open = move |archive: &dyn Archive| {
         let lists = Lists::open(archive, at)?;
@@ -128,6 +131,7 @@ pub async fn entries(service: Service, Path(at): Path<At>) -> Result<Response, P
     responses((status = OK, description = "Stubs back to back, in any order.", content_type = "application/octet-stream")),
 )]
 pub async fn stubs(service: Service, Path(at): Path<At>) -> Result<Response, Problem> {
+    let at = at.written(&service, LongFile::Stubs).await?;
     let open = move |archive: &dyn Archive| {
         let interval = at.publication(archive)?.interval();
         archive

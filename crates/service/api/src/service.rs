@@ -3,7 +3,7 @@
 //! There are three queues, so that long jobs never stand before short ones, and whoever really takes a download does
 //! not wait for those who only start one.
 
-use crate::{Archive, Pieces, Problem};
+use crate::{Archive, LongFile, Pieces, Problem};
 use axum::body::Body;
 use axum::extract::FromRequestParts;
 use axum::http::header::CONTENT_TYPE;
@@ -23,6 +23,9 @@ const CHUNK_BYTES: usize = 64 << 10;
 const TURN: Duration = Duration::from_millis(5);
 /// A caller can have this many chunks read without taking any, as the buffers on their way hold them.
 const OPENING_CHUNKS: usize = 4;
+
+/// How long a request waits for a file that is being written. Readers give a server 15 s to begin its answer.
+const WRITING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What all requests share.
 #[derive(Clone)]
@@ -67,6 +70,17 @@ impl FromRequestParts<Shared> for Service {
 }
 
 impl Service {
+    /// Waits until a file is no longer being written. A reader who has just seen totals may then ask for the rest at once.
+    pub async fn wait_for(&self, file: LongFile) -> Result<(), Problem> {
+        let mut changes = self.archive.changes();
+        let written =
+            async { while self.archive.is_being_written(file) && changes.next().await.is_some() {} };
+        tokio::time::timeout(WRITING_PATIENCE, written).await.map_err(|_| {
+            let detail = "the node is still writing this; try again shortly, or ask another operator";
+            Problem::new(axum::http::StatusCode::SERVICE_UNAVAILABLE, detail)
+        })
+    }
+
     /// Does a job that takes a few small reads.
     pub async fn read<T: Send + 'static>(
         &self,

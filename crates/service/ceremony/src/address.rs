@@ -1,10 +1,54 @@
 //! The addresses on a card.
 
+use gridsum_protocol::committee::Worker;
+use gridsum_protocol::keys::PublicKey;
 use std::fmt;
 use std::net::IpAddr;
 
 /// Addresses are shown whole to those who approve them, so they must be short. This has room for any DNS name.
 const TEXT_BYTES_MAX: usize = 300;
+
+/// Unless an operator says otherwise, a worker takes uploads this far above its port for peers.
+const UPLOAD_PORT_OFFSET: u16 = 1000;
+
+/// Where one worker is reached. The fields are those of a [`Worker`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Endpoints {
+    /// For other workers.
+    pub peer_address: String,
+    /// For readers and for meters' datagrams.
+    pub url: String,
+    /// For gateways and the utility.
+    pub upload_url: String,
+}
+
+impl Endpoints {
+    /// Takes uploads on the URL's host, at the usual port. If either address is malformed, so is the result.
+    pub fn new(peer_address: String, url: String) -> Self {
+        let upload_url = || {
+            let (scheme, port) =
+                (url.split_once("://")?.0, usual_upload_port(Address::parse(&peer_address)?.port));
+            Some(format!("{scheme}://{}", Address { port, ..Address::of_url(&url)? }))
+        };
+        Self { upload_url: upload_url().unwrap_or_default(), peer_address, url }
+    }
+
+    /// Those on a card.
+    pub fn of(worker: &Worker) -> Self {
+        let Worker { peer_address, url, upload_url, .. } = worker.clone();
+        Self { peer_address, url, upload_url }
+    }
+
+    /// The card of the worker with this key.
+    pub fn into_worker(self, link_key: PublicKey) -> Worker {
+        Worker { link_key, peer_address: self.peer_address, url: self.url, upload_url: self.upload_url }
+    }
+}
+
+/// Where a worker with this port for peers takes uploads by default. No two such ports give the same.
+pub fn usual_upload_port(peer_port: u16) -> u16 {
+    peer_port.wrapping_add(UPLOAD_PORT_OFFSET)
+}
 
 /// A host and a port, in one spelling, so that two can be compared.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

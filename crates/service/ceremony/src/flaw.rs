@@ -80,8 +80,12 @@ impl Flaw {
                 return Err(Self::SameName(other.clone(), name.clone()));
             }
             for worker in &card.member.workers {
-                let (url, peer) = (&worker.url, &worker.peer_address);
-                for (text, address) in [(url, Address::of_url(url)), (peer, Address::parse(peer))] {
+                let (url, peer, upload) = (&worker.url, &worker.peer_address, &worker.upload_url);
+                for (text, address) in [
+                    (url, Address::of_url(url)),
+                    (peer, Address::parse(peer)),
+                    (upload, Address::of_url(upload)),
+                ] {
                     let address = address.ok_or_else(|| Self::BadAddress(name.clone(), text.clone()))?;
                     if let Some(other) = addresses.insert(address.clone(), name) {
                         return Err(Self::SameAddress(other.clone(), name.clone(), address));

@@ -27,7 +27,7 @@ mod rotation;
 mod round;
 mod sealing;
 
-pub use address::Address;
+pub use address::{Address, Endpoints, usual_upload_port};
 pub use card::Card;
 pub use contribution::{Assent, Contribution, Offer};
 pub use error::{CeremonyError, Fault};

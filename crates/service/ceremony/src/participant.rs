@@ -2,9 +2,9 @@
 
 use crate::plan::duties;
 use crate::sealing::{self, Sealed};
-use crate::{Assent, Card, CeremonyError, Contribution, Fault, Nonce, Offer, Plan};
+use crate::{Assent, Card, CeremonyError, Contribution, Endpoints, Fault, Nonce, Offer, Plan};
 use gridsum_crypto::pad::ExchangeSecret;
-use gridsum_protocol::committee::{Member, Terms, Worker};
+use gridsum_protocol::committee::{Member, Terms};
 use gridsum_protocol::keys::{OperatorSecrets, Signature, SigningKey};
 use gridsum_protocol::{Hash, Operator, OperatorSet, Threshold, wire};
 use rand_chacha::ChaCha20Rng;
@@ -20,13 +20,10 @@ pub struct Participant {
 }
 
 impl Participant {
-    /// This operator's card, for taking part by files. `addresses` gives each worker's peer address and URL.
-    pub fn card(&self, name: String, addresses: impl IntoIterator<Item = (String, String)>) -> Card {
-        let worker = |((peer_address, url), slice)| Worker {
-            link_key: self.signing.link_key(slice).public(),
-            peer_address,
-            url,
-        };
+    /// This operator's card, for taking part by files. `addresses` says where each worker is.
+    pub fn card(&self, name: String, addresses: impl IntoIterator<Item = Endpoints>) -> Card {
+        let worker =
+            |(endpoints, slice): (Endpoints, _)| endpoints.into_worker(self.signing.link_key(slice).public());
         let workers = addresses.into_iter().zip(0..).map(worker).collect();
         let member = Member { name, key: self.signing.public(), workers };
         let sealing_key = sealing::public_key(&self.seed);
@@ -34,11 +31,7 @@ impl Participant {
     }
 
     /// The same, for an operator who will answer the roll call.
-    pub fn card_for_roll_call(
-        &self,
-        name: String,
-        addresses: impl IntoIterator<Item = (String, String)>,
-    ) -> Card {
+    pub fn card_for_roll_call(&self, name: String, addresses: impl IntoIterator<Item = Endpoints>) -> Card {
         self.signed(Card { commitment: Some(self.nonce().commitment()), ..self.card(name, addresses) })
     }
 

@@ -92,7 +92,7 @@ impl Rotation {
 
     fn card(&self) -> Result<Card, CommitteeError> {
         let member = self.previous.member(self.me).ok_or(CommitteeError::Stranger)?;
-        let addresses = member.workers.iter().map(|worker| (worker.peer_address.clone(), worker.url.clone()));
+        let addresses = member.workers.iter().map(crate::Endpoints::of);
         Ok(self.participant.card(member.name.clone(), addresses))
     }
 

@@ -2,7 +2,9 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
-use gridsum_ceremony::{Card, CeremonyError, Fault, KeyFolder, Participant, Plan, Rotation, RotationFile};
+use gridsum_ceremony::{
+    Card, CeremonyError, Endpoints, Fault, KeyFolder, Participant, Plan, Rotation, RotationFile,
+};
 use gridsum_ceremony::{decode, files};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
@@ -34,7 +36,8 @@ fn a_rotation_takes_no_strangers_card_and_no_new_address() {
     let card = |signing, url: &str| {
         let Card { member, .. } = &cards[2];
         let participant = Participant { signing, seed: SigningKey::random(&mut rand::rng()).seed() };
-        participant.card(member.name.clone(), [(member.workers[0].peer_address.clone(), url.into())])
+        participant
+            .card(member.name.clone(), [Endpoints { url: url.into(), ..Endpoints::of(&member.workers[0]) }])
     };
     let (third, url) = (|| site.folders[2].identity().unwrap(), &cards[2].member.workers[0].url);
     let plan_with = |card| members[0].plan([&cards[..2], &[card], &cards[3..]].concat());

@@ -89,7 +89,11 @@ impl Server {
 
     /// Binds `count` UDP sockets to the same address and port. What the kernel drops on them shows in [`Self::counts`].
     pub fn bind_datagrams(&self, count: usize) -> anyhow::Result<Vec<Socket>> {
-        let address = self.listener.local_addr()?;
+        self.bind_datagrams_at(self.listener.local_addr()?, count)
+    }
+
+    /// The same at another address.
+    pub fn bind_datagrams_at(&self, address: SocketAddr, count: usize) -> anyhow::Result<Vec<Socket>> {
         let sockets =
             Socket::bind_many(address, count).with_context(|| format!("cannot bind UDP {address}"))?;
         if let Some(warning) = sockets.first().and_then(Socket::buffer_warning) {

@@ -2,7 +2,7 @@
 
 use crate::epochs::Epochs;
 use crate::first_roster::FirstRoster;
-use crate::reach::{Endpoint, NAME_HEADER, Probe};
+use crate::reach::{Endpoint, Probe};
 use crate::register_source::RegisterSource;
 use crate::{Config, data_dir};
 use anyhow::Context;
@@ -15,7 +15,7 @@ use gridsum_http::Server;
 use gridsum_protocol::coap;
 use gridsum_protocol::committee::Worker as Card;
 use gridsum_protocol::datagram::{DATAGRAM_BYTES_MAX, Request, Response};
-use gridsum_protocol::status::Expiry;
+use gridsum_protocol::status::{Expiry, NAME_HEADER};
 use std::io;
 use std::num::NonZeroUsize;
 use tokio::net::{TcpListener, UdpSocket};
@@ -83,22 +83,32 @@ fn card(config: &Config) -> anyhow::Result<Card> {
     Ok(card.clone())
 }
 
-/// Answers probes in the node's place, unless something is listening already. The probes then show if that is the node.
+/// Answers probes in the place of the node and of its mirror, each unless something is listening already. The probes
+/// then show whether that is the right process.
 async fn stand_in(config: &Config, card: &Card) -> anyhow::Result<Option<TcpListener>> {
+    serve_name(config, card, config.listen).context("cannot serve on `listen`")?;
+    if !serve_name(config, card, config.upload_address()).context("cannot serve on `upload_listen`")? {
+        return Ok(None);
+    }
+    let datagrams = UdpSocket::bind(config.listen).await.context("cannot take UDP on `listen`")?;
+    let peers = TcpListener::bind(config.peer_listen).await.context("cannot listen on `peer_listen`")?;
+    tokio::spawn(answer_probes(datagrams));
+    Ok(Some(peers))
+}
+
+/// Serves `/healthz` at an address, and returns whether that was free.
+fn serve_name(config: &Config, card: &Card, address: std::net::SocketAddr) -> anyhow::Result<bool> {
     let is_taken = |error: &anyhow::Error| {
         error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::AddrInUse)
     };
-    let server = match Server::bind(config.listen, config.server_settings()) {
-        Err(error) if is_taken(&error) => return Ok(None),
-        server => server.context("cannot serve on `listen`")?.with_threads(NonZeroUsize::MIN),
+    let server = match Server::bind(address, config.server_settings()) {
+        Err(error) if is_taken(&error) => return Ok(false),
+        server => server?.with_threads(NonZeroUsize::MIN),
     };
-    let datagrams = UdpSocket::bind(config.listen).await.context("cannot take UDP on `listen`")?;
-    let peers = TcpListener::bind(config.peer_listen).await.context("cannot listen on `peer_listen`")?;
     let name = [(NAME_HEADER, hex::encode(card.link_key.0))];
     let router = Router::new().route("/healthz", get(async move || (name, "only checking\n")));
     tokio::spawn(server.serve(router, std::future::pending()));
-    tokio::spawn(answer_probes(datagrams));
-    Ok(Some(peers))
+    Ok(true)
 }
 
 /// Meters get no answer, as if nothing were there.

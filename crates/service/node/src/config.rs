@@ -36,11 +36,13 @@ pub struct Config {
     /// Which of the operator's workers this is.
     #[serde(default)]
     pub worker: Slice,
-    /// Where to listen for meters, over UDP, and for gateways and readers, over TCP.
+    /// Where to listen for meters, over UDP. The mirror listens for readers at the same address, over TCP.
     pub listen: SocketAddr,
+    /// Where to listen for gateways and the utility. By default at `listen`'s address, 1000 above `peer_listen`'s port.
+    pub upload_listen: Option<SocketAddr>,
     /// Where to listen for other workers.
     pub peer_listen: SocketAddr,
-    /// Whether a proxy or a NAT leads from the card's addresses to these two, so that ports and scheme may differ.
+    /// Whether a proxy or a NAT leads from the card's addresses to these three, so that ports and scheme may differ.
     #[serde(default)]
     pub forwarded: bool,
     /// Where to serve metrics, without TLS or tokens. By default on loopback, at port 7390 plus `worker`.
@@ -55,7 +57,7 @@ pub struct Config {
     /// How long data is kept.
     #[serde(default)]
     pub retention: Retention,
-    /// The certificate for `listen`. Without one, it speaks plain HTTP.
+    /// The certificate for `listen` and `upload_listen`. Without one, it speaks plain HTTP.
     pub tls: Option<Tls>,
     /// Who may upload and read.
     #[serde(default)]
@@ -86,7 +88,13 @@ impl Config {
         self.admin_listen.unwrap_or((Ipv4Addr::LOCALHOST, ADMIN_PORT.saturating_add(self.worker)).into())
     }
 
-    /// Those of the server on `listen`.
+    /// Where uploads are taken.
+    pub(crate) fn upload_address(&self) -> SocketAddr {
+        let usual_port = gridsum_ceremony::usual_upload_port(self.peer_listen.port());
+        self.upload_listen.unwrap_or((self.listen.ip(), usual_port).into())
+    }
+
+    /// Those of the server for uploads.
     pub(crate) fn server_settings(&self) -> Settings {
         Settings { tls: self.tls.clone(), access: self.access.clone(), limits: self.limits }
     }
@@ -96,7 +104,7 @@ impl Config {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Retention {
-    /// Reports, which an audit needs: about 700 bytes for each meter and interval.
+    /// The stubs of reports, which an audit needs: 150 bytes for each meter and interval.
     pub reports: u64,
     /// Inclusion lists, which answer meters that ask late: 52 bytes for each meter and interval.
     pub lists: u64,

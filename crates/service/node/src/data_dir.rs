@@ -11,8 +11,6 @@ use std::time::{Duration, Instant};
 /// Goes up whenever a folder that a newer program has used would be misread by an older one.
 const FORMAT: u32 = 2;
 const LABEL: &str = "gridsum data, format ";
-/// The one folder in it that the mirror's user may read.
-pub(crate) const PUBLIC: &str = "public";
 /// The folders that hold pads and reports, which only the node's user may enter.
 const PRIVATE: [&str; 2] = ["pads", "store"];
 /// A process that was just killed takes a moment to let go.

@@ -61,11 +61,6 @@ impl FirstRoster {
         self.digest
     }
 
-    /// Its file, if this is its digest.
-    pub fn find(&self, digest: &Hash) -> Option<PathBuf> {
-        (*digest == self.digest).then(|| self.path.clone())
-    }
-
     fn with_file<T>(&self, read: impl FnOnce(File) -> Result<T, ScanError>) -> anyhow::Result<T> {
         let outcome = File::open(&self.path).map_err(ScanError::Io).and_then(read);
         outcome.with_context(|| format!("cannot use {}", self.path.display()))

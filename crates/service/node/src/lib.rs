@@ -3,9 +3,9 @@
 //! - [`worker`] opens a round for each interval and drives it. It is written against a [`Runtime`], so the
 //!   same code runs on real sockets and disks, and in a deterministic simulation.
 //! - [`store`] is the disk, [`net`] the links to peers, and `engine` the BFT agreement.
-//! - `udp` takes meters' datagrams. `http` takes gateways' uploads, and serves readers and the `metrics`.
+//! - `udp` takes meters' datagrams. `http` takes uploads, and serves the `metrics` to the operator.
 //! - `publisher` writes the public folder, from which a mirror serves readers.
-//! - [`Aside`] has the threads for what no open interval waits for.
+//! - [`BackgroundPool`] has the threads for what no open interval waits for.
 //! - `epochs` gives the worker its keys, roster and [`pads`] for each term, and erases them afterwards.
 //! - `registrar` judges the rows that the utility applies for, by the operator's register and approvals.
 //! - `calendars` signs the billing calendars that the operator's standing file makes, and keeps those that are published.
@@ -14,7 +14,7 @@
 //! - [`force_seal()`] commands a running worker to seal an overdue interval.
 //! - [`serve()`] puts them together from a [`Config`], and [`check()`] tries one out.
 
-mod aside;
+mod background;
 mod calendars;
 mod check;
 mod config;
@@ -27,6 +27,7 @@ mod first_roster;
 mod force_seal;
 mod http;
 mod metrics;
+mod monitor;
 pub mod net;
 mod node;
 pub mod pads;
@@ -45,7 +46,7 @@ pub mod store;
 mod udp;
 pub mod worker;
 
-pub use aside::Aside;
+pub use background::BackgroundPool;
 pub use check::{Finding, check};
 pub use config::{Config, Retention};
 pub use cores::Cores;

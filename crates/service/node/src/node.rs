@@ -18,11 +18,7 @@ use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
 use tokio::sync::watch;
-
-/// How old a status may be.
-const STATUS_AGE_MAX: Duration = Duration::from_millis(20);
 
 /// A running worker, with what only a real process has: its files, its certificate and its sockets.
 pub(crate) struct Node {
@@ -33,7 +29,6 @@ pub(crate) struct Node {
     pub calendars: Calendars,
     pub calendar_turn: Arc<tokio::sync::Mutex<()>>,
     pub keys: KeyFolder,
-    pub rotation_turn: Arc<tokio::sync::Mutex<()>>,
     pub pads_ready: Arc<AtomicBool>,
     pub findings: watch::Receiver<Findings>,
     pub data_dir: PathBuf,
@@ -41,7 +36,6 @@ pub(crate) struct Node {
     pub endpoint: Endpoint,
     /// The last attempts to reach itself.
     pub probes: Mutex<Vec<Probe>>,
-    pub recent_status: Mutex<Option<(Instant, Status)>>,
 }
 
 impl Node {
@@ -64,22 +58,13 @@ impl Node {
             calendars: anyhow::Context::context(calendars, "cannot read the calendars in data_dir")?,
             calendar_turn: Arc::default(),
             keys,
-            rotation_turn: Arc::default(),
             pads_ready,
             findings,
             data_dir,
             callers: listeners.callers(),
             endpoint: Endpoint::of(config),
             probes: Mutex::default(),
-            recent_status: Mutex::default(),
         }))
-    }
-
-    /// Making one takes locks that open rounds take too, so it is done only so often, however many ask.
-    pub fn recent_status(&self) -> Status {
-        let mut recent = self.recent_status.lock();
-        recent.take_if(|(made, _)| made.elapsed() > STATUS_AGE_MAX);
-        recent.get_or_insert_with(|| (Instant::now(), self.status())).1.clone()
     }
 
     pub fn status(&self) -> Status {

@@ -8,18 +8,17 @@ use gridsum_client::access::Access;
 use gridsum_client::uplink::probe;
 use gridsum_http::Tls;
 use gridsum_protocol::committee::Worker as Card;
+use gridsum_protocol::status::NAME_HEADER;
 use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-
-/// `/healthz` names the worker's link key in this header. That shows a wrong address; it proves nothing.
-pub(crate) const NAME_HEADER: &str = "gridsum-worker";
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Where a worker does listen.
 pub(crate) struct Endpoint {
     port: u16,
+    upload_port: u16,
     peer_port: u16,
     tls: Option<Tls>,
     is_forwarded: bool,
@@ -38,18 +37,28 @@ pub(crate) struct Probe {
 impl Endpoint {
     pub fn of(config: &Config) -> Self {
         let (port, peer_port) = (config.listen.port(), config.peer_listen.port());
-        Self { port, peer_port, tls: config.tls.clone(), is_forwarded: config.forwarded }
+        Self {
+            port,
+            upload_port: config.upload_address().port(),
+            peer_port,
+            tls: config.tls.clone(),
+            is_forwarded: config.forwarded,
+        }
     }
 
     /// Compares the scheme and the ports.
-    pub fn matches(&self, Card { url, peer_address, .. }: &Card) -> Result<(), String> {
+    pub fn matches(&self, Card { url, upload_url, peer_address, .. }: &Card) -> Result<(), String> {
         let peer_port = peer_address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+        let wrong_scheme = |url: &str| match (url.starts_with("https:"), self.tls.is_some()) {
+            (true, false) => Some(format!("its card says {url}, but the settings have no [tls]")),
+            (false, true) => Some(format!("its card says {url}, but the settings have [tls]")),
+            _ => None,
+        };
         let differences = [
-            match (url.starts_with("https:"), self.tls.is_some()) {
-                (true, false) => Some(format!("its card says {url}, but the settings have no [tls]")),
-                (false, true) => Some(format!("its card says {url}, but the settings have [tls]")),
-                _ => None,
-            },
+            wrong_scheme(url).or_else(|| wrong_scheme(upload_url)),
+            (probe::port(upload_url) != Some(self.upload_port)).then(|| {
+                format!("its card says {upload_url}, but `upload_listen` has port {}", self.upload_port)
+            }),
             (probe::port(url) != Some(self.port))
                 .then(|| format!("its card says {url}, but `listen` has port {}", self.port)),
             (peer_port != Some(self.peer_port)).then(|| {
@@ -63,20 +72,30 @@ impl Endpoint {
         Err(format!("{} (behind a proxy or a NAT, set `forwarded = true`)", differences.join("; ")))
     }
 
-    /// Calls the card's addresses as a meter and a peer would.
-    pub async fn probe(&self, card: &Card) -> [Probe; 3] {
-        let Card { url, peer_address, .. } = card;
-        let (tcp, udp, peer) = tokio::join!(self.call(card), probe::by_datagram(url), connect(peer_address));
+    /// Calls the card's addresses as a reader, a meter, a peer and a gateway would.
+    pub async fn probe(&self, card: &Card) -> [Probe; 4] {
+        let Card { url, upload_url, peer_address, .. } = card;
+        let (tcp, udp, peer, upload) = tokio::join!(
+            self.call(url, card),
+            probe::by_datagram(url),
+            connect(peer_address),
+            self.call(upload_url, card)
+        );
         [
-            Probe { path: "tcp", description: format!("over TCP at {url}"), outcome: tcp },
+            Probe {
+                path: "tcp",
+                description: format!("over TCP at {url}, through its mirror"),
+                outcome: tcp,
+            },
             Probe { path: "udp", description: format!("over UDP at {url}"), outcome: udp },
             Probe { path: "peer", description: format!("by peers at {peer_address}"), outcome: peer },
+            Probe { path: "upload", description: format!("by gateways at {upload_url}"), outcome: upload },
         ]
     }
 
-    async fn call(&self, card: &Card) -> Result<(), String> {
+    async fn call(&self, url: &str, card: &Card) -> Result<(), String> {
         let ca_pem = self.tls.as_ref().and_then(|tls| std::fs::read(tls.authority()).ok());
-        let headers = probe::by_http(&card.url, &Access { ca_pem, token: None }).await?;
+        let headers = probe::by_http(url, &Access { ca_pem, token: None }).await?;
         let is_this_one = headers.get(NAME_HEADER).is_some_and(|name| *name == hex::encode(card.link_key.0));
         is_this_one.then_some(()).ok_or_else(|| "another server answers there".into())
     }

@@ -1,6 +1,5 @@
 //! A real node: files, sockets and signals.
 
-use crate::aside::OuterRuntime;
 use crate::epochs::Epochs;
 use crate::net::Inbox;
 use crate::net::links::Links;
@@ -9,7 +8,9 @@ use crate::registrar::Registrar;
 use crate::room::FolderGauge;
 use crate::runtime::Context;
 use crate::worker::{Parts, Worker};
-use crate::{Aside, Config, Cores, FaultHook, Participation, data_dir, http, publisher, rejoin, udp};
+use crate::{
+    BackgroundPool, Config, Cores, FaultHook, Participation, data_dir, http, publisher, rejoin, udp,
+};
 use anyhow::{Context as _, bail};
 use commonware_runtime::{Runner as _, Spawner as _, Supervisor as _, tokio as runtime};
 use gridsum_aggregator::Tuning;
@@ -28,8 +29,8 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
         Participation::open(Participation::path(&config.key_file, &identity.first, config.worker))?;
     rejoin::discard_requests(&config.data_dir).context("cannot use data_dir")?;
     let listeners = http::Listeners::bind(config, threads)?;
-    let sockets = udp::Sockets::bind(listeners.public(), threads).context("cannot take UDP on `listen`")?;
-    let (outer, archive) = OuterRuntime::start(&config.data_dir.join("archive"))?;
+    let sockets = udp::Sockets::bind(listeners.public(), config.listen, threads)
+        .context("cannot take UDP on `listen`")?;
     let runtime = runtime::Config::new()
         .with_storage_directory(config.data_dir.join("store"))
         .with_worker_threads((threads.get() / 2).clamp(2, 8))
@@ -44,10 +45,10 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
         let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
         let mut links = Links::open(context.child("links"), &identity.key.link_key(identity.slice), config.peer_listen)?;
         let (transport, cores) = (links.transport.clone(), Cores::threads(threads)?);
-        let (aside, tuning) = (Aside::threads(&outer.handle)?, Tuning::default());
+        let (background, tuning) = (BackgroundPool::threads()?, Tuning::default());
         let disk = Arc::new(FolderGauge(config.data_dir.join("store")));
-        let parts = Parts { identity, transport, cores, aside, tuning, retention: config.retention, participation, disk, hook };
-        let (worker, seating, tasks) = Worker::start(context.child("worker"), archive.child("archive"), parts).await?;
+        let parts = Parts { identity, transport, cores, background, tuning, retention: config.retention, participation, disk, hook };
+        let (worker, seating, tasks) = Worker::start(context.child("worker"), parts).await?;
         let node = Node::new(worker.clone(), config, epochs.pads_ready.clone(), registrar.findings(), &listeners)?;
         // What reaches the sockets while the pads are read is on time, though its round may open before it is read.
         let unread = worker.ingress.stamp();
@@ -78,7 +79,7 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
         let stop = gridsum_http::stop_signal()?;
         // Nothing that was promised is only in memory, so stopping owes callers no more than their last answers.
         tokio::select! {
-            served = outer.handle.spawn(listeners.serve(node, stop)) => served?.context("the HTTP server failed"),
+            served = tokio::spawn(listeners.serve(node, stop)) => served?.context("the HTTP server failed"),
             served = sockets.serve(context.child("udp"), &worker, unread) => served.context("a UDP socket failed"),
             never = rejoin::obey(&config.data_dir, &worker) => match never {},
             _ = receive => bail!("the links to peers failed"),

@@ -31,9 +31,9 @@ const READER_NICENESS: i32 = -10;
 pub(crate) struct Sockets(Vec<Socket>);
 
 impl Sockets {
-    /// On the same address and port as `server`, which counts what the kernel drops on them.
-    pub fn bind(server: &Server, cores: NonZeroUsize) -> anyhow::Result<Self> {
-        server.bind_datagrams(cores.get().div_ceil(CORES_PER_SOCKET).min(SOCKETS_MAX)).map(Self)
+    /// The `server` counts what the kernel drops on them.
+    pub fn bind(server: &Server, address: std::net::SocketAddr, cores: NonZeroUsize) -> anyhow::Result<Self> {
+        server.bind_datagrams_at(address, cores.get().div_ceil(CORES_PER_SOCKET).min(SOCKETS_MAX)).map(Self)
     }
 
     /// Serves until a socket fails. `unread` stands for what already waits in them.

@@ -14,6 +14,8 @@ use std::sync::Arc;
 pub struct Index {
     /// The slice whose lists and stubs these are.
     pub slice: Slice,
+    /// The worker's link key, by which it knows its own mirror.
+    pub link_key: [u8; 32],
     /// The fingerprint of the newest committee in the charter.
     pub newest_committee: Hash,
     /// The intervals that have totals.

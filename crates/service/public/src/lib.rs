@@ -21,3 +21,6 @@ pub use held::Held;
 pub use index::{CharterFile, Index};
 pub use list_file::{ListFile, ListHead, ReadAt, encode_list};
 pub use writer::Writer;
+
+/// Its name in a node's data folder.
+pub const FOLDER_NAME: &str = "public";

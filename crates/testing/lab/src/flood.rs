@@ -92,8 +92,11 @@ impl Flood {
     }
 
     fn address(&self, victim: Operator) -> Result<SocketAddr> {
-        let url =
-            &self.committee.worker(victim, 0).with_context(|| format!("there is no operator {victim}"))?.url;
+        let url = &self
+            .committee
+            .worker(victim, 0)
+            .with_context(|| format!("there is no operator {victim}"))?
+            .upload_url;
         let address = url.strip_prefix("http://").and_then(|address| address.parse::<SocketAddr>().ok());
         address
             .filter(|address| address.ip().is_loopback())

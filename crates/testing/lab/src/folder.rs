@@ -26,6 +26,8 @@ pub struct NodeFolder(PathBuf);
 pub struct Addresses {
     /// For meters and readers.
     pub listen: SocketAddr,
+    /// For gateways and the utility.
+    pub upload_listen: SocketAddr,
     /// For its peers.
     pub peer_listen: SocketAddr,
     /// The proxies that lead to some peers.
@@ -140,6 +142,7 @@ fn config(committee: &Committee, slice: Slice, addresses: &Addresses, threads: O
     let overrides: toml::Table = addresses.detours.iter().filter_map(detour).collect();
     let (worker, listen, peer_listen) =
         (i64::from(slice), addresses.listen.to_string(), addresses.peer_listen.to_string());
+    let upload_listen = addresses.upload_listen.to_string();
     let mut config = toml::toml! {
         committee = "committee.toml"
         allow_lab_keys = true
@@ -148,6 +151,7 @@ fn config(committee: &Committee, slice: Slice, addresses: &Addresses, threads: O
         data_dir = "data"
         worker = worker
         listen = listen
+        upload_listen = upload_listen
         peer_listen = peer_listen
         forwarded = true
         peer_overrides = overrides

@@ -4,6 +4,7 @@
 
 use crate::scenario::Script;
 use anyhow::Result;
+use gridsum_ceremony::Endpoints;
 use gridsum_crypto::hash;
 use gridsum_meter::{MeterSecret, Recipient};
 use gridsum_protocol::committee::{Committee, Terms};
@@ -53,16 +54,21 @@ impl Keys {
         self.unplaced().terms
     }
 
-    /// Signs the committee file, marked as the lab's. `addresses` gives each worker's peer address and URL.
+    /// Signs the committee file, marked as the lab's. `addresses` says where each worker is.
     pub fn committee(
         &self,
         script: &Script,
         zero: UnixMs,
         roster: Hash,
         slices: Slice,
-        addresses: impl Fn(Operator, Slice) -> (String, String),
+        addresses: impl Fn(Operator, Slice) -> Endpoints,
     ) -> Result<Committee> {
-        let mut rehearsal = self.rehearsal(roster, slices, addresses);
+        let mut rehearsal = self.rehearsal(roster, slices, |_, _| Default::default());
+        for (operator, member) in self.threshold.operators().zip(&mut rehearsal.terms.members) {
+            for (worker, slice) in member.workers.iter_mut().zip(0..) {
+                *worker = addresses(operator, slice).into_worker(worker.link_key);
+            }
+        }
         rehearsal.terms.utility = lab_utility().public();
         rehearsal.terms.schedule = script.schedule(zero);
         rehearsal.terms.coverage_min_percent = script.coverage_min_percent;

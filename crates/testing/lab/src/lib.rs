@@ -20,6 +20,7 @@ mod gauge;
 pub mod generate;
 pub mod hooked;
 pub mod keys;
+pub mod mirror;
 pub mod observer;
 pub mod past;
 pub mod provisions;

@@ -8,10 +8,10 @@ use axum::{Json, routing};
 use futures::stream::{self, BoxStream};
 use gridsum_api::{Archive, Missing, Pieces};
 use gridsum_client::now_ms;
+use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::cover::{Count, Fate};
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::history::History;
 use gridsum_protocol::keys::{Endorsement, OperatorSecrets};
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::{Rehearsal, lab_utility};
@@ -107,8 +107,8 @@ impl Past {
 }
 
 impl Archive for Past {
-    fn history(&self) -> Arc<History> {
-        Arc::new(History::new(self.committee.clone()))
+    fn charter(&self) -> Arc<Charter> {
+        Arc::new(Charter::new(self.committee.clone()))
     }
 
     fn slice(&self) -> Slice {
@@ -147,6 +147,10 @@ impl Archive for Past {
         };
         let signed = SignedSummary { summary, signatures: signers.map(sign).collect() };
         Ok(Arc::new(Publication { signed, statements }))
+    }
+
+    fn adoption(&self, _: u32) -> Result<Pieces, Missing> {
+        Err(Missing::Absent)
     }
 
     fn roster(&self, _: &Hash) -> Result<Pieces, Missing> {

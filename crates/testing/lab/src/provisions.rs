@@ -87,12 +87,12 @@ impl Provisions {
             .flat_map(move |operator| (0..slices).map(move |slice| (operator, slice)))
     }
 
-    /// Signs the committee file. `addresses` gives each worker's peer address and URL.
+    /// Signs the committee file. `addresses` says where each worker is.
     pub fn committee(
         &self,
         script: &Script,
         zero: UnixMs,
-        addresses: impl Fn(Operator, Slice) -> (String, String),
+        addresses: impl Fn(Operator, Slice) -> gridsum_ceremony::Endpoints,
     ) -> Result<Committee> {
         self.keys.committee(script, zero, self.roster_digest, self.slices, addresses)
     }

@@ -15,6 +15,7 @@ use crate::scenario::Scenario;
 use crate::transport::Transport;
 use anyhow::{Context, Result, ensure};
 use gridsum_ceremony::files::read_committee;
+use gridsum_ceremony::{Endpoints, usual_upload_port};
 use gridsum_client::access::Access;
 use gridsum_client::uploader::Batching;
 use gridsum_protocol::committee::Committee;
@@ -36,24 +37,28 @@ const UPLOADS: Duration = Duration::from_secs(60);
 /// A row of outcomes takes this long at 100 Mbit/s.
 const UPLOAD_OF_ROW: Duration = Duration::from_micros(10);
 
-/// Where a worker runs: `HOST[:PORT[:PEER_PORT]]`. It serves HTTP on 7400, and its peers on the port after that.
+/// Where a worker runs: `HOST[:PORT[:PEER_PORT[:UPLOAD_PORT]]]`. By default readers and meters use port 7400, peers
+/// the port after that, and uploads the port 1000 above the peers'.
 #[derive(Clone, Debug)]
 pub struct Host {
     name: String,
     port: u16,
     peer_port: u16,
+    upload_port: u16,
 }
 
 impl std::str::FromStr for Host {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let mut fields = text.splitn(3, ':');
+        let mut fields = text.splitn(4, ':');
         let name = fields.next().unwrap_or_default().to_owned();
         let port = fields.next().map_or(Ok(7400), str::parse::<u16>).context("bad port")?;
         let peer_port =
             fields.next().map_or(Ok(port.wrapping_add(1)), str::parse).context("bad peer port")?;
-        Ok(Self { name, port, peer_port })
+        let upload_port =
+            fields.next().map_or(Ok(usual_upload_port(peer_port)), str::parse).context("bad upload port")?;
+        Ok(Self { name, port, peer_port, upload_port })
     }
 }
 
@@ -92,14 +97,15 @@ impl Placement {
         threads: Option<usize>,
     ) -> Result<Committee> {
         let committee = provisions.committee(&scenario.script, zero, |operator, slice| {
-            let Host { name, port, peer_port } =
+            let Host { name, port, peer_port, upload_port } =
                 &self.hosts[operator.index() * usize::from(provisions.slices) + usize::from(slice)];
-            (format!("{name}:{peer_port}"), format!("http://{name}:{port}"))
+            let [url, upload_url] = [port, upload_port].map(|port| format!("http://{name}:{port}"));
+            Endpoints { peer_address: format!("{name}:{peer_port}"), url, upload_url }
         })?;
-        let Host { port, peer_port, .. } = self.hosts[self.position];
-        let [listen, peer_listen] =
-            [port, peer_port].map(|port| SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)));
-        let addresses = Addresses { listen, peer_listen, detours: Vec::new() };
+        let Host { port, peer_port, upload_port, .. } = self.hosts[self.position];
+        let [listen, peer_listen, upload_listen] =
+            [port, peer_port, upload_port].map(|port| SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)));
+        let addresses = Addresses { listen, upload_listen, peer_listen, detours: Vec::new() };
         folder.fill(provisions, &committee, self.worker(provisions.slices), addresses, threads)?;
         folder.write_faults(&scenario.script.faults)?;
         Ok(committee)

@@ -61,7 +61,7 @@ enum Tactic {
 }
 
 impl Siege {
-    /// Asks every worker for all that can be read about a scenario.
+    /// Asks for all that can be read about a scenario, at every worker's mirror and at its port for uploads.
     pub fn of_every_route(committee: &Committee, scenario: &Scenario) -> Self {
         let (roster, past) = (committee.terms().first_roster, Vec::from_iter(0..scenario.script.intervals));
         let meter = scenario.meters.first().map_or(0, |meter| meter.id);
@@ -91,13 +91,16 @@ impl Siege {
             paths.extend(parts.map(|part| format!("/v1/intervals/{interval}{part}")));
         }
         let workers = committee.terms().members.iter().flat_map(|member| &member.workers);
-        let victims = workers.map(|worker| worker.url.strip_prefix("http://")?.parse().ok()).collect();
+        let victims = workers
+            .flat_map(|worker| [&worker.url, &worker.upload_url])
+            .map(|url| url.strip_prefix("http://")?.parse().ok())
+            .collect();
         Self { victims, paths, past }
     }
 
-    /// Asks only the worker that listens at this port of this machine.
-    pub fn only_at(self, port: u16) -> Self {
-        Self { victims: vec![Some((Ipv4Addr::LOCALHOST, port).into())], ..self }
+    /// Asks only at these ports of this machine.
+    pub fn only_at(self, ports: &[u16]) -> Self {
+        Self { victims: ports.iter().map(|&port| Some((Ipv4Addr::LOCALHOST, port).into())).collect(), ..self }
     }
 
     /// Keeps one connection from each of these many addresses to each victim, for this long.

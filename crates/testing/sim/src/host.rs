@@ -15,7 +15,7 @@ use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use gridsum_aggregator::{Counters, Phase, Progress};
 use gridsum_node::net::{Inbox, Links};
 use gridsum_node::worker::{Parts, Seating, Worker, WorkerIdentity};
-use gridsum_node::{Aside, Cores, Participation, Retention};
+use gridsum_node::{BackgroundPool, Cores, Participation, Retention};
 use gridsum_protocol::Interval;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -293,7 +293,7 @@ impl Host {
             identity,
             transport: Arc::new(Port { network: self.network.clone(), host: self.index, links: transport }),
             cores: Cores::inline(),
-            aside: Aside::inline(),
+            background: BackgroundPool::inline(),
             tuning: self.plan.tuning,
             retention: Retention { reports: self.plan.reports_kept, ..Retention::default() },
             disk: Arc::new(gridsum_node::Unmeasured),
@@ -303,7 +303,7 @@ impl Host {
         liar::fish(&machine, &self.plan, &self.stock, &self.network, self.index);
         let host = self.clone();
         let task = machine.spawn(async move |machine| {
-            let failure = match Worker::start(machine.child("worker"), machine.child("outer"), parts).await {
+            let failure = match Worker::start(machine.child("worker"), parts).await {
                 Ok((worker, seating, tasks)) => tokio::select! {
                     biased;
                     _ = tasks => "a task of its worker ended".into(),

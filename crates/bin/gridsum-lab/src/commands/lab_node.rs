@@ -22,6 +22,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
+    gridsum_lab::mirror::keep_running(&args.config)?;
     match args.clock {
         Some(file) => WoundClock(file).serve(&args.config)?,
         None => gridsum_lab::hooked::serve(&args.config, &args.accomplice)?,

@@ -62,7 +62,10 @@ impl Command {
             Self::LabNode(args) => lab_node::run(args),
             Self::Lab(step) => lab::run(step),
             Self::Meter(command) => command.run(),
-            Self::Gridsum(command) => command.run(),
+            Self::Gridsum(command) => {
+                command.node_config().map(gridsum_lab::mirror::keep_running).transpose()?;
+                command.run()
+            }
         }
     }
 }

@@ -21,9 +21,9 @@ pub struct Args {
     /// For how long
     #[arg(long, default_value_t = 30)]
     seconds: u64,
-    /// Besiege only the worker at this port of this machine, in a committee that is spread over several
+    /// Besiege only this port of this machine, in a committee that is spread over several; may be repeated
     #[arg(long, value_name = "PORT")]
-    local_port: Option<u16>,
+    local_port: Vec<u16>,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
@@ -31,8 +31,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         let committee = remote::committee(&args.committee).await?;
         let scenario = Scenario::load(&args.scenario_dir, committee.threshold())?;
         let mut siege = Siege::of_every_route(&committee, &scenario);
-        if let Some(port) = args.local_port {
-            siege = siege.only_at(port);
+        if !args.local_port.is_empty() {
+            siege = siege.only_at(&args.local_port);
         }
         drop(scenario);
         println!("{}", siege.run(args.addresses, Duration::from_secs(args.seconds)).await?);

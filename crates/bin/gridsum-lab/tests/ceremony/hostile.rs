@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures::StreamExt;
-use gridsum_ceremony::{Card, Contribution, Exchange, Plan, Round, decode, encode, files};
+use gridsum_ceremony::{Card, Contribution, Endpoints, Exchange, Plan, Round, decode, encode, files};
 use gridsum_protocol::Operator;
 use gridsum_protocol::roster::Roster;
 use std::path::PathBuf;
@@ -60,7 +60,7 @@ fn a_false_card_by_files_does_not_escape_the_roll_call() {
     let mut victim = attack.join("a", 1);
     let by_files = |operator| {
         let Card { member, .. } = attack.false_card(operator);
-        let addresses = member.workers.into_iter().map(|worker| (worker.peer_address, worker.url));
+        let addresses = member.workers.iter().map(Endpoints::of);
         attack.site.keys(10 + operator).participant().unwrap().card(member.name, addresses)
     };
     attack.show("a", vec![attack.card("a", 1), by_files(2), by_files(3), by_files(4)], &[]);
@@ -109,7 +109,9 @@ fn no_nonce_is_revealed_for_a_plan_that_the_operator_refuses() {
         attack.join("a", 1).ends(1)
     };
     let impostor = attack.site.keys(12).participant().unwrap();
-    let at = |url: &str| impostor.card_for_roll_call("Op2".into(), [("op2.example:1".into(), url.into())]);
+    let at = |url: &str| {
+        impostor.card_for_roll_call("Op2".into(), [Endpoints::new("op2.example:1".into(), url.into())])
+    };
     assert!(refusal(&|plan| plan.cards[0] = attack.false_card(1)).contains("does not hold the card"));
     assert!(refusal(&|plan| plan.cards[1].member.name += "!").contains("did not sign this card"));
     assert!(refusal(&|plan| plan.cards[1] = at("https://op1.example:7100")).contains("both at"));
@@ -249,8 +251,10 @@ impl Attack {
 
     /// The same name and addresses, with the attacker's keys.
     fn false_card(&self, operator: usize) -> Card {
-        let addresses =
-            [(format!("op{operator}.example:7200"), format!("https://op{operator}.example:7100"))];
+        let addresses = [Endpoints::new(
+            format!("op{operator}.example:7200"),
+            format!("https://op{operator}.example:7100"),
+        )];
         self.site
             .keys(10 + operator)
             .participant()

@@ -158,7 +158,14 @@ fn strangers_can_neither_take_a_seat_nor_spoil_a_file_nor_read_the_utilitys_fold
     let forged = gridsum_ceremony::Contribution::sign(&plan.fingerprint(), Vec::new(), &stranger.signing);
     assert_eq!(status("contributions/1.toml", encode(&forged).ok()), 409);
     assert_eq!(
-        status("cards", encode(&stranger.card("Op9".into(), [("c:1".into(), "http://c".into())])).ok()),
+        status(
+            "cards",
+            encode(
+                &stranger
+                    .card("Op9".into(), [gridsum_ceremony::Endpoints::new("c:1".into(), "http://c".into())])
+            )
+            .ok()
+        ),
         409
     );
     assert_eq!(status("plan.toml", encode(&plan).ok()), 400);

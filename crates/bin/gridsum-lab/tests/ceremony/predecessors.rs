@@ -67,7 +67,10 @@ fn deployment_with_invented_epoch(last_name: &str) -> (Site, Committee) {
     let key = || SigningKey::random(&mut rand::rng());
     let puppets = FOUR.map(|_| Participant { signing: key(), seed: key().seed() });
     let card = |((puppet, name), n): ((&Participant, &str), u8)| {
-        puppet.card(name.into(), [(format!("puppet{n}:1"), format!("http://puppet{n}"))])
+        puppet.card(
+            name.into(),
+            [gridsum_ceremony::Endpoints::new(format!("puppet{n}:1"), format!("http://puppet{n}"))],
+        )
     };
     let cards = puppets.iter().zip(["Op1", "Op2", "Op3", last_name]).zip(1..).map(card);
     let plan = Plan::after(&first, cards.collect());

@@ -34,8 +34,8 @@ pub type Place = (usize, usize);
 pub struct Deployment {
     pub runtime: Runtime,
     nodes: BTreeMap<Place, Child>,
-    /// For readers, and for peers.
-    ports: BTreeMap<Place, [Port; 2]>,
+    /// For readers, for uploads and for peers.
+    ports: BTreeMap<Place, [Port; 3]>,
     liars: Vec<usize>,
     folder: tempfile::TempDir,
     _turn: Turn,
@@ -107,8 +107,9 @@ impl Deployment {
                 format!("ceremony card --exchange {exchange} --dir op{operator} --name Op{operator}");
             for worker in 0..workers {
                 let ports = self.ports.entry((operator, worker));
-                let [url, peer] = ports.or_insert_with(|| [(); 2].map(|()| Port::reserve().unwrap()));
+                let [url, upload, peer] = ports.or_insert_with(|| [(); 3].map(|()| Port::reserve().unwrap()));
                 card += &format!(" --url http://{} --peer-address {}", url.address(), peer.address());
+                card += &format!(" --upload-url http://{}", upload.address());
             }
             self.run(0, &card);
         }
@@ -178,7 +179,7 @@ impl Deployment {
     /// The status and body of a node's answer, if it answers.
     pub fn ask(&self, place: Place, path: &str, post: Option<Vec<u8>>) -> Option<(u16, String)> {
         let client = Access::default().client().unwrap().build().unwrap();
-        let url = format!("http://{}{path}", self.ports[&place][0].address());
+        let url = format!("http://{}{path}", self.ports[&place][usize::from(post.is_some())].address());
         let request = post.map_or(client.get(&url), |body| client.post(&url).body(body));
         self.runtime.block_on(async {
             let response = request.send().await.ok()?;

@@ -32,11 +32,12 @@ use std::process::Command;
 fn the_example_takes_seven_operators_through_a_roll_out_rotations_and_a_lost_key_without_missing_an_interval()
 {
     let _turn = support::Turn::wait();
-    let ports: Vec<_> = (0..18).map(|_| Port::reserve().unwrap()).collect();
+    let ports: Vec<_> = (0..26).map(|_| Port::reserve().unwrap()).collect();
     let numbers: Vec<_> = ports.iter().map(|port| port.address().port().to_string()).collect();
     let folder = tempfile::tempdir().unwrap();
     let mut example = example("seven-operators.sh", folder.path());
-    example.env("PORTS", numbers.join(" "));
+    // The example starts its own mirrors, as an operator would.
+    example.env("PORTS", numbers.join(" ")).env(gridsum_lab::mirror::OFF_VARIABLE, "1");
     assert!(support::expect(0, &mut example).contains("No interval was missed."));
 }
 

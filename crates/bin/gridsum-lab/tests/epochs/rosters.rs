@@ -3,6 +3,7 @@
 use crate::deployment::{Deployment, METERS, eventually, row, secret};
 use gridsum_protocol::roster::Class;
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 const CHANGES: u64 = 20;
@@ -25,8 +26,8 @@ fn twenty_changes_of_one_row_leave_no_twenty_rosters_and_auditors_still_get_each
 
     // No change names this meter, so whatever holds its key is a whole roster.
     let untouched = secret(METERS).enrolment(METERS, Class::Household).signing_key.0;
-    assert_eq!(files_holding(&it.path("op1/data"), &untouched), 0);
-    assert_eq!(files_holding(&it.path("op1"), &untouched), 1);
+    let first_roster = it.path("op1/roster.bin").metadata().unwrap().ino();
+    assert_eq!(files_holding(&it.path("op1"), &untouched), [first_roster].into());
 
     for (meter, first) in (1..).zip(firsts) {
         let shown = it.run(0, &format!("roster show --interval {first}"));
@@ -37,12 +38,12 @@ fn twenty_changes_of_one_row_leave_no_twenty_rosters_and_auditors_still_get_each
     }
 }
 
-/// A file that its node removes meanwhile holds nothing.
-fn files_holding(path: &Path, bytes: &[u8]) -> usize {
-    match path.read_dir() {
-        Ok(entries) => entries.flatten().map(|entry| files_holding(&entry.path(), bytes)).sum(),
-        Err(_) => {
-            std::fs::read(path).is_ok_and(|file| file.windows(bytes.len()).any(|it| it == bytes)).into()
-        }
+/// Returns inodes, since the public folder has a second name for the first roster. A file that its node removes
+/// meanwhile holds nothing.
+fn files_holding(path: &Path, bytes: &[u8]) -> BTreeSet<u64> {
+    if let Ok(entries) = path.read_dir() {
+        return entries.flatten().flat_map(|entry| files_holding(&entry.path(), bytes)).collect();
     }
+    let holds = std::fs::read(path).is_ok_and(|file| file.windows(bytes.len()).any(|it| it == bytes));
+    path.metadata().ok().filter(|_| holds).map(|about| about.ino()).into_iter().collect()
 }

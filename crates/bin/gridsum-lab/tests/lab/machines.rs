@@ -9,13 +9,13 @@ use std::process::Stdio;
 #[test]
 fn machines_that_share_no_disk_make_one_record() {
     let (_turn, played) = (Turn::wait(), Played::generate("--meters 200 --all-behaviours"));
-    let ports: Vec<_> = (0..15).map(|_| Port::reserve().unwrap()).collect();
+    let ports: Vec<_> = (0..22).map(|_| Port::reserve().unwrap()).collect();
     let hosts: Vec<_> = ports
-        .chunks_exact(2)
-        .map(|pair| format!("{}:{}", pair[0].address(), pair[1].address().port()))
+        .chunks_exact(3)
+        .map(|it| format!("{}:{}:{}", it[0].address(), it[1].address().port(), it[2].address().port()))
         .collect();
     let (hosts, node_url, gather) =
-        (hosts.join(","), format!("http://{}", ports[0].address()), ports[14].address());
+        (hosts.join(","), format!("http://{}", ports[0].address()), ports[21].address());
     let prepare = |index| {
         format!("lab prepare scenario --seed 9 --hosts {hosts} --index {index} --state state-{index}")
     };

@@ -26,7 +26,7 @@ fn bytes_read(running: &Running) -> u64 {
     let config = running.testbed.folder(Operator(1), 0).unwrap().config();
     let is_node = |process: &fs::DirEntry| {
         let command = fs::read_to_string(process.path().join("cmdline")).unwrap_or_default();
-        command.contains(config.to_str().unwrap())
+        command.contains(config.to_str().unwrap()) && !command.contains("\0mirror\0")
     };
     let node = fs::read_dir("/proc").unwrap().flatten().find(is_node).unwrap();
     let counts = fs::read_to_string(node.path().join("io")).unwrap();
@@ -39,7 +39,8 @@ fn questions_about_past_intervals_load_no_list_and_make_no_reading_late() {
     const METERS: usize = 1000;
     const QUESTIONS: u64 = 300;
     let running = Running::start_with(&busy_town(METERS, 5), 4, 1);
-    let url = |operator| running.testbed.committee().worker(Operator(operator), 0).unwrap().url.clone();
+    let url =
+        |operator| running.testbed.committee().worker(Operator(operator), 0).unwrap().upload_url.clone();
     let dealer = Dealer::new(1, Class::Household, running.keys.meter(1), &running.keys.recipient().unwrap());
     let question = |interval, copies| {
         let parcel = dealer.parcel(interval, 7).unwrap();

@@ -24,11 +24,11 @@ fn check_passes_before_a_node_starts_and_beside_it_and_writes_nothing() {
     let mut site = Site::prepare("https");
     site.certify(365);
     fs::remove_dir_all(site.nodes[0].folder.data()).unwrap();
-    assert_eq!(check(0, &site.nodes[0], &[]).matches("ok      it can be reached").count(), 3);
+    assert_eq!(check(0, &site.nodes[0], &[]).matches("ok      it can be reached").count(), 4);
     assert!(!site.nodes[0].folder.data().exists());
     site.start_all();
-    assert_eq!(check(0, &site.nodes[0], &[]).matches("ok      it can be reached").count(), 3);
-    for path in ["tcp", "udp", "peer"] {
+    assert_eq!(check(0, &site.nodes[0], &[]).matches("ok      it can be reached").count(), 4);
+    for path in ["tcp", "udp", "peer", "upload"] {
         let series = format!("gridsum_reachable{{path={path:?}}}");
         until("it has reached itself", || site.metric(0, &series).filter(|&up| up == 1.0));
     }
@@ -45,6 +45,7 @@ fn check_names_each_mistake() {
     let other_key = site.nodes[1].tls().join("key.pem");
     for (settings, said) in [
         (&[("LISTEN", &*elsewhere)][..], "but `listen` has port"),
+        (&[("UPLOAD_LISTEN", &elsewhere)], "but `upload_listen` has port"),
         (&[("PEER_LISTEN", &elsewhere)], "but `peer_listen` has port"),
         (&[("PEER_LISTEN", &elsewhere), ("FORWARDED", "true")], "FAILED  it can be reached by peers"),
         (&[("LISTEN", &other_host)], "FAILED  it can be reached over TCP"),
@@ -65,10 +66,13 @@ fn check_names_each_mistake() {
 #[test]
 fn check_finds_another_operator_at_its_address() {
     let mut site = Site::prepare("http");
-    let command = node_with(&site.nodes[1], &[("LISTEN", &site.nodes[0].public.address().to_string())]);
+    let [public, upload] =
+        [&site.nodes[0].public, &site.nodes[0].upload].map(|port| port.address().to_string());
+    let command = node_with(&site.nodes[1], &[("LISTEN", &public), ("UPLOAD_LISTEN", &upload)]);
     site.nodes[1].start_as(command);
     until("the other is up", || site.admin(1, "/healthz"));
-    assert!(check(1, &site.nodes[0], &[]).contains("another server answers there"));
+    until("so is its mirror", || std::net::TcpStream::connect(&public).ok());
+    assert_eq!(check(1, &site.nodes[0], &[]).matches("another server answers there").count(), 2);
 }
 
 #[test]

@@ -33,7 +33,7 @@ fn survives(damage: fn(&mut Vec<u8>)) {
     let published = site.burst();
     site.assert_served(0, &published);
     let name = format!("{:016x}", published.interval);
-    until("the list is on disk", || data.join("archive/lists").join(&name).exists().then_some(()));
+    until("the list is on disk", || data.join("store/lists").join(&name).exists().then_some(()));
     let open = site.burst();
     site.nodes[0].kill();
 
@@ -46,7 +46,7 @@ fn survives(damage: fn(&mut Vec<u8>)) {
         let folder = path.parent().unwrap().file_name().unwrap().to_str().unwrap();
         kinds.insert(folder.split('-').next().unwrap().to_owned());
     }
-    for kind in ["data", "pads", "totals", "lists", "rounds", "ledger", "spool", "votes"] {
+    for kind in ["data", "public", "pads", "totals", "lists", "rounds", "ledger", "spool", "votes"] {
         assert!(kinds.contains(kind), "no file in {kind} was damaged");
     }
 
@@ -175,7 +175,7 @@ fn stops_acks_and_recovers<T>(mut site: Site, fill: impl FnOnce() -> T, empty: i
 fn data_from_a_newer_program_is_refused_and_left_alone() {
     let mut site = Site::running();
     let data = site.nodes[0].folder.data();
-    let totals = data.join("archive/totals");
+    let totals = data.join("store/totals");
     // A sound file: the storage library's page, a checksum, then the version and the rest.
     let sound = |interval: u64| {
         let bytes = fs::read(totals.join(format!("{interval:016x}"))).ok()?;

@@ -33,6 +33,7 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
     site.assert_served(0, &burst);
 
     let url = format!("https://{}", site.nodes[0].public.address());
+    let upload_url = format!("https://{}", site.nodes[0].upload.address());
     let (interval, reports) = site.reports();
     let upload = Upload::encode(
         interval,
@@ -40,7 +41,7 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
         reports.iter().map(|it| (&it.report()[..], it.ticket(gridsum_protocol::Operator(1)))),
     );
     let post = |access: Access| {
-        let request = access.client().unwrap().build().unwrap().post(format!("{url}/v1/reports"));
+        let request = access.client().unwrap().build().unwrap().post(format!("{upload_url}/v1/reports"));
         site.runtime.block_on(async { request.body(upload.clone()).send().await.unwrap().status().as_u16() })
     };
     assert_eq!(post(with(None)), 401);

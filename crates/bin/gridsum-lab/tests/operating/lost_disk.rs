@@ -16,7 +16,7 @@ fn a_wiped_node_does_not_help_a_liar_to_open_an_interval_twice() {
     site.nodes[1].kill();
     let burst = site.burst();
     site.assert_served(2, &burst);
-    let totals = site.nodes[2].folder.data().join(format!("archive/lists/{:016x}", burst.interval));
+    let totals = site.nodes[2].folder.data().join(format!("store/lists/{:016x}", burst.interval));
     until("node 2 has it on disk", || totals.exists().then_some(()));
     site.nodes[2].kill();
     [0, 3].into_iter().for_each(|node| wipe(&mut site, node));

@@ -7,6 +7,7 @@ mod card;
 mod disk;
 mod door;
 mod lost_disk;
+mod mirror;
 mod needles;
 mod retention;
 mod secrets;

@@ -15,9 +15,10 @@ fn totals_and_an_exported_bundle_outlast_the_reports_and_the_list() {
     run(&format!("export --committee committee.toml --interval {k} --wait 90 --out bundle"));
 
     let data = site.nodes[0].folder.data();
+    let links = ["lists", "stubs"].map(|kind| data.join(format!("public/{kind}/{k}")));
     let files = ["spool", "ledger", "votes"].map(|kind| data.join(format!("store/{kind}-{k}")));
     let shelved =
-        ["archive/lists", "store/listed", "store/rounds"].map(|kind| data.join(format!("{kind}/{k:016x}")));
+        ["store/lists", "store/listed", "store/rounds"].map(|kind| data.join(format!("{kind}/{k:016x}")));
     let status = |path: &str| {
         let url = format!("http://{}/v1/intervals/{k}{path}", site.nodes[0].public.address());
         site.get(&Access::default(), &url).unwrap().0
@@ -25,7 +26,9 @@ fn totals_and_an_exported_bundle_outlast_the_reports_and_the_list() {
     until("readers are told that they are gone", || {
         (["/stubs", "/entries"].map(status) == [410; 2]).then_some(())
     });
-    until("the files are gone", || files.iter().chain(&shelved).all(|file| !file.exists()).then_some(()));
+    until("the files are gone", || {
+        files.iter().chain(&shelved).chain(&links).all(|file| !file.exists()).then_some(())
+    });
     assert_eq!(status(""), 200);
 
     site.nodes.iter_mut().for_each(|node| node.kill());

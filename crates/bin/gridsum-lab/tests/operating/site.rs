@@ -1,6 +1,7 @@
 //! A committee of four whose processes, files and settings a test handles one by one.
 
 use crate::support::{Guarded, Turn, gridsum, town};
+use gridsum_ceremony::Endpoints;
 use gridsum_client::access::Access;
 use gridsum_client::now_ms;
 use gridsum_client::reader::{Reader, Which};
@@ -65,14 +66,12 @@ impl Site {
         let provisions = Provisions::prepare(town, keys, 1, None, &cache).unwrap();
         let nodes: Vec<_> =
             (1..=4).map(|number| Node::new(folder.path().join(format!("{number}")))).collect();
-        let addresses = |operator: Operator, _| {
-            let node = &nodes[operator.index()];
-            (node.peer.address().to_string(), format!("{scheme}://{}", node.public.address()))
-        };
+        let addresses = |operator: Operator, _| nodes[operator.index()].endpoints(scheme);
         let committee = provisions.committee(&script(), now_ms(), addresses).unwrap();
         for (node, operator) in nodes.iter().zip(keys.threshold.operators()) {
             let addresses = Addresses {
                 listen: node.public.address(),
+                upload_listen: node.upload.address(),
                 peer_listen: node.peer.address(),
                 detours: Vec::new(),
             };
@@ -124,10 +123,7 @@ impl Site {
 
     /// A valid committee file with the same members, whose schedule begins a moment later.
     pub fn other_committee(&self) -> Committee {
-        let addresses = |operator: Operator, _| {
-            let node = &self.nodes[operator.index()];
-            (node.peer.address().to_string(), format!("http://{}", node.public.address()))
-        };
+        let addresses = |operator: Operator, _| self.nodes[operator.index()].endpoints("http");
         self.provisions.committee(&script(), self.committee.schedule().first_close_ms + 1, addresses).unwrap()
     }
 
@@ -227,6 +223,7 @@ impl Burst {
 pub struct Node {
     pub folder: NodeFolder,
     pub public: Port,
+    pub upload: Port,
     pub admin: Port,
     peer: Port,
     pub child: Option<Guarded>,
@@ -236,15 +233,22 @@ pub struct Node {
 
 impl Node {
     fn new(folder: PathBuf) -> Self {
-        let [public, admin, peer] = [(); 3].map(|()| Port::reserve().unwrap());
+        let [public, upload, admin, peer] = [(); 4].map(|()| Port::reserve().unwrap());
         Self {
             folder: NodeFolder::at(&folder).unwrap(),
             public,
+            upload,
             admin,
             peer,
             child: None,
             log: Arc::default(),
         }
+    }
+
+    fn endpoints(&self, scheme: &str) -> Endpoints {
+        let [url, upload_url] =
+            [&self.public, &self.upload].map(|port| format!("{scheme}://{}", port.address()));
+        Endpoints { peer_address: self.peer.address().to_string(), url, upload_url }
     }
 
     /// Where [`Site::certify`] puts its files.

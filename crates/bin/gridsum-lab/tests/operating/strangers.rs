@@ -1,12 +1,12 @@
-//! What one anonymous address can make a real node hold.
+//! What one anonymous address can make a real node or its mirror hold.
 
 use crate::site::{Site, until};
 use gridsum_lab::siege::{Http2, connect};
 use std::fs;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-/// Asks for a path on 65,000 streams, and gives no window for any response.
-fn hoard(site: &Site, path: &str, check: impl Fn()) {
+/// Asks for a path on 65,000 streams, and gives no window for any response. Returns whether it was cut off.
+fn hoard(site: &Site, path: &str, check: impl Fn()) -> bool {
     site.runtime.block_on(async {
         let (mut heads, mut requests) =
             connect(site.nodes[0].public.address(), 0).await.unwrap().into_split();
@@ -17,20 +17,31 @@ fn hoard(site: &Site, path: &str, check: impl Fn()) {
         for _ in 0..130 {
             let volley: Vec<_> = (0..500).flat_map(|_| wire.get(path)).collect();
             if requests.write_all(&volley).await.is_err() {
-                break;
+                return true;
             }
             tokio::time::sleep(std::time::Duration::from_millis(20)).await;
             check();
         }
         taking.abort();
-    });
+        false
+    })
+}
+
+/// The first node's process, and its mirror's.
+fn pids(site: &Site) -> [u32; 2] {
+    [
+        site.nodes[0].pid().as_raw_pid() as u32,
+        gridsum_lab::mirror::pid(&site.nodes[0].folder.config()).unwrap(),
+    ]
 }
 
 fn resident_mb(site: &Site) -> u64 {
-    let status =
-        fs::read_to_string(format!("/proc/{}/status", site.nodes[0].pid().as_raw_nonzero())).unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
-    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() / 1024
+    let resident_kb = |pid| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+        line.trim().trim_end_matches(" kB").parse::<u64>().unwrap()
+    };
+    pids(site).map(resident_kb).iter().sum::<u64>() / 1024
 }
 
 #[test]
@@ -38,18 +49,21 @@ fn responses_that_are_never_taken_hold_little_memory_and_no_files() {
     let mut site = Site::running();
     let burst = site.burst();
     site.assert_served(0, &burst);
-    let files =
-        || fs::read_dir(format!("/proc/{}/fd", site.nodes[0].pid().as_raw_nonzero())).unwrap().count();
+    let files = || {
+        pids(&site).map(|pid| fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count()).iter().sum::<usize>()
+    };
     let (before_mb, files_before) = (resident_mb(&site), files());
     let roster = format!("/v1/rosters/{}", site.committee.terms().first_roster);
     let stubs = format!("/v1/intervals/{}/stubs", burst.interval);
+    let (processes, mut was_cut_off) = (pids(&site), false);
     for path in ["/openapi.json", "/v1/totals.xml?last=100", "/v1/events", &roster, &stubs] {
-        hoard(&site, path, || {
+        was_cut_off |= hoard(&site, path, || {
             assert!(resident_mb(&site) < before_mb + 500, "{path}: {} MB", resident_mb(&site));
             assert!(files() < files_before + 100, "{path}: {} open files", files());
         });
     }
-    assert!(site.metric(0, r#"gridsum_refusals_total{reason="displaced"}"#) > Some(0.0));
+    assert!(was_cut_off, "the mirror's memory never ran short");
+    assert_eq!(pids(&site), processes);
     site.nodes[1].kill();
     let after = site.burst();
     site.assert_served(0, &after);
@@ -59,7 +73,7 @@ fn responses_that_are_never_taken_hold_little_memory_and_no_files() {
 fn a_stream_of_false_amendments_stops_no_interval() {
     let mut site = Site::running();
     site.nodes[1].kill();
-    let address = site.nodes[0].public.address();
+    let address = site.nodes[0].upload.address();
     let pester = |number| async move {
         loop {
             let mut socket = connect(address, number).await.unwrap();

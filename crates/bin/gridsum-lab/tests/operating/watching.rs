@@ -65,7 +65,7 @@ fn what_the_kernel_drops_while_a_node_is_stalled_shows_in_its_status_metrics_and
         let caller = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None)?;
         rustix::net::sockopt::set_socket_timeout(&caller, Timeout::Send, Some(Duration::from_millis(200)))?;
         rustix::net::bind(&caller, &SocketAddr::from(([127, 0, 1, (n % 250 + 1) as u8], 0)))?;
-        rustix::net::connect(&caller, &address)
+        rustix::net::connect(&caller, &node.upload.address())
     });
     assert!(calls.any(|call| call.is_err()));
     kill_process(node.pid(), Signal::CONT).unwrap();

@@ -10,6 +10,7 @@ mod force_seal;
 mod gateway;
 mod history;
 mod key;
+mod mirror;
 mod node;
 mod office;
 mod page;
@@ -40,6 +41,8 @@ pub enum Command {
     Ceremony(ceremony::Args),
     /// Run one aggregator, or one worker of one.
     Node(node::Args),
+    /// Serve what a node has published, from a process that holds no key.
+    Mirror(mirror::Args),
     /// Ask every node where it stands, and who holds up a late total.
     Status(status::Args),
     /// Make your node seal an overdue interval, at the risk of readings that are not yet saved.
@@ -66,6 +69,14 @@ pub enum Command {
 }
 
 impl Command {
+    /// The settings of the node that this command would run, if it would run one.
+    pub fn node_config(&self) -> Option<&std::path::Path> {
+        match self {
+            Self::Node(args) if !args.check => Some(&args.config),
+            _ => None,
+        }
+    }
+
     /// Does what the command line asks.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
@@ -76,6 +87,7 @@ impl Command {
             Self::Page(args) => page::run(args),
             Self::Ceremony(args) => ceremony::run(args),
             Self::Node(args) => node::run(args),
+            Self::Mirror(args) => mirror::run(args),
             Self::Status(args) => status::run(args),
             Self::ForceSeal(args) => force_seal::run(args),
             Self::Rejoin(args) => rejoin::run(args),

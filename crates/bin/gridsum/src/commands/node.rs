@@ -11,10 +11,10 @@ use std::sync::Arc;
 pub struct Args {
     /// The node's settings, in TOML. Variables override them: GRIDSUM_NODE_LIMITS__IDLE_S sets `limits.idle_s`
     #[arg(long, value_name = "FILE", env = "GRIDSUM_CONFIG")]
-    config: PathBuf,
+    pub(super) config: PathBuf,
     /// Do not serve: check the settings and the files, and that the card's addresses lead here. Exits with 1 if anything fails
     #[arg(long)]
-    check: bool,
+    pub(super) check: bool,
     #[command(flatten)]
     log: Log,
 }

@@ -168,7 +168,10 @@ pub struct Worker {
     /// Where other workers reach it, as `host:port`.
     #[borsh(deserialize_with = "crate::wire::read_text")]
     pub peer_address: String,
-    /// Where meters and readers reach it, as `https://host:port`.
+    /// Where readers reach its mirror, as `https://host:port`. Meters' datagrams go to the same host and port.
     #[borsh(deserialize_with = "crate::wire::read_text")]
     pub url: String,
+    /// Where gateways and the utility upload to it, as `https://host:port`.
+    #[borsh(deserialize_with = "crate::wire::read_text")]
+    pub upload_url: String,
 }

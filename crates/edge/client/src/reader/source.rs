@@ -195,7 +195,8 @@ impl WorkerSource {
         let token = member
             .and_then(|member| self.reader.tokens.get(&member.key))
             .map(|token| (AUTHORIZATION, token.clone()));
-        let url = format!("{}/v1/{path}", worker.url.trim_end_matches('/'));
+        let base = if method == Method::POST { &worker.upload_url } else { &worker.url };
+        let url = format!("{}/v1/{path}", base.trim_end_matches('/'));
         Ok(self.reader.http.request(method, url).headers(token.into_iter().collect()))
     }
 

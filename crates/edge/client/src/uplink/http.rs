@@ -39,6 +39,7 @@ pub(super) enum Reply {
 /// What an operator's datagram lacks for an upload.
 pub(super) struct Sender {
     operator: PublicKey,
+    upload_url: String,
     key: TicketKey,
     upload: Bytes,
 }
@@ -57,7 +58,14 @@ impl Sender {
         Ok(operators.nth(Operator(number).index()).map(|(member, &key)| {
             let parcel = posted.parcel();
             let reports = [(&parcel.report()[..], key.ticket(&id, 0))];
-            Self { operator: member.key, key, upload: Upload::encode(interval, is_late, reports.into_iter()) }
+            let worker = member.workers.get(usize::from(committee.slice_of(parcel.meter())));
+            let upload_url = worker.map_or("", |worker| worker.upload_url.trim_end_matches('/')).into();
+            Self {
+                operator: member.key,
+                upload_url,
+                key,
+                upload: Upload::encode(interval, is_late, reports.into_iter()),
+            }
         }))
     }
 
@@ -74,7 +82,9 @@ pub(super) fn call(url: &str, request: &Request, sender: Option<Sender>, setting
     }
     Box::pin(async move {
         match (request, sender) {
-            (_, Some(sender)) => upload(&url, &access, sender.upload).await.map_err(|it| it.to_string()),
+            (_, Some(sender)) => {
+                upload(&sender.upload_url, &access, sender.upload).await.map_err(|it| it.to_string())
+            }
             (Request::Parcel(parcel), _) => relay(&url, &access, parcel.encode().into()).await,
             (Request::Handover(wanted), _) => handover(&url, &access, wanted.epoch).await,
             (Request::Billing(request), _) => {

@@ -50,7 +50,8 @@ impl Uploader {
             let mut access = config.access.clone();
             access.token = config.tokens.get(&member.key).cloned().or(access.token);
             let links = |path, connections| {
-                let urls = member.workers.iter().map(|it| format!("{}{path}", it.url.trim_end_matches('/')));
+                let urls =
+                    member.workers.iter().map(|it| format!("{}{path}", it.upload_url.trim_end_matches('/')));
                 urls.map(|url| Link::new(&url, &access, connections, counter.clone()))
                     .collect::<Result<_, _>>()
             };

@@ -6,9 +6,9 @@ use axum::http::Request;
 use axum::response::Response;
 use futures::stream::{self, BoxStream};
 use gridsum_api::{Archive, Missing, Pieces};
+use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::history::History;
 use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::list::{Listed, Part, page_leaves};
 use gridsum_protocol::rehearsal::Rehearsal;
@@ -111,8 +111,8 @@ impl Shelf {
 }
 
 impl Archive for Shelf {
-    fn history(&self) -> Arc<History> {
-        Arc::new(History::new(self.committee.clone()))
+    fn charter(&self) -> Arc<Charter> {
+        Arc::new(Charter::new(self.committee.clone()))
     }
 
     fn slice(&self) -> Slice {
@@ -140,6 +140,10 @@ impl Archive for Shelf {
 
     fn now_ms(&self) -> u64 {
         self.committee.schedule().cutoff(NOW)
+    }
+
+    fn adoption(&self, _: u32) -> Result<Pieces, Missing> {
+        Err(Missing::Absent)
     }
 
     fn roster(&self, _: &Hash) -> Result<Pieces, Missing> {

@@ -1,12 +1,13 @@
 //! The operator's own listener: `/metrics` and the probes, without TLS or tokens, and the signed command to force a seal.
 
-use super::Node;
+use super::{Node, Problem};
 use crate::metrics::{about, register};
-use axum::Router;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
+use axum::{Json, Router};
 use gridsum_http::Refusal;
 use gridsum_protocol::outage::Coverage;
 use gridsum_protocol::status::Status;
@@ -15,10 +16,18 @@ use prometheus::{Gauge, GaugeVec, IntCounterVec, Registry, TextEncoder};
 use std::sync::Arc;
 
 pub(super) fn router(node: Arc<Node>) -> Router {
-    Router::from(super::probes())
+    Router::new()
+        .route("/healthz", get(super::alive))
+        .route("/readyz", get(ready))
+        .route("/v1/status", get(async |State(node): State<Arc<Node>>| Json(node.status())))
         .route("/metrics", get(metrics))
         .route("/intervals/{interval}/force-seal", post(super::force_seal::obey))
         .with_state(node)
+}
+
+/// Says whether the worker can save readings, and if not, why.
+async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
+    node.status().trouble.map_or(Ok("ready\n"), |why| Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why)))
 }
 
 async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
@@ -154,11 +163,7 @@ impl Snapshot {
                 status.worker.to_string(),
             ])
             .set(1.0);
-        self.gauge(
-            "connections",
-            "Open connections from meters and readers.",
-            node.callers.connections() as f64,
-        );
+        self.gauge("connections", "Open connections for uploads.", node.callers.connections() as f64);
         let refusals = about("refusals_total", "Requests and connections turned away.");
         let refusals = register(&self.0, IntCounterVec::new(refusals, &["reason"]));
         for (refusal, reason) in Refusal::ALL {

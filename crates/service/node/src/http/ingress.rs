@@ -13,14 +13,9 @@ use gridsum_protocol::wire;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-/// Hand in reports
+/// Takes an upload of reports.
 ///
 /// The response stays open until each report has had one frame, with a signed verdict or a notice.
-#[utoipa::path(
-    post, path = "/v1/reports", tag = "meters",
-    request_body(description = "An upload.", content_type = "application/octet-stream"),
-    responses((status = OK, description = "A stream of frames.", content_type = "application/octet-stream")),
-)]
 pub(super) async fn upload(
     State(node): State<Arc<Node>>,
     Extension(caller): Extension<Caller>,
@@ -41,14 +36,9 @@ pub(super) async fn upload(
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(frames)))
 }
 
-/// Ask which reports have good tickets
+/// Says which reports in a manifest have good tickets.
 ///
-/// A gateway does so to keep junk off its link. Nothing is delivered or remembered.
-#[utoipa::path(
-    post, path = "/v1/manifests", tag = "meters",
-    request_body(description = "A manifest.", content_type = "application/octet-stream"),
-    responses((status = OK, description = "The objections.", content_type = "application/octet-stream")),
-)]
+/// A gateway asks this to keep junk off its link. Nothing is delivered or remembered.
 pub(super) async fn vet(
     State(node): State<Arc<Node>>,
     Extension(caller): Extension<Caller>,

@@ -1,6 +1,6 @@
-//! A node's two HTTP sockets: one for the world, and one for its operator.
+//! A node's two HTTP sockets: one for uploads, and one for its operator.
 
-use super::{Node, admin, calendars, lookout};
+use super::{Node, admin, calendars};
 use crate::Config;
 use crate::net::HANDSHAKES_MAX;
 use anyhow::Context;
@@ -23,9 +23,10 @@ impl Listeners {
         let files = u64::from(HANDSHAKES_MAX)
             + ADMIN_CONNECTIONS
             + config.retention.lists.saturating_add(config.retention.reports).min(1 << 20);
-        let public = Server::bind_sparing(config.listen, config.server_settings(), files);
-        let public = public.context("cannot serve on `listen`")?.with_threads(threads.min(THREADS_MAX));
-        if config.tls.is_none() && !config.listen.ip().is_loopback() {
+        let public = Server::bind_sparing(config.upload_address(), config.server_settings(), files);
+        let public =
+            public.context("cannot serve on `upload_listen`")?.with_threads(threads.min(THREADS_MAX));
+        if config.tls.is_none() && !config.upload_address().ip().is_loopback() {
             tracing::warn!("serving without TLS: tokens, and who reports when, can be overheard; set [tls]");
         }
         let connections = NonZeroU32::new(ADMIN_CONNECTIONS as u32).unwrap_or(NonZeroU32::MIN);
@@ -51,18 +52,16 @@ impl Listeners {
     }
 
     pub async fn serve(self, node: Arc<Node>, stop: impl Future<Output = ()>) -> std::io::Result<()> {
-        // The one thread of the calling runtime tells the others which sockets have something to read.
-        let _enrolment = self.public.precedence().enrol();
         super::last_seconds::start(&node.worker, self.public.precedence())?;
         let stop = async {
             stop.await;
             tracing::info!("stopping");
         };
         tokio::select! {
-            served = self.public.serve(super::router(node.clone())?, stop) => served,
+            served = self.public.serve(super::router(node.clone()), stop) => served,
             served = self.admin.serve(admin::router(node.clone()), std::future::pending()) => served,
             never = calendars::exchange(node.clone()) => never,
-            never = lookout::run(node) => never,
+            never = crate::monitor::run(node) => never,
         }
     }
 }

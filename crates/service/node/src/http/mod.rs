@@ -1,65 +1,36 @@
-//! The HTTP API: ingress for reports, the probes and the page. What anyone may read is served by `gridsum_api`.
+//! The node's two HTTP listeners: one takes uploads, and one serves the operator. Readers are served by the mirror.
 
 mod admin;
 mod amendments;
-mod archive;
 mod calendars;
 mod force_seal;
 mod ingress;
 mod last_seconds;
 mod listeners;
-mod lookout;
-mod rotation;
 
 pub(crate) use listeners::Listeners;
 
 use crate::node::Node;
-use crate::reach::NAME_HEADER;
+use axum::Router;
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use axum::{Json, Router};
-use gridsum_api::Problem;
-use gridsum_protocol::status::Status;
+use axum::routing::{get, post};
+use gridsum_http::Problem;
+use gridsum_protocol::status::NAME_HEADER;
 use std::sync::Arc;
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
 
-fn router(node: Arc<Node>) -> std::io::Result<Router> {
-    let own = probes()
-        .layer(gridsum_api::any_origin())
-        .routes(routes!(calendars::next, calendars::submit))
-        .routes(routes!(rotation::file))
-        .routes(routes!(ingress::upload))
-        .routes(routes!(ingress::vet))
-        .routes(routes!(amendments::submit))
-        .routes(routes!(amendments::opinion));
-    let page = gridsum_page::router(&gridsum_page::Config::default());
-    gridsum_api::router(node.clone(), own.with_state(node).merge(page.into()))
+/// The routes of the listener for uploads.
+fn router(node: Arc<Node>) -> Router {
+    Router::new()
+        .route("/v1/reports", post(ingress::upload))
+        .route("/v1/manifests", post(ingress::vet))
+        .route("/v1/amendments", post(amendments::submit))
+        .route("/v1/calendars", post(calendars::submit))
+        .route("/healthz", get(alive))
+        .with_state(node)
 }
 
-fn probes() -> OpenApiRouter<Arc<Node>> {
-    OpenApiRouter::new().routes(routes!(alive)).routes(routes!(ready)).routes(routes!(status))
-}
-
-/// Whether the process is up
-#[utoipa::path(get, path = "/healthz", tag = "probes", responses((status = OK, description = "It is.", body = String)))]
+/// Says that the process is up, and which worker it is.
 async fn alive(State(node): State<Arc<Node>>) -> impl IntoResponse {
     ([(NAME_HEADER, node.name.clone())], "ok\n")
-}
-
-/// Whether the worker is linked to a quorum, caught up, set up as its card says, and has its pads and a valid certificate
-#[utoipa::path(get, path = "/readyz", tag = "probes", responses((status = OK, description = "It is.", body = String)))]
-async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
-    node.recent_status()
-        .trouble
-        .map_or(Ok("ready\n"), |why| Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why)))
-}
-
-/// Where the open intervals stand, and which peers are up
-///
-/// This is one worker's word, and unsigned.
-#[utoipa::path(get, path = "/v1/status", tag = "probes", responses((status = OK, description = "Its view.", body = Status)))]
-async fn status(State(node): State<Arc<Node>>) -> Json<Status> {
-    Json(node.recent_status())
 }

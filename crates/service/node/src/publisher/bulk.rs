@@ -33,7 +33,7 @@ impl BulkWriter {
     }
 
     pub async fn run(mut self, context: Context) {
-        crate::cores::be_nice(crate::aside::NICENESS);
+        crate::cores::be_nice(crate::background::NICENESS);
         let (shared, mut alarm) = (self.shared.clone(), Alarm::default());
         let mut held = shared.node.worker.archive().held();
         loop {

@@ -56,7 +56,7 @@ struct Publisher {
 
 /// Starts both tasks. The handle ends only if one of them panics.
 pub(crate) fn start(context: Context, node: Arc<Node>) -> Handle<()> {
-    let folder = Folder::at(node.data_dir.join(crate::data_dir::PUBLIC));
+    let folder = Folder::at(node.data_dir.join(gridsum_public::FOLDER_NAME));
     let shared = Arc::new(Shared { node, folder, written: Mutex::default(), bulk_done: Notify::new() });
     context.dedicated().spawn(async move |context| {
         let mut alarm = Alarm::default();
@@ -88,7 +88,9 @@ impl Publisher {
         {
             folder.remove(Item::List(interval))?;
         }
-        let index = Index { slice: shared.node.worker.membership.slice(), ..Index::default() };
+        let membership = &shared.node.worker.membership;
+        let index =
+            Index { slice: membership.slice(), link_key: membership.link_key().0, ..Index::default() };
         let documents = Documents::new(&shared.node);
         Ok(Self { shared, index, index_written: None, lists: BTreeSet::new(), documents })
     }

@@ -56,9 +56,8 @@ struct Unsaved {
 }
 
 impl<E: Runtime> Archive<E> {
-    /// What readers can cause to be opened is in the storage of `outer`, apart from the rounds'.
-    pub(crate) async fn open(context: E, outer: E) -> Result<Self, StoreError> {
-        let store = |name| IntervalStore::open(outer.child(name), name);
+    pub(crate) async fn open(context: E) -> Result<Self, StoreError> {
+        let store = |name| IntervalStore::open(context.child(name), name);
         let totals = store("totals").await?;
         let mut held = Held::default();
         for interval in totals.index(Clone::clone) {
@@ -66,7 +65,7 @@ impl<E: Runtime> Archive<E> {
         }
         let archive = Self {
             totals,
-            lists: Lists::open(outer.child("lists")).await?,
+            lists: Lists::open(context.child("lists")).await?,
             reports: Reports::open(context.child("reports")).await?,
             evidence: store("evidence").await?,
             rounds: IntervalStore::open(context.child("rounds"), "rounds").await?,

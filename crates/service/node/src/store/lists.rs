@@ -212,7 +212,7 @@ impl<E: Runtime> Lists<E> {
 
 /// Where a real node's runtime keeps a list, given the data folder.
 pub(crate) fn list_path(data_dir: &Path, interval: Interval) -> PathBuf {
-    data_dir.join(format!("archive/{FOLDER}/{interval:016x}"))
+    data_dir.join(format!("store/{FOLDER}/{interval:016x}"))
 }
 
 /// Fills an empty file, and syncs it.

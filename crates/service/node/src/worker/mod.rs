@@ -48,7 +48,7 @@ pub use seating::Seating;
 use crate::metrics::Metrics;
 use crate::net::{Outbox, Transport};
 use crate::store::{Archive, StoreError};
-use crate::{Aside, Cores, DiskGauge, FaultHook, Participation, Retention, Runtime};
+use crate::{BackgroundPool, Cores, DiskGauge, FaultHook, Participation, Retention, Runtime};
 use catch_up::CatchUp;
 use clock::{Timekeeper, WorkerClock};
 use commonware_runtime::Handle;
@@ -72,7 +72,7 @@ pub struct Parts {
     /// Its threads.
     pub cores: Cores,
     /// Its threads for what no open interval waits for.
-    pub aside: Aside,
+    pub background: BackgroundPool,
     /// Its timers.
     pub tuning: Tuning,
     /// How long it keeps data.
@@ -105,14 +105,9 @@ pub struct Worker<E: Runtime> {
 
 impl<E: Runtime> Worker<E> {
     /// Opens the disk and starts the worker's tasks. The handle ends only if one of them fails.
-    ///
-    /// Totals, lists and evidence go to the storage of `outer`, which may be the same as that of `context`.
-    pub async fn start(
-        context: E,
-        outer: E,
-        parts: Parts,
-    ) -> Result<(Arc<Self>, Seating, Handle<()>), StoreError> {
-        let Parts { identity, transport, cores, aside, tuning, retention, participation, disk, hook } = parts;
+    pub async fn start(context: E, parts: Parts) -> Result<(Arc<Self>, Seating, Handle<()>), StoreError> {
+        let Parts { identity, transport, cores, background, tuning, retention, participation, disk, hook } =
+            parts;
         let outbox = Outbox::new(transport, hook, Arc::new(Metrics::new()));
         let replies = outbox.replies.clone();
         let (membership, owners) = Membership::new(&identity);
@@ -124,14 +119,14 @@ impl<E: Runtime> Worker<E> {
         };
         identity.seat.into_iter().for_each(|seat| seating.take_seat(0, seat));
         let services = Arc::new(Services {
-            archive: Archive::open(context.child("archive"), outer).await?,
+            archive: Archive::open(context.child("archive")).await?,
             context: Arc::new(context.child("shared")),
             clock: WorkerClock::new(context.child("clock"), outbox.hook.clone()),
             round_alarm: DiskAlarm::new(outbox.metrics.clone()),
             archive_alarm: DiskAlarm::new(outbox.metrics.clone()),
             outbox,
             cores: Arc::new(cores),
-            aside,
+            background,
             tuning,
             retention,
             participation,

@@ -8,7 +8,7 @@ use super::reconfiguration::Amendments;
 use super::round::RoundHandle;
 use super::{Ingress, Membership, Rounds, Services, neighbours};
 use crate::Runtime;
-use crate::aside::SideWork;
+use crate::background::BackgroundWork;
 use crate::engine::EngineCommand;
 use crate::metrics::Metrics;
 use crate::net::{AmendmentMessage, ArchiveMessage, DropReason, Envelope, TotalsPiece};
@@ -156,8 +156,8 @@ impl<E: Runtime> Router<E> {
         to: PublicKey,
         reply: impl Future<Output = Option<Envelope>> + Send + 'static,
     ) -> Option<usize> {
-        let kind = SideWork::CatchUp(u64::from_le_bytes(*to.0.first_chunk()?));
-        let reply = self.services.aside.run(kind, reply).await??;
+        let kind = BackgroundWork::CatchUp(u64::from_le_bytes(*to.0.first_chunk()?));
+        let reply = self.services.background.run(kind, reply).await??;
         self.services.outbox.send([to], &reply);
         borsh::object_length(&reply).ok()
     }

@@ -4,7 +4,7 @@ use super::clock::{MonotonicMs, WorkerClock};
 use crate::metrics::Metrics;
 use crate::net::Outbox;
 use crate::store::Archive;
-use crate::{Aside, Cores, DiskGauge, Participation, Retention, Runtime};
+use crate::{BackgroundPool, Cores, DiskGauge, Participation, Retention, Runtime};
 use gridsum_aggregator::Tuning;
 use gridsum_protocol::{Interval, UnixMs};
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ pub(super) struct Services<E: Runtime> {
     pub clock: WorkerClock<E>,
     pub outbox: Outbox,
     pub cores: Arc<Cores>,
-    pub aside: Aside,
+    pub background: BackgroundPool,
     pub tuning: Tuning,
     pub retention: Retention,
     pub archive: Archive<E>,

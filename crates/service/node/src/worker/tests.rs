@@ -8,7 +8,7 @@ use crate::net::{
     AmendmentMessage, ArchiveMessage, DropReason, EngineChannel, Envelope, Inbox, PEER_PROTOCOL, TotalsPiece,
     Transport,
 };
-use crate::{Aside, Cores, DiskGauge, NoFaults, Retention, Unmeasured};
+use crate::{BackgroundPool, Cores, DiskGauge, NoFaults, Retention, Unmeasured};
 use bytes::Bytes;
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Clock, Handle, Runner as _, Supervisor};
@@ -51,13 +51,13 @@ async fn start_on(
         identity: seat.into(),
         transport,
         cores: Cores::inline(),
-        aside: Aside::inline(),
+        background: BackgroundPool::inline(),
         tuning: Tuning::default(),
         retention: Retention::default(),
         participation: Default::default(),
         hook: Arc::new(NoFaults),
     };
-    Worker::start(context.child("worker"), context.child("outer"), parts).await.unwrap()
+    Worker::start(context.child("worker"), parts).await.unwrap()
 }
 
 struct NoLinks;

@@ -22,6 +22,10 @@ impl Gauge {
         Self { pid, cpu_s: 0.0, sockets: HashMap::new() }
     }
 
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
     /// What it has used since the last reading, and its peak of memory ever.
     pub fn read(&mut self, sockets: &Sockets) -> Usage {
         let cpu_s = self.cpu_s().unwrap_or(self.cpu_s);

@@ -82,6 +82,7 @@ pub struct Setting {
 struct Site {
     folder: NodeFolder,
     http: Port,
+    upload: Port,
     peer: Port,
 }
 
@@ -183,16 +184,24 @@ impl Testbed {
             anyhow::Ok(if touched { Some(proxies.open(link, port.address()).await?) } else { None })
         };
 
-        let (mut sites, mut public) = (BTreeMap::new(), BTreeMap::<_, SocketAddr>::new());
+        let (mut sites, mut public) = (BTreeMap::new(), BTreeMap::<_, [SocketAddr; 2]>::new());
         for worker in provisions.workers() {
             let folder = NodeFolder::at(&setting.folder.join(name(worker)))?;
-            let site = Site { folder, http: Port::reserve()?, peer: Port::reserve()? };
-            public.insert(worker, route(None, worker, &site.http).await?.unwrap_or(site.http.address()));
+            let site =
+                Site { folder, http: Port::reserve()?, upload: Port::reserve()?, peer: Port::reserve()? };
+            let http = route(None, worker, &site.http).await?.unwrap_or(site.http.address());
+            let upload = route(None, worker, &site.upload).await?.unwrap_or(site.upload.address());
+            public.insert(worker, [http, upload]);
             sites.insert(worker, site);
         }
         let committee = provisions.committee(script, zero, |operator, slice| {
             let worker = (operator, slice);
-            (sites[&worker].peer.address().to_string(), format!("http://{}", public[&worker]))
+            let [url, upload_url] = public[&worker].map(|address| format!("http://{address}"));
+            gridsum_ceremony::Endpoints {
+                peer_address: sites[&worker].peer.address().to_string(),
+                url,
+                upload_url,
+            }
         })?;
 
         fs::create_dir_all(&setting.logs)?;
@@ -202,8 +211,12 @@ impl Testbed {
             for (&peer, other) in sites.iter().filter(|(peer, _)| **peer != worker) {
                 detours.extend(route(Some(worker), peer, &other.peer).await?.map(|address| (peer, address)));
             }
-            let addresses =
-                Addresses { listen: site.http.address(), peer_listen: site.peer.address(), detours };
+            let addresses = Addresses {
+                listen: site.http.address(),
+                upload_listen: site.upload.address(),
+                peer_listen: site.peer.address(),
+                detours,
+            };
             site.folder.fill(provisions, &committee, worker, addresses, setting.threads)?;
             let hooks = |fault: &Fault| fault.kind.needs_hook() && fault.hits(worker.0, worker.1, slices);
             let hooked = setting.hooked.contains(worker.0) || script.faults.iter().any(hooks);

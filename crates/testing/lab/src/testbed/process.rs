@@ -1,4 +1,4 @@
-//! One worker's process, through all its restarts, and what it has used.
+//! One worker's process, through all its restarts, and what it and its mirror have used.
 
 use super::snapshot::{self, Snapshot};
 use super::switch::Switch;
@@ -38,6 +38,7 @@ pub(super) struct Process {
 struct Life {
     child: Child,
     gauge: Gauge,
+    mirror: Option<Gauge>,
 }
 
 impl Process {
@@ -74,7 +75,7 @@ impl Process {
         command.arg(if self.hooked { "lab-node" } else { "node" }).arg("--config").arg(self.folder.config());
         let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
         let child = child.with_context(|| format!("cannot start {}", self.program.display()))?;
-        let life = self.life.insert(Life { gauge: Gauge::new(child.id()), child });
+        let life = self.life.insert(Life { gauge: Gauge::new(child.id()), child, mirror: None });
         self.switch.attach(&life.child)
     }
 
@@ -134,7 +135,12 @@ impl Process {
         let counted = std::mem::replace(&mut self.counting, after_zero);
         self.usage.disk_bytes = self.usage.disk_bytes.max(snapshot::size(&self.folder.data()));
         let Some(life) = &mut self.life else { return };
-        let spent = life.gauge.read(sockets);
+        let mirror = crate::mirror::pid(&self.folder.config());
+        if mirror != life.mirror.as_ref().map(Gauge::pid) {
+            life.mirror = mirror.map(Gauge::new);
+        }
+        let mirror = life.mirror.as_mut().map(|gauge| gauge.read(sockets)).unwrap_or_default();
+        let spent = life.gauge.read(sockets) + mirror;
         self.usage.peak_rss_mb = self.usage.peak_rss_mb.max(spent.peak_rss_mb);
         if counted {
             self.usage = self.usage + Usage { peak_rss_mb: 0.0, ..spent };

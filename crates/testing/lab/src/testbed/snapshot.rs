@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
@@ -48,11 +49,11 @@ impl Snapshot {
     }
 }
 
-/// The bytes in a folder, as far as they can be counted while it changes.
+/// The bytes in a folder, as far as they can be counted while it changes. A file with two names counts once.
 pub(super) fn size(folder: &Path) -> u64 {
-    let mut bytes = 0;
+    let (mut bytes, mut inodes) = (0, std::collections::HashSet::new());
     let _ = walk(folder, &mut |_, metadata| {
-        bytes += if metadata.is_file() { metadata.len() } else { 0 };
+        bytes += if metadata.is_file() && inodes.insert(metadata.ino()) { metadata.len() } else { 0 };
         Ok(())
     });
     bytes

@@ -28,7 +28,7 @@ pub(super) struct Operators {
     second: Committee,
     program: PathBuf,
     folder: PathBuf,
-    _ports: Vec<[Port; 2]>,
+    _ports: Vec<[Port; 3]>,
 }
 
 impl Operators {
@@ -52,12 +52,13 @@ impl Operators {
         let scenario = Scenario { script, districts, meters: meters.collect(), rows: Vec::new() };
         let provisions = Provisions::prepare(&scenario, keys, 1, None, &Cache::open(&folder.join("cache"))?)?;
 
-        let ports = provisions.workers().map(|_| Ok([Port::reserve()?, Port::reserve()?]));
+        let ports = provisions.workers().map(|_| Ok([Port::reserve()?, Port::reserve()?, Port::reserve()?]));
         let ports = ports.collect::<Result<Vec<_>>>()?;
         let addresses = |operator: Operator| ports[operator.index()].each_ref().map(Port::address);
         let first = provisions.committee(&scenario.script, START_MS + story.interval_ms, |operator, _| {
-            let [http, peer] = addresses(operator);
-            (peer.to_string(), format!("http://{http}"))
+            let [http, upload, peer] = addresses(operator);
+            let [url, upload_url] = [http, upload].map(|address| format!("http://{address}"));
+            gridsum_ceremony::Endpoints { peer_address: peer.to_string(), url, upload_url }
         })?;
         fs::write(folder.join("committee.toml"), first.to_toml())?;
 
@@ -70,13 +71,13 @@ impl Operators {
         let second = next.sign()?;
 
         for (worker @ (operator, _), secrets) in provisions.workers().zip(&next.operators) {
-            let (node, [listen, peer_listen]) =
+            let (node, [listen, upload_listen, peer_listen]) =
                 (NodeFolder::at(&folder.join(format!("operator{operator}")))?, addresses(operator));
             node.fill(
                 &provisions,
                 &first,
                 worker,
-                Addresses { listen, peer_listen, detours: Vec::new() },
+                Addresses { listen, upload_listen, peer_listen, detours: Vec::new() },
                 Some(1),
             )?;
             KeyFolder::around(node.path().join("operator.key")).keep_secrets(second.terms(), secrets)?;

@@ -14,7 +14,7 @@ use gridsum_adversary::{Liar, Orders};
 use gridsum_aggregator::Tuning;
 use gridsum_node::net::{Inbox, Transport};
 use gridsum_node::worker::{Parts, Worker};
-use gridsum_node::{Aside, Cores, FaultHook, NoFaults, Participation, Retention};
+use gridsum_node::{BackgroundPool, Cores, FaultHook, NoFaults, Participation, Retention};
 use gridsum_protocol::Operator;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::report::Report;
@@ -79,14 +79,14 @@ impl Host {
             identity: city.seats[operator.index()].clone().into(),
             transport: Arc::new(port),
             cores: Cores::inline(),
-            aside: Aside::inline(),
+            background: BackgroundPool::inline(),
             tuning: miniature(city.scale()),
             retention: Retention::default(),
             disk: Arc::new(gridsum_node::Unmeasured),
             participation: participation.clone(),
             hook,
         };
-        let started = Worker::start(machine.child("worker"), machine.child("outer"), parts).await;
+        let started = Worker::start(machine.child("worker"), parts).await;
         let (worker, _, tasks) = started.expect("the disk works at every start");
         let inbox = Inbox::new(machine.child("inbox"), worker.router.clone());
         let link =

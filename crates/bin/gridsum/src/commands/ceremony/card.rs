@@ -1,7 +1,7 @@
 //! `gridsum ceremony card`, and what an operator says of itself.
 
 use anyhow::{Context, ensure};
-use gridsum_ceremony::{Address, CeremonyError, Flaw, KeyFolder};
+use gridsum_ceremony::{Address, CeremonyError, Endpoints, Flaw, KeyFolder};
 use gridsum_protocol::committee::Member;
 use serde_json::json;
 
@@ -43,17 +43,20 @@ pub struct Details {
     /// Where other operators will reach the node. One for each --url [default: its host, and port 7200 on]
     #[arg(long, value_name = "HOST:PORT", requires = "url", value_parser = parse_address)]
     peer_address: Vec<String>,
+    /// Where gateways and the utility will upload. One for each --url [default: its host, and 1000 above the peers' port]
+    #[arg(long, value_name = "https://HOST:8200", requires = "url", value_parser = parse_url)]
+    upload_url: Vec<String>,
 }
 
 impl Details {
-    /// The name, and each worker's peer address and URL.
-    pub fn resolve(self, keys: &KeyFolder) -> anyhow::Result<(String, Vec<(String, String)>)> {
+    /// The name, and where each worker is.
+    pub fn resolve(self, keys: &KeyFolder) -> anyhow::Result<(String, Vec<Endpoints>)> {
         let last = last_entry(keys);
         let name = self.name.or(last.as_ref().map(|last| last.name.clone()));
         let name = name.context("an operator's first ceremony needs --name and --url")?;
         if self.url.is_empty() {
             let workers = last.context("an operator's first ceremony needs --url")?.workers;
-            return Ok((name, workers.into_iter().map(|worker| (worker.peer_address, worker.url)).collect()));
+            return Ok((name, workers.iter().map(Endpoints::of).collect()));
         }
         let beside =
             |(url, port): (&String, u16)| Some(Address { port, ..Address::of_url(url)? }.to_string());
@@ -62,7 +65,16 @@ impl Details {
             false => self.peer_address,
         };
         ensure!(peers.len() == self.url.len(), "give one --peer-address for each --url");
-        Ok((name, peers.into_iter().zip(self.url).collect()))
+        ensure!(
+            [0, peers.len()].contains(&self.upload_url.len()),
+            "give one --upload-url for each --url, or none"
+        );
+        let mut workers: Vec<_> =
+            peers.into_iter().zip(self.url).map(|(peer, url)| Endpoints::new(peer, url)).collect();
+        for (worker, upload_url) in workers.iter_mut().zip(self.upload_url) {
+            worker.upload_url = upload_url;
+        }
+        Ok((name, workers))
     }
 }
 

@@ -37,7 +37,7 @@ pub fn conclude(exchange: &Exchange, folder: Option<&Folder>, output: &Output) -
             "\nMeters and readers need that file, and the ca.pem of each operator that is its own authority.";
     }
     let check = |config: &PathBuf| {
-        format!("\nStart the node after: gridsum node --check --config {}", config.display())
+        format!("\nStart the node and its mirror after: gridsum node --check --config {}", config.display())
     };
     text.extend(configs.iter().map(check));
     if plan.epoch > 0 {

@@ -97,6 +97,7 @@ pub fn describe(plan: &Plan, roster: &Roster, previous: Option<&Committee>) -> a
         for worker in workers {
             let moved = note(old.is_some_and(|old| !old.workers.contains(worker)));
             writeln!(text, "              {}, peers at {}{moved}", worker.url, worker.peer_address)?;
+            writeln!(text, "                uploads at {}", worker.upload_url)?;
         }
     }
     for gone in before.iter().filter(|member| plan.cards.iter().all(|card| card.member.key != member.key)) {

@@ -44,6 +44,7 @@ fn key_file(settings: &Path) -> Option<PathBuf> {
 fn text(worker: &Worker, slice: usize, suffix: &str) -> Option<String> {
     let (listen, peer_listen) =
         (local(&Address::of_url(&worker.url)?), local(&Address::parse(&worker.peer_address)?));
+    let upload_listen = local(&Address::of_url(&worker.upload_url)?);
     Some(format!(
         r#"# Relative paths start at this file's folder.
 
@@ -54,7 +55,9 @@ roster = "roster.bin"
 key_file = "{KEY_FILE}"
 data_dir = "data{suffix}"
 worker = {slice}
+# `gridsum node` takes datagrams here. `gridsum mirror` reads this file too, and serves readers here.
 listen = "{listen}"
+upload_listen = "{upload_listen}"
 peer_listen = "{peer_listen}"
 "#
     ))
@@ -94,7 +97,7 @@ mod tests {
     #[test]
     fn the_installed_settings_fit_the_default_folder_and_ports_and_get_no_rival() -> anyhow::Result<()> {
         let (url, peer_address) = ("https://north.example:7100".into(), "north.example:7200".into());
-        let workers = [Worker { link_key: PublicKey([0; 32]), url, peer_address }];
+        let workers = [gridsum_ceremony::Endpoints::new(peer_address, url).into_worker(PublicKey([0; 32]))];
         let sample = include_str!("../../../../../../deploy/node.toml");
         let (shipped, written): (toml::Table, toml::Table) =
             (sample.parse()?, text(&workers[0], 0, "").context("no text")?.parse()?);
@@ -102,7 +105,9 @@ mod tests {
             let written = format!("/var/lib/gridsum/{}", written[path].as_str().context("no path")?);
             assert_eq!(shipped[path].as_str(), Some(&*written));
         }
-        assert!(["listen", "peer_listen"].into_iter().all(|key| shipped[key] == written[key]));
+        assert!(
+            ["listen", "upload_listen", "peer_listen"].into_iter().all(|key| shipped[key] == written[key])
+        );
 
         let root = tempfile::tempdir()?;
         let [installed, dir, other] = ["node.toml", "state", "other"].map(|name| root.path().join(name));

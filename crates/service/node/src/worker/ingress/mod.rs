@@ -28,7 +28,7 @@ pub(super) use watermark::Watermark;
 
 use super::{Membership, Rounds, Services};
 use crate::Runtime;
-use crate::aside::SideWork;
+use crate::background::BackgroundWork;
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::{Answer, Group, Notice, Verdict};
 use gridsum_protocol::datagram::Subject;
@@ -104,14 +104,14 @@ impl<E: Runtime> Ingress<E> {
     /// Answers lookups one after another, until there can be no more.
     async fn look_up(self: &Arc<Self>, mut wanted: mpsc::Receiver<Lookup>) {
         while let Some((questions, answers)) = wanted.recv().await {
-            self.answer_from_lists(SideWork::Datagrams, questions, &answers).await;
+            self.answer_from_lists(BackgroundWork::Datagrams, questions, &answers).await;
         }
     }
 
     /// Answers questions about past intervals, each with its position, on threads that no open interval needs.
     async fn answer_from_lists(
         self: &Arc<Self>,
-        kind: SideWork,
+        kind: BackgroundWork,
         questions: Vec<(u16, Subject)>,
         answers: &Answers,
     ) {
@@ -126,7 +126,7 @@ impl<E: Runtime> Ingress<E> {
                 }
                 found
             };
-            let found = if is_busy { None } else { self.services.aside.run(kind, look_up).await };
+            let found = if is_busy { None } else { self.services.background.run(kind, look_up).await };
             is_busy = found.is_none();
             let busy =
                 || turn.iter().map(|(position, _)| (*position, Answer::Notice(Notice::Busy))).collect();

@@ -2,7 +2,7 @@
 
 use super::{AdmissionQueue, Answers, Ingress, Reply, Route, Stamp, Submission, check_ticket};
 use crate::Runtime;
-use crate::aside::SideWork;
+use crate::background::BackgroundWork;
 use bytes::Bytes;
 use gridsum_aggregator::{Arrival, Asker};
 use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice};
@@ -31,7 +31,7 @@ impl<E: Runtime> Ingress<E> {
             Ok(Route::List) => {
                 drop(arrived);
                 let questions = self.questions(upload, &answers);
-                self.answer_from_lists(SideWork::Upload(party), questions, &answers).await;
+                self.answer_from_lists(BackgroundWork::Upload(party), questions, &answers).await;
             }
             Err(notice) => {
                 let positions = 0..upload.reports.len() as u16;

@@ -2,7 +2,7 @@
 
 use super::QUEUE_MAX;
 use crate::Runtime;
-use crate::aside::SideWork;
+use crate::background::BackgroundWork;
 use crate::store::StoreError;
 use crate::worker::Services;
 use bytes::Bytes;
@@ -52,8 +52,8 @@ impl<E: Runtime> AmendmentDesk<E> {
             Ok(desk.submit(application, amendment).await)
         };
         self.services
-            .aside
-            .run(SideWork::Amendment(party), submit)
+            .background
+            .run(BackgroundWork::Amendment(party), submit)
             .await
             .unwrap_or(Ok(Err(SubmitError::Full)))
     }

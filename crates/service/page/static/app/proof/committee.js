@@ -3,7 +3,7 @@
 import { demand, encode, list, option, record, string, u32, u64, u8, word } from "./borsh.js";
 import { Hash, Signature, hash, isSigned } from "./crypto.js";
 
-const Worker = record({ link_key: Hash, peer_address: string, url: string });
+const Worker = record({ link_key: Hash, peer_address: string, url: string, upload_url: string });
 const Terms = record({
   version: u8,
   epoch: u32,

@@ -1,6 +1,6 @@
 //! Looks for the failures that leave every round healthy: readings that never arrive.
 
-use super::Node;
+use crate::node::Node;
 use crate::reach::Probe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ const PROBE_PERIOD: Duration = Duration::from_secs(60);
 const RETRY_PERIOD: Duration = Duration::from_secs(5);
 
 /// Runs for as long as the node serves. Each change is logged; the state itself is in the metrics.
-pub(super) async fn run(node: Arc<Node>) -> ! {
+pub(crate) async fn run(node: Arc<Node>) -> ! {
     tokio::join!(probe_own_card(&node), watch_coverage(&node)).0
 }
 

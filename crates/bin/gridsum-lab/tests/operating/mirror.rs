@@ -1,0 +1,96 @@
+//! The mirror, and the folder that is all it shares with its node.
+
+use crate::site::{Site, until};
+use crate::support::{Guarded, gridsum};
+use gridsum_client::access::Access;
+use gridsum_lab::mirror::OFF_VARIABLE;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// Four nodes, of which the first has no mirror until the test gives it one.
+fn site_with_a_bare_node() -> Site {
+    let mut site = Site::prepare("http");
+    let mut command = site.nodes[0].command();
+    command.env(OFF_VARIABLE, "1");
+    site.nodes[0].start_as(command);
+    site.start_all();
+    site
+}
+
+fn start_mirror(site: &Site) -> Guarded {
+    let mut command = gridsum(&format!("lab tether {} -- mirror --config", std::process::id()));
+    Guarded(command.arg(site.nodes[0].folder.config()).spawn().unwrap())
+}
+
+fn status(site: &Site, path: &str) -> Option<u16> {
+    Some(site.get(&Access::default(), &format!("http://{}{path}", site.nodes[0].public.address()))?.0)
+}
+
+#[test]
+fn a_node_signs_totals_without_its_mirror_which_serves_them_when_it_returns() {
+    let mut site = site_with_a_bare_node();
+    // No quorum can now do without the first node.
+    site.nodes[1].kill();
+    let burst = site.burst();
+    site.assert_served(2, &burst);
+    assert_eq!(status(&site, "/healthz"), None, "the node itself answers a reader");
+    let upload_port = format!("http://{}/v1/intervals/{}", site.nodes[0].upload.address(), burst.interval);
+    assert_ne!(site.get(&Access::default(), &upload_port).unwrap().0, 200);
+
+    let _mirror = start_mirror(&site);
+    site.assert_served(0, &burst);
+}
+
+/// Readers take enough denials of a next epoch as proof that their committee is still in charge.
+#[test]
+fn a_mirror_that_outlives_its_node_serves_what_it_has_and_denies_nothing() {
+    let mut site = site_with_a_bare_node();
+    let mirror = start_mirror(&site);
+    let burst = site.burst();
+    site.assert_served(0, &burst);
+    let paths = ["/v1/epochs/1", "/v1/adoptions/0", "/v1/calendars", "/v1/status", "/readyz"];
+    let answer = |site: &Site, expected: [u16; 5]| {
+        until("the mirror answers so", || {
+            (paths.map(|path| status(site, path)) == expected.map(Some)).then_some(())
+        });
+    };
+    answer(&site, [404, 404, 404, 200, 200]);
+
+    site.nodes[0].kill();
+    answer(&site, [503; 5]);
+    drop(mirror);
+    let _mirror = start_mirror(&site);
+    assert_eq!(until("it is back", || status(&site, paths[0])), 503, "a new mirror believed an old status");
+    site.assert_served(0, &burst);
+}
+
+#[test]
+fn the_nodes_group_can_read_the_public_folder_alone_and_reports_go_once_their_stubs_are_written() {
+    let mut site = Site::prepare("http");
+    site.nodes[0].configure("[retention]\nreports = 1000");
+    site.start_all();
+    let burst = site.burst();
+    let (data, k) = (site.nodes[0].folder.data(), burst.interval);
+    let report_log = data.join(format!("store/spool-{k}"));
+    assert!(report_log.exists());
+    until("the stubs are written", || data.join(format!("public/stubs/{k}")).exists().then_some(()));
+    until("the report log is gone", || (!report_log.exists()).then_some(()));
+
+    site.nodes[0].kill();
+    let readable = readable_by_group(&data);
+    assert!(readable.contains(&data.join(format!("public/lists/{k}"))), "{readable:?}");
+    let is_public = |path: &PathBuf| path.starts_with(data.join("public")) || path.ends_with("FORMAT");
+    assert!(readable.iter().all(is_public), "{readable:?}");
+}
+
+/// The files that a member of the owner's group could read, if it knew their names.
+fn readable_by_group(path: &Path) -> Vec<PathBuf> {
+    let about = path.metadata().unwrap();
+    match (about.is_dir(), about.mode()) {
+        (true, mode) if mode & 0o010 != 0 => {
+            path.read_dir().unwrap().flat_map(|entry| readable_by_group(&entry.unwrap().path())).collect()
+        }
+        (false, mode) if mode & 0o040 != 0 => vec![path.into()],
+        _ => Vec::new(),
+    }
+}

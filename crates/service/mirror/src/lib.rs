@@ -1,0 +1,35 @@
+//! A mirror: the process that answers readers, so that the one which holds the keys need not.
+//!
+//! It reads a node's [public folder](gridsum_public), and has no other tie to the node. It can run as another user, with
+//! its own limits on memory and CPU, and be killed at any time. `docs/mirror.md` gives the reasons.
+//!
+//! - `watcher` follows the folder's index, and judges whether the node is still writing it.
+//! - `archive` gives the folder to [`gridsum_api`], which has most of the routes.
+//! - `routes` has the rest: the probes, the status, and what the node holds for the utility and for other operators.
+
+mod archive;
+mod config;
+mod routes;
+mod watcher;
+
+pub use config::Config;
+
+use anyhow::Context;
+use archive::Mirror;
+use gridsum_http::Server;
+use gridsum_public::Folder;
+use std::sync::Arc;
+
+/// Serves until it is told to stop, with SIGTERM or SIGINT. It listens only once the node has written an index.
+pub fn serve(config: &Config) -> anyhow::Result<()> {
+    let settings = config.server_settings();
+    settings.tls.iter().try_for_each(|tls| tls.expiry().map(drop))?;
+    let folder = Folder::at(config.data_dir.join(gridsum_public::FOLDER_NAME));
+    let snapshots = watcher::start(folder.clone()).context("cannot follow the public folder")?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let stop = gridsum_http::stop_signal()?;
+        let server = Server::bind(config.listen, settings).context("cannot serve on `listen`")?;
+        tracing::info!(url = server.url()?, "serving readers");
+        Ok(server.serve(routes::router(Arc::new(Mirror::new(folder, snapshots)))?, stop).await?)
+    })
+}
