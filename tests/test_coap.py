@@ -26,18 +26,7 @@ RECEIPT = bytes([2, 3])
 
 
 def libcoap(uri, request, response):
-    command = [
-        "coap-client-notls",
-        "-m",
-        "post",
-        "-f",
-        request,
-        "-o",
-        response,
-        "-B",
-        "60",
-        uri,
-    ]
+    command = ["coap-client-notls", "-m", "post", "-f", request, "-o", response, "-B", "60", uri]
     subprocess.run(command, check=True, timeout=PATIENCE_S)
 
 
@@ -45,9 +34,7 @@ def python_aiocoap(uri, request, response):
     async def post():
         client = await aiocoap.Context.create_client_context()
         try:
-            message = aiocoap.Message(
-                code=aiocoap.POST, uri=uri, payload=request.read_bytes()
-            )
+            message = aiocoap.Message(code=aiocoap.POST, uri=uri, payload=request.read_bytes())
             return await client.request(message).response
         finally:
             await client.shutdown()
@@ -63,18 +50,10 @@ def aiocoap_observing(uri, request, response):
         try:
             payload = request.read_bytes()
             asked = client.request(
-                aiocoap.Message(
-                    code=aiocoap.FETCH,
-                    uri=uri,
-                    payload=payload,
-                    observe=0,
-                    content_format=42,
-                )
+                aiocoap.Message(code=aiocoap.FETCH, uri=uri, payload=payload, observe=0, content_format=42)
             )
             notice = await asked.response
-            assert notice.code == aiocoap.CONTENT and not notice.payload.startswith(
-                RECEIPT
-            )
+            assert notice.code == aiocoap.CONTENT and not notice.payload.startswith(RECEIPT)
             return await anext(aiter(asked.observation))
         finally:
             await client.shutdown()
@@ -85,20 +64,7 @@ def aiocoap_observing(uri, request, response):
 def libcoap_observing(uri, request, response):
     """It writes one payload after another, and listens for as long as it is told to."""
     heard = response.with_suffix(".heard")
-    command = [
-        "coap-client-notls",
-        "-m",
-        "fetch",
-        "-t",
-        "42",
-        "-s",
-        "60",
-        "-f",
-        request,
-        "-o",
-        heard,
-        uri,
-    ]
+    command = ["coap-client-notls", "-m", "fetch", "-t", "42", "-s", "60", "-f", request, "-o", heard, uri]
     with subprocess.Popen(command) as client:
         # A notice has 13 bytes, and a hint 5.
         while not (heard.exists() and heard.stat().st_size > 13):
@@ -113,39 +79,21 @@ class Meter:
     """The demo's spare meter, in an interval whose cutoff is still 6 s away or more."""
 
     def __init__(self, committee, folder):
-        self.committee, self.folder, self.home = (
-            committee,
-            folder,
-            committee.file.with_name("meter"),
-        )
+        self.committee, self.folder, self.home = committee, folder, committee.file.with_name("meter")
         schedule = tomllib.loads(committee.file.read_text())["terms"]["schedule"]
-        first_s, interval_s = (
-            schedule["first_close_ms"] / 1000 - EARLY_S,
-            schedule["interval_ms"] / 1000,
-        )
+        first_s, interval_s = schedule["first_close_ms"] / 1000 - EARLY_S, schedule["interval_ms"] / 1000
         spare_s = EARLY_S + schedule["cutoff_ms"] / 1000 - 6
         self.interval = int((time.time() - first_s - spare_s) // interval_s) + 1
         time.sleep(max(0, first_s + self.interval * interval_s + 0.2 - time.time()))
 
     def run(self, verb, *arguments):
-        common = [
-            "--dir",
-            self.home,
-            "--committee",
-            self.committee.file,
-            "--interval",
-            self.interval,
-        ]
+        common = ["--dir", self.home, "--committee", self.committee.file, "--interval", self.interval]
         command = [str(word) for word in [GRIDSUM_METER, verb, *common, *arguments]]
-        return subprocess.run(
-            command, capture_output=True, text=True, timeout=PATIENCE_S, check=False
-        )
+        return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
 
     def request(self, name, *options):
         """Returns the operator's address if it is for one, the request's file, and a file for the response."""
-        request, response = (
-            self.folder / f"{name}.{kind}" for kind in ("request", "response")
-        )
+        request, response = (self.folder / f"{name}.{kind}" for kind in ("request", "response"))
         made = self.run("request", "--out", request, *options)
         assert made.returncode == 0, made.stderr
         response.unlink(missing_ok=True)
@@ -153,10 +101,7 @@ class Meter:
 
     def deliver(self, post, operator=None, gateway=None, relay=False):
         """Sends the report, and polls until a response is signed. Returns the file that holds it."""
-        target, reading = (
-            ["--operator", operator] * bool(operator) + ["--relay"] * relay,
-            ["--wh", 420],
-        )
+        target, reading = ["--operator", operator] * bool(operator) + ["--relay"] * relay, ["--wh", 420]
         deadline, answers = time.monotonic() + PATIENCE_S, []
         # One poll is made even if the first answer is final, so that both kinds of request are always tried.
         while len(answers) < 2 or "signed by" not in answers[-1]:
@@ -164,9 +109,7 @@ class Meter:
             uri, request, response = self.request(operator, *target, *reading)
             post(gateway or uri, request, response)
             answers.append(self.run("response", response).stdout)
-            reading = (
-                ["--wh", 420] if re.search("send it again|busy", answers[-1]) else []
-            )
+            reading = ["--wh", 420] if re.search("send it again|busy", answers[-1]) else []
             time.sleep(0.3)
         return response
 
@@ -175,29 +118,10 @@ class Meter:
         verified = self.run("response", *responses)
         assert verified.returncode == 0, verified.stdout
         receipt = self.home / f"receipts/{self.interval}.json"
-        audit = [
-            GRIDSUM,
-            "audit",
-            "--committee",
-            self.committee.file,
-            "--wait",
-            "180",
-            "--receipt",
-            receipt,
-            "--json",
-        ]
-        audited = subprocess.run(
-            audit, capture_output=True, text=True, timeout=PATIENCE_S, check=True
-        )
-        assert [it["outcome"] for it in json.loads(audited.stdout)["receipts"]] == [
-            "saved"
-        ]
-        return {
-            int(number)
-            for number in re.findall(
-                r"saved, signed by operator (\d+)", verified.stdout
-            )
-        }
+        audit = [GRIDSUM, "audit", "--committee", self.committee.file, "--wait", "180", "--receipt", receipt, "--json"]
+        audited = subprocess.run(audit, capture_output=True, text=True, timeout=PATIENCE_S, check=True)
+        assert [it["outcome"] for it in json.loads(audited.stdout)["receipts"]] == ["saved"]
+        return {int(number) for number in re.findall(r"saved, signed by operator (\d+)", verified.stdout)}
 
 
 @pytest.fixture(scope="module")
@@ -208,23 +132,10 @@ def gateway(committee):
 
 @contextmanager
 def run_gateway(committee):
-    command = [
-        GRIDSUM,
-        "gateway",
-        "--committee",
-        committee.file,
-        "--listen",
-        "127.0.0.1:0",
-    ]
-    with subprocess.Popen(
-        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-    ) as process:
+    command = [GRIDSUM, "gateway", "--committee", committee.file, "--listen", "127.0.0.1:0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
         try:
-            address = next(
-                found
-                for line in process.stdout
-                if (found := re.search(r"listening on http://(\S+)", line))
-            )
+            address = next(found for line in process.stdout if (found := re.search(r"listening on http://(\S+)", line)))
             yield f"coap://{address[1]}/r"
         finally:
             process.terminate()
@@ -234,9 +145,7 @@ def run_gateway(committee):
 def test_a_report_goes_to_each_operator_and_brings_its_ack(committee, tmp_path, post):
     meter = Meter(committee, tmp_path)
     with ThreadPoolExecutor(len(OPERATORS)) as pool:
-        responses = list(
-            pool.map(lambda operator: meter.deliver(post, operator), OPERATORS)
-        )
+        responses = list(pool.map(lambda operator: meter.deliver(post, operator), OPERATORS))
     assert meter.run("response", *responses[:4]).returncode == 3
     assert meter.assert_saved(responses) == set(OPERATORS)
 
@@ -247,19 +156,14 @@ def test_a_report_goes_to_each_operator_and_brings_its_ack(committee, tmp_path, 
 
 
 @pytest.mark.parametrize("post", [libcoap, python_aiocoap])
-def test_a_parcel_goes_to_a_gateway_and_brings_its_receipt(
-    committee, gateway, tmp_path, post
-):
+def test_a_parcel_goes_to_a_gateway_and_brings_its_receipt(committee, gateway, tmp_path, post):
     meter = Meter(committee, tmp_path)
     assert len(meter.assert_saved([meter.deliver(post, gateway=gateway)])) == 5
 
 
 def test_a_parcel_goes_to_a_relay_and_brings_its_receipt(committee, tmp_path):
     meter = Meter(committee, tmp_path)
-    assert (
-        len(meter.assert_saved([meter.deliver(python_aiocoap, operator=3, relay=True)]))
-        == 5
-    )
+    assert len(meter.assert_saved([meter.deliver(python_aiocoap, operator=3, relay=True)])) == 5
 
 
 @pytest.fixture(scope="module")
@@ -290,31 +194,16 @@ def three_nodes_paused(committee):
 
 
 @pytest.mark.parametrize(
-    "clients",
-    [(python_aiocoap, libcoap), (aiocoap_observing, libcoap_observing)],
-    ids=["post", "observe"],
+    "clients", [(python_aiocoap, libcoap), (aiocoap_observing, libcoap_observing)], ids=["post", "observe"]
 )
-def test_a_slow_receipt_comes_from_one_request_and_no_poll(
-    own_committee, tmp_path, clients
-):
+def test_a_slow_receipt_comes_from_one_request_and_no_poll(own_committee, tmp_path, clients):
     """Each client asks a relay and a gateway of its own."""
     with ExitStack() as stack, ThreadPoolExecutor(2 * len(clients)) as pool:
         gateways = [stack.enter_context(run_gateway(own_committee)) for _ in clients]
         meter, exchanges = Meter(own_committee, tmp_path), []
-        for number, (client, gateway) in enumerate(
-            zip(clients, gateways, strict=True), 1
-        ):
-            exchanges.append(
-                (
-                    client,
-                    *meter.request(
-                        f"relay{number}", "--wh", 420, "--operator", number, "--relay"
-                    ),
-                )
-            )
-            exchanges.append(
-                (client, gateway, *meter.request(f"gateway{number}", "--wh", 420)[1:])
-            )
+        for number, (client, gateway) in enumerate(zip(clients, gateways, strict=True), 1):
+            exchanges.append((client, *meter.request(f"relay{number}", "--wh", 420, "--operator", number, "--relay")))
+            exchanges.append((client, gateway, *meter.request(f"gateway{number}", "--wh", 420)[1:]))
         with three_nodes_paused(own_committee):
             calls = [pool.submit(*exchange) for exchange in exchanges]
             time.sleep(STALL_S)

@@ -40,49 +40,27 @@ def install_from_the_archive(machine):
 def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
     utility, *operators = machines
     assert commands("docs/installing.md", "On Debian or Ubuntu") == [INSTALL]
-    at_once(
-        lambda it: (
-            install_from_the_archive(it)
-            if it is operators[-1]
-            else install(it, release())
-        ),
-        machines,
-    )
+    at_once(lambda it: install_from_the_archive(it) if it is operators[-1] else install(it, release()), machines)
     utility.download(release(), "gridsum-meter_*.deb")
-    install_meter, enrol_meter, start_meter = commands(
-        "docs/meters.md", "On a Raspberry Pi"
-    )[:3]
+    install_meter, enrol_meter, start_meter = commands("docs/meters.md", "On a Raspberry Pi")[:3]
     utility.run(install_meter)
     utility.run(f"({enrol_meter}) >meters.csv")
     utility.run(
         f"for m in $(seq {METERS}); do gridsum-meter init --dir m$m --meter $m --district Harbour; done >>meters.csv"
     )
 
-    utility.run(
-        "gridsum-meter init --dir slip --meter 99 --district Habour >>meters.csv"
-    )
+    utility.run("gridsum-meter init --dir slip --meter 99 --district Habour >>meters.csv")
 
     for operator in operators:
-        (operator.home / "register.csv").write_text(
-            (utility.home / "meters.csv").read_text()
-        )
+        (operator.home / "register.csv").write_text((utility.home / "meters.csv").read_text())
         operator.run("install -m 644 register.csv /etc/gridsum/")
     first_close = hold_the_ceremony(utility, operators)
     assert 'is it "Harbour"?' in (utility.home / "host.log").read_text()
     for as_root in (JOIN, "gridsum node --check --config /etc/gridsum/node.toml"):
-        assert "as the node's user" in operators[0].run(
-            as_root.replace("runuser -u gridsum -- ", ""), code=3
-        )
-    at_once(
-        lambda it, host: it.run(filled_in(START, {HOSTS[1]: host}) + READY),
-        operators,
-        HOSTS[1:],
-    )
+        assert "as the node's user" in operators[0].run(as_root.replace("runuser -u gridsum -- ", ""), code=3)
+    at_once(lambda it, host: it.run(filled_in(START, {HOSTS[1]: host}) + READY), operators, HOSTS[1:])
 
-    authorities = [
-        (operator.files / "etc/gridsum/tls/ca.pem").read_text()
-        for operator in operators
-    ]
+    authorities = [(operator.files / "etc/gridsum/tls/ca.pem").read_text() for operator in operators]
     (utility.home / "authorities.pem").write_text("".join(authorities))
     (operators[0].home / "authorities.pem").write_text("".join(authorities))
     operators[0].run(TRUST)
@@ -100,12 +78,8 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
 
     interval = int(time.time() - first_close) // 2 + 2
     submit = f"gridsum-meter submit --dir m{{}} --wh {{}} --interval {interval} --gateway http://utility.example:7300"
-    utility.run(
-        f"{trusting}seq {METERS} | xargs -P {METERS} -I {{}} {submit} --no-direct"
-    )
-    total = utility.run(
-        f"{trusting}gridsum totals --interval {interval} --district Harbour --wait 200 --json"
-    )
+    utility.run(f"{trusting}seq {METERS} | xargs -P {METERS} -I {{}} {submit} --no-direct")
+    total = utility.run(f"{trusting}gridsum totals --interval {interval} --district Harbour --wait 200 --json")
     assert f'"net_wh":{METERS * (METERS + 1) // 2},' in total.replace(" ", "")
     for service in ("gateway", "office", "meter"):
         utility.run(f"systemctl is-active gridsum-{service}")
@@ -116,64 +90,33 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
 
 def check_what_the_mirror_may_open(operator):
     """The stand-in for systemd has no sandbox, so this shows what the files' modes alone allow."""
-    assert (
-        operator.run("stat --format %U /proc/$(cat /run/gridsum-mirror)")
-        == "gridsum-mirror\n"
-    )
-    files = operator.run(
-        "find /var/lib/gridsum/keys /var/lib/gridsum/data -type f"
-    ).split()
+    assert operator.run("stat --format %U /proc/$(cat /run/gridsum-mirror)") == "gridsum-mirror\n"
+    files = operator.run("find /var/lib/gridsum/keys /var/lib/gridsum/data -type f").split()
     as_mirror = "runuser -u gridsum-mirror -g gridsum-mirror -G gridsum --"
     tries = f"for file in {' '.join(files)}; do if test -r $file || test -w $file; then echo $file; fi; done"
     opened = operator.run(f"{as_mirror} sh -c '{tries}'").split()
     for secret in ("keys/operator.key", "data/pads/", "data/store/spool-"):
         assert any(secret in file for file in files), f"there is no {secret} to try"
-    assert opened and all(
-        file.startswith("/var/lib/gridsum/data/public/") for file in opened
-    ), opened
+    assert opened and all(file.startswith("/var/lib/gridsum/data/public/") for file in opened), opened
     operator.run(f"{as_mirror} touch /var/lib/gridsum/data/public/index", code=1)
 
 
 def hold_the_ceremony(utility, operators):
     """Returns the first close. The intervals are short, so that a total comes soon."""
-    (host,) = (
-        block
-        for block in commands("docs/ceremony.md", "The steps")
-        if "ceremony host" in block
-    )
+    (host,) = (block for block in commands("docs/ceremony.md", "The steps") if "ceremony host" in block)
     first_close = int(time.time()) // 2 * 2 + 6
     terms = f"{datetime.fromtimestamp(first_close, UTC):%FT%TZ} --interval 2s --cutoff 8s --window 1s"
-    relay = utility.start(
-        filled_in(host, {"2027-03-01T00:15:00Z": terms}), log="host.log"
-    )
+    relay = utility.start(filled_in(host, {"2027-03-01T00:15:00Z": terms}), log="host.log")
     invitation = utility.shows("host.log", r"ceremony join \S+/(\S+)\s")
     joining = [
-        operator.start(
-            filled_in(
-                JOIN, {"INVITATION": invitation, "North Grid": name, HOSTS[1]: name}
-            ),
-            log="join.log",
-        )
+        operator.start(filled_in(JOIN, {"INVITATION": invitation, "North Grid": name, HOSTS[1]: name}), log="join.log")
         for operator, name in zip(operators, HOSTS[1:], strict=True)
     ]
-    number = {
-        operator: operator.shows("join.log", r"You are operator (\d)")
-        for operator in operators
-    }
-    codes = {
-        number[operator]: operator.shows("join.log", r"your code: (.*\n)")
-        for operator in operators
-    }
+    number = {operator: operator.shows("join.log", r"You are operator (\d)") for operator in operators}
+    codes = {number[operator]: operator.shows("join.log", r"your code: (.*\n)") for operator in operators}
 
     def roll_call(operator, join):
-        operator.finish(
-            join,
-            typed="".join(
-                code
-                for whose, code in sorted(codes.items())
-                if whose != number[operator]
-            ),
-        )
+        operator.finish(join, typed="".join(code for whose, code in sorted(codes.items()) if whose != number[operator]))
 
     at_once(roll_call, operators, joining)
     utility.finish(relay)
@@ -183,13 +126,9 @@ def hold_the_ceremony(utility, operators):
 def test_a_rolling_upgrade_under_load_keeps_every_promise(machines):
     """From the release in $GRIDSUM_PREVIOUS, or else from this one to itself. Each restart is in mid-burst."""
     previous = Path(os.environ.get("GRIDSUM_PREVIOUS", release()))
-    version = json.loads(next(previous.glob("*.cdx.json")).read_text())["metadata"][
-        "component"
-    ]["version"]
+    version = json.loads(next(previous.glob("*.cdx.json")).read_text())["metadata"]["component"]["version"]
     if compatibility(version)[0] != compatibility(VERSION)[0]:
-        pytest.skip(
-            f"the changelog says that {version} cannot share a committee with {VERSION}"
-        )
+        pytest.skip(f"the changelog says that {version} cannot share a committee with {VERSION}")
     utility, *operators = machines
     interval_s, meters = 4, os.environ.get("GRIDSUM_UPGRADE_METERS", 300)
     scenario = f"gridsum-lab scenario --out town --meters {meters} --intervals 8 --interval-s {interval_s} --cutoff-s 5"
@@ -198,14 +137,10 @@ def test_a_rolling_upgrade_under_load_keeps_every_promise(machines):
     def set_up(machine, index):
         install(machine, previous)
         machine.download(previous, "gridsum-lab_*.deb")
-        machine.run(
-            'dpkg --install gridsum-lab_*_"$(dpkg --print-architecture)".deb && rm ./*.deb'
-        )
+        machine.run('dpkg --install gridsum-lab_*_"$(dpkg --print-architecture)".deb && rm ./*.deb')
         machine.run(f"{scenario} --burst spread --window-s {interval_s}")
         machine.run(
-            "gridsum-lab fleet town --part 0/1 --state state --prepare-only"
-            if index < 0
-            else f"{prepare} {index}"
+            "gridsum-lab fleet town --part 0/1 --state state --prepare-only" if index < 0 else f"{prepare} {index}"
         )
         machine.download(release(), "gridsum_*.deb")
 
@@ -222,24 +157,17 @@ def test_a_rolling_upgrade_under_load_keeps_every_promise(machines):
     committee = f"--committee http://{HOSTS[1]}:7400"
     observe = f"gridsum-lab lab observe town {committee} --out record --gather 127.0.0.1:7500 --parts 1"
     fleet = f"gridsum-lab fleet town --part 0/1 --state state {committee} --out part --upload http://127.0.0.1:7500"
-    load = [
-        utility.start(observe, log="observe.log"),
-        utility.start(fleet, log="fleet.log"),
-    ]
+    load = [utility.start(observe, log="observe.log"), utility.start(fleet, log="fleet.log")]
 
     # Apt would take the same version for no upgrade.
-    (check, unpack, *restart) = filled_in(
-        UPGRADE, {"install": "install --reinstall --yes"}
-    ).splitlines()
+    (check, unpack, *restart) = filled_in(UPGRADE, {"install": "install --reinstall --yes"}).splitlines()
     for said in at_once(lambda operator: operator.run(f"{check}\n{unpack}"), operators):
         assert "gridsum-node.service still runs the old version" in said
     for turn, operator in enumerate(operators):
         time.sleep(max(0, zero + turn * interval_s + 1 - time.time()))
         operator.run("\n".join(restart))
         operator.run("test /proc/$(cat /run/gridsum-node)/exe -ef /usr/bin/gridsum")
-        print(
-            f"operator {turn + 1} is back {time.time() - zero:.1f} s into {8 * interval_s} s of load"
-        )
+        print(f"operator {turn + 1} is back {time.time() - zero:.1f} s into {8 * interval_s} s of load")
 
     for process in load:
         utility.finish(process)
@@ -251,7 +179,5 @@ def test_a_rolling_upgrade_under_load_keeps_every_promise(machines):
 
     # The scenario's other meters die in mid-send.
     assert (
-        readings("part/outcomes-0.csv", "outcome", "saved")
-        >= readings("town/readings.csv", "behaviour", "ok")
-        > set()
+        readings("part/outcomes-0.csv", "outcome", "saved") >= readings("town/readings.csv", "behaviour", "ok") > set()
     )

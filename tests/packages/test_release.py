@@ -23,24 +23,14 @@ def machine(tmp_path):
 
 
 def test_the_checksums_cover_every_file():
-    listed = subprocess.check_output(
-        ["sha256sum", "--check", "SHA256SUMS"], cwd=release(), text=True
-    )
-    assert set(re.findall(r"(\S+): OK", listed)) == {
-        path.name for path in release().iterdir()
-    } - {"SHA256SUMS"}
+    listed = subprocess.check_output(["sha256sum", "--check", "SHA256SUMS"], cwd=release(), text=True)
+    assert set(re.findall(r"(\S+): OK", listed)) == {path.name for path in release().iterdir()} - {"SHA256SUMS"}
 
 
-@pytest.mark.skipif(
-    "GRIDSUM_DIST" in os.environ, reason="scripts/reproduce checks a real release"
-)
+@pytest.mark.skipif("GRIDSUM_DIST" in os.environ, reason="scripts/reproduce checks a real release")
 def test_the_same_programs_give_the_same_packages_at_another_time_and_umask(tmp_path):
     first = (release() / "SHA256SUMS").read_text()
-    package(
-        tmp_path,
-        umask=0o77,
-        env=os.environ | {"TZ": "Asia/Kathmandu", "GRIDSUM_COMMITTEE": "/private"},
-    )
+    package(tmp_path, umask=0o77, env=os.environ | {"TZ": "Asia/Kathmandu", "GRIDSUM_COMMITTEE": "/private"})
     assert (tmp_path / "SHA256SUMS").read_text() == first
 
 
@@ -51,27 +41,20 @@ def test_everything_names_one_version_and_the_changelog_has_its_formats():
         "docs/installing.md": r"localhost/gridsum:(\S+)",
         "CHANGELOG.md": r"^## (\d\S+)",
     }.items():
-        assert (
-            re.search(pattern, (ROOT / path).read_text(), re.MULTILINE)[1] == VERSION
-        ), path
+        assert re.search(pattern, (ROOT / path).read_text(), re.MULTILINE)[1] == VERSION, path
     constants = {
         "service/node/src/net/mod.rs": "PEER_PROTOCOL",
         "core/protocol/src/wire.rs": "VERSION",
         "service/node/src/data_dir.rs": "FORMAT",
     }
-    sources = {
-        name: (ROOT / "crates" / path).read_text() for path, name in constants.items()
-    }
-    assert [
-        re.search(rf"const {name}: \w+ = (\d+)", text)[1]
-        for name, text in sources.items()
-    ] == compatibility(VERSION)
+    sources = {name: (ROOT / "crates" / path).read_text() for path, name in constants.items()}
+    assert [re.search(rf"const {name}: \w+ = (\d+)", text)[1] for name, text in sources.items()] == compatibility(
+        VERSION
+    )
 
 
 def test_the_list_of_dependencies_has_what_ships_and_not_what_only_tests():
-    components = json.loads((release() / f"gridsum-{VERSION}.cdx.json").read_text())[
-        "components"
-    ]
+    components = json.loads((release() / f"gridsum-{VERSION}.cdx.json").read_text())["components"]
     names = {component["name"] for component in components}
     assert names >= {"rustls", "curve25519-dalek", "commonware-consensus", "preact"}
     assert not names & {"proptest", "esbuild", "windows-sys"}
@@ -79,85 +62,39 @@ def test_the_list_of_dependencies_has_what_ships_and_not_what_only_tests():
 
 
 def test_the_wheel_installs_and_imports(tmp_path):
-    pip = [
-        sys.executable,
-        "-m",
-        "pip",
-        "install",
-        "--quiet",
-        "--no-index",
-        "--no-deps",
-        "--target",
-        tmp_path,
-    ]
-    subprocess.run(
-        [*pip, release() / f"gridsum-{VERSION}-py3-none-any.whl"], check=True
-    )
-    where = [
-        sys.executable,
-        "-c",
-        "import gridsum; gridsum.Client; print(gridsum.__file__)",
-    ]
-    assert subprocess.check_output(
-        where, env={"PYTHONPATH": str(tmp_path)}, text=True
-    ).startswith(str(tmp_path))
+    pip = [sys.executable, "-m", "pip", "install", "--quiet", "--no-index", "--no-deps", "--target", tmp_path]
+    subprocess.run([*pip, release() / f"gridsum-{VERSION}-py3-none-any.whl"], check=True)
+    where = [sys.executable, "-c", "import gridsum; gridsum.Client; print(gridsum.__file__)"]
+    assert subprocess.check_output(where, env={"PYTHONPATH": str(tmp_path)}, text=True).startswith(str(tmp_path))
 
 
-def test_the_debian_packages_bring_manuals_and_units_and_a_purge_keeps_the_keys(
-    machine,
-):
+def test_the_debian_packages_bring_manuals_and_units_and_a_purge_keeps_the_keys(machine):
     machine.download(release(), "*.deb")
     machine.run('apt-get install ./*_"$(dpkg --print-architecture)".deb')
     for program in ("gridsum", "gridsum-meter", "gridsum-lab"):
-        assert (
-            machine.run(f"dpkg --verify {program} && {program} --version")
-            == f"{program} {VERSION}\n"
-        )
+        assert machine.run(f"dpkg --verify {program} && {program} --version") == f"{program} {VERSION}\n"
     assert "--peer-address" in machine.run("man gridsum-ceremony-join")
     complete = "COMP_WORDS=(gridsum cere) COMP_CWORD=1; _gridsum gridsum cere gridsum; echo $COMPREPLY"
-    assert (
-        machine.run(
-            f"source /usr/share/bash-completion/completions/gridsum; {complete}"
-        )
-        == "ceremony\n"
-    )
-    units = [
-        f"gridsum-{service}.service"
-        for service in ("node", "mirror", "gateway", "office", "meter", "rotate")
-    ]
+    assert machine.run(f"source /usr/share/bash-completion/completions/gridsum; {complete}") == "ceremony\n"
+    units = [f"gridsum-{service}.service" for service in ("node", "mirror", "gateway", "office", "meter", "rotate")]
     units.append("gridsum-rotate.timer")
     assert "gridsum" not in machine.run(f"systemd-analyze verify {' '.join(units)}")
 
-    machine.run(
-        "touch /var/lib/gridsum/key && apt-get purge --yes gridsum gridsum-meter gridsum-lab"
-    )
-    machine.run(
-        "test -e /var/lib/gridsum/key -a ! -e /usr/bin/gridsum -a ! -e /etc/gridsum/node.toml"
-    )
+    machine.run("touch /var/lib/gridsum/key && apt-get purge --yes gridsum gridsum-meter gridsum-lab")
+    machine.run("test -e /var/lib/gridsum/key -a ! -e /usr/bin/gridsum -a ! -e /etc/gridsum/node.toml")
 
 
 def test_the_image_is_sound_and_runs_with_nothing_but_its_own_files(machine):
-    with tarfile.open(
-        release() / f"gridsum-{VERSION}-{ARCHITECTURE}-image.tar"
-    ) as image:
+    with tarfile.open(release() / f"gridsum-{VERSION}-{ARCHITECTURE}-image.tar") as image:
 
         def blob(descriptor):
-            content = image.extractfile(
-                "blobs/" + descriptor["digest"].replace(":", "/")
-            ).read()
-            assert (
-                descriptor["digest"] == f"sha256:{hashlib.sha256(content).hexdigest()}"
-            )
+            content = image.extractfile("blobs/" + descriptor["digest"].replace(":", "/")).read()
+            assert descriptor["digest"] == f"sha256:{hashlib.sha256(content).hexdigest()}"
             assert descriptor["size"] == len(content)
             return content
 
-        manifest = json.loads(
-            blob(json.load(image.extractfile("index.json"))["manifests"][0])
-        )
-        config, (layer,) = (
-            json.loads(blob(manifest["config"]))["config"],
-            manifest["layers"],
-        )
+        manifest = json.loads(blob(json.load(image.extractfile("index.json"))["manifests"][0]))
+        config, (layer,) = json.loads(blob(manifest["config"]))["config"], manifest["layers"]
         (machine.home / "layer").write_bytes(blob(layer))
     # An engine provides /dev and /proc.
     machine.run("mkdir -p /image/{dev,proc} && tar -xf layer -C /image")
@@ -176,14 +113,10 @@ def test_the_image_is_sound_and_runs_with_nothing_but_its_own_files(machine):
         {run.replace(config["User"], "7101:7100")} mirror --config /var/lib/gridsum/node/node.toml &>mirror.log &
         curl --fail --silent --retry 100 --retry-delay 1 --retry-all-errors http://utility.example:7400/healthz
     """)
-    assert "/var/lib/gridsum/committee.toml" in machine.run(
-        f"{run} {' '.join(config['Cmd'])}", code=3
-    )
+    assert "/var/lib/gridsum/committee.toml" in machine.run(f"{run} {' '.join(config['Cmd'])}", code=3)
 
 
-@pytest.mark.parametrize(
-    "command", commands("README.md", "gridsum")[0].strip().splitlines()
-)
+@pytest.mark.parametrize("command", commands("README.md", "gridsum")[0].strip().splitlines())
 def test_without_compilers_the_readme_installs_them_or_says_how(machine, command):
     def attempt(rust_offered, as_user=""):
         """Apt is played by a script, which installs programs that only say how they were called."""
@@ -200,24 +133,10 @@ def test_without_compilers_the_readme_installs_them_or_says_how(machine, command
         return machine.start(f"cd /src && {as_user} {command}")
 
     machine.run("rm -f /usr/bin/{cc,cargo,rustc,rustup,sudo} && mkdir -p /src")
-    subprocess.run(
-        ["cp", "-r", ROOT / "scripts", ROOT / "Cargo.toml", machine.files / "src"],
-        check=True,
-    )
-    machine.run(
-        "chmod -R a+rX /src && echo 'echo .tools/venv' >/src/scripts/install-python"
-    )
+    subprocess.run(["cp", "-r", ROOT / "scripts", ROOT / "Cargo.toml", machine.files / "src"], check=True)
+    machine.run("chmod -R a+rX /src && echo 'echo .tools/venv' >/src/scripts/install-python")
 
-    assert "apt-get install gcc libc6-dev" in machine.finish(
-        attempt("1.99.0", "runuser -u nobody --"), code=1
-    )
+    assert "apt-get install gcc libc6-dev" in machine.finish(attempt("1.99.0", "runuser -u nobody --"), code=1)
     too_old = machine.finish(attempt("1.85.0+dfsg3-1"), code=1)
-    assert (
-        re.search("apt-get install .* gcc libc6-dev", too_old)
-        and "https://sh.rustup.rs | sh" in too_old
-    )
-    assert re.search(
-        "^cargo (run|test) ",
-        machine.finish(attempt("1.99.0+dfsg1-1"), code=7),
-        re.MULTILINE,
-    )
+    assert re.search("apt-get install .* gcc libc6-dev", too_old) and "https://sh.rustup.rs | sh" in too_old
+    assert re.search("^cargo (run|test) ", machine.finish(attempt("1.99.0+dfsg1-1"), code=7), re.MULTILINE)
