@@ -36,7 +36,7 @@ class Model(Conditions):
         "find_again": (OPERATOR, REPORT),
     }
 
-    # Reports arrive: admission/mod.rs and sync/fetching.rs.
+    # Reports arrive: admission/mod.rs and sync/reports/fetcher.rs.
 
     def admit(self, me, report):
         """A report arrives on time. It is stored if its meter's place is free."""

@@ -1,6 +1,7 @@
 //! What the consensus engine needs from a round: proposals to make, and opinions on those of others.
 
 use crate::lanes::Lanes;
+use crate::message::Status;
 use crate::sync::Backfill;
 use crate::{Action, Context, Decision, Handled, Message, Misbehaviour, Record, ensure};
 use bytes::Bytes;
@@ -131,6 +132,12 @@ impl Agreement {
         self.decision = Some(decision);
     }
 
+    /// The certificate of the decision, if a peer's status shows that it lacks one that this operator has.
+    pub fn missed_by(&self, status: &Status) -> Option<Message> {
+        let decision = self.decision.as_ref().filter(|_| !status.decided)?;
+        Some(Message::Certificate(decision.certificate.clone()))
+    }
+
     pub fn receive_certificate(&self, certificate: Bytes, cx: &mut Context) -> Handled {
         ensure(self.decision.is_none(), Misbehaviour::Unneeded)?;
         cx.act(Action::CheckCertificate(certificate));
@@ -171,10 +178,10 @@ impl Agreement {
 /// A quorum of resolved seals, preferring those that will cost the voters no backfill.
 fn choose_seals(backfill: &Backfill, lanes: &Lanes, cx: &Context) -> Option<Vec<Batch>> {
     let mut resolved: Vec<_> = backfill.resolved().collect();
-    resolved.sort_by_key(|reach| (lanes.lane(reach.seal.author).frozen, reach.strays));
+    resolved.sort_by_key(|known| (lanes.lane(known.seal.author).frozen, known.reaches_unfollowed));
     let mut by_author = BTreeMap::new();
-    for reach in resolved {
-        by_author.entry(reach.seal.author).or_insert(&reach.seal);
+    for known in resolved {
+        by_author.entry(known.seal.author).or_insert(&known.seal);
         if by_author.len() == cx.threshold.quorum() {
             return Some(by_author.into_values().cloned().collect());
         }

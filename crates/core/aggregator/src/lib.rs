@@ -14,20 +14,20 @@
 //! | its turn, or three passes for it | verify this operator's share; and the signature and range proof, unless three have passed it | `verify/` |
 //! | a good report | add it to the running sums, and *pass* it in the lane: one for each meter, ever | `verify/` |
 //! | a bad report that another lane passed | *fail* it in the lane | `verify/` |
-//! | a peer's next batch | follow it; fetch and verify the reports that it names and no meter brings | `lanes.rs`, `sync/` |
+//! | a peer's next batch | follow it; fetch and verify the reports that it names and no meter brings | `lanes.rs`, `sync/lanes/`, `sync/reports/` |
 //! | five passes, which *certify* a report | ack it, unless this operator has sealed | `admission/` |
-//! | two batches in one place of a lane | follow that lane no further, and publish the proof | `sync/` |
+//! | two batches in one place of a lane | follow that lane no further, and publish the proof | `sync/lanes/forks.rs` |
 //! | the cutoff, with all that came by then verified | *end* the lane | `round.rs` |
 //! | after the end, a pass whose report is gone and does not come back | declare it *lost* in the lane | `losses.rs` |
 //! | five ended lanes, whose every pass is certified, invalid, in conflict or declared lost | *seal*: sign the head of every lane | `lanes.rs` |
 //! | a person's command, after the end | seal at once, and exchange seals with peers whose lanes are not followed | `forced_seal.rs` |
-//! | a seal | backfill the batches that it reaches | `sync/` |
+//! | a seal | backfill the batches that it reaches | `sync/lanes/backfill.rs` |
 //! | five such seals, with those batches | propose them, or vote for them, in the consensus engine | `agreement.rs` |
 //! | the decision | list each report with five passers in those batches, correct the sums to match, and answer all who wait | `totals/` |
 //! | the corrected sums of all this operator's workers | send peers its shares of the totals that the privacy rule allows | `totals/opening/` |
 //! | three shares that fit their commitments | reconstruct the totals and sign them; with five signatures, publish | `totals/opening/` |
 //! | a peer's status | ask for what this operator lacks, and resend what the peer does | `sync/` |
-//! | a restart | replay the log, sum again what the lane has passed, and sign nothing until four peers confirm that the log is whole | `totals/`, `sync/` |
+//! | a restart | replay the log, sum again what the lane has passed, and sign nothing until four peers confirm that the log is whole | `totals/`, `sync/recovery.rs` |
 //!
 //! Links may lose any message. One that is of no use is dropped for a named [`Misbehaviour`].
 //!

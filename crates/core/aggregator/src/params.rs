@@ -42,8 +42,11 @@ pub(crate) const WAITING_BYTES_MAX: usize = 16 << 20;
 pub(crate) const WINDOW_GROWTH_MAX: usize = 8;
 /// One part in this many of the floor is too little to matter to any link.
 const TRICKLE_SHARE: usize = 8;
-/// Overtaken reports that come at one part in this many of the best rate seen show a full link.
-pub(crate) const BEHIND_SHARE: usize = 3;
+/// A link is congested if reports that peers have already passed arrive faster than the peak arrival rate divided by
+/// this number. `sync/reports/congestion.rs` explains.
+pub(crate) const CONGESTION_DIVISOR: usize = 3;
+/// A peer is taken to be alive for the time of this many statuses after its last.
+pub(crate) const ALIVE_STATUSES: u64 = 10;
 /// This many requests for a branch go to its sealers first, however slow the links. That is enough for a usual fork.
 pub(crate) const SEALER_REQUESTS: u32 = 6;
 /// After this many requests, a branch that only an abandoned proposal reaches is left alone.

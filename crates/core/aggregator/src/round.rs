@@ -8,9 +8,10 @@ use crate::forced_seal::ForcedSeal;
 use crate::job::{Outcome, Task};
 use crate::lanes::{Lane, Lanes, News};
 use crate::losses::Losses;
+use crate::message::Status;
 use crate::params::{DEFERRED_LEAD_MS, JOBS_PER_SERVICE, SHORT_TICKS_LEAD_MS};
 use crate::reports::{Key, Located, Place, ReportIndex, Table};
-use crate::sync::{Local, Synchronizer};
+use crate::sync::{Local, RoundState, Synchronizer, may_write_between_ticks};
 use crate::totals::Totals;
 use crate::verify::Verifier;
 use crate::{
@@ -20,7 +21,7 @@ use crate::{Peer, Phase, Progress, Record, Seat, Stage, Tuning};
 use bytes::Bytes;
 use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::lane::{Body, Proposal};
-use gridsum_protocol::{Interval, OperatorSet, UnixMs};
+use gridsum_protocol::{Interval, Operator, OperatorSet, UnixMs};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng};
 use std::sync::Arc;
@@ -84,7 +85,7 @@ impl Round {
     pub fn replay(&mut self, record: Record) {
         assert!(!self.cx.clock.is_running(), "the log is replayed before the first event");
         self.stage = Stage::Recovering;
-        self.sync.doubt_disk();
+        self.sync.recovery.doubt_disk();
         match record {
             Record::Stored { chunk, origin, due, reports } => {
                 for (key, place) in self.log.replay(chunk, &reports, &mut self.table) {
@@ -95,7 +96,7 @@ impl Round {
                 if self.lanes.lane(batch.author).head() == batch.previous {
                     let head = batch.head(&self.cx.scope);
                     self.lanes.apply(head, &batch, &mut self.table);
-                    self.sync.want_mentioned(self.lanes.get(&head), &self.table, &self.cx);
+                    self.sync.fetcher.want_mentioned(self.lanes.get(&head), &self.table, &self.cx);
                     self.spread_news();
                 }
             }
@@ -103,7 +104,7 @@ impl Round {
                 self.lanes.keep(batch.head(&self.cx.scope), &batch);
             }
             Record::Proposed(proposal) if self.check_proposal(&proposal).is_ok() => {
-                self.agreement.keep(proposal, &mut self.sync.backfill, &self.lanes, &self.cx);
+                self.agreement.keep(proposal, &mut self.sync.lanes.backfill, &self.lanes, &self.cx);
             }
             Record::Decided(decision) => self.agreement.restore(decision),
             Record::Followed(_) | Record::Backfilled(_) | Record::Proposed(_) => {}
@@ -133,7 +134,7 @@ impl Round {
                 self.receive(from, message).unwrap_or_else(|why| self.cx.blame(why))
             }
             Event::Done(done) => self.finish(done),
-            Event::Lead => self.agreement.lead(&mut self.sync.backfill, &self.lanes, &mut self.cx),
+            Event::Lead => self.agreement.lead(&mut self.sync.lanes.backfill, &self.lanes, &mut self.cx),
             Event::Examine(digest) => self.agreement.examine(digest),
             Event::Decided(decision) => self.agreement.decide(decision, &mut self.cx),
             Event::ForceSeal => self.force_seal(),
@@ -203,8 +204,10 @@ impl Round {
         match self.stage {
             Stage::Listed => self.totals.phase(&self.cx),
             _ if self.agreement.decision().is_some() => (Phase::Counting, others),
-            Stage::Recovering => (Phase::Recovering, self.sync.confirmers(&self.lanes, false, &self.cx)),
-            _ if self.agreement.has_started() => (Phase::Deciding, self.sync.alive(&self.cx)),
+            Stage::Recovering => {
+                (Phase::Recovering, self.sync.recovery.confirmers(&self.lanes, false, &self.cx))
+            }
+            _ if self.agreement.has_started() => (Phase::Deciding, self.sync.statuses.alive(&self.cx)),
             Stage::Sealed => (Phase::Sealed, self.lanes.those(|lane| lane.sealed)),
             _ if self.own_lane().has_ended() => (Phase::Settling, self.lanes.those(Lane::is_settled)),
             _ if !self.admission.is_open() => (Phase::Judging, others),
@@ -218,7 +221,7 @@ impl Round {
     fn admit(&mut self, arrivals: &[Arrival], until: UnixMs) {
         let admitted = self.admission.select(arrivals, self.stage, &mut self.table);
         self.cx.counters.admitted += admitted.len() as u64;
-        self.with_sync(|sync, local| sync.note_admitted(&admitted, local));
+        self.sync.note_admitted(&admitted, &self.lanes, &self.table, &self.cx);
         for arrival in arrivals.iter().filter(|arrival| arrival.relaying == Some(Relaying::Begun)) {
             let position =
                 admitted.binary_search_by_key(&arrival.entry.slot, |(key, _)| self.table[*key].slot);
@@ -245,7 +248,8 @@ impl Round {
         if let Some(forced) = self.forced_seal.as_mut().filter(|_| self.stage == Stage::Sealed) {
             forced.send(&self.lanes, &self.table, &mut self.cx);
         }
-        self.with_sync(Synchronizer::tick);
+        let heard = self.totals.heard();
+        self.with_sync(|sync, local| sync.tick(heard, local));
         self.lanes.settle(&self.table);
         if self.verifier.backlog() == 0 && !self.agreement.has_started() {
             self.totals.extend_draft(&mut self.table, &self.cx);
@@ -264,6 +268,7 @@ impl Round {
         let from = from.operator;
         match message {
             Message::Tally(_) => return Err(Misbehaviour::Misdirected),
+            Message::Status(status) => self.receive_status(from, status)?,
             Message::Sums(sums) => self.totals.lead()?.receive_sums(from, sums)?,
             Message::Endorsed(summary, signature) => {
                 let by = Endorsement { operator: from, signature };
@@ -275,12 +280,12 @@ impl Round {
             Message::Proposal(_) if self.stage == Stage::Listed => return Err(Misbehaviour::Unneeded),
             Message::Proposal(proposal) => {
                 self.check_proposal(&proposal)?;
-                self.sync.receive_proposal(from, proposal, &self.cx);
+                self.sync.proposals.keep(from, proposal, &self.cx);
             }
             Message::Seal(seal) => {
                 let forced = self.forced_seal.as_mut().ok_or(Misbehaviour::Unneeded)?;
                 let (held, committee) = ((&self.lanes, &self.table), &self.seat.committee);
-                forced.take((from, &seal), &mut self.sync.backfill, held, committee, &self.cx)?
+                forced.take((from, &seal), &mut self.sync.lanes.backfill, held, committee, &self.cx)?
             }
             Message::WantProposal(digest) => {
                 let proposal = self.agreement.proposal(&digest).ok_or(Misbehaviour::Unanswerable)?;
@@ -289,6 +294,15 @@ impl Round {
             message => self.with_sync(|sync, local| sync.receive(from, message, local))?,
         }
         Ok(())
+    }
+
+    /// A status is how a peer's loss of the decision, of this operator's sums or of its signature comes to light.
+    fn receive_status(&mut self, from: Operator, status: Status) -> Handled {
+        let missed = |status: &Status| {
+            self.agreement.missed_by(status).into_iter().chain(self.totals.missed_by(status)).collect()
+        };
+        let held = (&self.lanes, self.agreement.decision().is_some());
+        self.sync.receive_status(from, status, missed, held, &mut self.cx)
     }
 
     fn force_seal(&mut self) {
@@ -305,7 +319,8 @@ impl Round {
     fn finish(&mut self, Done { outcome, unreadable }: Done) {
         match outcome {
             Outcome::Received { from, request, reports, signed } => {
-                let fetched = self.with_sync(|sync, local| sync.take_fetched(from, reports, &signed, local));
+                let fetched =
+                    self.sync.fetcher.take_fetched(from, reports, &signed, &mut self.table, &mut self.cx);
                 self.store(fetched, Origin::Peer);
                 self.with_sync(|sync, local| sync.finish_fetch(request, local));
             }
@@ -341,7 +356,8 @@ impl Round {
         if !self.stage.takes_part() {
             return None;
         }
-        self.verifier.note_lane(self.own_lane().head().entries, self.sync.own_entries_followed(&self.cx));
+        let followed = self.sync.statuses.own_entries_followed(&self.cx);
+        self.verifier.note_lane(self.own_lane().head().entries, followed);
         let checks = self.verifier.next_checks(self.admission.is_open(), &mut self.table, &mut self.cx)?;
         Some(Task::Verify(checks, self.totals.accumulators.lend()))
     }
@@ -390,7 +406,7 @@ impl Round {
         self.losses.postpone();
         self.cx.counters.unreadable += 1;
         self.verifier.excuse(key, &mut self.table);
-        self.sync.want(self.table[key].attesters(), key, &self.table, &self.cx);
+        self.sync.fetcher.want(self.table[key].attesters(), key, &self.table, &self.cx);
         self.totals.recount_if_stuck(key, &mut self.table);
     }
 
@@ -411,7 +427,8 @@ impl Round {
     fn append(&mut self, body: Body) {
         assert_ne!(self.stage, Stage::Recovering, "an old disk would fork the lane");
         let batch = self.lanes.append(body, &self.seat.secrets.signing, &mut self.table, &mut self.cx);
-        self.with_sync(|sync, local| sync.announce(batch, local));
+        self.sync.announce(batch, self.state(), &mut self.cx);
+        self.spread_news();
     }
 
     /// Tells the parts what newly followed batches have said.
@@ -431,7 +448,7 @@ impl Round {
                 }
                 News::Failed(key) => self.review(key),
                 // What a seal reaches is backfilled before any proposal names it, since liars can make that large.
-                News::Sealed(head, seal) => self.sync.backfill.add(head, &seal, &self.lanes),
+                News::Sealed(head, seal) => self.sync.lanes.backfill.add(head, &seal, &self.lanes),
             }
         }
     }
@@ -444,12 +461,7 @@ impl Round {
     /// Lends the synchronizer what it works on, and then spreads the news of any batches that it followed.
     fn with_sync<T>(&mut self, work: impl FnOnce(&mut Synchronizer, &mut Local) -> T) -> T {
         let mut local = Local {
-            stage: self.stage,
-            is_admitting: self.admission.is_open(),
-            has_backlog: self.verifier.backlog() > 0,
-            is_voting: self.agreement.has_started() && self.agreement.decision().is_none(),
-            decision: self.agreement.decision(),
-            opening: self.totals.opening(),
+            state: self.state(),
             committee: &self.seat.committee,
             lanes: &mut self.lanes,
             table: &mut self.table,
@@ -458,6 +470,17 @@ impl Round {
         let result = work(&mut self.sync, &mut local);
         self.spread_news();
         result
+    }
+
+    fn state(&self) -> RoundState {
+        let is_decided = self.agreement.decision().is_some();
+        RoundState {
+            stage: self.stage,
+            is_admitting: self.admission.is_open(),
+            has_backlog: self.verifier.backlog() > 0,
+            is_voting: self.agreement.has_started() && !is_decided,
+            is_decided,
+        }
     }
 
     fn own_lane(&self) -> &Lane {
@@ -469,7 +492,7 @@ impl Round {
 impl Round {
     fn advance_stage(&mut self) {
         let is_decided = self.agreement.decision().is_some();
-        if self.stage == Stage::Recovering && self.sync.has_caught_up() {
+        if self.stage == Stage::Recovering && self.sync.recovery.has_caught_up() {
             self.enter(Stage::Saving);
         }
         if self.stage == Stage::Saving && self.own_lane().sealed {
@@ -512,7 +535,7 @@ impl Round {
             return;
         }
         let (has_ended, is_verified) = (self.own_lane().has_ended(), self.verifier.backlog() == 0);
-        if is_verified && (!has_ended || self.with_sync(|sync, local| sync.may_hurry(local))) {
+        if is_verified && (!has_ended || may_write_between_ticks(&self.lanes, &self.cx)) {
             self.attest();
         }
         if !has_ended {
@@ -523,7 +546,7 @@ impl Round {
         }
         if self.stage == Stage::Saving
             && (self.forced_seal.is_some()
-                || self.lanes.may_seal(self.sync.alive(&self.cx), &self.table, &self.cx))
+                || self.lanes.may_seal(self.sync.statuses.alive(&self.cx), &self.table, &self.cx))
         {
             self.append(Body::Seal(self.lanes.heads()));
             self.enter(Stage::Sealed);
@@ -532,27 +555,29 @@ impl Round {
 
     fn advance_vote(&mut self) {
         let wanted = self.agreement.wanted();
-        if self.stage == Stage::Listed || (self.sync.backfill.is_empty() && wanted.is_none()) {
+        if self.stage == Stage::Listed || (self.sync.lanes.backfill.is_empty() && wanted.is_none()) {
             return;
         }
-        if let Some(proposal) = wanted.and_then(|digest| self.sync.obtain_proposal(digest, &mut self.cx)) {
-            self.agreement.adopt(proposal, &mut self.sync.backfill, &self.lanes, &mut self.cx);
+        if let Some(proposal) =
+            wanted.and_then(|digest| self.sync.proposals.take_or_request(digest, &mut self.cx))
+        {
+            self.agreement.adopt(proposal, &mut self.sync.lanes.backfill, &self.lanes, &mut self.cx);
         }
-        self.sync.backfill.need(self.agreement.needed_seals());
+        self.sync.lanes.backfill.need(self.agreement.needed_seals());
         if self.stage.takes_part() {
-            self.agreement.advance(&self.sync.backfill, &self.lanes, &mut self.cx);
+            self.agreement.advance(&self.sync.lanes.backfill, &self.lanes, &mut self.cx);
         }
     }
 
     fn advance_totals(&mut self) {
         if self.stage < Stage::Listed
-            && let Some(proposal) = self.agreement.decided(&self.sync.backfill)
+            && let Some(proposal) = self.agreement.decided(&self.sync.lanes.backfill)
             && let Some(mismatched) =
                 self.totals.draw_up_list(proposal, &self.lanes, &mut self.table, &self.cx)
         {
             self.enter(Stage::Listed);
             for (key, passers) in mismatched {
-                self.sync.want(passers, key, &self.table, &self.cx);
+                self.sync.fetcher.want(passers, key, &self.table, &self.cx);
             }
         }
         self.totals.advance(&self.table, &self.log, &mut self.rng, &mut self.cx);

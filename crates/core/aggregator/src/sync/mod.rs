@@ -1,208 +1,257 @@
-//! All that is asked of peers or served to them: lanes, ids, reports, backfill and proposals.
+//! All that is asked of peers or served to them: lanes, reports and proposals.
 //!
-//! Links may lose any message. So peers tell each other where they stand, and ask again for what they lack. The
-//! same exchange brings a restarted operator up to date before it acts. No file here has a retry loop: each says
-//! what is lacking now, and the `scheduler` says whether, and whom, it may ask.
+//! Links may lose any message. So peers tell each other where they stand, and ask again for what they lack. No part has a
+//! retry loop: each works out what is lacking now, and the scheduler says whether it may ask, and whom.
+//!
+//! | part | owns | uses |
+//! |---|---|---|
+//! | `statuses` | what each peer has said about itself | |
+//! | `recovery` | whether peers have confirmed the disk after a restart | |
+//! | `scheduler` | the open requests, and how many bytes may be asked of each peer | |
+//! | `proposals` | proposals that peers have sent, until the engine names one | |
+//! | `reports` | the reports that are to be fetched, and peers' requests for reports | `scheduler` |
+//! | `lanes` | batches that cannot be followed yet, and the backfill of what seals reach | `statuses`, `scheduler`, `reports` |
+//!
+//! [`Synchronizer`] only hands each message to its part, and calls the parts in the right order.
 
-mod backfill;
-mod batches;
-mod fetcher;
-mod fetching;
-mod inflow;
-mod pacing;
-mod reconstructing;
+mod lanes;
+mod proposals;
+mod recovery;
+mod reports;
 mod scheduler;
-mod status;
-mod supplier;
-mod waiting;
+mod statuses;
 
-pub(crate) use backfill::Backfill;
+pub(crate) use lanes::{Backfill, may_write_between_ticks};
 
 use crate::message::{Message, Status};
-use crate::totals::Opening;
-use crate::{Action, Context, Decision, Handled, Key, Lanes, Misbehaviour, Stage, Table, Task, Uptime};
+use crate::{Action, Context, Handled, Key, Lanes, Misbehaviour, Stage, Table, Task, ensure};
 use bytes::Bytes;
-use fetcher::Fetcher;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::compact::Form;
-use gridsum_protocol::lane::{Batch, Proposal};
-use gridsum_protocol::report::REPORT_BYTES_MAX;
-use gridsum_protocol::{Hash, Operator, OperatorSet};
-use inflow::{Inflow, LaneLengths};
-use scheduler::Scheduler;
+use gridsum_protocol::lane::Batch;
+use gridsum_protocol::{Operator, OperatorSet};
+use lanes::{LaneContext, LaneSync, forks, serving};
+use proposals::ProposalInbox;
+use recovery::Recovery;
+use reports::{ReportFetcher, ReportServer};
+use scheduler::{Ask, Request, Scheduler};
+use statuses::Statuses;
 use std::collections::VecDeque;
-use supplier::Supplier;
-use waiting::Waiting;
 
 pub(crate) struct Synchronizer {
-    pub backfill: Backfill,
+    pub statuses: Statuses,
+    pub recovery: Recovery,
+    pub proposals: ProposalInbox,
+    pub lanes: LaneSync,
+    pub fetcher: ReportFetcher,
+    server: ReportServer,
     scheduler: Scheduler,
-    inflow: Inflow,
-    /// By operator. This operator's own is unused.
-    peers: Vec<Counterpart>,
-    /// Reports for peers, and from them. Liars can supply this work without end.
+    /// Jobs that read reports for peers, or check those that peers have sent. Liars can supply this work without end,
+    /// so the round gives it only a share of the cores.
     tasks: VecDeque<Task>,
-    /// Enough peers have confirmed that the disk has forgotten nothing.
-    caught_up: bool,
-    next_status: Uptime,
-    next_ageing: Uptime,
-    /// The proposal that peers have been asked for since the last status.
-    asked_proposal: Option<Hash>,
 }
 
-/// This worker's own side of the exchange, which the other parts own.
+/// What the round lends the synchronizer for one call.
 pub(crate) struct Local<'a> {
-    pub stage: Stage,
-    pub is_admitting: bool,
-    /// Reports must still be verified before the lane may end.
-    pub has_backlog: bool,
-    pub is_voting: bool,
-    pub decision: Option<&'a Decision>,
-    pub opening: Option<&'a Opening>,
+    pub state: RoundState,
     pub committee: &'a Committee,
     pub lanes: &'a mut Lanes,
     pub table: &'a mut Table,
     pub cx: &'a mut Context,
 }
 
-/// What is known of the same slice's worker at another operator.
-#[derive(Default)]
-struct Counterpart {
-    fetcher: Fetcher,
-    supplier: Supplier,
-    waiting: Waiting,
-    /// The waiting batch that lacked ids when it was last tried, in this tick.
-    stalled_at: Option<u32>,
-    /// One of its lane's batches has been reconstructed wrongly.
-    wary: bool,
-    /// Its lane's next batches are to be asked for with their ids.
-    wants_whole: bool,
-    /// The last run that was asked for of its lane was of use.
-    was_helped: bool,
-    /// The lanes of which it supplied a branch, when it was last asked for one.
-    supplies: OperatorSet,
-    /// The last proposal that it sent, in case the engine asks about it.
-    proposal: Option<(Hash, Proposal)>,
-    /// The first status that it sent to this run: what a restarted worker has to catch up with.
-    first: Option<Status>,
-    latest: Option<(Status, Uptime)>,
-    /// Its status of some time ago, and the next to be that. What it had then is no longer on its way here.
-    aged: [Option<Status>; 2],
-    lane_lengths: LaneLengths,
-    next_reminder: Uptime,
-}
-
-impl Counterpart {
-    fn status(&self) -> Option<&Status> {
-        self.latest.as_ref().map(|(status, _)| status)
-    }
+/// How far the round has got, as far as that bears on what is asked of peers and served to them.
+#[derive(Clone, Copy)]
+pub(crate) struct RoundState {
+    pub stage: Stage,
+    /// Reports that arrive from meters are still stored.
+    pub is_admitting: bool,
+    /// Reports must still be verified before the lane may end.
+    pub has_backlog: bool,
+    /// The consensus engine is running.
+    pub is_voting: bool,
+    pub is_decided: bool,
 }
 
 impl Synchronizer {
     pub fn new(restarted: bool, cx: &Context) -> Self {
         Self {
-            backfill: Backfill::new(cx.threshold),
+            statuses: Statuses::new(cx.threshold),
+            recovery: Recovery::new(restarted, cx.threshold),
+            proposals: ProposalInbox::new(cx.threshold),
+            lanes: LaneSync::new(cx.threshold),
+            fetcher: ReportFetcher::new(cx.threshold),
+            server: ReportServer::new(cx.threshold),
             scheduler: Scheduler::new(cx),
-            inflow: Inflow::default(),
-            peers: cx.threshold.operators().map(|_| Counterpart::default()).collect(),
             tasks: VecDeque::new(),
-            caught_up: !restarted,
-            next_status: Uptime::default(),
-            next_ageing: Uptime::default(),
-            asked_proposal: None,
         }
     }
 
-    /// Notes that this run began with a log, which may be an old one.
-    pub fn doubt_disk(&mut self) {
-        self.caught_up = false;
-    }
-
+    /// Takes any message about lanes or reports.
     pub fn receive(&mut self, from: Operator, message: Message, local: &mut Local) -> Handled {
         match message {
-            Message::Status(status) => self.receive_status(from, status, local),
             Message::Batches(whole) => {
-                self.receive_own(from, whole.into_iter().map(Form::Whole).collect(), local)
+                let (lanes, _, mut lx) = self.lend_to_lanes(local);
+                lanes.receive_from_author(from, whole.into_iter().map(Form::Whole).collect(), &mut lx)
             }
-            Message::Compact(compact) => self.receive_own(from, vec![Form::Compact(compact)], local),
-            Message::WantIds { request, after, gaps } => local.serve_ids(from, request, after, &gaps),
-            Message::Ids { request, ids } => self.receive_ids(from, request, &ids, local),
-            Message::Pull { author, after, order } => local.serve_pull(from, author, after, order),
-            Message::Backfill { head, after, order } => local.serve_backfill(from, head, after, order),
-            Message::Run { request, batches } => self.receive_run(from, request, batches, local),
-            Message::Fork(links) => local.receive_fork(links),
-            Message::Fetch { request, entries } => self.serve_fetch(from, request, entries, local),
+            Message::Compact(compact) => {
+                let (lanes, _, mut lx) = self.lend_to_lanes(local);
+                lanes.receive_from_author(from, vec![Form::Compact(compact)], &mut lx)
+            }
+            Message::Ids { request, ids } => {
+                let (lanes, scheduler, mut lx) = self.lend_to_lanes(local);
+                lanes.receive_ids(from, request, &ids, scheduler, &mut lx)
+            }
+            Message::Run { request, batches } => {
+                let (lanes, scheduler, mut lx) = self.lend_to_lanes(local);
+                lanes.receive_run(from, request, batches, scheduler, &mut lx)
+            }
+            Message::Fork(links) => forks::receive_proof(links, local.committee, local.lanes, local.cx),
+            Message::WantIds { request, after, gaps } => {
+                let ids = serving::own_ids(after, &gaps, local.lanes, local.table, local.cx)?;
+                local.cx.send(from, Message::Ids { request, ids });
+                Ok(())
+            }
+            Message::Pull { author, after, order } => {
+                ensure(local.cx.threshold.has(author), Misbehaviour::MalformedRequest)?;
+                serving::send_run(from, local.lanes.followed(author, after), order, local.table, local.cx)
+            }
+            Message::Backfill { head, after, order } => {
+                let branch = local.lanes.branch(head).take_while(|(head, _)| head.batches > after);
+                serving::send_run(from, branch.map(|(_, batch)| batch), order, local.table, local.cx)
+            }
+            Message::Fetch { request, entries } => {
+                let queued = self.server.queue(from, request, entries);
+                self.serve_reports(from, local);
+                queued
+            }
             Message::Reports { request, reports } => {
-                self.receive_reports(from, request, reports, local.cx.now())
+                let task = reports::accept_reply(from, request, reports, &mut self.scheduler, local.cx)?;
+                self.tasks.push_back(task);
+                Ok(())
             }
             _ => Err(Misbehaviour::Misdirected),
         }
     }
 
-    pub fn tick(&mut self, local: &mut Local) {
-        self.inflow.tick(local.cx.now(), local.cx.tuning.fetch_delay_ms);
-        self.scheduler.tick(local.cx).into_iter().for_each(|lost| self.end(lost, local));
-        for peer in local.cx.others() {
-            let counterpart = &mut self.peers[peer.index()];
-            let batches = counterpart.status().map_or(0, |status| status.heads[peer.index()].batches);
-            counterpart.lane_lengths.note(local.cx.now(), batches, local.cx.tuning.fetch_delay_ms);
-            counterpart.stalled_at = None;
-            self.follow_waiting(peer, local);
-            self.serve_next(peer, local);
+    /// Takes a peer's status. `missed` gives the messages about the decision and the totals that it shows the peer to lack.
+    pub fn receive_status(
+        &mut self,
+        from: Operator,
+        status: Status,
+        missed: impl FnOnce(&Status) -> Vec<Message>,
+        (lanes, is_decided): (&Lanes, bool),
+        cx: &mut Context,
+    ) -> Handled {
+        ensure(status.heads.len() == cx.threshold.size(), Misbehaviour::MalformedStatus)?;
+        self.recovery.note_status(from, &status, lanes, is_decided, cx);
+        if self.statuses.may_reply(from, cx.now()) {
+            let mut replies = missed(&status);
+            replies.extend(forks::requests_for_proof(&status, lanes, cx));
+            self.statuses.reply(from, replies, cx);
         }
-        self.send_status(local);
+        self.statuses.note(from, status, cx.now());
+        Ok(())
+    }
+
+    /// Lets a tick pass. `sums` and `endorsements` are the operators from which those have come, for this worker's status.
+    pub fn tick(&mut self, (sums, endorsements): (OperatorSet, OperatorSet), local: &mut Local) {
+        self.statuses.tick(local.cx);
+        self.fetcher.tick(local.cx);
+        for lost in self.scheduler.tick(local.cx) {
+            self.retry_later(lost, local);
+        }
+        for peer in local.cx.others() {
+            let (lanes, _, mut lx) = self.lend_to_lanes(local);
+            lanes.retry_waiting(peer, &mut lx);
+            self.serve_reports(peer, local);
+        }
+        if self.statuses.is_own_due(local.cx.now()) {
+            self.proposals.allow_another_request();
+            self.fetcher.recount_debts(lanes::debt_max(local.cx), local.state, local.table, local.cx);
+            let (heads, decided) = (local.lanes.heads(), local.state.is_decided);
+            let status = Status { heads, decided, sums, endorsements };
+            self.statuses.send_own(status, self.scheduler.patience_ms(), local.cx);
+        }
     }
 
     /// Asks for what is lacking, as far as the window allows: first what the vote needs, and last what is largest.
     pub fn request(&mut self, local: &mut Local) {
-        if local.stage < Stage::Listed {
-            self.backfill.advance(local.lanes);
-            self.backfill.extend_credit(local.decision.is_some(), local.cx);
-            self.request_branches(local);
-        }
-        self.request_lanes(local);
-        self.request_ids(local);
-        self.request_reports(local);
+        let (lanes, scheduler, mut lx) = self.lend_to_lanes(local);
+        lanes.request(scheduler, &mut lx);
+        self.fetcher.request(&mut self.scheduler, local.state, local.table, local.cx);
     }
 
-    /// Notes the reports that meters have just brought.
-    ///
-    /// On a link that is too full for the lanes, nobody is known to have passed them, though everybody has.
-    pub fn note_admitted(&mut self, reports: &[(Key, Bytes)], local: &Local) {
-        let are_lanes_late = self.late_lanes(local) > local.cx.threshold.faults();
-        let is_overtaken = |key| are_lanes_late || !local.table[key].attesters().is_empty();
-        self.inflow.note(reports.len(), reports.iter().filter(|(key, _)| is_overtaken(*key)).count());
+    /// Notes the reports that meters have just brought, which shows whether the link is congested.
+    pub fn note_admitted(&mut self, reports: &[(Key, Bytes)], lanes: &Lanes, table: &Table, cx: &Context) {
+        let are_lanes_late = self.statuses.late_lanes(lanes, cx) > cx.threshold.faults();
+        self.fetcher.note_admitted(reports, are_lanes_late, table);
     }
 
+    /// The next job for a peer, or on what a peer has sent.
     pub fn next_task(&mut self) -> Option<Task> {
         self.tasks.pop_front()
     }
 
+    /// Closes a request for reports, once those that it brought are stored.
+    pub fn finish_fetch(&mut self, request: u32, local: &mut Local) {
+        if let Some(request) = self.scheduler.close(request) {
+            self.retry_later(request, local);
+        }
+    }
+
+    /// Sends a peer the reports that a job has read for it.
+    pub fn send_reports(&mut self, to: Operator, request: u32, reports: Vec<Bytes>, local: &mut Local) {
+        self.server.send(to, request, reports, local.cx);
+        self.serve_reports(to, local);
+    }
+
     /// Tells peers of a new batch of this operator's.
-    pub fn announce(&self, batch: Batch, local: &mut Local) {
-        // For the last batches, a request for ids would delay the totals. They are not the last while much is to fetch.
-        let few = local.cx.tuning.window_floor_bytes / REPORT_BYTES_MAX;
-        let owing = self.peers.iter().filter(|peer| peer.fetcher.len() > few).count();
-        if !local.is_admitting && !local.has_backlog && owing <= local.cx.threshold.faults() {
-            local.cx.broadcast(Message::Batches(vec![batch]));
+    ///
+    /// The last batches before the seal go with all their ids, since a request for ids would delay the totals. More
+    /// batches are still to come while this operator has many reports to fetch from some honest peer.
+    pub fn announce(&self, batch: Batch, state: RoundState, cx: &mut Context) {
+        let is_among_the_last = !state.is_admitting
+            && !state.has_backlog
+            && self.fetcher.peers_owing_much(cx) <= cx.threshold.faults();
+        if is_among_the_last {
+            cx.broadcast(Message::Batches(vec![batch]));
         } else {
-            local.cx.act(Action::Announce(local.cx.peers(), batch));
+            cx.act(Action::Announce(cx.peers(), batch));
         }
     }
 
-    /// Keeps a valid proposal until the engine names it.
-    pub fn receive_proposal(&mut self, from: Operator, proposal: Proposal, cx: &Context) {
-        self.peers[from.index()].proposal = Some((proposal.digest(&cx.scope), proposal));
+    fn serve_reports(&mut self, to: Operator, local: &Local) {
+        // Votes run against timeouts, and need no reports.
+        let is_busy = local.state.is_voting || local.state.has_backlog;
+        self.tasks.extend(self.server.next_task(to, is_busy, local.table, local.cx.now()));
     }
 
-    /// Gives up a proposal that a peer has sent, or else asks for it.
-    pub fn obtain_proposal(&mut self, wanted: Hash, cx: &mut Context) -> Option<Proposal> {
-        let sent =
-            self.peers.iter_mut().find_map(|peer| peer.proposal.take_if(|(digest, _)| *digest == wanted));
-        if sent.is_none() && self.asked_proposal.replace(wanted) != Some(wanted) {
-            cx.broadcast(Message::WantProposal(wanted));
+    /// Arranges for what a closed or lost request has not brought to be asked for again.
+    fn retry_later(&mut self, Request { peer, ask, .. }: Request, local: &mut Local) {
+        match ask {
+            Ask::Reports(keys) => self.fetcher.retry_later(peer, keys, local.state, local.table, local.cx),
+            Ask::Ids(after, _) => self.lanes.give_up_on_ids(peer, after),
+            // These are worked out afresh from the statuses and the seals.
+            Ask::Lane(_) | Ask::Branch(..) => {}
         }
-        sent.map(|(_, proposal)| proposal)
+    }
+
+    fn lend_to_lanes<'a>(
+        &'a mut self,
+        local: &'a mut Local,
+    ) -> (&'a mut LaneSync, &'a mut Scheduler, LaneContext<'a>) {
+        let lx = LaneContext {
+            state: local.state,
+            has_caught_up: self.recovery.has_caught_up(),
+            committee: local.committee,
+            statuses: &self.statuses,
+            fetcher: &mut self.fetcher,
+            lanes: local.lanes,
+            table: local.table,
+            cx: local.cx,
+        };
+        (&mut self.lanes, &mut self.scheduler, lx)
     }
 }
 

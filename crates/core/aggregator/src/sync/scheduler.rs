@@ -1,8 +1,12 @@
-//! The one account of what has been asked of whom. It decides when more may be asked, of which peer, and how much.
+//! Keeps track of every request to peers, and decides when more may be asked, of which peer, and how much.
 //!
-//! Replies share the link with the meters, the lanes and the votes, so the bytes on their way are kept within a
-//! *window*: a floor, and as much again as came in the last `retry_ms`. On a free link that doubles with every round
-//! trip, and on a full one it is a short queue. A peer earns its part by delivering, so a liar holds up little.
+//! Replies share the link with the meters, the lanes and the votes. So the bytes on their way are kept within a *window*,
+//! as in TCP's congestion control. Each peer's part of it is a fixed floor, plus about as much as that peer has delivered
+//! in the last `retry_ms`. On a free link the window doubles with every round trip, and on a full one it is a short queue.
+//! A liar that delivers nothing holds up only its floor.
+//!
+//! A request is *awaited* for the *patience*, after which another peer may be asked for the same thing. It stays *open* for
+//! several times as long, so that the same peer is not asked again, and is then given up as *lost*.
 
 use crate::params::{PATIENCE_MS_MAX, WINDOW_GROWTH_MAX};
 use crate::{Context, Key, Message, Uptime};
@@ -11,10 +15,11 @@ use gridsum_protocol::lane::Head;
 
 pub(super) struct Scheduler {
     open: Vec<Request>,
-    /// When the lately lost ones were sent. Their replies show how slow a link is that seemed dead.
+    /// The numbers of recently lost requests, and when each was sent. A late reply to one shows that its link is slow,
+    /// and not dead.
     lost: Vec<(u32, Uptime)>,
     /// The other operators, the one asked longest ago first.
-    sources: Vec<Source>,
+    records: Vec<PeerRecord>,
     patience_ms: u64,
     last_number: u32,
 }
@@ -26,8 +31,9 @@ pub(super) enum Ask {
     Lane(Operator),
     /// The batches of a lane that lead up to a head.
     Branch(Operator, Head),
-    /// The ids at these positions of the peer's own batches, from the one that follows so many.
+    /// Ids from the peer's own lane: how many batches precede the first, and for each batch the positions of its passes.
     Ids(u32, Vec<Vec<u16>>),
+    /// These reports.
     Reports(Vec<Key>),
 }
 
@@ -40,30 +46,32 @@ pub(super) struct Request {
     sent: Uptime,
 }
 
-struct Source {
+/// How well one peer has been answering.
+struct PeerRecord {
     peer: Operator,
     /// The bytes that it has delivered, fading with time.
-    earned: usize,
-    /// How long its last reply took, even if that came too late. It fades while the peer is idle, or a reply that was
-    /// slow in the burst would buy liars time at the close.
+    delivered: usize,
+    /// How long its last reply took, even if that came too late. This fades while the peer is asked nothing. Otherwise
+    /// replies that were slow in the burst would make for a long patience at the close, which liars could use up.
     reply_ms: u64,
 }
 
 impl Scheduler {
     pub fn new(cx: &Context) -> Self {
-        let sources = cx.others().map(|peer| Source { peer, earned: 0, reply_ms: 0 }).collect();
+        let records = cx.others().map(|peer| PeerRecord { peer, delivered: 0, reply_ms: 0 }).collect();
         let patience_ms = cx.tuning.retry_ms / 2;
-        Self { open: Vec::new(), lost: Vec::new(), sources, patience_ms, last_number: 0 }
+        Self { open: Vec::new(), lost: Vec::new(), records, patience_ms, last_number: 0 }
     }
 
-    /// How long a peer has before another may be asked for the same thing. No `f` peers can stretch it.
+    /// How long a peer has before another may be asked for the same thing. It goes by the slowest peer but `f`, so liars
+    /// cannot lengthen it.
     pub fn patience_ms(&self) -> u64 {
         self.patience_ms
     }
 
     /// The other operators, in the order in which they are to be asked.
     pub fn peers(&self) -> Vec<Operator> {
-        self.sources.iter().map(|source| source.peer).collect()
+        self.records.iter().map(|record| record.peer).collect()
     }
 
     /// What is asked of a peer, until the request is closed or lost.
@@ -77,41 +85,44 @@ impl Scheduler {
         awaited.map(|request| request.bytes).sum()
     }
 
-    /// Whom to ask for something that one reply supplies: nobody while one is awaited, and none who has let us down.
+    /// Whom to ask for something that a single peer can supply. Nobody is asked while a reply is awaited, and a peer that
+    /// still has an open request for it is passed over.
     pub fn choose(&self, now: Uptime, ask: &Ask, has_it: impl Fn(Operator) -> bool) -> Option<Operator> {
         let is_fit = |&peer: &Operator| has_it(peer) && self.asked_of(peer).all(|other| other != ask);
-        let peer = self.sources.iter().map(|source| source.peer).find(is_fit);
+        let peer = self.records.iter().map(|record| record.peer).find(is_fit);
         peer.filter(|_| self.awaited(now, |other| other == ask) == 0)
     }
 
-    /// How many bytes such a request may be for: the floor, and all that is earned and not in use.
+    /// How many bytes such a request may be for: one floor, plus the unused window of all peers above their floors.
     pub fn spare(&self, cx: &Context) -> usize {
-        widen(self.sources.iter().map(|it| it.earned.saturating_sub(self.used(it.peer))).sum(), cx)
+        window_bytes(self.records.iter().map(|it| it.delivered.saturating_sub(self.used(it.peer))).sum(), cx)
     }
 
-    /// How much is free of one peer's own part of the window, for what all peers are asked at once.
+    /// How much is free of one peer's own part of the window. That is the limit for reports, which all peers are asked for
+    /// at the same time.
     pub fn room(&self, peer: Operator, cx: &Context) -> usize {
-        let earned = self.sources.iter().filter(|source| source.peer == peer).map(|source| source.earned);
-        widen(earned.sum(), cx).saturating_sub(self.used(peer))
+        let delivered =
+            self.records.iter().filter(|record| record.peer == peer).map(|record| record.delivered);
+        window_bytes(delivered.sum(), cx).saturating_sub(self.used(peer))
     }
 
     fn used(&self, peer: Operator) -> usize {
         self.open.iter().filter(|request| request.peer == peer).map(|request| request.bytes).sum()
     }
 
-    /// Sends a request, which is worded once it has its number.
+    /// Sends a request whose reply will take about so many `bytes`. `message` is given the request's number.
     pub fn send(
         &mut self,
         peer: Operator,
         ask: Ask,
         bytes: usize,
         cx: &mut Context,
-        word: impl FnOnce(u32) -> Message,
+        message: impl FnOnce(u32) -> Message,
     ) {
         self.last_number = self.last_number.wrapping_add(1);
         self.open.push(Request { peer, ask, number: self.last_number, bytes: bytes.max(1), sent: cx.now() });
-        self.sources.sort_by_key(|source| source.peer == peer);
-        cx.send(peer, word(self.last_number));
+        self.records.sort_by_key(|record| record.peer == peer);
+        cx.send(peer, message(self.last_number));
     }
 
     /// Notes a reply, and returns what was asked if it is the first that `fits` an open request.
@@ -125,17 +136,18 @@ impl Scheduler {
         bytes: usize,
         fits: impl Fn(&Ask) -> bool,
     ) -> Option<&Ask> {
-        let source = self.sources.iter_mut().find(|source| source.peer == peer)?;
+        let record = self.records.iter_mut().find(|record| record.peer == peer)?;
         if let Some(&(_, sent)) = self.lost.iter().find(|lost| lost.0 == number) {
-            source.reply_ms = now - sent;
+            record.reply_ms = now - sent;
         }
         let request = self.open.iter_mut().find(|it| (it.peer, it.number) == (peer, number));
         let request = request.filter(|it| it.bytes > 0 && fits(&it.ask))?;
-        source.reply_ms = now - request.sent;
-        source.earned += bytes.min(std::mem::take(&mut request.bytes));
+        record.reply_ms = now - request.sent;
+        record.delivered += bytes.min(std::mem::take(&mut request.bytes));
         Some(&request.ask)
     }
 
+    /// Forgets a request that has been dealt with.
     pub fn close(&mut self, number: u32) -> Option<Request> {
         self.open.extract_if(.., |request| request.number == number).next()
     }
@@ -143,21 +155,22 @@ impl Scheduler {
     /// Lets a tick pass, and gives up the requests that are now lost.
     pub fn tick(&mut self, cx: &Context) -> Vec<Request> {
         let fade = |it: u64, over_ms| it.saturating_sub((it * cx.tick_ms).div_ceil(over_ms));
-        for source in &mut self.sources {
-            source.earned = fade(source.earned as u64, cx.tuning.retry_ms) as usize;
-            if self.open.iter().all(|request| request.peer != source.peer) {
-                source.reply_ms = fade(source.reply_ms, PATIENCE_MS_MAX);
+        for record in &mut self.records {
+            record.delivered = fade(record.delivered as u64, cx.tuning.retry_ms) as usize;
+            if self.open.iter().all(|request| request.peer != record.peer) {
+                record.reply_ms = fade(record.reply_ms, PATIENCE_MS_MAX);
             }
         }
-        let mut reply_ms: Vec<_> = self.sources.iter().map(|source| source.reply_ms).collect();
+        let mut reply_ms: Vec<_> = self.records.iter().map(|record| record.reply_ms).collect();
         reply_ms.sort_unstable();
         let honest_ms = reply_ms.into_iter().nth_back(cx.threshold.faults()).unwrap_or(0);
         self.patience_ms = (2 * honest_ms).min(PATIENCE_MS_MAX).max(cx.tuning.retry_ms / 2);
-        // Long enough for more than `f` peers to have had their turn, so that liars cannot pass one back and forth.
+        // A request stays open until more than `f` peers have had their turn. Otherwise the first liar could be asked
+        // again as soon as the last had been, and an honest peer never.
         let turns = cx.threshold.witnesses() as u64 + 1;
         let is_lost = |request: &mut Request| {
-            let source = self.sources.iter().find(|source| source.peer == request.peer);
-            let own_ms = source.map_or(0, |source| 2 * source.reply_ms).min(turns * PATIENCE_MS_MAX);
+            let record = self.records.iter().find(|record| record.peer == request.peer);
+            let own_ms = record.map_or(0, |record| 2 * record.reply_ms).min(turns * PATIENCE_MS_MAX);
             // Reports take longer, as they must wait for a core. Once they have come, their check closes the request.
             let is_reports = matches!(request.ask, Ask::Reports(_));
             let queue_ms = if is_reports { 2 * cx.tuning.retry_ms } else { 0 };
@@ -171,8 +184,8 @@ impl Scheduler {
     }
 }
 
-fn widen(earned: usize, cx: &Context) -> usize {
-    (cx.tuning.window_floor_bytes + earned).min(WINDOW_GROWTH_MAX * cx.tuning.window_floor_bytes)
+fn window_bytes(delivered: usize, cx: &Context) -> usize {
+    (cx.tuning.window_floor_bytes + delivered).min(WINDOW_GROWTH_MAX * cx.tuning.window_floor_bytes)
 }
 
 #[cfg(test)]
@@ -267,7 +280,7 @@ mod tests {
     }
 
     #[test]
-    fn what_a_peer_has_earned_fades_by_a_ticks_part_of_the_retry_and_its_room_has_a_ceiling() {
+    fn what_a_peer_has_delivered_fades_by_a_ticks_part_of_the_retry_and_its_room_has_a_ceiling() {
         let mut cx = context();
         let (mut scheduler, floor) = (Scheduler::new(&cx), cx.tuning.window_floor_bytes);
         exchange(&mut scheduler, 2, 50_000, 0, &mut cx);

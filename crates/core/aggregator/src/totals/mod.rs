@@ -10,10 +10,9 @@ mod reconciliation;
 mod recount;
 
 pub(crate) use accumulator::{Accumulator, Sum};
-pub(crate) use opening::Opening;
 
 use crate::lanes::Lanes;
-use crate::message::{Message, Tally};
+use crate::message::{Message, Status, Tally};
 use crate::params::{DRAFT_LEAD_MS, TALLY_RETRY_DISTRICTS};
 use crate::reports::{Key, ReportIndex, Table};
 use crate::{Action, Context, Counted, Misbehaviour, Peer, Phase, Seat, SliceRoster, Task, Uptime};
@@ -21,6 +20,7 @@ use accumulator::Accumulators;
 use draft::Draft;
 use gridsum_protocol::lane::{Batch, Proposal};
 use gridsum_protocol::{Hash, OperatorSet};
+use opening::Opening;
 use rand_chacha::ChaCha20Rng;
 use reconciliation::Reconciliation;
 use recount::Recount;
@@ -54,8 +54,14 @@ impl Totals {
         }
     }
 
-    pub fn opening(&self) -> Option<&Opening> {
-        self.opening.as_ref()
+    /// The operators whose sums, and whose endorsements, have come. Only a lead worker is sent any.
+    pub fn heard(&self) -> (OperatorSet, OperatorSet) {
+        self.opening.as_ref().map(Opening::heard).unwrap_or_default()
+    }
+
+    /// This operator's sums and its endorsement, as far as a peer's status shows that it lacks them.
+    pub fn missed_by(&self, status: &Status) -> impl Iterator<Item = Message> {
+        self.opening.iter().flat_map(|opening| opening.reminders(status.sums, status.endorsements))
     }
 
     /// The opening, for a message that is only ever sent to a lead worker.

@@ -6,7 +6,7 @@ use gridsum_protocol::lane::Entry;
 /// Adds a seal, as a proposal would, that reaches this head in operator 7's lane. Returns the seal's own head.
 fn seal(rig: &mut Rig, sealer: u8, head: Head) -> Head {
     let (seal, name) = branch(sealer, [Body::Seal(status(7, head).heads)]).remove(0);
-    rig.sync.backfill.add(name, &seal, &rig.lanes);
+    rig.sync.lanes.backfill.add(name, &seal, &rig.lanes);
     name
 }
 
@@ -26,7 +26,7 @@ fn a_branch_is_asked_of_its_sealer_newest_batch_first_down_to_what_is_followed()
     rig.hear_lane(&lane[..1]);
     let name = seal(&mut rig, 5, lane[3].1);
     for index in [3, 2, 1] {
-        assert!(!rig.sync.backfill.is_resolved(&name));
+        assert!(!rig.sync.lanes.backfill.is_resolved(&name));
         let (peer, head, after, order) = the_request(&rig.run_to(0));
         assert_eq!(
             (peer, head, after, order.bytes as usize),
@@ -34,7 +34,7 @@ fn a_branch_is_asked_of_its_sealer_newest_batch_first_down_to_what_is_followed()
         );
         reply(&mut rig, 5, order, &lane[index]);
     }
-    assert!(rig.sync.backfill.resolved().map(|reach| reach.strays).eq([true]));
+    assert!(rig.sync.lanes.backfill.resolved().map(|known| known.reaches_unfollowed).eq([true]));
     assert_eq!(rig.cx.counters.batches_backfilled, 2);
 }
 
@@ -53,8 +53,8 @@ fn seals_that_reach_the_same_batch_share_its_request() {
     let (peer, .., order) = the_request(&rig.run_to(0));
     assert_eq!((peer, the_request(&rig.run_to(250)).0), (4, 5));
     reply(&mut rig, 4, order, &lane[0]);
-    assert!(names.iter().all(|name| rig.sync.backfill.is_resolved(name)));
-    assert!(rig.sync.backfill.resolved().all(|reach| !reach.strays));
+    assert!(names.iter().all(|name| rig.sync.lanes.backfill.is_resolved(name)));
+    assert!(rig.sync.lanes.backfill.resolved().all(|known| !known.reaches_unfollowed));
 }
 
 #[test]
@@ -62,7 +62,7 @@ fn a_seal_that_leads_into_another_lane_is_never_resolved() {
     let (mut rig, other) = (Rig::new(), one_by_one(6, 1, 1));
     rig.hear_lane(&other);
     let name = seal(&mut rig, 5, other[0].1);
-    assert!(rig.run_to(0).is_empty() && !rig.sync.backfill.is_resolved(&name));
+    assert!(rig.run_to(0).is_empty() && !rig.sync.lanes.backfill.is_resolved(&name));
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn the_credit_of_a_lone_seal_doubles_each_second_once_three_have_sealed_and_ends
     assert_eq!([0, 5_000].map(|now| taken_by(&mut rig, now)), [2, 2]);
     seal(&mut rig, 3, Head::default());
     assert_eq!([6_000, 6_999, 7_000, 8_000].map(|now| taken_by(&mut rig, now)), [2, 2, 4, 8]);
-    rig.decision = Some(Decision { proposal: Hash::default(), certificate: Bytes::new() });
+    rig.is_decided = true;
     assert_eq!(taken_by(&mut rig, 8_000), 19);
 }
 
@@ -92,7 +92,7 @@ fn a_branch_that_no_vote_needs_is_given_up_until_one_does() {
     let name = seal(&mut rig, 5, head(1, 1));
     let requests: usize = (0..40).map(|step| rig.run_to(250 * step).len()).sum();
     assert_eq!(requests, SPECULATIVE_REQUESTS_MAX as usize);
-    rig.sync.backfill.need(&[name]);
+    rig.sync.lanes.backfill.need(&[name]);
     assert_eq!(rig.run_to(10_000).len(), 1);
     rig.stage = Stage::Listed;
     assert!(rig.run_to(20_000).is_empty());
@@ -120,9 +120,9 @@ fn a_peer_that_is_no_sealer_is_asked_for_one_batch_until_it_has_supplied_one() {
     let (peer, .., order) = the_request(&rig.run_to(250));
     assert_eq!((peer, order.bytes), (2, 0));
     reply(&mut rig, 2, order, &lane[2]);
-    let supplies = |rig: &Rig| rig.sync.peers[Operator(2).index()].supplies.contains(Operator(7));
+    let supplies = |rig: &Rig| rig.sync.lanes.branches_at[Operator(2).index()].contains(Operator(7));
     assert!(supplies(&rig));
-    rig.sync.backfill.need(&[name]);
+    rig.sync.lanes.backfill.need(&[name]);
     let to_2 = |step: u64| rig.run_to(250 * step).into_iter().find(|(peer, _)| *peer == 2);
     let (.., order) = the_request(&Vec::from_iter((2..40).find_map(to_2)));
     assert_eq!(order.bytes as usize, 2 * size_of::<Entry>());

@@ -4,7 +4,7 @@ use crate::params::{LEAD_BATCHES_MAX, SKEW_BATCHES};
 use gridsum_protocol::lane::Entry;
 
 fn may_follow(rig: &mut Rig, author: u8) -> bool {
-    rig.with(|sync, local| sync.may_follow(Operator(author), local))
+    rig.with(|sync, local| sync.lend_to_lanes(local).2.may_follow(Operator(author)))
 }
 
 /// Follows a branch, whatever the limits say.
@@ -63,7 +63,7 @@ fn a_branch_is_backfilled_only_as_long_as_an_honest_one_could_be_and_a_margin() 
     let mut rig = Rig::new();
     let most = rig.cx.tuning.batches_max(0) + SKEW_BATCHES;
     let may_backfill = |rig: &mut Rig, batches| {
-        rig.with(|sync, local| sync.may_backfill(Operator(7), &head(batches, batches), local))
+        rig.with(|sync, local| sync.lend_to_lanes(local).2.may_backfill(Operator(7), &head(batches, batches)))
     };
     assert_eq!([most, most + 1].map(|batches| may_backfill(&mut rig, batches)), [true, false]);
     (2..=4).for_each(|peer| rig.hear_status(peer, 7, head(2_000, 2_000)));
@@ -77,7 +77,7 @@ fn an_operator_writes_between_ticks_only_while_its_lane_is_a_margin_short_of_the
     let lane = one_by_one(1, rig.cx.tuning.batches_max(0) - SKEW_BATCHES, 1);
     for (part, may_hurry) in [(&lane[..lane.len() - 1], true), (&lane[lane.len() - 1..], false)] {
         force(&mut rig, part);
-        assert_eq!(rig.with(|sync, local| sync.may_hurry(local)), may_hurry);
+        assert_eq!(may_write_between_ticks(&rig.lanes, &rig.cx), may_hurry);
     }
 }
 
@@ -175,7 +175,7 @@ fn the_last_batches_go_out_whole_unless_much_is_still_to_be_fetched_from_three_p
         let mut rig = Rig { is_admitting, has_backlog, ..Rig::new() };
         rig.cx.tuning.window_floor_bytes = 2 * REPORT_BYTES_MAX;
         owing.for_each(|peer| rig.hear_lane(&branch(peer, [passes(0..owed, 1)])));
-        rig.with(|sync, local| sync.announce(one_by_one(1, 1, 1).remove(0).0, local));
+        rig.sync.announce(one_by_one(1, 1, 1).remove(0).0, rig.state(), &mut rig.cx);
         !rig.sent().is_empty()
     };
     assert!(is_whole(false, false, 2..4, 3) && is_whole(false, false, 2..5, 2));
@@ -216,7 +216,7 @@ fn one_wrong_batch_is_dropped_alone_and_a_second_with_all_that_wait_behind_it() 
     rig.hear_lane(&lane[1..]);
     for (count, is_kept) in [(1, true), (2, false)] {
         rig.hear(7, Message::announcing(&wrong)).unwrap();
-        let waiting = &rig.sync.peers[Operator(7).index()].waiting;
+        let waiting = &rig.sync.lanes.incoming[Operator(7).index()].waiting;
         assert_eq!((rig.cx.counters.wrong_reconstructions, waiting.get(1).is_some()), (count, is_kept));
     }
 }

@@ -7,10 +7,11 @@ mod statuses;
 
 use super::*;
 use crate::testing::{METERS, actions, entry};
-use gridsum_protocol::Threshold;
 use gridsum_protocol::keys::OperatorSecrets;
-use gridsum_protocol::lane::{Body, Head, Slot};
+use gridsum_protocol::lane::{Body, Head, Proposal, Slot};
 use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::report::REPORT_BYTES_MAX;
+use gridsum_protocol::{Hash, Threshold};
 use rand::SeedableRng;
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -27,7 +28,7 @@ struct Rig {
     is_admitting: bool,
     has_backlog: bool,
     is_voting: bool,
-    decision: Option<Decision>,
+    is_decided: bool,
     lanes: Lanes,
     table: Table,
     cx: Context,
@@ -42,21 +43,25 @@ impl Rig {
             is_admitting: true,
             has_backlog: false,
             is_voting: false,
-            decision: None,
+            is_decided: false,
             lanes: Lanes::new(&cx),
             table: Table::new(METERS),
             cx,
         }
     }
 
+    fn state(&self) -> RoundState {
+        let Self { stage, is_admitting, has_backlog, is_voting, is_decided, .. } = *self;
+        RoundState { stage, is_admitting, has_backlog, is_voting, is_decided }
+    }
+
+    fn tick(&mut self) {
+        self.with(|sync, local| sync.tick(Default::default(), local));
+    }
+
     fn with<T>(&mut self, work: impl FnOnce(&mut Synchronizer, &mut Local) -> T) -> T {
         let mut local = Local {
-            stage: self.stage,
-            is_admitting: self.is_admitting,
-            has_backlog: self.has_backlog,
-            is_voting: self.is_voting,
-            decision: self.decision.as_ref(),
-            opening: None,
+            state: self.state(),
             committee: &COMMITTEE.0,
             lanes: &mut self.lanes,
             table: &mut self.table,
@@ -66,7 +71,15 @@ impl Rig {
     }
 
     fn hear(&mut self, from: u8, message: Message) -> Handled {
-        self.with(|sync, local| sync.receive(Operator(from), message, local))
+        let Message::Status(status) = message else {
+            return self.with(|sync, local| sync.receive(Operator(from), message, local));
+        };
+        // As in a round, a peer that lacks the decision is to be sent its certificate.
+        let missed = |status: &Status| match self.is_decided && !status.decided {
+            true => vec![Message::Certificate(Bytes::new())],
+            false => Vec::new(),
+        };
+        self.sync.receive_status(Operator(from), status, missed, (&self.lanes, self.is_decided), &mut self.cx)
     }
 
     /// Hears that a peer has got this far in one lane, and nowhere in the others.
@@ -83,7 +96,7 @@ impl Rig {
     /// Lets the time come, and returns all but the statuses that have been sent by then.
     fn run_to(&mut self, now: u64) -> Vec<(u8, Message)> {
         self.cx.clock.set(now);
-        self.with(Synchronizer::tick);
+        self.tick();
         self.with(Synchronizer::request);
         self.sent().into_iter().filter(|(_, message)| !matches!(message, Message::Status(_))).collect()
     }

@@ -3,14 +3,14 @@ use crate::Origin;
 use crate::message::FETCH_REQUESTS_MAX;
 use crate::testing::{operators, store};
 
-fn is_behind(rig: &mut Rig) -> bool {
-    rig.with(|sync, local| sync.inflow.is_behind(local))
+fn is_congested(rig: &Rig) -> bool {
+    rig.sync.fetcher.is_link_congested(rig.state())
 }
 
 /// Has these meters' reports admitted, and then ends the period in which they are counted.
 fn admit(rig: &mut Rig, slots: Range<Slot>, period: u64) {
     let reports: Vec<_> = slots.map(|slot| (rig.table.intern(&entry(slot, 1)), Bytes::new())).collect();
-    reports.chunks(2).for_each(|reports| rig.with(|sync, local| sync.note_admitted(reports, local)));
+    reports.chunks(2).for_each(|reports| rig.sync.note_admitted(reports, &rig.lanes, &rig.table, &rig.cx));
     rig.run_to(period * rig.cx.tuning.fetch_delay_ms);
 }
 
@@ -30,15 +30,15 @@ fn a_link_is_behind_while_peers_pass_reports_first_at_over_a_third_of_its_best_r
         rig.table[key].passes = operators(1);
     }
     admit(&mut rig, 12..16, 1);
-    assert!(!is_behind(&mut rig));
+    assert!(!is_congested(&rig));
     admit(&mut rig, 16..21, 2);
     rig.run_to(2_999);
-    assert!(is_behind(&mut rig));
+    assert!(is_congested(&rig));
     rig.is_admitting = false;
-    assert!(!is_behind(&mut rig));
+    assert!(!is_congested(&rig));
     rig.is_admitting = true;
     rig.run_to(3_000);
-    assert!(!is_behind(&mut rig));
+    assert!(!is_congested(&rig));
 }
 
 #[test]
@@ -49,7 +49,7 @@ fn a_link_is_behind_too_while_three_lanes_are_more_than_a_second_late() {
         rig.run_to(0);
         rig.run_to(late_ms);
         admit(&mut rig, 0..4, 2);
-        assert_eq!(is_behind(&mut rig), expected);
+        assert_eq!(is_congested(&rig), expected);
     }
 }
 

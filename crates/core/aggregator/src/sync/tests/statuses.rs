@@ -2,18 +2,14 @@ use super::*;
 use crate::message::Order;
 
 fn confirmers(rig: &Rig) -> Vec<u8> {
-    let confirmers = rig.sync.confirmers(&rig.lanes, rig.decision.is_some(), &rig.cx);
+    let confirmers = rig.sync.recovery.confirmers(&rig.lanes, rig.is_decided, &rig.cx);
     confirmers.iter().map(|operator| operator.0).collect()
-}
-
-fn decision() -> Option<Decision> {
-    Some(Decision { proposal: Hash::default(), certificate: Bytes::new() })
 }
 
 #[test]
 fn a_peer_confirms_a_restart_once_all_that_it_first_knew_is_known_here() {
     let mut rig = Rig::new();
-    rig.sync.doubt_disk();
+    rig.sync.recovery.doubt_disk();
     let (own, theirs) = (one_by_one(1, 1, 1), one_by_one(3, 1, 1));
     rig.hear_status(2, 1, own[0].1);
     rig.hear_status(3, 3, theirs[0].1);
@@ -24,11 +20,11 @@ fn a_peer_confirms_a_restart_once_all_that_it_first_knew_is_known_here() {
     rig.hear(2, Message::Batches(vec![own[0].0.clone()])).unwrap();
     rig.hear_lane(&theirs);
     rig.hear_status(3, 3, head(9, 9));
-    assert_eq!((confirmers(&rig), rig.sync.has_caught_up()), (vec![1, 2, 3, 6], false));
+    assert_eq!((confirmers(&rig), rig.sync.recovery.has_caught_up()), (vec![1, 2, 3, 6], false));
     rig.lanes.convict(Operator(4));
     rig.hear_status(6, 7, head(1, 1));
-    assert_eq!((confirmers(&rig), rig.sync.has_caught_up()), (vec![1, 2, 3, 4, 6], true));
-    rig.decision = decision();
+    assert_eq!((confirmers(&rig), rig.sync.recovery.has_caught_up()), (vec![1, 2, 3, 4, 6], true));
+    rig.is_decided = true;
     assert_eq!(confirmers(&rig), [1, 2, 3, 4, 5, 6]);
 }
 
@@ -39,7 +35,7 @@ fn a_peer_is_alive_for_ten_periods_after_its_status() {
     rig.hear_status(2, 2, Head::default());
     for (now, alive) in [(1_499, 2), (1_500, 1)] {
         rig.cx.clock.set(now);
-        assert_eq!(rig.sync.alive(&rig.cx).len(), alive);
+        assert_eq!(rig.sync.statuses.alive(&rig.cx).len(), alive);
     }
 }
 
@@ -48,7 +44,7 @@ fn a_claim_is_witnessed_only_if_three_peers_make_it() {
     let mut rig = Rig::new();
     for (peer, claim, witnessed) in [(2, 9, 0), (3, 8, 0), (4, 5, 5), (5, 7, 7)] {
         rig.hear_status(peer, 7, head(claim, claim));
-        assert_eq!(rig.sync.witnessed(&rig.cx, |status| status.heads[6].batches), witnessed);
+        assert_eq!(rig.sync.statuses.witnessed(&rig.cx, |status| status.heads[6].batches), witnessed);
     }
 }
 
@@ -57,7 +53,7 @@ fn a_status_goes_out_once_in_each_period() {
     let mut rig = Rig::new();
     let is_sent = |now: &u64| {
         rig.cx.clock.set(*now);
-        rig.with(Synchronizer::tick);
+        rig.tick();
         !rig.sent().is_empty()
     };
     assert_eq!((0..300).step_by(20).filter(is_sent).collect::<Vec<_>>(), [0, 100, 200]);
@@ -65,7 +61,7 @@ fn a_status_goes_out_once_in_each_period() {
 
 #[test]
 fn a_peer_without_the_decision_is_sent_it_once_in_each_retry() {
-    let mut rig = Rig { decision: decision(), ..Rig::new() };
+    let mut rig = Rig { is_decided: true, ..Rig::new() };
     rig.hear(2, Message::Status(Status { decided: true, ..status(1, Head::default()) })).unwrap();
     assert!(rig.sent().is_empty());
     let is_reminded = |now: &u64| {
@@ -106,10 +102,16 @@ fn a_proposal_is_asked_for_once_in_each_period_until_a_peer_has_sent_it() {
     let (mut rig, proposal) = (Rig::new(), Proposal { seals: Vec::new(), amendment: None });
     let digest = proposal.digest(&rig.cx.scope);
     for requests in [1, 0] {
-        assert_eq!((rig.sync.obtain_proposal(digest, &mut rig.cx), rig.sent().len()), (None, requests));
+        assert_eq!(
+            (rig.sync.proposals.take_or_request(digest, &mut rig.cx), rig.sent().len()),
+            (None, requests)
+        );
     }
     rig.run_to(100);
-    rig.sync.receive_proposal(Operator(2), proposal.clone(), &rig.cx);
-    assert_eq!((rig.sync.obtain_proposal(digest, &mut rig.cx), rig.sent().len()), (Some(proposal), 0));
-    assert_eq!((rig.sync.obtain_proposal(digest, &mut rig.cx), rig.sent().len()), (None, 1));
+    rig.sync.proposals.keep(Operator(2), proposal.clone(), &rig.cx);
+    assert_eq!(
+        (rig.sync.proposals.take_or_request(digest, &mut rig.cx), rig.sent().len()),
+        (Some(proposal), 0)
+    );
+    assert_eq!((rig.sync.proposals.take_or_request(digest, &mut rig.cx), rig.sent().len()), (None, 1));
 }

@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 
 /// Batches as they came, by how many precede them in their lane.
 #[derive(Default)]
-pub(super) struct Waiting {
+pub(in crate::sync) struct Waiting {
     batches: BTreeMap<u32, Form>,
+    /// The sum of their weights.
     bytes: usize,
 }
 
 impl Waiting {
-    /// Keeps a batch if there is room, or none waits before it. One that is turned away will be pulled.
+    /// Keeps a batch, and drops later ones if that is needed to make room. Whatever is not kept will be pulled.
     pub fn add(&mut self, form: Form) -> Handled {
         let after = form.place().1;
         // Later batches must not keep out the one that they wait for.
@@ -41,13 +42,14 @@ impl Waiting {
         }
     }
 
+    /// Drops the batches that have fewer than this many before them.
     pub fn drop_before(&mut self, after: u32) {
         self.bytes -=
             self.batches.extract_if(..after, |_, _| true).map(|(_, form)| weight(&form)).sum::<usize>();
     }
 }
 
-/// Tiny batches are not free.
+/// About how much memory a waiting batch takes. The fixed part keeps a liar from filling memory with tiny ones.
 fn weight(form: &Form) -> usize {
     let parities = if let Form::Compact(compact) = form { size_of_val(&compact.parities[..]) } else { 0 };
     2 * size_of::<Form>() + form.bytes() + parities

@@ -1,0 +1,155 @@
+//! Following the batches that a peer sends of its own lane, and asking it for the ids that cannot be worked out.
+//!
+//! All of this is a shortcut. Whatever goes wrong in it, the lane falls behind its author's status and is pulled.
+
+use super::{LaneContext, LaneSync};
+use crate::message::RUN_BATCHES_MAX;
+use crate::sync::scheduler::{Ask, Scheduler};
+use crate::{Handled, Message, Misbehaviour, ensure};
+use gridsum_protocol::compact::{Form, Reconstruction};
+use gridsum_protocol::{Hash, Operator};
+
+impl LaneSync {
+    /// Takes batches that a peer has sent as its own.
+    ///
+    /// One that cannot be followed yet is kept waiting, even if it came whole. It may be the end or the seal, and to
+    /// pull those again would delay the totals.
+    pub(in crate::sync) fn receive_from_author(
+        &mut self,
+        from: Operator,
+        forms: Vec<Form>,
+        lx: &mut LaneContext,
+    ) -> Handled {
+        let handled = forms.into_iter().take(RUN_BATCHES_MAX).try_for_each(|form| {
+            let was_taken = matches!(&form, Form::Whole(batch) if self.receive_batch(batch, lx)?);
+            if !was_taken && let Err(why) = self.keep_waiting(from, form, lx) {
+                lx.cx.blame(why);
+            }
+            Ok(())
+        });
+        self.follow_waiting(from, lx);
+        handled
+    }
+
+    fn keep_waiting(&mut self, from: Operator, form: Form, lx: &LaneContext) -> Handled {
+        let (lane, (author, after)) = (lx.lanes.lane(from), form.place());
+        let is_ahead = author == from && !lane.frozen && after >= lane.head().batches;
+        ensure(is_ahead, Misbehaviour::Unneeded)?;
+        self.incoming[from.index()].waiting.add(form)
+    }
+
+    /// Tries an author's waiting batches again, since the reports whose ids they lacked may have arrived.
+    pub(in crate::sync) fn retry_waiting(&mut self, author: Operator, lx: &mut LaneContext) {
+        self.incoming[author.index()].stalled_at = None;
+        self.follow_waiting(author, lx);
+    }
+
+    /// Reconstructs the waiting batches whose turn has come, and has them checked like any others.
+    pub(super) fn follow_waiting(&mut self, author: Operator, lx: &mut LaneContext) {
+        loop {
+            let followed = lx.lanes.lane(author).head().batches;
+            self.incoming[author.index()].waiting.drop_before(followed);
+            let incoming = &self.incoming[author.index()];
+            let is_due = |_: &_| incoming.stalled_at != Some(followed) && lx.may_follow(author);
+            let Some(form) = incoming.waiting.get(followed).filter(is_due) else { return };
+            let handled = match self.reconstruct(form, lx) {
+                Some(guess) if !guess.gaps.is_empty() => {
+                    self.incoming[author.index()].stalled_at = Some(followed);
+                    return;
+                }
+                Some(guess) => self.receive_batch(&guess.batch, lx),
+                None => Err(Misbehaviour::MalformedBatch),
+            };
+            let incoming = &mut self.incoming[author.index()];
+            if handled.is_err() {
+                lx.cx.counters.wrong_reconstructions += 1;
+                incoming.wants_whole = true;
+            }
+            // A second wrong batch is no accident, and those behind it are not worth the work.
+            let is_second_wrong = handled.is_err() && std::mem::replace(&mut incoming.was_misread, true);
+            incoming.waiting.drop_before(if is_second_wrong { u32::MAX } else { followed + 1 });
+        }
+    }
+
+    /// Puts the ids back into a batch, from the reports that are known here. `None` if the batch is malformed.
+    ///
+    /// A liar can pass an invented report whose id fits another lane's tag. So once a lane has been misread, a report
+    /// that is not stored here is considered only if `f + 1` have passed it.
+    pub(super) fn reconstruct(&self, form: &Form, lx: &LaneContext) -> Option<Reconstruction> {
+        let (author, _) = form.place();
+        if !lx.cx.threshold.has(author) {
+            return None;
+        }
+        let was_misread = self.incoming[author.index()].was_misread;
+        let passes_min = if was_misread { lx.cx.threshold.witnesses() } else { 0 };
+        if let Form::Compact(compact) = form {
+            lx.table.prefetch(compact.slots());
+        }
+        let credible = |slot| lx.table.of(slot).filter(|it| it.is_stored() || it.passes.len() >= passes_min);
+        form.reconstruct(|slot| credible(slot).map(|candidate| candidate.id))
+    }
+
+    /// Asks the authors of stalled batches for the ids that are lacking.
+    ///
+    /// Lanes mostly name the same reports, so one author's reply supplies the others' batches too. Authors are
+    /// therefore asked one at a time. After the cutoff a few requests may overlap, since round trips then matter more.
+    pub(super) fn request_ids(&mut self, scheduler: &mut Scheduler, lx: &mut LaneContext) {
+        let (is_ids, tuning) = (|ask: &Ask| matches!(ask, Ask::Ids(..)), lx.cx.tuning);
+        let overlap_bytes_max = if lx.state.is_admitting { 0 } else { tuning.trickle_bytes() };
+        for author in scheduler.peers() {
+            let (incoming, after) = (&self.incoming[author.index()], lx.lanes.lane(author).head().batches);
+            if incoming.stalled_at != Some(after)
+                || scheduler.asked_of(author).any(is_ids)
+                || scheduler.awaited(lx.cx.now(), is_ids) > overlap_bytes_max
+            {
+                continue;
+            }
+            let (mut gaps, mut bytes, mut entries) = (Vec::new(), 0, 0);
+            while bytes < scheduler.spare(lx.cx)
+                && entries < tuning.lead_entries as usize
+                && gaps.len() < RUN_BATCHES_MAX
+                && let Some(form) = incoming.waiting.get(after + gaps.len() as u32)
+                && let Some(guess) = self.reconstruct(form, lx)
+            {
+                bytes += guess.gaps.len() * size_of::<Hash>();
+                entries += guess.batch.body.entries();
+                gaps.push(guess.gaps);
+            }
+            if bytes == 0 {
+                self.incoming[author.index()].stalled_at = None;
+                continue;
+            }
+            lx.cx.counters.ids_asked += (bytes / size_of::<Hash>()) as u64;
+            let ask = Ask::Ids(after, gaps.clone());
+            scheduler.send(author, ask, bytes, lx.cx, |request| Message::WantIds { request, after, gaps });
+        }
+    }
+
+    /// Takes the reply to a [`Message::WantIds`].
+    pub(in crate::sync) fn receive_ids(
+        &mut self,
+        from: Operator,
+        request: u32,
+        ids: &[Hash],
+        scheduler: &mut Scheduler,
+        lx: &mut LaneContext,
+    ) -> Handled {
+        let fits = |ask: &Ask| matches!(ask, Ask::Ids(_, gaps) if gaps.iter().flatten().count() == ids.len());
+        let ask = scheduler.answered(lx.cx.now(), from, request, size_of_val(ids), fits);
+        let Some(Ask::Ids(after, gaps)) = ask else { return Err(Misbehaviour::Unneeded) };
+        let (incoming, mut ids) = (&mut self.incoming[from.index()], ids.iter().copied());
+        for (after, gaps) in (*after..).zip(gaps) {
+            incoming.waiting.supply(after, gaps.iter().copied().zip(&mut ids).collect());
+        }
+        scheduler.close(request);
+        self.retry_waiting(from, lx);
+        Ok(())
+    }
+
+    /// Drops the stalled batch at this position, whose ids did not come. It will be pulled whole instead.
+    pub(in crate::sync) fn give_up_on_ids(&mut self, author: Operator, after: u32) {
+        let incoming = &mut self.incoming[author.index()];
+        incoming.waiting.drop_before(after + 1);
+        incoming.wants_whole = true;
+    }
+}

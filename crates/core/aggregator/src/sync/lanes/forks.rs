@@ -1,0 +1,45 @@
+//! Finding out that a lane has forked, and telling everyone. The proof is two signed batches at one position.
+
+use crate::message::{Message, Order, Status};
+use crate::{Action, Context, Handled, Lanes, Misbehaviour, ensure};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::lane::Link;
+
+/// For each lane in which a peer's head is not on the branch that is followed here, a request for that one batch.
+/// If the peer has it, and its author signed it, it is the other half of a proof.
+pub(in crate::sync) fn requests_for_proof(status: &Status, lanes: &Lanes, cx: &Context) -> Vec<Message> {
+    let mut requests = Vec::new();
+    for (author, &head) in cx.threshold.operators().zip(&status.heads) {
+        let lane = lanes.lane(author);
+        let differs = lane.head_after(head.batches).is_some_and(|followed| followed != head);
+        if author != cx.me && !lane.convicted && differs {
+            let order = Order { request: 0, bytes: 0, whole: true };
+            requests.push(Message::Backfill { head, after: 0, order });
+        }
+    }
+    requests
+}
+
+/// Checks a proof that a peer has sent, and acts on it.
+pub(in crate::sync) fn receive_proof(
+    links: Box<[Link; 2]>,
+    committee: &Committee,
+    lanes: &mut Lanes,
+    cx: &mut Context,
+) -> Handled {
+    let author = links[0].author;
+    ensure(links[0].scope == cx.scope && cx.threshold.has(author), Misbehaviour::FalseFork)?;
+    ensure(!lanes.lane(author).convicted, Misbehaviour::Unneeded)?;
+    Evidence::Fork(links.clone()).verify(committee, None).ok_or(Misbehaviour::FalseFork)?;
+    convict(links, lanes, cx);
+    Ok(())
+}
+
+/// Stops following the author, passes the proof on to all peers, and publishes it.
+pub(super) fn convict(links: Box<[Link; 2]>, lanes: &mut Lanes, cx: &mut Context) {
+    cx.counters.forks += 1;
+    lanes.convict(links[0].author);
+    cx.broadcast(Message::Fork(links.clone()));
+    cx.act(Action::Accuse(Evidence::Fork(links)));
+}

@@ -1,0 +1,112 @@
+//! Getting peers' batches, and serving this operator's.
+//!
+//! A batch comes in one of three ways. Its author sends it unasked, mostly in compact form (`compact`). One that was
+//! missed is *pulled*, and one that a seal reaches off the followed branch is *backfilled* (`requests`). Whichever way it
+//! came, [`LaneSync::receive_batch`] checks it and has it followed, within the `limits` on how fast a lane may grow.
+
+mod backfill;
+mod compact;
+pub(super) mod forks;
+mod limits;
+mod requests;
+pub(super) mod serving;
+mod waiting;
+
+pub(crate) use backfill::Backfill;
+pub(super) use limits::debt_max;
+pub(crate) use limits::may_write_between_ticks;
+
+use super::{ReportFetcher, RoundState, Scheduler, Statuses};
+use crate::{Context, Lanes, Misbehaviour, Record, Stage, Table, ensure};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::lane::Batch;
+use gridsum_protocol::{OperatorSet, Threshold};
+use waiting::Waiting;
+
+pub(crate) struct LaneSync {
+    pub backfill: Backfill,
+    /// By author.
+    pub(super) incoming: Vec<IncomingLane>,
+    /// By peer, the lanes of which it had a branch when it was last asked for one.
+    pub(super) branches_at: Vec<OperatorSet>,
+}
+
+/// How one author's batches are coming in.
+#[derive(Default)]
+pub(super) struct IncomingLane {
+    pub waiting: Waiting,
+    /// The position of the waiting batch that lacked ids when it was last tried. It is tried again at the next tick, or
+    /// when the ids come.
+    stalled_at: Option<u32>,
+    /// One of its compact batches has been reconstructed wrongly.
+    was_misread: bool,
+    /// Its next batches are to be asked for with all their ids.
+    wants_whole: bool,
+    /// The last reply to a request for its batches brought something of use.
+    last_reply_helped: bool,
+}
+
+/// The other parts that following a lane involves. Variables of this type are named `lx`.
+pub(super) struct LaneContext<'a> {
+    pub state: RoundState,
+    pub has_caught_up: bool,
+    pub committee: &'a Committee,
+    pub statuses: &'a Statuses,
+    /// It is told of the reports that each followed batch mentions, and says how many of them are still lacking.
+    pub fetcher: &'a mut ReportFetcher,
+    pub lanes: &'a mut Lanes,
+    pub table: &'a mut Table,
+    pub cx: &'a mut Context,
+}
+
+impl LaneSync {
+    pub fn new(threshold: Threshold) -> Self {
+        Self {
+            backfill: Backfill::new(threshold),
+            incoming: threshold.operators().map(|_| IncomingLane::default()).collect(),
+            branches_at: vec![OperatorSet::default(); threshold.size()],
+        }
+    }
+
+    /// Asks for the batches and ids that are lacking, beginning with those that the vote needs.
+    pub(super) fn request(&mut self, scheduler: &mut Scheduler, lx: &mut LaneContext) {
+        if lx.state.stage < Stage::Listed {
+            self.backfill.advance(lx.lanes);
+            self.backfill.extend_depth_max(lx.state.is_decided, lx.cx);
+            self.request_branches(scheduler, lx);
+        }
+        self.request_lanes(scheduler, lx);
+        self.request_ids(scheduler, lx);
+    }
+
+    /// Takes a batch if it is of use, and returns whether it was.
+    ///
+    /// It is of use if it extends the followed branch, proves a fork, or is one that a seal reaches. Only then is its
+    /// signature checked, which is most of what a batch costs.
+    fn receive_batch(&mut self, batch: &Batch, lx: &mut LaneContext) -> Result<bool, Misbehaviour> {
+        ensure(batch.is_well_formed(lx.cx.threshold, lx.table.meters()), Misbehaviour::MalformedBatch)?;
+        let (head, lane) = (batch.head(&lx.cx.scope), lx.lanes.lane(batch.author));
+        let extends = lane.head() == batch.previous && lx.may_follow(batch.author);
+        let rival = lane.head_after(head.batches).filter(|followed| *followed != head && !lane.convicted);
+        let reached = self.backfill.lacks(&head) && lx.may_backfill(batch.author, &head);
+        if !extends && rival.is_none() && !reached {
+            return Ok(false);
+        }
+        let is_signed = lx.committee.signed_by(batch.author, &head.digest, &batch.signature);
+        ensure(is_signed, Misbehaviour::ForgedBatch)?;
+        if let Some(rival) = rival.and_then(|rival| lx.lanes.get(&rival)) {
+            let links = [&rival.restore(lx.table), batch].map(|batch| batch.link(&lx.cx.scope));
+            forks::convict(Box::new(links), lx.lanes, lx.cx);
+        }
+        if extends {
+            lx.lanes.follow(head, batch.clone(), lx.table, lx.cx);
+            lx.fetcher.want_mentioned(lx.lanes.get(&head), lx.table, lx.cx);
+        } else if reached {
+            lx.cx.counters.batches_backfilled += 1;
+            lx.lanes.keep(head, batch);
+            lx.cx.record(Record::Backfilled(batch.clone()));
+        }
+        self.backfill.advance(lx.lanes);
+        Ok(true)
+    }
+}

@@ -1,0 +1,204 @@
+//! Fetching the reports that lanes mention and this operator lacks.
+
+use super::congestion::CongestionDetector;
+use super::wanted::WantedReports;
+use crate::lanes::Kept;
+use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, Message};
+use crate::params::DEBT_SHARE;
+use crate::sync::RoundState;
+use crate::sync::scheduler::{Ask, Scheduler};
+use crate::{Context, Key, Misbehaviour, Stage, Table, Task, Verification};
+use bytes::Bytes;
+use gridsum_protocol::lane::{Entry, Slot};
+use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
+use gridsum_protocol::{Operator, OperatorSet, Threshold};
+use std::collections::BTreeMap;
+
+pub(crate) struct ReportFetcher {
+    /// By operator, the reports to ask it for.
+    wanted: Vec<WantedReports>,
+    /// The peers that have served a forged report. No honest one does, and forgeries are slow to check, so these are
+    /// asked for nothing more.
+    distrusted: OperatorSet,
+    congestion: CongestionDetector,
+}
+
+impl ReportFetcher {
+    pub fn new(threshold: Threshold) -> Self {
+        Self {
+            wanted: threshold.operators().map(|_| WantedReports::default()).collect(),
+            distrusted: OperatorSet::default(),
+            congestion: CongestionDetector::default(),
+        }
+    }
+
+    /// Notes the reports that a newly followed batch mentions, in case they do not come from their meters.
+    pub fn want_mentioned(&mut self, batch: Option<&Kept>, table: &Table, cx: &Context) {
+        let Some(Kept { author, passes, fails, .. }) = batch else { return };
+        let author = [*author].into_iter().collect();
+        passes.iter().chain(fails).for_each(|&key| self.want(author, key, table, cx));
+    }
+
+    /// Has a report fetched from any of these peers, if it is lacking.
+    pub fn want(&mut self, peers: OperatorSet, key: Key, table: &Table, cx: &Context) {
+        if table[key].is_lacking() {
+            let peers = peers.iter().filter(|&peer| peer != cx.me);
+            peers.for_each(|peer| self.wanted[peer.index()].add(cx.now(), key));
+        }
+    }
+
+    /// Picks from a checked reply the reports that are to be stored. `signed` says which of them their meters signed.
+    pub fn take_fetched(
+        &mut self,
+        from: Operator,
+        reports: Vec<(Slot, Report)>,
+        signed: &[bool],
+        table: &mut Table,
+        cx: &mut Context,
+    ) -> Vec<(Key, Bytes)> {
+        if signed.contains(&false) {
+            self.distrusted.insert(from);
+            cx.blame(Misbehaviour::ForgedReport);
+        }
+        let mut fresh = BTreeMap::new();
+        for ((slot, report), &signed) in reports.into_iter().zip(signed) {
+            let key = table.find(&Entry { slot, id: report.id() }).filter(|&key| table[key].is_lacking());
+            match key {
+                Some(key) if signed => drop(fresh.insert(key, report.bytes().clone())),
+                Some(key) => table[key].verification = Verification::Forged,
+                None => {}
+            }
+        }
+        cx.counters.fetched += fresh.len() as u64;
+        self.congestion.note(fresh.len(), 0);
+        fresh.into_iter().collect()
+    }
+
+    /// Notes the reports that meters have just brought.
+    ///
+    /// If the link is so full that the lanes are late too, peers' passes cannot show that a report was overtaken. All
+    /// are then taken to be.
+    pub(in crate::sync) fn note_admitted(
+        &mut self,
+        reports: &[(Key, Bytes)],
+        are_lanes_late: bool,
+        table: &Table,
+    ) {
+        let is_overtaken = |key: Key| are_lanes_late || !table[key].attesters().is_empty();
+        self.congestion.note(reports.len(), reports.iter().filter(|(key, _)| is_overtaken(*key)).count());
+    }
+
+    pub(in crate::sync) fn tick(&mut self, cx: &Context) {
+        self.congestion.tick(cx.now(), cx.tuning.fetch_delay_ms);
+    }
+
+    /// Whether meters' reports are queueing on the link. That counts for nothing after the cutoff, or any sender could
+    /// use it to delay the totals.
+    pub(in crate::sync) fn is_link_congested(&self, state: RoundState) -> bool {
+        state.is_admitting && self.congestion.is_congested()
+    }
+
+    /// A peer's *debt*: how many reports it has mentioned that were lacking here. Some may have come since.
+    pub(in crate::sync) fn debt(&self, peer: Operator) -> usize {
+        self.wanted[peer.index()].len()
+    }
+
+    /// How many peers owe more reports than one request to a new peer would bring.
+    pub(in crate::sync) fn peers_owing_much(&self, cx: &Context) -> usize {
+        let few = cx.tuning.window_floor_bytes / REPORT_BYTES_MAX;
+        self.wanted.iter().filter(|wanted| wanted.len() > few).count()
+    }
+
+    /// Strikes the reports that have come off the debts that stop a lane, which may let it go on.
+    ///
+    /// That takes a pass over the whole debt. So one that is many times `debt_max` is left to shrink as it is fetched.
+    pub(in crate::sync) fn recount_debts(
+        &mut self,
+        debt_max: usize,
+        state: RoundState,
+        table: &Table,
+        cx: &Context,
+    ) {
+        let is_near_the_limit = |debt: usize| (1..DEBT_SHARE).contains(&(debt / debt_max));
+        for wanted in self.wanted.iter_mut().filter(|wanted| is_near_the_limit(wanted.len())) {
+            wanted.retain(|key| is_needed(key, state, table, cx.me));
+        }
+    }
+
+    /// Asks each peer for as many reports as its part of the window holds. On a congested link, all peers together
+    /// are asked for only a trickle.
+    pub(in crate::sync) fn request(
+        &mut self,
+        scheduler: &mut Scheduler,
+        state: RoundState,
+        table: &mut Table,
+        cx: &mut Context,
+    ) {
+        let (now, tuning, me) = (cx.now(), cx.tuning, cx.me);
+        let is_reports = |ask: &Ask| matches!(ask, Ask::Reports(_));
+        let delay_ms = if state.is_admitting { tuning.fetch_delay_ms } else { 0 };
+        let is_congested = self.is_link_congested(state);
+        for peer in scheduler.peers() {
+            let wanted = &mut self.wanted[peer.index()];
+            wanted.note_overdue(now, delay_ms, |key| is_needed(key, state, table, me));
+            // Before the cutoff, a few reports wait for the last request's reply, so that many come to one request.
+            let is_urgent = !state.is_admitting || wanted.len() >= FETCH_REPORTS_MAX;
+            let requests_max = if is_urgent { FETCH_REQUESTS_MAX } else { 1 };
+            while !self.distrusted.contains(peer)
+                && scheduler.asked_of(peer).filter(|ask| is_reports(ask)).count() < requests_max
+            {
+                let room = match is_congested {
+                    true => tuning.trickle_bytes().saturating_sub(scheduler.awaited(now, is_reports)),
+                    false => scheduler.room(peer, cx),
+                };
+                let count = room.div_ceil(REPORT_BYTES_MAX).min(FETCH_REPORTS_MAX);
+                let is_needed = |key| is_needed(key, state, table, me);
+                let keys = wanted.take(now, scheduler.patience_ms(), count, table, is_needed);
+                if keys.is_empty() {
+                    break;
+                }
+                keys.iter().for_each(|&key| table[key].asked = true);
+                let entries = keys.iter().map(|&key| table[key].entry()).collect();
+                let (bytes, ask) = (keys.len() * REPORT_BYTES_MAX, Ask::Reports(keys));
+                scheduler.send(peer, ask, bytes, cx, |request| Message::Fetch { request, entries });
+            }
+        }
+    }
+
+    /// Takes back the reports of a request that is over. The peer is asked again later for those that are still needed.
+    pub(in crate::sync) fn retry_later(
+        &mut self,
+        peer: Operator,
+        keys: Vec<Key>,
+        state: RoundState,
+        table: &mut Table,
+        cx: &Context,
+    ) {
+        keys.iter().for_each(|&key| table[key].asked = false);
+        let needed = keys.into_iter().filter(|&key| is_needed(key, state, table, cx.me));
+        self.wanted[peer.index()].retry(cx.now() + cx.tuning.retry_ms, needed);
+    }
+}
+
+/// Takes the reply to a [`Message::Fetch`], if one is awaited, and returns the job that checks its signatures.
+pub(in crate::sync) fn accept_reply(
+    from: Operator,
+    request: u32,
+    reports: Vec<Bytes>,
+    scheduler: &mut Scheduler,
+    cx: &Context,
+) -> Result<Task, Misbehaviour> {
+    let fits = |ask: &Ask| matches!(ask, Ask::Reports(keys) if reports.len() <= keys.len());
+    let bytes = reports.len() * REPORT_BYTES_MAX;
+    scheduler.answered(cx.now(), from, request, bytes, fits).ok_or(Misbehaviour::Unneeded)?;
+    Ok(Task::Receive { from, request, reports })
+}
+
+/// Whether a report is still worth fetching. Once there is a list, only the listed ones are.
+fn is_needed(key: Key, state: RoundState, table: &Table, me: Operator) -> bool {
+    table[key].is_lacking()
+        && match state.stage {
+            Stage::Listed => table.marks(key).listed,
+            _ => !table.has_enough(table[key].slot, me),
+        }
+}

@@ -1,0 +1,13 @@
+//! Getting reports from peers (`fetcher`), and serving theirs (`server`).
+//!
+//! Most reports arrive from their meters or relays. One that a lane mentions and that does not arrive is fetched from that
+//! lane's author.
+
+mod congestion;
+mod fetcher;
+mod server;
+mod wanted;
+
+pub(crate) use fetcher::ReportFetcher;
+pub(super) use fetcher::accept_reply;
+pub(super) use server::ReportServer;

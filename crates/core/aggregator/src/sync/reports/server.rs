@@ -1,0 +1,118 @@
+//! Serving a peer's requests for reports, at a pace that a busy node can afford.
+//!
+//! A liar can ask without end, and for reports that each lie in a chunk of their own, which makes a read for each. An
+//! honest peer lacks either a few reports or long runs of them. So while this node is busy, a peer must wait after each
+//! request in proportion to what that request cost, and an honest one loses little.
+
+use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX};
+use crate::params::{SERVE_CHUNK_US, SERVE_REPORT_US};
+use crate::{Context, Handled, Located, Message, Misbehaviour, Table, Task, Uptime, ensure};
+use bytes::Bytes;
+use gridsum_protocol::lane::Entry;
+use gridsum_protocol::{Operator, Threshold};
+use std::collections::{BTreeSet, VecDeque};
+
+pub(in crate::sync) struct ReportServer {
+    /// By operator.
+    queues: Vec<RequestQueue>,
+}
+
+impl ReportServer {
+    pub fn new(threshold: Threshold) -> Self {
+        Self { queues: threshold.operators().map(|_| RequestQueue::default()).collect() }
+    }
+
+    /// Queues a peer's request, unless it is more than an honest peer would ask.
+    pub fn queue(&mut self, from: Operator, request: u32, entries: Vec<Entry>) -> Handled {
+        self.queues[from.index()].push(request, entries)
+    }
+
+    /// The job that reads the reports for a peer's next request, if its turn has come. [`Self::send`] must follow.
+    ///
+    /// A report that is not known to be signed is left out, since a peer that is served a forgery never asks again.
+    pub fn next_task(&mut self, to: Operator, is_busy: bool, table: &Table, now: Uptime) -> Option<Task> {
+        let queue = &mut self.queues[to.index()];
+        let (request, entries) = queue.take(now, is_busy)?;
+        let keys = entries.iter().filter_map(|entry| table.find(entry));
+        let reports = table.locate(keys.filter(|&key| table[key].is_held()));
+        queue.charge(now, &reports);
+        Some(Task::Serve { to, request, reports })
+    }
+
+    /// Sends the reports that such a job has read.
+    pub fn send(&mut self, to: Operator, request: u32, reports: Vec<Bytes>, cx: &mut Context) {
+        cx.send(to, Message::Reports { request, reports });
+        self.queues[to.index()].is_serving = false;
+    }
+}
+
+/// One peer's requests. They are served one at a time.
+#[derive(Default)]
+struct RequestQueue {
+    waiting: VecDeque<(u32, Vec<Entry>)>,
+    /// A job is reading the reports for one request.
+    is_serving: bool,
+    /// Until then, a busy node does not begin the next.
+    next_turn: Uptime,
+}
+
+impl RequestQueue {
+    fn push(&mut self, request: u32, entries: Vec<Entry>) -> Handled {
+        ensure(entries.len() <= FETCH_REPORTS_MAX, Misbehaviour::MalformedRequest)?;
+        ensure(
+            self.waiting.len() + usize::from(self.is_serving) < FETCH_REQUESTS_MAX,
+            Misbehaviour::Overflow,
+        )?;
+        self.waiting.push_back((request, entries));
+        Ok(())
+    }
+
+    fn take(&mut self, now: Uptime, is_busy: bool) -> Option<(u32, Vec<Entry>)> {
+        if self.is_serving || (is_busy && now < self.next_turn) {
+            return None;
+        }
+        let request = self.waiting.pop_front()?;
+        self.is_serving = true;
+        Some(request)
+    }
+
+    /// Makes the peer wait for what it costs to read and send these reports.
+    fn charge(&mut self, now: Uptime, reports: &[Located]) {
+        let chunks: BTreeSet<_> = reports.iter().map(|report| report.place.chunk()).collect();
+        let cost_us = chunks.len() * SERVE_CHUNK_US + reports.len() * SERVE_REPORT_US;
+        self.next_turn = now + (cost_us / 1000) as u64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::reports::{Key, Place};
+    use crate::testing::entry;
+
+    #[test]
+    fn a_busy_node_makes_a_peer_wait_for_each_chunk_and_each_report() {
+        let located = |index: u32| Located {
+            key: Key(0),
+            entry: entry(0, 1),
+            place: Place::new(index % 10, 0),
+            signed: true,
+        };
+        let mut queue = RequestQueue::default();
+        queue.charge(Uptime(100), &Vec::from_iter((0..100).map(located)));
+        queue.push(0, vec![entry(0, 1); FETCH_REPORTS_MAX]).unwrap();
+        let paid_ms = 100 + (10 * SERVE_CHUNK_US + 100 * SERVE_REPORT_US) as u64 / 1000;
+        assert_eq!([paid_ms - 1, paid_ms].map(|now| queue.take(Uptime(now), true).is_some()), [false, true]);
+    }
+
+    #[test]
+    fn the_request_that_is_being_served_counts_towards_the_limit() {
+        let mut queue = RequestQueue::default();
+        queue.push(0, Vec::new()).unwrap();
+        queue.take(Uptime(0), false).unwrap();
+        assert_eq!(
+            (1..9).filter(|&request| queue.push(request, Vec::new()).is_ok()).count(),
+            FETCH_REQUESTS_MAX - 1
+        );
+    }
+}

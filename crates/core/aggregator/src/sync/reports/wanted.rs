@@ -1,0 +1,124 @@
+//! The reports that one peer's lane mentions and this operator lacks, in the order in which to ask for them.
+//!
+//! Each peer is asked only for what it has mentioned itself. So the ids that a liar invents delay nothing but its own lane.
+
+use crate::{Key, Table, Uptime};
+use std::collections::VecDeque;
+
+/// A report that arrives is not searched for here. It is dropped when its turn comes, by the caller's `is_needed`.
+#[derive(Default)]
+pub(super) struct WantedReports {
+    /// Those that may still come from their meters, each with when it was mentioned.
+    recent: VecDeque<(Key, Uptime)>,
+    /// Those that have had time to come. The newest is asked for first: on a congested link the oldest are the next to
+    /// arrive from their meters, so the two streams meet in the middle and bring few reports twice.
+    overdue: Vec<Key>,
+    /// Those that were asked for already, of this peer or another, each with when to try again.
+    retries: VecDeque<(Key, Uptime)>,
+}
+
+impl WantedReports {
+    pub fn add(&mut self, now: Uptime, key: Key) {
+        self.recent.push_back((key, now));
+    }
+
+    /// Has these asked for again at the given time.
+    pub fn retry(&mut self, at: Uptime, keys: impl Iterator<Item = Key>) {
+        self.retries.extend(keys.map(|key| (key, at)));
+    }
+
+    /// How many reports there are, including any that have come since the last [`Self::retain`].
+    pub fn len(&self) -> usize {
+        self.recent.len() + self.overdue.len() + self.retries.len()
+    }
+
+    pub fn retain(&mut self, is_needed: impl Fn(Key) -> bool) {
+        self.recent.retain(|&(key, _)| is_needed(key));
+        self.overdue.retain(|&key| is_needed(key));
+        self.retries.retain(|&(key, _)| is_needed(key));
+    }
+
+    /// Stops waiting for the meters of the reports that were mentioned at least `delay_ms` ago.
+    pub fn note_overdue(&mut self, now: Uptime, delay_ms: u64, is_needed: impl Fn(Key) -> bool) {
+        while let Some((key, _)) = self.recent.pop_front_if(|(_, since)| *since + delay_ms <= now) {
+            if is_needed(key) {
+                self.overdue.push(key);
+            }
+        }
+    }
+
+    /// Up to `count` reports to ask for now.
+    ///
+    /// If another peer has been asked for a report of the same meter, that peer gets `patience_ms` to deliver it. It
+    /// gets only that one chance, since it may be a liar that never will.
+    pub fn take(
+        &mut self,
+        now: Uptime,
+        patience_ms: u64,
+        count: usize,
+        table: &Table,
+        is_needed: impl Fn(Key) -> bool,
+    ) -> Vec<Key> {
+        let mut keys = Vec::new();
+        while keys.len() < count
+            && let Some(key) = self.overdue.pop()
+        {
+            if !is_needed(key) {
+                continue;
+            }
+            if table.of(table[key].slot).any(|candidate| candidate.asked) {
+                self.retries.push_back((key, now + patience_ms));
+            } else {
+                keys.push(key);
+            }
+        }
+        while keys.len() < count
+            && let Some((key, _)) = self.retries.pop_front_if(|(_, at)| *at <= now)
+        {
+            if is_needed(key) {
+                keys.push(key);
+            }
+        }
+        keys
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{METERS, entry};
+
+    /// Meters 0 to 3 were mentioned, 100 ms apart.
+    fn mentioned() -> (WantedReports, Table) {
+        let (mut wanted, mut table) = (WantedReports::default(), Table::new(METERS));
+        (0..4).for_each(|slot| wanted.add(Uptime(100 * u64::from(slot)), table.intern(&entry(slot, 1))));
+        (wanted, table)
+    }
+
+    #[test]
+    fn reports_that_have_had_their_time_are_asked_for_newest_first() {
+        let (mut wanted, table) = mentioned();
+        wanted.note_overdue(Uptime(1_200), 1_000, |_| true);
+        let mut take = || wanted.take(Uptime(1_200), 250, 2, &table, |_| true);
+        assert_eq!([take(), take(), take()], [vec![Key(2), Key(1)], vec![Key(0)], vec![]]);
+    }
+
+    #[test]
+    fn reports_that_another_peer_was_asked_for_wait_once() {
+        let (mut wanted, mut table) = mentioned();
+        (0..4).for_each(|slot| table[Key(slot)].asked = true);
+        wanted.note_overdue(Uptime(1_000), 0, |_| true);
+        let taken = [1_000, 1_249, 1_250].map(|now| wanted.take(Uptime(now), 250, 2, &table, |_| true));
+        assert_eq!(taken, [vec![], vec![], vec![Key(3), Key(2)]]);
+    }
+
+    #[test]
+    fn a_debt_is_all_that_waits_until_what_has_come_is_struck_off() {
+        let (mut wanted, _) = mentioned();
+        wanted.note_overdue(Uptime(100), 0, |_| true);
+        wanted.retry(Uptime(0), [Key(4), Key(5), Key(7)].into_iter());
+        assert_eq!(wanted.len(), 7);
+        wanted.retain(|key| key.0 % 2 == 1);
+        assert_eq!(wanted.len(), 4);
+    }
+}
