@@ -57,7 +57,7 @@ pub(crate) enum Outcome {
 impl Job {
     /// The chunks to read for [`Self::run`].
     pub fn chunks(&self) -> BTreeSet<ChunkId> {
-        self.task.located().iter().map(|located| located.place.chunk()).collect()
+        self.task.located().iter().map(|located| located.location.chunk()).collect()
     }
 
     /// Does the work. A chunk that could not be read is simply left out: its reports will be fetched again.
@@ -119,7 +119,7 @@ fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<Loaded>, 
     let (mut loaded, mut unreadable) = (Vec::with_capacity(wanted.len()), Vec::new());
     for located in wanted {
         let report =
-            chunks.get(&located.place.chunk()).and_then(|chunk| chunk.report(located.place.position()));
+            chunks.get(&located.location.chunk()).and_then(|chunk| chunk.report(located.location.position()));
         match report.filter(|report| report.id() == located.entry.id) {
             Some(report) => loaded.push((*located, report)),
             None => unreadable.push(*located),

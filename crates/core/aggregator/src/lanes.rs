@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 pub(crate) struct Lanes {
     me: Operator,
     threshold: Threshold,
-    batches: BTreeMap<Head, Kept>,
+    batches: BTreeMap<Head, KnownBatch>,
     lanes: Vec<Lane>,
-    news: VecDeque<News>,
+    events: VecDeque<LaneEvent>,
     /// How many reports have a quorum of passes.
     certified: usize,
     /// When a quorum of lanes was first found settled.
@@ -19,7 +19,7 @@ pub(crate) struct Lanes {
 }
 
 /// Something that a newly followed batch says. Passes and fails are already in the table.
-pub(crate) enum News {
+pub(crate) enum LaneEvent {
     /// With this pass, the report had so many `passes`.
     Passed {
         author: Operator,
@@ -76,7 +76,7 @@ impl Lane {
 /// A batch. Once it is followed, its entries are reduced to keys.
 ///
 /// Until then they stay out of the table, where a liar's branch could give one meter a million candidates.
-pub(crate) struct Kept {
+pub(crate) struct KnownBatch {
     pub author: Operator,
     pub previous: Head,
     pub passes: Vec<Key>,
@@ -93,7 +93,7 @@ impl Lanes {
             threshold,
             batches: BTreeMap::new(),
             lanes: vec![Lane::default(); threshold.size()],
-            news: VecDeque::new(),
+            events: VecDeque::new(),
             certified: 0,
             settled_at: None,
         }
@@ -122,13 +122,13 @@ impl Lanes {
         self.threshold.operators().filter(|&operator| test(self.lane(operator))).collect()
     }
 
-    pub fn get(&self, head: &Head) -> Option<&Kept> {
+    pub fn get(&self, head: &Head) -> Option<&KnownBatch> {
         self.batches.get(head)
     }
 
     /// Keeps a well-formed batch without following it.
     pub fn keep(&mut self, head: Head, batch: &Batch) {
-        self.batches.entry(head).or_insert_with(|| Kept {
+        self.batches.entry(head).or_insert_with(|| KnownBatch {
             author: batch.author,
             previous: batch.previous,
             passes: Vec::new(),
@@ -161,7 +161,7 @@ impl Lanes {
             Body::Seal(_) if lane.sealed => {}
             Body::Seal(_) => {
                 lane.sealed = true;
-                self.news.push_back(News::Sealed(head, Box::new(batch.clone())));
+                self.events.push_back(LaneEvent::Sealed(head, Box::new(batch.clone())));
             }
             Body::Lost(slots) => slots.iter().for_each(|&slot| self.count_loss(author, slot, table)),
             Body::Attested { passes, fails } => {
@@ -171,7 +171,8 @@ impl Lanes {
                 passes.iter().for_each(|&key| self.count_pass(author, key, table));
                 fails.iter().for_each(|&key| self.count_fail(author, key, table));
                 let Batch { previous, signature, .. } = *batch;
-                self.batches.insert(head, Kept { author, previous, passes, fails, body: None, signature });
+                self.batches
+                    .insert(head, KnownBatch { author, previous, passes, fails, body: None, signature });
                 return;
             }
         }
@@ -185,8 +186,8 @@ impl Lanes {
         table[key].passes.insert(author);
         let passes = table[key].passes.len();
         self.certified += usize::from(passes == self.threshold.quorum());
-        self.news.push_back(News::Passed { author, key, passes: passes as u8 });
-        self.freeze_slanderers(key, table);
+        self.events.push_back(LaneEvent::Passed { author, key, passes: passes as u8 });
+        self.freeze_false_failers(key, table);
     }
 
     fn count_fail(&mut self, author: Operator, key: Key, table: &mut Table) {
@@ -195,8 +196,8 @@ impl Lanes {
             return self.freeze(author);
         }
         table[key].fails.insert(author);
-        self.news.push_back(News::Failed(key));
-        self.freeze_slanderers(key, table);
+        self.events.push_back(LaneEvent::Failed(key));
+        self.freeze_false_failers(key, table);
     }
 
     /// Only a liar declares a loss twice, or of a report that it has not passed.
@@ -208,14 +209,14 @@ impl Lanes {
     }
 
     /// A certified report fits every share, so whoever fails it lies. Fails travel whole, and so are worth stopping.
-    fn freeze_slanderers(&mut self, key: Key, table: &Table) {
+    fn freeze_false_failers(&mut self, key: Key, table: &Table) {
         if !table[key].fails.is_empty() && table[key].is_certified(self.threshold) {
             table[key].fails.iter().for_each(|author| self.freeze(author));
         }
     }
 
-    pub fn poll_news(&mut self) -> Option<News> {
-        self.news.pop_front()
+    pub fn poll_event(&mut self) -> Option<LaneEvent> {
+        self.events.pop_front()
     }
 
     /// How many reports have a quorum of passes on the followed branches.
@@ -264,11 +265,11 @@ impl Lanes {
             reached
                 .extend(self.branch(head).take_while(|(head, _)| seen.insert(*head)).map(|(_, batch)| batch));
         }
-        self.intern_certified_strays(&reached, table);
+        self.intern_certified_unfollowed(&reached, table);
         let mut passers = vec![OperatorSet::default(); table.len()];
         for batch in reached {
-            let strays = batch.stray_passes().iter().filter_map(|entry| table.find(entry));
-            for key in batch.passes.iter().copied().chain(strays) {
+            let unfollowed = batch.unfollowed_passes().iter().filter_map(|entry| table.find(entry));
+            for key in batch.passes.iter().copied().chain(unfollowed) {
                 passers[key.0 as usize].insert(batch.author);
             }
         }
@@ -276,13 +277,14 @@ impl Lanes {
     }
 
     /// Only an operator that is behind on a quorum of lanes has any work here, so liars alone cause none.
-    fn intern_certified_strays(&self, batches: &[&Kept], table: &mut Table) {
+    fn intern_certified_unfollowed(&self, batches: &[&KnownBatch], table: &mut Table) {
         let is_quorum = |authors: OperatorSet| authors.len() >= self.threshold.quorum();
-        let strays = batches.iter().filter(|batch| !batch.stray_passes().is_empty());
-        if !is_quorum(strays.clone().map(|batch| batch.author).collect()) {
+        let unfollowed = batches.iter().filter(|batch| !batch.unfollowed_passes().is_empty());
+        if !is_quorum(unfollowed.clone().map(|batch| batch.author).collect()) {
             return;
         }
-        let passes = strays.flat_map(|batch| batch.stray_passes().iter().map(|entry| (entry, batch.author)));
+        let passes =
+            unfollowed.flat_map(|batch| batch.unfollowed_passes().iter().map(|entry| (entry, batch.author)));
         let mut unknown: Vec<_> = passes.filter(|(entry, _)| table.find(entry).is_none()).collect();
         unknown.sort_unstable_by_key(|(entry, _)| (entry.slot, entry.id));
         for passes in unknown.chunk_by(|a, b| a.0 == b.0) {
@@ -293,18 +295,18 @@ impl Lanes {
     }
 
     /// A followed branch but for its first batches, oldest first.
-    pub fn followed(&self, author: Operator, after: u32) -> impl Iterator<Item = &Kept> {
+    pub fn followed(&self, author: Operator, after: u32) -> impl Iterator<Item = &KnownBatch> {
         self.lane(author).followed.iter().skip(after as usize).filter_map(|head| self.batches.get(head))
     }
 
     /// What is at hand of any branch, newest first.
-    pub fn branch(&self, head: Head) -> impl Iterator<Item = (Head, &Kept)> {
+    pub fn branch(&self, head: Head) -> impl Iterator<Item = (Head, &KnownBatch)> {
         let step = |head: Head| Some((head, self.batches.get(&head)?));
         std::iter::successors(step(head), move |(_, batch)| step(batch.previous))
     }
 }
 
-impl Kept {
+impl KnownBatch {
     /// The batch as its author signed it.
     pub fn restore(&self, table: &Table) -> Batch {
         let entries = |keys: &[Key]| keys.iter().map(|&key| table[key].entry()).collect();
@@ -318,7 +320,7 @@ impl Kept {
     }
 
     /// Its passes, if it is not followed.
-    fn stray_passes(&self) -> &[Entry] {
+    fn unfollowed_passes(&self) -> &[Entry] {
         match &self.body {
             Some(Body::Attested { passes, .. }) => passes,
             _ => &[],

@@ -6,11 +6,11 @@ use crate::admission::Admission;
 use crate::agreement::Agreement;
 use crate::forced_seal::ForcedSeal;
 use crate::job::{Outcome, Task};
-use crate::lanes::{Lane, Lanes, News};
+use crate::lanes::{Lane, LaneEvent, Lanes};
 use crate::losses::Losses;
 use crate::message::Status;
 use crate::params::{DEFERRED_LEAD_MS, JOBS_PER_SERVICE, SHORT_TICKS_LEAD_MS};
-use crate::reports::{Key, Located, Place, ReportIndex, Table};
+use crate::reports::{Key, Located, Location, ReportIndex, Table};
 use crate::sync::{Local, RoundState, Synchronizer, may_write_between_ticks};
 use crate::totals::Totals;
 use crate::verify::Verifier;
@@ -88,8 +88,8 @@ impl Round {
         self.sync.recovery.doubt_disk();
         match record {
             Record::Stored { chunk, origin, due, reports } => {
-                for (key, place) in self.log.replay(chunk, &reports, &mut self.table) {
-                    self.shelve(key, place, origin, due);
+                for (key, location) in self.log.replay(chunk, &reports, &mut self.table) {
+                    self.note_stored(key, location, origin, due);
                 }
             }
             Record::Followed(batch) if batch.is_well_formed(self.cx.threshold, self.table.meters()) => {
@@ -97,7 +97,7 @@ impl Round {
                     let head = batch.head(&self.cx.scope);
                     self.lanes.apply(head, &batch, &mut self.table);
                     self.sync.fetcher.want_mentioned(self.lanes.get(&head), &self.table, &self.cx);
-                    self.spread_news();
+                    self.dispatch_lane_events();
                 }
             }
             Record::Backfilled(batch) if batch.is_well_formed(self.cx.threshold, self.table.meters()) => {
@@ -143,7 +143,7 @@ impl Round {
             }
             Event::Amendments { .. } => {}
         }
-        self.spread_news();
+        self.dispatch_lane_events();
         self.advance_stage();
         self.choose_tick_period();
         self.advance_close();
@@ -260,7 +260,7 @@ impl Round {
     fn receive(&mut self, from: Peer, message: Message) -> Handled {
         if from.operator == self.cx.me {
             let Message::Tally(tally) = message else { return Err(Misbehaviour::Misdirected) };
-            return self.totals.lead()?.receive_tally(from.slice, tally);
+            return self.totals.opening_mut()?.receive_tally(from.slice, tally);
         }
         if from.slice != self.cx.scope.slice || !self.cx.threshold.has(from.operator) {
             return Err(Misbehaviour::Misdirected);
@@ -269,10 +269,10 @@ impl Round {
         match message {
             Message::Tally(_) => return Err(Misbehaviour::Misdirected),
             Message::Status(status) => self.receive_status(from, status)?,
-            Message::Sums(sums) => self.totals.lead()?.receive_sums(from, sums)?,
+            Message::Sums(sums) => self.totals.opening_mut()?.receive_sums(from, sums)?,
             Message::Endorsed(summary, signature) => {
                 let by = Endorsement { operator: from, signature };
-                self.totals.lead()?.receive_endorsement(summary, by, &mut self.cx)?
+                self.totals.opening_mut()?.receive_endorsement(summary, by, &mut self.cx)?
             }
             Message::Certificate(certificate) => {
                 self.agreement.receive_certificate(certificate, &mut self.cx)?
@@ -377,14 +377,14 @@ impl Round {
         let due = self.admission.is_open();
         // Reports with the same line are verified together, so each chunk is read back about once.
         reports.sort_by_cached_key(|(key, _)| self.verifier.standing(self.table[*key].slot));
-        for (key, place) in self.log.append(&reports, origin, due, &self.table, &mut self.cx) {
-            self.shelve(key, place, origin, due);
+        for (key, location) in self.log.append(&reports, origin, due, &self.table, &mut self.cx) {
+            self.note_stored(key, location, origin, due);
             self.verifier.expose_conflict(key, &self.table, &mut self.cx);
         }
     }
 
-    fn shelve(&mut self, key: Key, place: Place, origin: Origin, due: bool) {
-        self.table.store(key, place, origin);
+    fn note_stored(&mut self, key: Key, location: Location, origin: Origin, due: bool) {
+        self.table.store(key, location, origin);
         self.enqueue(key, due);
     }
 
@@ -396,9 +396,9 @@ impl Round {
     }
 
     /// Forgets a report that the disk did not give back, and asks for it again.
-    fn lose(&mut self, &Located { key, place, .. }: &Located) {
+    fn lose(&mut self, &Located { key, location, .. }: &Located) {
         let candidate = &mut self.table[key];
-        candidate.place.take_if(|current| *current == place);
+        candidate.location.take_if(|current| *current == location);
         // It may have been fetched anew since the job was made; then only the job needs doing again.
         if candidate.is_stored() {
             return self.enqueue(key, false);
@@ -407,7 +407,7 @@ impl Round {
         self.cx.counters.unreadable += 1;
         self.verifier.excuse(key, &mut self.table);
         self.sync.fetcher.want(self.table[key].attesters(), key, &self.table, &self.cx);
-        self.totals.recount_if_stuck(key, &mut self.table);
+        self.totals.restart_if_uncorrectable(key, &mut self.table);
     }
 
     /// Writes what has been verified into this operator's lane.
@@ -428,27 +428,27 @@ impl Round {
         assert_ne!(self.stage, Stage::Recovering, "an old disk would fork the lane");
         let batch = self.lanes.append(body, &self.seat.secrets.signing, &mut self.table, &mut self.cx);
         self.sync.announce(batch, self.state(), &mut self.cx);
-        self.spread_news();
+        self.dispatch_lane_events();
     }
 
     /// Tells the parts what newly followed batches have said.
-    fn spread_news(&mut self) {
-        while let Some(news) = self.lanes.poll_news() {
-            match news {
-                News::Passed { author, key, passes } => {
+    fn dispatch_lane_events(&mut self) {
+        while let Some(event) = self.lanes.poll_event() {
+            match event {
+                LaneEvent::Passed { author, key, passes } => {
                     self.verifier.note_pass(author, key, passes, &mut self.table, &mut self.cx);
                     if author == self.cx.me && self.stage == Stage::Recovering {
                         self.totals.note_old_pass(key, &self.table);
                     }
                     if usize::from(passes) == self.cx.threshold.quorum() {
                         self.cx.counters.certified += 1;
-                        self.totals.draft.touch(self.table[key].slot);
+                        self.totals.draft.mark_stale(self.table[key].slot);
                         self.review(key);
                     }
                 }
-                News::Failed(key) => self.review(key),
+                LaneEvent::Failed(key) => self.review(key),
                 // What a seal reaches is backfilled before any proposal names it, since liars can make that large.
-                News::Sealed(head, seal) => self.sync.lanes.backfill.add(head, &seal, &self.lanes),
+                LaneEvent::Sealed(head, seal) => self.sync.lanes.backfill.add(head, &seal, &self.lanes),
             }
         }
     }
@@ -468,7 +468,7 @@ impl Round {
             cx: &mut self.cx,
         };
         let result = work(&mut self.sync, &mut local);
-        self.spread_news();
+        self.dispatch_lane_events();
         result
     }
 

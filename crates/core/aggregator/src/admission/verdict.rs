@@ -14,11 +14,11 @@ pub(super) fn final_answer(entry: &Entry, stage: Stage, table: &Table, cx: &Cont
     let mut rivals = table.keys_of(entry.slot).filter(|rival| Some(*rival) != key);
     match (stage, candidate) {
         (Stage::Recovering, _) => None,
-        (Stage::Listed, _) if key.is_some_and(|key| table.marks(key).listed) => Some(Verdict::Saved),
+        (Stage::Listed, _) if key.is_some_and(|key| table.inclusion(key).listed) => Some(Verdict::Saved),
         (Stage::Saving, Some(candidate)) if candidate.is_certified(threshold) => Some(Verdict::Saved),
         (Stage::Sealed | Stage::Decided, Some(candidate)) if candidate.is_certified(threshold) => None,
         (_, Some(candidate)) if candidate.is_invalid(threshold) => Some(Verdict::Invalid),
-        (Stage::Listed, _) if rivals.any(|rival| table.marks(rival).listed || table[rival].is_held()) => {
+        (Stage::Listed, _) if rivals.any(|rival| table.inclusion(rival).listed || table[rival].is_held()) => {
             Some(Verdict::Conflict)
         }
         (Stage::Listed, _) => Some(Verdict::Late),

@@ -67,7 +67,7 @@ fn a_lane_that_passes_or_fails_one_meter_twice_is_frozen() {
 fn only_a_lanes_first_seal_is_news() {
     let mut rig = Rig::new();
     rig.follow([2, 2], Body::Seal(vec![Head::default(); 7]));
-    assert!(matches!([(); 2].map(|()| rig.lanes.poll_news()), [Some(News::Sealed(..)), None]));
+    assert!(matches!([(); 2].map(|()| rig.lanes.poll_event()), [Some(LaneEvent::Sealed(..)), None]));
 }
 
 #[test]

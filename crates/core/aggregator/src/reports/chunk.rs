@@ -38,9 +38,9 @@ impl Chunk {
 
 /// Where one report is, in four bytes that are never all zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Place(NonZeroU32);
+pub(crate) struct Location(NonZeroU32);
 
-impl Place {
+impl Location {
     /// Past 2^27 chunks, which no interval has, places name the wrong reports and are found to be unreadable.
     pub fn new(chunk: ChunkId, position: usize) -> Self {
         let index = chunk.wrapping_mul(CHUNK_REPORTS as u32) | position as u32;

@@ -3,9 +3,9 @@
 mod chunk;
 mod table;
 
-pub(crate) use chunk::Place;
+pub(crate) use chunk::Location;
 pub use chunk::{Chunk, ChunkId};
-pub(crate) use table::{Candidate, Key, Located, Marks, Table, Verification};
+pub(crate) use table::{Candidate, Inclusion, Key, Located, Table, Verification};
 
 use crate::{Action, Context, Origin, Record};
 use bytes::Bytes;
@@ -27,34 +27,35 @@ impl ReportIndex {
         due: bool,
         table: &Table,
         cx: &mut Context,
-    ) -> Vec<(Key, Place)> {
-        let mut places = Vec::with_capacity(reports.len());
+    ) -> Vec<(Key, Location)> {
+        let mut locations = Vec::with_capacity(reports.len());
         for reports in reports.chunks(CHUNK_REPORTS) {
             let chunk = self.chunks;
             self.chunks += 1;
             cx.act(Action::Store(chunk, Chunk::new(reports.iter().map(|(_, report)| &report[..]))));
             let entries = reports.iter().map(|(key, _)| table[*key].entry()).collect();
             cx.record(Record::Stored { chunk, origin, due, reports: entries });
-            places.extend(reports.iter().zip(0..).map(|(report, at)| (report.0, Place::new(chunk, at))));
+            locations
+                .extend(reports.iter().zip(0..).map(|(report, at)| (report.0, Location::new(chunk, at))));
         }
-        places
+        locations
     }
 
     /// Says where the reports are of a chunk that an earlier run wrote.
-    pub fn replay(&mut self, chunk: ChunkId, reports: &[Entry], table: &mut Table) -> Vec<(Key, Place)> {
+    pub fn replay(&mut self, chunk: ChunkId, reports: &[Entry], table: &mut Table) -> Vec<(Key, Location)> {
         self.chunks = self.chunks.max(chunk.saturating_add(1));
         let meters = table.meters();
         let enrolled =
             reports.iter().zip(0..CHUNK_REPORTS).filter(|(entry, _)| (entry.slot as usize) < meters);
-        enrolled.map(|(entry, position)| (table.intern(entry), Place::new(chunk, position))).collect()
+        enrolled.map(|(entry, position)| (table.intern(entry), Location::new(chunk, position))).collect()
     }
 
     /// For each chunk, a bit for each of its reports that is listed. `None` if a listed report is not on disk.
     pub fn listed(&self, table: &Table) -> Option<Vec<u32>> {
         let mut listed = vec![0; self.chunks as usize];
-        for key in table.keys().filter(|&key| table.marks(key).listed) {
-            let place = table[key].place?;
-            listed[place.chunk() as usize] |= 1 << place.position();
+        for key in table.keys().filter(|&key| table.inclusion(key).listed) {
+            let location = table[key].location?;
+            listed[location.chunk() as usize] |= 1 << location.position();
         }
         Some(listed)
     }

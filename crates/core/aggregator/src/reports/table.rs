@@ -1,6 +1,6 @@
 //! All that a round knows about each report that it has heard of.
 
-use super::Place;
+use super::Location;
 use crate::{Asker, Origin};
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::{Hash, Operator, OperatorSet, Threshold};
@@ -20,7 +20,7 @@ pub(crate) struct Candidate {
     pub id: Hash,
     pub slot: Slot,
     /// Where it is on disk.
-    pub place: Option<Place>,
+    pub location: Option<Location>,
     /// Its meter signed it: that was checked here, or by one of `f + 1` passers. The id covers the signature.
     pub signed: bool,
     /// Who passed it, on the branches that this operator follows.
@@ -47,7 +47,7 @@ impl Candidate {
     }
 
     pub fn is_stored(&self) -> bool {
-        self.place.is_some()
+        self.location.is_some()
     }
 
     /// A hacked meter can ticket junk. So only a signed copy supports a conflict or evidence, or is served to a peer.
@@ -78,14 +78,14 @@ impl Candidate {
 
 /// Where a report is counted. These are kept apart from the candidates, so that all can be scanned in no time.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Marks {
+pub(crate) struct Inclusion {
     /// It is in the running sums.
     pub summed: bool,
     /// It is on the inclusion list, or before the decision on the draft of it.
     pub listed: bool,
 }
 
-impl Marks {
+impl Inclusion {
     pub fn disagree(self) -> bool {
         self.summed != self.listed
     }
@@ -113,7 +113,7 @@ pub(crate) enum Verification {
 pub(crate) struct Located {
     pub key: Key,
     pub entry: Entry,
-    pub place: Place,
+    pub location: Location,
     pub signed: bool,
 }
 
@@ -123,7 +123,7 @@ pub(crate) struct Table {
     /// Empty until the first report, so that idle intervals cost nothing.
     firsts: Vec<Candidate>,
     others: Vec<Candidate>,
-    marks: Vec<Marks>,
+    inclusions: Vec<Inclusion>,
     /// By slot, whose lanes have declared their pass of that meter lost. Empty until one does.
     losses: Vec<OperatorSet>,
     stored: usize,
@@ -131,8 +131,8 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(meters: usize) -> Self {
-        let (firsts, others, marks, losses) = Default::default();
-        Self { meters, firsts, others, marks, losses, stored: 0 }
+        let (firsts, others, inclusions, losses) = Default::default();
+        Self { meters, firsts, others, inclusions, losses, stored: 0 }
     }
 
     pub fn meters(&self) -> usize {
@@ -145,23 +145,28 @@ impl Table {
     }
 
     /// Notes where a report is on disk.
-    pub fn store(&mut self, key: Key, place: Place, origin: Origin) {
+    pub fn store(&mut self, key: Key, location: Location, origin: Origin) {
         self[key].signed |= origin == Origin::Peer;
-        self.stored += usize::from(self[key].place.replace(place).is_none());
+        self.stored += usize::from(self[key].location.replace(location).is_none());
     }
 
     /// Where those of these candidates are that are stored.
     pub fn locate(&self, keys: impl IntoIterator<Item = Key>) -> Vec<Located> {
         let located = |key: Key| {
             let candidate = &self[key];
-            Some(Located { key, entry: candidate.entry(), place: candidate.place?, signed: candidate.signed })
+            Some(Located {
+                key,
+                entry: candidate.entry(),
+                location: candidate.location?,
+                signed: candidate.signed,
+            })
         };
         keys.into_iter().filter_map(located).collect()
     }
 
     /// The candidates that are listed but not summed, or summed but not listed.
     pub fn mismatched(&self) -> impl Iterator<Item = Key> {
-        self.keys().filter(|&key| self.marks(key).disagree())
+        self.keys().filter(|&key| self.inclusion(key).disagree())
     }
 
     /// One more than the highest key.
@@ -181,12 +186,12 @@ impl Table {
         (0..self.len() as u32).map(Key)
     }
 
-    pub fn marks(&self, key: Key) -> Marks {
-        self.marks[key.0 as usize]
+    pub fn inclusion(&self, key: Key) -> Inclusion {
+        self.inclusions[key.0 as usize]
     }
 
-    pub fn marks_mut(&mut self, key: Key) -> &mut Marks {
-        &mut self.marks[key.0 as usize]
+    pub fn inclusion_mut(&mut self, key: Key) -> &mut Inclusion {
+        &mut self.inclusions[key.0 as usize]
     }
 
     pub fn find(&self, entry: &Entry) -> Option<Key> {
@@ -200,7 +205,7 @@ impl Table {
         }
         if self.firsts.is_empty() {
             self.firsts.resize(self.meters, Candidate::default());
-            self.marks.resize(self.meters, Marks::default());
+            self.inclusions.resize(self.meters, Inclusion::default());
         }
         let candidate = Candidate { id: entry.id, slot: entry.slot, known: true, ..Candidate::default() };
         let Some(last) = self.keys_of(entry.slot).last() else {
@@ -209,7 +214,7 @@ impl Table {
         };
         let key = Key(self.len() as u32);
         self.others.push(candidate);
-        self.marks.push(Marks::default());
+        self.inclusions.push(Inclusion::default());
         self[last].next = NonZeroU32::new(key.0);
         key
     }

@@ -20,7 +20,7 @@ fn a_replayed_log_gives_every_report_its_old_place_and_uses_no_chunk_twice() {
 #[test]
 fn a_logged_report_of_no_meter_is_passed_over() {
     let (entries, mut table) = ([entry(METERS as u32, 1), entry(0, 1)], Table::new(METERS));
-    assert_eq!(ReportIndex::default().replay(0, &entries, &mut table), [(Key(0), Place::new(0, 1))]);
+    assert_eq!(ReportIndex::default().replay(0, &entries, &mut table), [(Key(0), Location::new(0, 1))]);
 }
 
 #[test]
@@ -28,10 +28,10 @@ fn auditors_get_every_listed_report_or_none() {
     let (mut log, mut table) = (ReportIndex::default(), Table::new(METERS));
     for (key, place) in log.replay(0, &[entry(0, 1), entry(1, 1), entry(2, 1)], &mut table) {
         table.store(key, place, Origin::Meter);
-        table.marks_mut(key).listed = key != Key(1);
+        table.inclusion_mut(key).listed = key != Key(1);
     }
     assert_eq!(log.listed(&table), Some(vec![0b101]));
-    table[Key(2)].place = None;
+    table[Key(2)].location = None;
     assert_eq!(log.listed(&table), None);
 }
 

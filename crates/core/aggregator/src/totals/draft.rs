@@ -13,13 +13,13 @@ use std::sync::Arc;
 
 pub(crate) struct Draft {
     roster: Arc<SliceRoster>,
-    districts: Vec<District>,
+    districts: Vec<DistrictDraft>,
     /// Districts that have had new certificates since they were drawn.
     stale: BTreeSet<usize>,
 }
 
 #[derive(Clone, Default)]
-struct District {
+struct DistrictDraft {
     part: Part,
     entries: Vec<Listed>,
     /// The sum of the listed meters' class shifts.
@@ -29,14 +29,14 @@ struct District {
 impl Draft {
     pub fn new(roster: Arc<SliceRoster>) -> Self {
         Self {
-            districts: vec![District::default(); roster.districts().len()],
+            districts: vec![DistrictDraft::default(); roster.districts().len()],
             roster,
             stale: BTreeSet::new(),
         }
     }
 
     /// Hears that a meter's report has been certified.
-    pub fn touch(&mut self, slot: Slot) {
+    pub fn mark_stale(&mut self, slot: Slot) {
         self.stale.insert(self.roster.district_of(slot));
     }
 
@@ -53,7 +53,7 @@ impl Draft {
 
     /// The list of exactly the `certified` reports, and each district's sum of class shifts.
     pub fn finish(&mut self, table: &mut Table, certified: impl Fn(Key) -> bool) -> (List, Vec<i64>) {
-        let wrong = table.keys().filter(|&key| table.marks(key).listed != certified(key));
+        let wrong = table.keys().filter(|&key| table.inclusion(key).listed != certified(key));
         for index in wrong.map(|key| self.roster.district_of(table[key].slot)).collect::<BTreeSet<_>>() {
             self.draw(index, table, |_, key| certified(key));
         }
@@ -71,7 +71,7 @@ impl Draft {
             // Only more than `f` faults can give a meter two such reports. Even then, everyone picks the same.
             let winner =
                 table.keys_of(slot).filter(|&key| certified(table, key)).min_by_key(|&key| &table[key].id);
-            table.update(slot, |table, key| table.marks_mut(key).listed = Some(key) == winner);
+            table.update(slot, |table, key| table.inclusion_mut(key).listed = Some(key) == winner);
             if let Some(key) = winner {
                 district.entries.push(Listed { meter: roster.meter(slot).meter, report: table[key].id });
                 district.shift += roster.meter(slot).class.shift();

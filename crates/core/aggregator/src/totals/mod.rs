@@ -65,13 +65,13 @@ impl Totals {
     }
 
     /// The opening, for a message that is only ever sent to a lead worker.
-    pub fn lead(&mut self) -> Result<&mut Opening, Misbehaviour> {
+    pub fn opening_mut(&mut self) -> Result<&mut Opening, Misbehaviour> {
         self.opening.as_mut().ok_or(Misbehaviour::Misdirected)
     }
 
     /// Hears of a pass in this operator's lane that an earlier run made.
     pub fn note_old_pass(&mut self, key: Key, table: &Table) {
-        table[key].place.into_iter().for_each(|place| self.recount.push(key, place));
+        table[key].location.into_iter().for_each(|location| self.recount.push(key, location));
     }
 
     /// A job that puts such reports back into the running sums. Those left at the decision are reconciled instead.
@@ -84,7 +84,10 @@ impl Totals {
     pub fn take_recount(&mut self, summed: Vec<Key>, accumulator: Accumulator, table: &mut Table) {
         self.accumulators.take_back(accumulator);
         for key in summed {
-            assert!(!std::mem::replace(&mut table.marks_mut(key).summed, true), "a report is summed once");
+            assert!(
+                !std::mem::replace(&mut table.inclusion_mut(key).summed, true),
+                "a report is summed once"
+            );
         }
     }
 
@@ -123,8 +126,8 @@ impl Totals {
         self.reconciliation.iter_mut().for_each(|it| it.enqueue(key, table));
     }
 
-    pub fn recount_if_stuck(&mut self, key: Key, table: &mut Table) {
-        self.reconciliation.iter_mut().for_each(|it| it.recount_if_stuck(key, table));
+    pub fn restart_if_uncorrectable(&mut self, key: Key, table: &mut Table) {
+        self.reconciliation.iter_mut().for_each(|it| it.restart_if_uncorrectable(key, table));
     }
 
     pub fn next_task(&mut self, table: &Table) -> Option<Task> {

@@ -3,7 +3,7 @@
 use super::{Accumulator, Sum};
 use crate::message::{DistrictTally, Tally};
 use crate::params::JOB_REPORTS;
-use crate::reports::{Key, Marks, Table};
+use crate::reports::{Inclusion, Key, Table};
 use crate::{SliceRoster, Task};
 use gridsum_protocol::Threshold;
 use gridsum_protocol::list::List;
@@ -36,7 +36,7 @@ impl Reconciliation {
     }
 
     pub fn enqueue(&mut self, key: Key, table: &Table) {
-        if table.marks(key).disagree() {
+        if table.inclusion(key).disagree() {
             self.queue.push(key);
         }
     }
@@ -57,25 +57,25 @@ impl Reconciliation {
     ) -> u64 {
         let before = self.mismatched;
         for (key, weight) in weights {
-            let (slot, marks) = (table[key].slot, table.marks_mut(key));
-            let Some(weight) = weight.filter(|_| marks.disagree()) else { continue };
+            let (slot, inclusion) = (table[key].slot, table.inclusion_mut(key));
+            let Some(weight) = weight.filter(|_| inclusion.disagree()) else { continue };
             let sum = &mut self.sums[roster.district_of(slot)];
-            if marks.listed {
+            if inclusion.listed {
                 *sum += &weight;
             } else {
                 *sum -= &weight;
             }
-            marks.summed = marks.listed;
+            inclusion.summed = inclusion.listed;
             self.mismatched -= 1;
         }
         (before - self.mismatched) as u64
     }
 
     /// Starts the sums afresh if they cannot be corrected.
-    pub fn recount_if_stuck(&mut self, key: Key, table: &mut Table) {
-        if is_stuck(key, table) {
+    pub fn restart_if_uncorrectable(&mut self, key: Key, table: &mut Table) {
+        if is_uncorrectable(key, table) {
             self.sums.fill(Sum::default());
-            table.keys().for_each(|key| table.marks_mut(key).summed = false);
+            table.keys().for_each(|key| table.inclusion_mut(key).summed = false);
             self.plan(table);
         }
     }
@@ -94,17 +94,17 @@ impl Reconciliation {
 
     fn plan(&mut self, table: &mut Table) {
         let mismatched: Vec<_> = table.mismatched().collect();
-        if let Some(&stuck) = mismatched.iter().find(|&&key| is_stuck(key, table)) {
-            return self.recount_if_stuck(stuck, table);
+        if let Some(&stuck) = mismatched.iter().find(|&&key| is_uncorrectable(key, table)) {
+            return self.restart_if_uncorrectable(stuck, table);
         }
         self.mismatched = mismatched.len();
         self.queue = mismatched.into_iter().filter(|&key| table[key].is_stored()).collect();
-        self.queue.sort_by_cached_key(|&key| table[key].place);
+        self.queue.sort_by_cached_key(|&key| table[key].location);
     }
 }
 
 /// A report that must come out of the sums, but is unreadable and may exist nowhere else.
-fn is_stuck(key: Key, table: &Table) -> bool {
-    let Marks { summed, listed } = table.marks(key);
+fn is_uncorrectable(key: Key, table: &Table) -> bool {
+    let Inclusion { summed, listed } = table.inclusion(key);
     summed && !listed && !table[key].is_stored()
 }

@@ -4,19 +4,19 @@
 //! again from the reports that this operator's lane has passed, which need no second check.
 
 use crate::params::JOB_REPORTS;
-use crate::reports::{Key, Place};
+use crate::reports::{Key, Location};
 
 /// Reports that an earlier run passed, and that are in no sum and no job yet.
 #[derive(Default)]
 pub(super) struct Recount {
-    unsorted: Vec<(Place, Key)>,
+    unsorted: Vec<(Location, Key)>,
     /// By place, so that each chunk is read about once.
-    sorted: Vec<(Place, Key)>,
+    sorted: Vec<(Location, Key)>,
 }
 
 impl Recount {
-    pub fn push(&mut self, key: Key, place: Place) {
-        self.unsorted.push((place, key));
+    pub fn push(&mut self, key: Key, location: Location) {
+        self.unsorted.push((location, key));
     }
 
     /// The reports for one job. With `whole`, only if there are enough to fill it.
@@ -37,9 +37,9 @@ mod tests {
     #[test]
     fn each_report_is_in_one_job_with_its_neighbours_on_disk() {
         let (mut recount, reports) = (Recount::default(), 2 * JOB_REPORTS as u32);
-        recount.push(Key(0), Place::new(0, 0));
+        recount.push(Key(0), Location::new(0, 0));
         assert_eq!(recount.take(true), None);
-        (1..reports).for_each(|key| recount.push(Key(key), Place::new(key % 2, 0)));
+        (1..reports).for_each(|key| recount.push(Key(key), Location::new(key % 2, 0)));
         let jobs: Vec<_> = std::iter::from_fn(|| recount.take(false)).collect();
         let of_chunk = |chunk| (chunk..reports).step_by(2).map(Key).collect::<Vec<_>>();
         assert_eq!(jobs, [of_chunk(1), of_chunk(0)]);

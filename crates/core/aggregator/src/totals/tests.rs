@@ -23,10 +23,10 @@ fn reconciled_sum(lost: Option<Key>) -> [[u8; 32]; 2] {
     let (roster, mut table) = (roster(), Table::new(METERS));
     for slot in 0..3 {
         let key = store(&mut table, entry(slot, 1), Origin::Meter);
-        table.marks_mut(key).summed = slot < 2;
+        table.inclusion_mut(key).summed = slot < 2;
     }
     let (list, shifts) = Draft::new(roster.clone()).finish(&mut table, |key| matches!(key.0, 1 | 2));
-    lost.into_iter().for_each(|key| table[key].place = None);
+    lost.into_iter().for_each(|key| table[key].location = None);
     let mut reconciliation = Reconciliation::new(list, shifts, vec![sum(11), sum(0)], &mut table);
     assert!(!reconciliation.is_complete());
     assert_eq!(reconciliation.list().districts()[0].0.count, 2);
@@ -54,7 +54,7 @@ fn the_list_is_the_decided_one_whatever_was_drafted() {
         let (roster, mut table) = (roster(), Table::new(METERS));
         (0..METERS as u32).for_each(|slot| _ = table.intern(&entry(slot, 1)));
         let mut draft = Draft::new(roster);
-        [0, 35].into_iter().for_each(|slot| draft.touch(slot));
+        [0, 35].into_iter().for_each(|slot| draft.mark_stale(slot));
         draft.step(&mut table, drafted);
         draft.finish(&mut table, |key| key.0 < 40)
     };

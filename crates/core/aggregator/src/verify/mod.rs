@@ -111,7 +111,7 @@ impl Verifier {
     /// Takes what a job found.
     pub fn conclude(&mut self, key: Key, finding: Finding, table: &mut Table, cx: &mut Context) {
         table[key].verification = Verification::None;
-        table.marks_mut(key).summed = finding == Finding::Good;
+        table.inclusion_mut(key).summed = finding == Finding::Good;
         if matches!(finding, Finding::Good | Finding::Bad) {
             self.note_signed(key, table, cx);
         }

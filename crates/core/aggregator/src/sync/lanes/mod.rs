@@ -21,7 +21,7 @@ use crate::{Context, Lanes, Misbehaviour, Record, Stage, Table, ensure};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::lane::Batch;
 use gridsum_protocol::{OperatorSet, Threshold};
-use waiting::Waiting;
+use waiting::WaitingBatches;
 
 pub(crate) struct LaneSync {
     pub backfill: Backfill,
@@ -34,7 +34,7 @@ pub(crate) struct LaneSync {
 /// How one author's batches are coming in.
 #[derive(Default)]
 pub(super) struct IncomingLane {
-    pub waiting: Waiting,
+    pub waiting: WaitingBatches,
     /// The position of the waiting batch that lacked ids when it was last tried. It is tried again at the next tick, or
     /// when the ids come.
     stalled_at: Option<u32>,

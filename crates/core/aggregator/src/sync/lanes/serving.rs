@@ -1,6 +1,6 @@
 //! Answering peers' requests for batches and ids. All is in memory, so the answer goes at once and nothing is kept.
 
-use crate::lanes::Kept;
+use crate::lanes::KnownBatch;
 use crate::message::{Message, Order, RUN_BATCHES_MAX, WANT_IDS_MAX, run};
 use crate::{Context, Handled, Lanes, Misbehaviour, Table, ensure};
 use gridsum_protocol::compact::Form;
@@ -13,7 +13,7 @@ use gridsum_protocol::{Hash, Operator};
 /// lane, from which the peer will know it. A liar's inventions are not, so their ids are sent.
 pub(in crate::sync) fn send_run<'a>(
     to: Operator,
-    batches: impl Iterator<Item = &'a Kept>,
+    batches: impl Iterator<Item = &'a KnownBatch>,
     order: Order,
     table: &Table,
     cx: &mut Context,

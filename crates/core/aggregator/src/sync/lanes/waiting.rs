@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 
 /// Batches as they came, by how many precede them in their lane.
 #[derive(Default)]
-pub(in crate::sync) struct Waiting {
+pub(in crate::sync) struct WaitingBatches {
     batches: BTreeMap<u32, Form>,
     /// The sum of their weights.
     bytes: usize,
 }
 
-impl Waiting {
+impl WaitingBatches {
     /// Keeps a batch, and drops later ones if that is needed to make room. Whatever is not kept will be pulled.
     pub fn add(&mut self, form: Form) -> Handled {
         let after = form.place().1;
@@ -73,7 +73,8 @@ mod tests {
     #[test]
     fn there_is_a_limit_which_never_keeps_out_the_next_batch() {
         for entries in [0, BATCH_ENTRIES_MAX] {
-            let (mut waiting, fit) = (Waiting::default(), WAITING_BYTES_MAX / weight(&whole(0, entries)) + 1);
+            let (mut waiting, fit) =
+                (WaitingBatches::default(), WAITING_BYTES_MAX / weight(&whole(0, entries)) + 1);
             assert_eq!((1..).take_while(|&after| waiting.add(whole(after, entries)).is_ok()).count(), fit);
             assert_eq!((waiting.add(whole(0, entries)), waiting.batches.len()), (Ok(()), fit));
             waiting.drop_before(u32::MAX);
@@ -86,7 +87,7 @@ mod tests {
         let Form::Whole(batch) = whole(0, 100) else { unreachable!() };
         let compact = CompactBatch::new(&batch, |_| true).unwrap();
         let parities = size_of_val(&compact.parities[..]);
-        let (form, mut waiting) = (Form::Compact(compact), Waiting::default());
+        let (form, mut waiting) = (Form::Compact(compact), WaitingBatches::default());
         (0..2).for_each(|_| waiting.add(form.clone()).unwrap());
         assert_eq!(waiting.bytes, 2 * size_of::<Form>() + form.bytes() + parities);
         waiting.supply(0, vec![(0, Hash::default())]);

@@ -2,7 +2,7 @@
 
 use super::congestion::CongestionDetector;
 use super::wanted::WantedReports;
-use crate::lanes::Kept;
+use crate::lanes::KnownBatch;
 use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, Message};
 use crate::params::DEBT_SHARE;
 use crate::sync::RoundState;
@@ -33,8 +33,8 @@ impl ReportFetcher {
     }
 
     /// Notes the reports that a newly followed batch mentions, in case they do not come from their meters.
-    pub fn want_mentioned(&mut self, batch: Option<&Kept>, table: &Table, cx: &Context) {
-        let Some(Kept { author, passes, fails, .. }) = batch else { return };
+    pub fn want_mentioned(&mut self, batch: Option<&KnownBatch>, table: &Table, cx: &Context) {
+        let Some(KnownBatch { author, passes, fails, .. }) = batch else { return };
         let author = [*author].into_iter().collect();
         passes.iter().chain(fails).for_each(|&key| self.want(author, key, table, cx));
     }
@@ -198,7 +198,7 @@ pub(in crate::sync) fn accept_reply(
 fn is_needed(key: Key, state: RoundState, table: &Table, me: Operator) -> bool {
     table[key].is_lacking()
         && match state.stage {
-            Stage::Listed => table.marks(key).listed,
+            Stage::Listed => table.inclusion(key).listed,
             _ => !table.has_enough(table[key].slot, me),
         }
 }

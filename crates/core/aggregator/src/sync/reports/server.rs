@@ -78,7 +78,7 @@ impl RequestQueue {
 
     /// Makes the peer wait for what it costs to read and send these reports.
     fn charge(&mut self, now: Uptime, reports: &[Located]) {
-        let chunks: BTreeSet<_> = reports.iter().map(|report| report.place.chunk()).collect();
+        let chunks: BTreeSet<_> = reports.iter().map(|report| report.location.chunk()).collect();
         let cost_us = chunks.len() * SERVE_CHUNK_US + reports.len() * SERVE_REPORT_US;
         self.next_turn = now + (cost_us / 1000) as u64;
     }
@@ -87,7 +87,7 @@ impl RequestQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::reports::{Key, Place};
+    use crate::reports::{Key, Location};
     use crate::testing::entry;
 
     #[test]
@@ -95,7 +95,7 @@ mod tests {
         let located = |index: u32| Located {
             key: Key(0),
             entry: entry(0, 1),
-            place: Place::new(index % 10, 0),
+            location: Location::new(index % 10, 0),
             signed: true,
         };
         let mut queue = RequestQueue::default();
