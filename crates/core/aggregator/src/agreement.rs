@@ -10,12 +10,14 @@ use gridsum_protocol::lane::{Batch, Head, Proposal};
 use gridsum_protocol::{Hash, Operator, OperatorSet, UnixMs};
 use std::collections::BTreeMap;
 
+/// This round's side of consensus. The engine itself is outside the round, and knows proposals only by their digests.
 #[derive(Default)]
 pub(crate) struct Agreement {
     started: bool,
     decision: Option<Decision>,
-    /// The certified changes to vote for, of which the first is to be proposed, and until when.
+    /// The certified changes that this operator would vote for. As a leader it proposes the first.
     amendments: Vec<Hash>,
+    /// When it stops doing so.
     amendments_until: UnixMs,
     /// The leaders that the engine has been told to refuse.
     deposed: OperatorSet,
@@ -26,7 +28,10 @@ pub(crate) struct Agreement {
 }
 
 impl Agreement {
-    /// Any `2f + 1` seals include one of the `f + 1` honest operators that acked a saved report.
+    /// Checks that a proposal consists of the signed seals of `2f + 1` different operators.
+    ///
+    /// Any so many include one of the `f + 1` honest operators that acked a saved report, so the list will have that
+    /// report.
     pub fn check(
         proposal: &Proposal,
         meters: usize,
@@ -94,17 +99,20 @@ impl Agreement {
         }
     }
 
+    /// Takes the changes that may be adopted with this interval, and the time until which they may.
     pub fn consider(&mut self, certified: Vec<Hash>, until: UnixMs) {
         (self.amendments, self.amendments_until) = (certified, until);
     }
 
-    /// A proposal that is already notarised is not examined again, so this cannot keep one from being finalized.
+    /// Stops proposing and approving the changes whose time is up. The engine does not ask again about a proposal that
+    /// a quorum has approved, so this cannot keep one from being finalized.
     pub fn drop_lapsed_changes(&mut self, now: UnixMs) {
         if now >= self.amendments_until {
             self.amendments.clear();
         }
     }
 
+    /// Makes a proposal, since the engine has chosen this operator as a view's leader.
     pub fn lead(&mut self, backfill: &mut Backfill, lanes: &Lanes, cx: &mut Context) {
         let Some(seals) = choose_seals(backfill, lanes, cx) else { return };
         let amendment = self.amendments.first().copied().filter(|_| cx.scope.slice == 0);
@@ -115,10 +123,13 @@ impl Agreement {
         cx.act(Action::Propose(digest));
     }
 
+    /// Notes that the engine awaits an opinion on this proposal. [`Self::advance`] gives it, once the proposal is
+    /// resolved.
     pub fn examine(&mut self, digest: Hash) {
         self.examining = Some(digest);
     }
 
+    /// Writes down the decision, unless there is one already.
     pub fn decide(&mut self, decision: Decision, cx: &mut Context) {
         if self.decision.is_none() {
             cx.record(Record::Decided(decision.clone()));
@@ -138,13 +149,15 @@ impl Agreement {
         Some(Message::Certificate(decision.certificate.clone()))
     }
 
+    /// Has the engine check a peer's certificate, which brings the decision to an operator that missed the vote.
     pub fn receive_certificate(&self, certificate: Bytes, cx: &mut Context) -> Handled {
         ensure(self.decision.is_none(), Misbehaviour::Unneeded)?;
         cx.act(Action::CheckCertificate(certificate));
         Ok(())
     }
 
-    /// Writes down a proposal. Only those that the engine names are, so liars cannot fill the disk with them.
+    /// Writes down a proposal. This is done only for those that the engine names, so liars cannot fill the disk with
+    /// them.
     pub fn adopt(&mut self, proposal: Proposal, backfill: &mut Backfill, lanes: &Lanes, cx: &mut Context) {
         cx.record(Record::Proposed(proposal.clone()));
         self.keep(proposal, backfill, lanes, cx);
@@ -163,8 +176,11 @@ impl Agreement {
         seals.iter().all(|seal| backfill.is_resolved(seal)).then_some(proposal)
     }
 
-    /// A leader is given time because it may be honest and slow. One whose own signatures show that it cheats gets
-    /// none. Refusing is always safe, and only liars and operators that lost their disks can have frozen lanes.
+    /// Tells the engine to refuse the proposals of operators whose lanes are frozen.
+    ///
+    /// A leader gets a whole timeout because it may be honest and slow. One whose own signatures show that it cheats
+    /// need not. To refuse a proposal is always safe, and only liars and operators that lost their disks can have
+    /// frozen lanes.
     fn depose_cheats(&mut self, lanes: &Lanes, cx: &mut Context) {
         for operator in cx.others().filter(|&operator| lanes.lane(operator).frozen) {
             if !self.deposed.contains(operator) {

@@ -1,11 +1,12 @@
-//! What every part of a round is handed: who and when it is, and the way out.
+//! What every part of a round is handed: which operator this is, the time, and the queue of actions.
 
 use crate::{Action, Clock, Counters, Message, Misbehaviour, Peer, Record, Tuning, Uptime};
 use gridsum_protocol::lane::Scope;
 use gridsum_protocol::{Operator, Threshold};
 use std::collections::VecDeque;
 
-/// It holds no keys and no protocol state, so a part can be tested with nothing else.
+/// The surroundings of a round's parts. It holds no keys and no protocol state, so a part can be tested with nothing
+/// else. Variables of this type are named `cx`.
 pub(crate) struct Context {
     pub scope: Scope,
     pub me: Operator,
@@ -14,7 +15,7 @@ pub(crate) struct Context {
     pub clock: Clock,
     /// How far apart ticks are at present: one of the two periods in `tuning`.
     pub tick_ms: u64,
-    /// Only ever added to. A part that decides by a count keeps its own.
+    /// For metrics only. No decision reads these, so a part that decides by a count keeps its own.
     pub counters: Counters,
     actions: VecDeque<Action>,
 }

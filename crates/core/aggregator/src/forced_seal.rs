@@ -9,7 +9,8 @@ use gridsum_protocol::committee::Committee;
 use gridsum_protocol::lane::Batch;
 use gridsum_protocol::{Operator, OperatorSet};
 
-/// It is kept only in memory. The seal itself is on disk, like any other.
+/// The state of a round that has been told to force its seal. It is kept only in memory, so a restart forgets the
+/// command. The seal itself is on disk, like any other.
 #[derive(Default)]
 pub(crate) struct ForcedSeal {
     next_send: Uptime,

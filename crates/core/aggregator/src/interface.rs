@@ -17,7 +17,8 @@ use std::sync::Arc;
 pub enum Event {
     /// Time has passed. [`crate::Round::tick_ms`] says when the next is due.
     Tick,
-    /// These have arrived, and so has all else that reached this machine before this time. Due with every tick.
+    /// Reports and questions have arrived. All else that reached this machine before the given time has been handed
+    /// over too. This is due with every tick, even if there are none.
     Arrived(Vec<Arrival>, UnixMs),
     /// A peer has sent a message over an authenticated link.
     Message(Peer, Message),
@@ -59,12 +60,13 @@ pub struct Arrival {
     pub relaying: Option<Relaying>,
 }
 
-/// Whether a relay's peers are about to get a report from it.
+/// A change in whether this worker, as a report's relay, is about to send it to its peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Relaying {
-    /// They are, since it has just come from its meter.
+    /// The report has just come from its meter, and will be sent to the peers.
     Begun,
-    /// They no longer are, since another relay's copy has come. That relay may have lied, and sent it to nobody else.
+    /// Another relay's copy has come, so this worker will not send the report after all. That relay may be a liar that
+    /// has sent it to nobody else, so this worker must not wait for a peer's pass.
     Overtaken,
 }
 
@@ -73,7 +75,7 @@ pub enum Relaying {
 #[repr(Rust, packed(2))]
 pub struct Asker {
     request: RequestId,
-    /// Counted from 1, which leaves zero to stand for no asker.
+    /// The position plus one. It is never zero, so an `Option` of an asker takes no more room.
     ordinal: NonZeroU16,
 }
 

@@ -6,10 +6,13 @@ use gridsum_protocol::lane::{Batch, Body, Entry, Head, Slot};
 use gridsum_protocol::{Operator, OperatorSet, Threshold};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+/// The batches of all lanes. It records in the [`Table`] who has passed, failed or lost each report.
 pub(crate) struct Lanes {
     me: Operator,
     threshold: Threshold,
+    /// Every batch at hand, followed or not, by the head that it makes.
     batches: BTreeMap<Head, KnownBatch>,
+    /// By author.
     lanes: Vec<Lane>,
     events: VecDeque<LaneEvent>,
     /// How many reports have a quorum of passes.
@@ -20,12 +23,9 @@ pub(crate) struct Lanes {
 
 /// Something that a newly followed batch says. Passes and fails are already in the table.
 pub(crate) enum LaneEvent {
-    /// With this pass, the report had so many `passes`.
-    Passed {
-        author: Operator,
-        key: Key,
-        passes: u8,
-    },
+    /// The author has passed a report, which brought it to so many `passes`.
+    Passed { author: Operator, key: Key, passes: u8 },
+    /// Some lane has failed a report.
     Failed(Key),
     /// A lane's first seal, and the head that it makes.
     Sealed(Head, Box<Batch>),
@@ -36,14 +36,17 @@ pub(crate) enum LaneEvent {
 pub(crate) struct Lane {
     /// The head after each batch. It only ever grows, since acks and the seal must rest on the same passes.
     followed: Vec<Head>,
-    /// Its author has cheated, and is followed no further. That keeps forks short.
+    /// Its author has cheated, and is followed no further. That keeps the branches of a fork short, and so cheap to
+    /// backfill.
     pub frozen: bool,
-    /// There is proof of a fork. A lane can be frozen without, and that must not hide a later fork.
+    /// There is proof that it has forked. A lane is also frozen for lies that leave no such proof, and a fork is still
+    /// looked for then.
     pub convicted: bool,
+    /// Its seal has been followed.
     pub sealed: bool,
     /// The index of the batch that ended it.
     end: Option<usize>,
-    /// Every pass before this batch, and this position in it, is settled.
+    /// The index of a batch, and a position among its passes. Every pass before that is settled.
     settled: (usize, usize),
 }
 
@@ -73,15 +76,16 @@ impl Lane {
     }
 }
 
-/// A batch. Once it is followed, its entries are reduced to keys.
+/// A batch at hand. Once it is followed, its entries are put in the table, and only their keys are kept here.
 ///
-/// Until then they stay out of the table, where a liar's branch could give one meter a million candidates.
+/// The entries of a batch that is not followed stay out of the table. A liar's branches could otherwise give one meter
+/// a million candidates.
 pub(crate) struct KnownBatch {
     pub author: Operator,
     pub previous: Head,
     pub passes: Vec<Key>,
     pub fails: Vec<Key>,
-    /// The body, unless it has been reduced.
+    /// The body, unless its entries are in `passes` and `fails`.
     body: Option<Body>,
     signature: Signature,
 }
@@ -108,6 +112,7 @@ impl Lanes {
         self.lanes[author.index()].frozen = true;
     }
 
+    /// Notes a proven fork, and follows its author no further.
     pub fn convict(&mut self, author: Operator) {
         self.freeze(author);
         self.lanes[author.index()].convicted = true;
@@ -179,6 +184,7 @@ impl Lanes {
         self.keep(head, batch);
     }
 
+    /// Records a pass. Only a liar passes a meter twice, so its second pass is ignored and its lane frozen.
     fn count_pass(&mut self, author: Operator, key: Key, table: &mut Table) {
         if table.of(table[key].slot).any(|candidate| candidate.passes.contains(author)) {
             return self.freeze(author);
@@ -190,6 +196,7 @@ impl Lanes {
         self.freeze_false_failers(key, table);
     }
 
+    /// Records a fail. Only a liar fails a meter twice.
     fn count_fail(&mut self, author: Operator, key: Key, table: &mut Table) {
         // This operator's own fails are in the table from the moment that it decides on them.
         if author != self.me && table.has_failed(author, table[key].slot) {
@@ -208,7 +215,10 @@ impl Lanes {
         table.note_lost(author, slot);
     }
 
-    /// A certified report fits every share, so whoever fails it lies. Fails travel whole, and so are worth stopping.
+    /// Freezes the lanes that have failed this report, if it is certified.
+    ///
+    /// A certified report fits every share, so whoever fails it lies. That does no harm to the report, but fails travel
+    /// with their ids, so a liar could use them to fill the links.
     fn freeze_false_failers(&mut self, key: Key, table: &Table) {
         if !table[key].fails.is_empty() && table[key].is_certified(self.threshold) {
             table[key].fails.iter().for_each(|author| self.freeze(author));
@@ -224,10 +234,12 @@ impl Lanes {
         self.certified
     }
 
-    /// A report that reached `f + 1` honest operators on time is in one of any `2f + 1` ended lanes. Waiting
-    /// for those to settle therefore puts its certificate under this operator's seal, whatever the liars do.
+    /// Whether a quorum of lanes has ended and settled, so that this operator may seal.
     ///
-    /// The lanes of other operators that are `alive` are given a little longer.
+    /// A report that reached `f + 1` honest operators on time is in one of any `2f + 1` ended lanes. Waiting for those
+    /// to settle therefore puts its certificate under this operator's seal, whatever the liars do.
+    ///
+    /// The lanes of other operators that are `alive` are given a little longer, so that their last reports count too.
     pub fn may_seal(&mut self, alive: OperatorSet, table: &Table, cx: &Context) -> bool {
         self.settle(table);
         let settled = self.those(Lane::is_settled);
@@ -276,7 +288,10 @@ impl Lanes {
         passers
     }
 
-    /// Only an operator that is behind on a quorum of lanes has any work here, so liars alone cause none.
+    /// Gives a key to each report that a quorum has passed in batches that are not followed, and that has none yet.
+    ///
+    /// There can be such a report only if this operator is behind on a quorum of lanes. So liars alone cannot cause
+    /// this work.
     fn intern_certified_unfollowed(&self, batches: &[&KnownBatch], table: &mut Table) {
         let is_quorum = |authors: OperatorSet| authors.len() >= self.threshold.quorum();
         let unfollowed = batches.iter().filter(|batch| !batch.unfollowed_passes().is_empty());
@@ -294,12 +309,12 @@ impl Lanes {
         }
     }
 
-    /// A followed branch but for its first batches, oldest first.
+    /// The followed branch of a lane, oldest batch first, without the first `after` batches.
     pub fn followed(&self, author: Operator, after: u32) -> impl Iterator<Item = &KnownBatch> {
         self.lane(author).followed.iter().skip(after as usize).filter_map(|head| self.batches.get(head))
     }
 
-    /// What is at hand of any branch, newest first.
+    /// The branch that ends in this head, newest batch first, as far back as its batches are at hand.
     pub fn branch(&self, head: Head) -> impl Iterator<Item = (Head, &KnownBatch)> {
         let step = |head: Head| Some((head, self.batches.get(&head)?));
         std::iter::successors(step(head), move |(_, batch)| step(batch.previous))

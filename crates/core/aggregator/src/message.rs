@@ -107,12 +107,13 @@ pub enum Message {
     Seal(Batch),
 }
 
-/// The terms of a request for batches.
+/// How many batches a request is for, and in what form.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Order {
     /// Comes back with the reply.
     pub request: u32,
-    /// The run ends with the batch that takes it beyond this, as [`Form::bytes`] counts.
+    /// The reply ends with the batch that takes its size beyond this, as [`Form::bytes`] counts. So zero asks for one
+    /// batch.
     pub bytes: u32,
     /// Whether every id is to be sent.
     pub whole: bool,

@@ -2,7 +2,8 @@
 
 /// The reports in one job: enough that batch checks have paid off, few enough to share out between cores.
 pub(crate) const JOB_REPORTS: usize = 512;
-/// Work for peers goes first in one job of this many. Liars can supply it without end.
+/// Jobs that serve peers, or check what they sent, go first once in this many jobs, and otherwise after verification.
+/// Liars can supply such work without end, so it cannot always go first.
 pub(crate) const JOBS_PER_SERVICE: u8 = 5;
 /// In a backlog, peers may take one part in this many longer over their proofs before this operator steps in.
 pub(crate) const SLACK_PARTS: u64 = 8;
@@ -15,7 +16,8 @@ pub(crate) const SHORT_TICKS_LEAD_MS: u64 = 1_000;
 pub(crate) const ECHO_MS_MAX: u64 = 4_000;
 /// How long before the cutoff a relay stops waiting for its peers, and verifies the reports that none has passed.
 pub(crate) const DEFERRED_LEAD_MS: u64 = 3_000;
-/// How many more askers than one may wait on a meter: a retry, a reboot and a second gateway.
+/// How many askers beyond the first may wait for the verdict on one meter: enough for a retry, a reboot and a second
+/// gateway or relay. The oldest is then told to ask again.
 pub(crate) const EXTRA_WAITERS_MAX: usize = 3;
 /// How many meters' conflicts become evidence. Each takes two reads, and a few make the point.
 pub(crate) const CONFLICTS_EXPOSED_MAX: usize = 64;
@@ -30,31 +32,37 @@ pub(crate) const DRAFT_LEAD_MS: u64 = 2_000;
 /// How many meters are drafted at a time: some milliseconds of the round's thread.
 pub(crate) const DRAFT_STEP_METERS: usize = 100_000;
 
-/// How many batches a lane is followed beyond what peers have reported: seconds of an honest lane's growth.
+/// How many batches of a lane are followed beyond what `f + 1` peers say that they have. An honest lane takes seconds
+/// to grow by that much, and statuses come far more often.
 pub(crate) const LEAD_BATCHES_MAX: u32 = 128;
-/// A margin in a lane's batches, for clocks that differ by some seconds.
+/// A margin on how many batches a lane may have by now, since operators' clocks may differ by some seconds.
 pub(crate) const SKEW_BATCHES: u32 = 512;
-/// A lane may name one part in this many of its lead in reports that are not in hand: 1 MB of a liar's inventions.
+/// A lane is no longer followed once the reports that it mentions and that are lacking here exceed
+/// [`Tuning::lead_entries`] divided by this number. That holds the ids which a liar invents to about 1 MB.
 pub(crate) const DEBT_SHARE: usize = 4;
-/// What one peer may have waiting: a whole lane of two million meters, compact.
+/// The memory for one peer's batches that cannot be followed yet. It holds a whole compact lane of two million meters,
+/// and what does not fit is pulled later.
 pub(crate) const WAITING_BYTES_MAX: usize = 16 << 20;
-/// A part of the window grows to this many times its floor, which by default is the longest run.
+/// A peer's part of the request window grows to at most this many times [`Tuning::window_floor_bytes`]. By default that
+/// is the size of the longest run of batches.
 pub(crate) const WINDOW_GROWTH_MAX: usize = 8;
-/// One part in this many of the floor is too little to matter to any link.
+/// A *trickle* is the window's floor divided by this number. It is too little to matter even to a congested link.
 const TRICKLE_SHARE: usize = 8;
 /// A link is congested if reports that peers have already passed arrive faster than the peak arrival rate divided by
 /// this number. `sync/reports/congestion.rs` explains.
 pub(crate) const CONGESTION_DIVISOR: usize = 3;
 /// A peer is taken to be alive for the time of this many statuses after its last.
 pub(crate) const ALIVE_STATUSES: u64 = 10;
-/// This many requests for a branch go to its sealers first, however slow the links. That is enough for a usual fork.
+/// This many requests for a missing branch go to the operators that sealed it, before others are asked in turn. That is
+/// enough for a usual fork, however slow the links.
 pub(crate) const SEALER_REQUESTS: u32 = 6;
 /// After this many requests, a branch that only an abandoned proposal reaches is left alone.
 pub(crate) const SPECULATIVE_REQUESTS_MAX: u32 = 12;
 /// The longest that one peer is waited for. Slower replies say more about a pause than about a link.
 pub(crate) const PATIENCE_MS_MAX: u64 = 4_000;
-/// How long a busy node makes a peer wait for each chunk read and each report sent: ten times what they cost.
+/// How long a busy node makes a peer wait for each chunk that was read for it. That is ten times what the read costs.
 pub(crate) const SERVE_CHUNK_US: usize = 300;
+/// The same for each report that the peer was sent.
 pub(crate) const SERVE_REPORT_US: usize = 80;
 
 /// How long a round waits for things, and the two sizes that a simulation must scale down.
@@ -67,7 +75,8 @@ pub struct Tuning {
     pub relaxed_tick_ms: u64,
     /// How often peers hear where this worker stands, which is how losses and forks are noticed.
     pub status_ms: u64,
-    /// How long until what may have been lost is sent again. The window holds this much of a full link.
+    /// How long until a message that may have been lost is sent again. The window for requests also holds about what
+    /// the link delivers in this time.
     pub retry_ms: u64,
     /// How far apart jobs that are not full start, until the cutoff. A receipt waits for up to three, or seven beside faults.
     pub job_spacing_ms: u64,
@@ -77,9 +86,11 @@ pub struct Tuning {
     pub fetch_delay_ms: u64,
     /// How long to wait, once five lanes are settled, for the lanes of other peers that show signs of life.
     pub grace_ms: u64,
-    /// How many entries a lane is followed beyond what peers have reported: most of a second of the fastest burst.
+    /// How many entries of a lane are followed beyond what `f + 1` peers say that they have. In the fastest burst, an
+    /// honest lane grows by that much in a little under a second.
     pub lead_entries: u32,
-    /// What may be asked of a peer that has delivered nothing lately. A liar can sit on this much.
+    /// How many bytes may be asked at once of a peer that has delivered nothing lately. A liar can hold up this much by
+    /// not answering.
     pub window_floor_bytes: usize,
 }
 

@@ -32,7 +32,7 @@ pub struct Round {
     cx: Context,
     rng: ChaCha20Rng,
     stage: Stage,
-    /// Counts calls for jobs, so that work for peers gets its turn.
+    /// Counts calls for jobs, up to [`JOBS_PER_SERVICE`]. Whenever it is zero, work for peers goes first.
     turn: u8,
 
     admission: Admission,
@@ -198,7 +198,8 @@ impl Round {
         }
     }
 
-    /// The stage in the finer steps that operators are shown, and who has done their part in the current one.
+    /// The phase that is shown to people, which is finer than the stage, and the operators that have done their part in
+    /// it.
     fn phase(&self) -> (Phase, OperatorSet) {
         let others = self.cx.others().collect();
         match self.stage {
@@ -218,6 +219,8 @@ impl Round {
 
 /// Events, on their way to the parts.
 impl Round {
+    /// Stores the arrivals that are admitted, and answers each asker or makes it wait. All that reached the machine
+    /// before `until` has now been handed over.
     fn admit(&mut self, arrivals: &[Arrival], until: UnixMs) {
         let admitted = self.admission.select(arrivals, self.stage, &mut self.table);
         self.cx.counters.admitted += admitted.len() as u64;
@@ -225,9 +228,9 @@ impl Round {
         for arrival in arrivals.iter().filter(|arrival| arrival.relaying == Some(Relaying::Begun)) {
             let position =
                 admitted.binary_search_by_key(&arrival.entry.slot, |(key, _)| self.table[*key].slot);
-            position
-                .into_iter()
-                .for_each(|position| self.verifier.defer(admitted[position].0, &mut self.table));
+            if let Ok(position) = position {
+                self.verifier.defer(admitted[position].0, &mut self.table);
+            }
         }
         self.store(admitted, Origin::Meter);
         for arrival in arrivals {
@@ -242,6 +245,7 @@ impl Round {
         self.admission.close_if_due(until, self.lanes.those(Lane::has_ended), &mut self.cx);
     }
 
+    /// Does the work that is gathered up: the lane's next batch, statuses, the draft of the list, and answers.
     fn tick(&mut self) {
         self.attest();
         self.declare_losses();
@@ -257,6 +261,7 @@ impl Round {
         self.admission.tick(self.stage, &mut self.table, &mut self.cx);
     }
 
+    /// Hands a peer's message to the part that it is for.
     fn receive(&mut self, from: Peer, message: Message) -> Handled {
         if from.operator == self.cx.me {
             let Message::Tally(tally) = message else { return Err(Misbehaviour::Misdirected) };
@@ -311,11 +316,13 @@ impl Round {
         }
     }
 
-    /// An ended lane shows that the cutoff has passed, so no command can cut admission short.
+    /// Whether a command to seal would be obeyed. The own lane ends only after the cutoff, so no command can cut
+    /// admission short.
     fn may_force(&self) -> bool {
         self.stage.takes_part() && self.own_lane().has_ended()
     }
 
+    /// Hands the result of a job to the part that asked for it.
     fn finish(&mut self, Done { outcome, unreadable }: Done) {
         match outcome {
             Outcome::Received { from, request, reports, signed } => {
@@ -373,9 +380,11 @@ impl Round {
 impl Round {
     /// Writes reports to disk, and has them verified or counted.
     fn store(&mut self, mut reports: Vec<(Key, Bytes)>, origin: Origin) {
-        // A fetched report takes its meter's place, so it is as due as the copy that may yet come on time would be.
+        // Once a fetched report is stored, the meter's own copy is no longer admitted, though it may still come on
+        // time. So until the cutoff, a fetched report too must be verified before the lane ends.
         let due = self.admission.is_open();
-        // Reports with the same line are verified together, so each chunk is read back about once.
+        // Reports for which this operator has the same standing are verified at the same time. If they lie together,
+        // each chunk is read back about once.
         reports.sort_by_cached_key(|(key, _)| self.verifier.standing(self.table[*key].slot));
         for (key, location) in self.log.append(&reports, origin, due, &self.table, &mut self.cx) {
             self.note_stored(key, location, origin, due);
@@ -383,11 +392,13 @@ impl Round {
         }
     }
 
+    /// Notes where a report is on disk, now or on replay.
     fn note_stored(&mut self, key: Key, location: Location, origin: Origin, due: bool) {
         self.table.store(key, location, origin);
         self.enqueue(key, due);
     }
 
+    /// Has a stored report verified. Once there is a list, it only needs adding to the sums, and only if it is listed.
     fn enqueue(&mut self, key: Key, due: bool) {
         match self.stage {
             Stage::Listed => self.totals.enqueue(key, &self.table),
@@ -417,13 +428,15 @@ impl Round {
         }
     }
 
-    /// This goes on after the seal, since peers that have not sealed may be waiting for this lane.
+    /// Writes declarations of lost reports into the lane. This goes on after the seal, since peers that have not sealed
+    /// may be waiting for this lane to settle.
     fn declare_losses(&mut self) {
         if self.stage.takes_part() && self.own_lane().has_ended() {
             self.losses.review(&self.table, &mut self.cx).into_iter().for_each(|body| self.append(body));
         }
     }
 
+    /// Signs the next batch of this operator's lane, and sends it.
     fn append(&mut self, body: Body) {
         assert_ne!(self.stage, Stage::Recovering, "an old disk would fork the lane");
         let batch = self.lanes.append(body, &self.seat.secrets.signing, &mut self.table, &mut self.cx);
@@ -431,7 +444,7 @@ impl Round {
         self.dispatch_lane_events();
     }
 
-    /// Tells the parts what newly followed batches have said.
+    /// Tells the other parts what newly followed batches have said.
     fn dispatch_lane_events(&mut self) {
         while let Some(event) = self.lanes.poll_event() {
             match event {
@@ -447,7 +460,8 @@ impl Round {
                     }
                 }
                 LaneEvent::Failed(key) => self.review(key),
-                // What a seal reaches is backfilled before any proposal names it, since liars can make that large.
+                // A liar can make what a seal reaches large, so the backfill starts now, and not when a proposal names
+                // it.
                 LaneEvent::Sealed(head, seal) => self.sync.lanes.backfill.add(head, &seal, &self.lanes),
             }
         }
@@ -458,7 +472,7 @@ impl Round {
         self.admission.review(self.table[key].slot, self.stage, &mut self.table, &self.cx);
     }
 
-    /// Lends the synchronizer what it works on, and then spreads the news of any batches that it followed.
+    /// Lends the synchronizer what it works on, and then dispatches the events of any batches that it followed.
     fn with_sync<T>(&mut self, work: impl FnOnce(&mut Synchronizer, &mut Local) -> T) -> T {
         let mut local = Local {
             state: self.state(),
@@ -529,7 +543,8 @@ impl Round {
         }
     }
 
-    /// From the cutoff to the seal. Every message now lies on the way to the totals, so none waits for a tick.
+    /// Ends the lane and seals, as soon as each is allowed. Every message now lies on the way to the totals, so none
+    /// waits for a tick.
     fn advance_close(&mut self) {
         if self.admission.is_open() || !self.stage.takes_part() {
             return;
@@ -553,6 +568,8 @@ impl Round {
         }
     }
 
+    /// Gets the proposal that the engine has named, and lets the engine know when there is something to propose or
+    /// approve.
     fn advance_vote(&mut self) {
         let wanted = self.agreement.wanted();
         if self.stage == Stage::Listed || (self.sync.lanes.backfill.is_empty() && wanted.is_none()) {
@@ -569,6 +586,8 @@ impl Round {
         }
     }
 
+    /// Draws up the list once all that the decision reaches is at hand, and goes on from there towards the signed
+    /// totals.
     fn advance_totals(&mut self) {
         if self.stage < Stage::Listed
             && let Some(proposal) = self.agreement.decided(&self.sync.lanes.backfill)

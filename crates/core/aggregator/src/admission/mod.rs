@@ -14,6 +14,7 @@ use gridsum_protocol::{OperatorSet, UnixMs};
 use verdict::final_answer;
 use waiters::Waiters;
 
+/// Whether reports are still admitted, and who waits for a verdict.
 #[derive(Default)]
 pub(crate) struct Admission {
     /// All that arrived by the cutoff has been admitted.
@@ -38,14 +39,18 @@ impl Admission {
         wanted.into_iter().map(|(entry, report)| (table.intern(&entry), report)).collect()
     }
 
-    /// A meter that signs a second report is promised nothing, so that one is dealt with only if a lane mentions it.
+    /// Whether an arriving report is to be stored.
     ///
-    /// A copy that comes late is as good as one from a peer, if it would otherwise have to be fetched.
+    /// Each meter has one place. A meter that signs a second report is promised nothing, so that one is fetched only if
+    /// a lane mentions it. A first report that comes late is stored only if a lane has mentioned it, which saves
+    /// fetching it.
     fn has_place_for(&self, Arrival { entry, on_time, .. }: &Arrival, table: &Table) -> bool {
         let is_mentioned = || table.find(entry).is_some_and(|key| table[key].is_lacking());
         !table.stores_any(entry.slot) && ((self.is_open() && *on_time) || is_mentioned())
     }
 
+    /// Gives an asker the final answer if there is one. Otherwise the asker waits for it, or is told whether its report
+    /// is here.
     pub fn answer_or_wait(&mut self, arrival: &Arrival, stage: Stage, table: &mut Table, cx: &Context) {
         let Arrival { asker, entry, on_time, waits, .. } = *arrival;
         let answer = match final_answer(&entry, stage, table, cx) {
@@ -59,7 +64,8 @@ impl Admission {
         self.waiters.answer(asker, answer);
     }
 
-    /// Admission ends at the cutoff, and nothing that a sender says or does comes into it.
+    /// Ends admission if all that arrived by the cutoff has been handed over. Nothing that a sender says or does comes
+    /// into it.
     pub fn close_if_due(&mut self, arrived_until: UnixMs, ended_lanes: OperatorSet, cx: &mut Context) {
         // Among `2f` ended lanes some are honest, so the cutoff has passed whatever this clock says.
         if ended_lanes.len() >= 2 * cx.threshold.faults() {
@@ -68,6 +74,7 @@ impl Admission {
         self.closed |= cx.clock.was_past_cutoff(arrived_until);
     }
 
+    /// Ends admission, because the lane has ended in an earlier run or the interval is decided.
     pub fn close(&mut self) {
         self.closed = true;
     }
@@ -77,7 +84,8 @@ impl Admission {
         self.waiters.review(slot, table, stage, cx);
     }
 
-    /// Has every waiter looked at again. That is left to the next tick, as the totals come first.
+    /// Has every waiter looked at again, since a new stage allows new answers. That takes a pass over the whole table,
+    /// so it is left to the next tick, and the totals go first.
     pub fn review_all_soon(&mut self) {
         self.review_due = true;
     }

@@ -4,7 +4,11 @@ use crate::{Context, Stage, Table, Verification};
 use gridsum_protocol::answer::{Answer, Notice, Verdict};
 use gridsum_protocol::lane::Entry;
 
-/// The final answer on a report, if one can be given yet. A rejection is only for what can never count.
+/// The final answer on a report, if one can be given yet.
+///
+/// An ack before the list promises that this operator's seal will reach the certificate, so none is given between the
+/// seal and the list. A rejection before the list is only for a report that can never count: it is bad, or a *rival* is
+/// certified, which is another report of the same meter.
 pub(super) fn final_answer(entry: &Entry, stage: Stage, table: &Table, cx: &Context) -> Option<Answer> {
     let (key, threshold) = (table.find(entry), cx.threshold);
     let candidate = key.map(|key| &table[key]);

@@ -9,11 +9,14 @@ use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::lane::{Entry, Slot};
 use std::collections::{BTreeMap, HashMap};
 
-/// A known report's first waiter is kept in its candidate, where it costs no search. The rest are here.
+/// The first asker to wait for a known report is kept in that report's candidate, where finding it costs no search. All
+/// other waiters are here.
 #[derive(Default)]
 pub(super) struct Waiters {
-    /// The oldest first. When receipts are slow, most meters ask a second relay, and so have an entry here.
+    /// By meter, each further waiter with the report that it asks about, the oldest first. When receipts are slow, most
+    /// meters ask a second relay, and so have an entry here.
     extras: HashMap<Slot, Vec<(Asker, Hash)>, FixedState>,
+    /// The answers that go out at the next tick, each with its position in its request.
     answers: BTreeMap<RequestId, Vec<(u16, Answer)>>,
 }
 
@@ -22,6 +25,7 @@ impl Waiters {
         self.answers.entry(asker.request()).or_default().push((asker.position(), answer));
     }
 
+    /// Has an asker wait for the verdict on a report. If too many wait for that meter, the oldest is told to ask again.
     pub fn wait(&mut self, asker: Asker, entry: Entry, table: &mut Table) {
         if let Some(key) = table.find(&entry).filter(|&key| table[key].waiter.is_none()) {
             table[key].waiter = Some(asker);

@@ -36,12 +36,14 @@ impl Chunk {
     }
 }
 
-/// Where one report is, in four bytes that are never all zero.
+/// Where one report is in the report log: its chunk, and its position there. It is never zero, so an `Option` of it
+/// also takes four bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Location(NonZeroU32);
 
 impl Location {
-    /// Past 2^27 chunks, which no interval has, places name the wrong reports and are found to be unreadable.
+    /// No interval has 2^27 chunks. If one did, locations would wrap around and name the wrong reports, which would
+    /// fail the check against their ids and be fetched again.
     pub fn new(chunk: ChunkId, position: usize) -> Self {
         let index = chunk.wrapping_mul(CHUNK_REPORTS as u32) | position as u32;
         Self(NonZeroU32::MIN.saturating_add(index))

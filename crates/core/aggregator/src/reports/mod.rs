@@ -12,7 +12,7 @@ use bytes::Bytes;
 use chunk::CHUNK_REPORTS;
 use gridsum_protocol::lane::Entry;
 
-/// Gives each report its place on disk.
+/// Packs reports into chunks for the report log, and numbers the chunks.
 #[derive(Default)]
 pub(crate) struct ReportIndex {
     chunks: ChunkId,

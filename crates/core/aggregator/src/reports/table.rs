@@ -11,9 +11,10 @@ use std::ops::{Index, IndexMut};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key(pub u32);
 
-/// A report that may come to be counted.
+/// A report that has arrived or that a followed lane mentions, and that may therefore come to be counted.
 ///
-/// It fills one cache line. Nearly all of a round's own time goes in waiting for these to come from memory.
+/// It fills exactly one cache line. Meters arrive in no order, so much of a round's own time goes in waiting for these
+/// to come from memory.
 #[derive(Clone, Debug, Default)]
 #[repr(align(64))]
 pub(crate) struct Candidate {
@@ -50,7 +51,10 @@ impl Candidate {
         self.location.is_some()
     }
 
-    /// A hacked meter can ticket junk. So only a signed copy supports a conflict or evidence, or is served to a peer.
+    /// Whether it is stored and known to be signed by its meter.
+    ///
+    /// A hacked meter can send junk with a good ticket. So only such a copy supports a conflict or evidence, or is
+    /// served to a peer.
     pub fn is_held(&self) -> bool {
         self.is_stored() && self.signed
     }
@@ -60,7 +64,7 @@ impl Candidate {
         OperatorSet(self.passes.0 | self.fails.0)
     }
 
-    /// Worth asking a peer for.
+    /// Whether a peer could supply it: it is not stored, and not known to be forged.
     pub fn is_lacking(&self) -> bool {
         !self.is_stored() && self.verification != Verification::Forged
     }
@@ -76,7 +80,8 @@ impl Candidate {
     }
 }
 
-/// Where a report is counted. These are kept apart from the candidates, so that all can be scanned in no time.
+/// Whether a report is in the sums, and on the list. This is kept apart from the candidates, so that a pass over all
+/// reports reads two bytes for each and not 64.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Inclusion {
     /// It is in the running sums.
@@ -108,7 +113,7 @@ pub(crate) enum Verification {
     Forged,
 }
 
-/// A stored report.
+/// What a job needs to read a stored report back, and to check it against its id.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Located {
     pub key: Key,
@@ -117,10 +122,12 @@ pub(crate) struct Located {
     pub signed: bool,
 }
 
-/// Candidates by meter. Nearly every meter has one, which sits at the index of its slot; the rest follow.
+/// All candidates. Nearly every meter has just one, whose key is the meter's slot. Any further ones get the keys after
+/// the last slot, and are linked from their meter's first.
 pub(crate) struct Table {
     meters: usize,
-    /// Empty until the first report, so that idle intervals cost nothing.
+    /// By slot, each meter's first candidate. It is empty until the first report, so that idle intervals take no
+    /// memory.
     firsts: Vec<Candidate>,
     others: Vec<Candidate>,
     inclusions: Vec<Inclusion>,
@@ -174,14 +181,14 @@ impl Table {
         self.firsts.len() + self.others.len()
     }
 
-    /// Brings these meters' first candidates into the cache. In a loop this tight the misses overlap, where
-    /// the real work would take them one at a time.
+    /// Brings these meters' first candidates into the processor's cache. In a loop this tight, the waits for memory
+    /// overlap, where the real work would take them one at a time.
     pub fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
         let firsts = slots.filter_map(|slot| self.firsts.get(slot as usize));
         std::hint::black_box(firsts.filter(|first| first.known).count());
     }
 
-    /// Every key, some of them of no candidate yet.
+    /// Every key. That includes the slots of meters that have no candidate yet, whose rows are blank.
     pub fn keys(&self) -> impl Iterator<Item = Key> + use<> {
         (0..self.len() as u32).map(Key)
     }
@@ -225,7 +232,7 @@ impl Table {
         std::iter::successors(first, |&key| self[key].next.map(|next| Key(next.get())))
     }
 
-    /// Visits each of one meter's candidates, with leave to change the table.
+    /// Calls `visit` for each of one meter's candidates. Unlike an iterator, this lets it change the table.
     pub fn update(&mut self, slot: Slot, mut visit: impl FnMut(&mut Self, Key)) {
         let mut next = self.keys_of(slot).next();
         while let Some(key) = next {
@@ -239,7 +246,7 @@ impl Table {
         self.keys_of(slot).map(|key| &self[key])
     }
 
-    /// Whether the meter's place is taken.
+    /// Whether any report of the meter is stored, so that admission takes no other.
     pub fn stores_any(&self, slot: Slot) -> bool {
         self.of(slot).any(Candidate::is_stored)
     }
@@ -276,7 +283,8 @@ impl Table {
         !self.has_failed(operator, slot) && !self.has_lost(operator, slot)
     }
 
-    /// Whether a stored report is still to be verified. After its meter's pass, only to see if it proves a conflict.
+    /// Whether a stored report is still to be verified. Once another report of its meter has been passed here, only its
+    /// signature matters, since that would prove a conflict.
     pub fn needs_verifying(&self, key: Key) -> bool {
         let candidate = &self[key];
         candidate.verification == Verification::None
@@ -284,9 +292,10 @@ impl Table {
             && !(candidate.signed && self.has_passed(candidate.slot))
     }
 
-    /// Whether the meter's other reports are of no use before the decision.
+    /// Whether no more of the meter's reports need to be fetched before the decision.
     ///
-    /// Two that it signed settle every pass here. Peers get their second from the one that `me` has mentioned.
+    /// With two that the meter signed, every pass of that meter is settled here. Peers need two as well. They get their
+    /// second from this operator, `me`, once its lane has passed or failed one.
     pub fn has_enough(&self, slot: Slot, me: Operator) -> bool {
         let mentioned = |it: &Candidate| it.verification == Verification::Passed || it.fails.contains(me);
         self.has_conflict(slot) && self.of(slot).any(mentioned)

@@ -61,6 +61,7 @@ impl Draft {
         (List::from_districts(districts), shifts)
     }
 
+    /// Lists one district afresh, and records in the table which of its reports are listed.
     fn draw(&mut self, index: usize, table: &mut Table, certified: impl Fn(&Table, Key) -> bool) {
         let (roster, district) = (&self.roster, &mut self.districts[index]);
         let slots = roster.districts()[index].slots.clone();

@@ -26,6 +26,8 @@ use reconciliation::Reconciliation;
 use recount::Recount;
 use std::sync::Arc;
 
+/// The steps come in this order: `accumulators` hold the running sums, `draft` becomes the list, `reconciliation` makes
+/// the sums match it, the `tally` goes to the lead worker, and its `opening` makes the totals.
 pub(crate) struct Totals {
     pub accumulators: Accumulators,
     recount: Recount,
@@ -64,14 +66,16 @@ impl Totals {
         self.opening.iter().flat_map(|opening| opening.reminders(status.sums, status.endorsements))
     }
 
-    /// The opening, for a message that is only ever sent to a lead worker.
+    /// The opening, for a message that is only ever sent to a lead worker. Any other worker drops that message.
     pub fn opening_mut(&mut self) -> Result<&mut Opening, Misbehaviour> {
         self.opening.as_mut().ok_or(Misbehaviour::Misdirected)
     }
 
-    /// Hears of a pass in this operator's lane that an earlier run made.
+    /// Hears of a pass that an earlier run wrote in this operator's lane. Its report is to be summed again.
     pub fn note_old_pass(&mut self, key: Key, table: &Table) {
-        table[key].location.into_iter().for_each(|location| self.recount.push(key, location));
+        if let Some(location) = table[key].location {
+            self.recount.push(key, location);
+        }
     }
 
     /// A job that puts such reports back into the running sums. Those left at the decision are reconciled instead.
@@ -123,13 +127,19 @@ impl Totals {
 
     /// Takes a report that has come to be on disk since the list was drawn up.
     pub fn enqueue(&mut self, key: Key, table: &Table) {
-        self.reconciliation.iter_mut().for_each(|it| it.enqueue(key, table));
+        if let Some(reconciliation) = &mut self.reconciliation {
+            reconciliation.enqueue(key, table);
+        }
     }
 
+    /// Hears that a report could not be read. If it should have been taken out of the sums, they are made afresh.
     pub fn restart_if_uncorrectable(&mut self, key: Key, table: &mut Table) {
-        self.reconciliation.iter_mut().for_each(|it| it.restart_if_uncorrectable(key, table));
+        if let Some(reconciliation) = &mut self.reconciliation {
+            reconciliation.restart_if_uncorrectable(key, table);
+        }
     }
 
+    /// A job that reads reports which must be added to the sums, or taken out, to match the list.
     pub fn next_task(&mut self, table: &Table) -> Option<Task> {
         self.reconciliation.as_mut()?.next_task(table)
     }
@@ -149,7 +159,9 @@ impl Totals {
             // The list is filed first, so whoever sees the totals can at once fetch it from any honest signer.
             cx.act(Action::Counted(Counted { list: reconciled.list(), listed: log.listed(table) }));
             let tally = reconciled.tally(cx.threshold);
-            self.opening.iter_mut().for_each(|opening| opening.add_own_tally(tally.clone(), self.amendment));
+            if let Some(opening) = &mut self.opening {
+                opening.add_own_tally(tally.clone(), self.amendment);
+            }
             self.tally = Some((tally, cx.now()));
         }
         match (&mut self.opening, &mut self.tally) {

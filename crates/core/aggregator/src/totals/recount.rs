@@ -1,7 +1,7 @@
 //! Rebuilding the running sums after a restart.
 //!
-//! The sums are never written down, as a share of a small sum says as much as a share of a reading. They are made
-//! again from the reports that this operator's lane has passed, which need no second check.
+//! The sums are never written down. One may cover a single home so far, and a share of it would then be a share of that
+//! reading. They are made again from the reports that this operator's lane has passed, which need no second check.
 
 use crate::params::JOB_REPORTS;
 use crate::reports::{Key, Location};
@@ -10,7 +10,7 @@ use crate::reports::{Key, Location};
 #[derive(Default)]
 pub(super) struct Recount {
     unsorted: Vec<(Location, Key)>,
-    /// By place, so that each chunk is read about once.
+    /// By location, so that each chunk is read about once.
     sorted: Vec<(Location, Key)>,
 }
 

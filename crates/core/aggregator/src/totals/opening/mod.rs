@@ -1,7 +1,8 @@
-//! The lead worker's last step: add up its operator's tallies, open the sums with its peers, sign the totals.
+//! The lead worker's last step: add up its operator's tallies, open the sums with its peers, and sign the totals.
 //!
-//! Two liars and one honest partial sum open a total. So [`Opening::begin`] is the only place from which a
-//! share ever leaves an operator, and it runs once, on decided lists, for sets that have cover.
+//! Three shares open a sum, so two liars need only one honest operator's. That is why [`Opening::begin`] is the only
+//! place from which a share ever leaves an operator. It runs once, on the decided lists, and only for sets that have
+//! cover.
 
 mod sets;
 
@@ -20,16 +21,23 @@ use std::sync::Arc;
 
 pub(crate) struct Opening {
     seat: Arc<Seat>,
+    /// By slice, the sums of each of this operator's workers.
     tallies: BTreeMap<Slice, Tally>,
     amendment: Option<Hash>,
+    /// Made once every tally is in.
     sets: Option<Sets>,
     /// Each peer's first signed sums, until they are checked.
     unchecked: BTreeMap<Operator, PartialSums>,
+    /// The peers whose sums have come, whether checked or not.
     heard: OperatorSet,
+    /// By operator, its share of each set, once that is known to fit the commitments.
     shares: BTreeMap<Operator, Vec<Share>>,
+    /// The opened totals, which this operator has signed.
     totals: Option<(Summary, Vec<Statement>)>,
+    /// Each operator's first signature, and the totals that it is on.
     endorsements: BTreeMap<Operator, (Summary, Endorsement)>,
     published: Option<SignedSummary>,
+    /// The operators against which evidence has been published.
     accused: OperatorSet,
 }
 
@@ -74,6 +82,7 @@ impl Opening {
         Ok(())
     }
 
+    /// Takes a peer's shares. They are checked later, since this operator may not have its own sets yet.
     pub fn receive_sums(&mut self, from: Operator, sums: PartialSums) -> Handled {
         ensure(!self.heard.contains(from), Misbehaviour::Unneeded)?;
         // Wrong sums are kept as evidence, so longer ones than there can be sets would bloat it.
@@ -85,6 +94,7 @@ impl Opening {
         Ok(())
     }
 
+    /// Takes a peer's signature on totals. A second one, on other totals, is evidence against it.
     pub fn receive_endorsement(&mut self, summary: Summary, by: Endorsement, cx: &mut Context) -> Handled {
         let is_ours = summary.interval == cx.scope.interval && summary.committee == cx.scope.committee;
         ensure(is_ours, Misbehaviour::ForeignEndorsement)?;
@@ -145,6 +155,7 @@ impl Opening {
         }
     }
 
+    /// Works out which sets may be opened, and sends all peers this operator's share of each.
     fn begin(&mut self, cx: &mut Context) {
         let Some((statements, sets)) = self.group() else { return };
         let (seat, witnesses) = (&self.seat, cx.threshold.witnesses());
@@ -157,6 +168,7 @@ impl Opening {
         self.sets = Some(Sets { statements, sets, basis, mine });
     }
 
+    /// Keeps a peer's shares if they fit the commitments, and otherwise publishes them as evidence.
     fn check(&mut self, sums: PartialSums, rng: &mut ChaCha20Rng, cx: &mut Context) {
         let Some(Sets { sets, basis, .. }) = self.sets.as_ref().filter(|sets| sets.mine.basis == sums.basis)
         else {
@@ -178,6 +190,7 @@ impl Opening {
         }
     }
 
+    /// Opens the sets from `f + 1` good shares of each, and signs the totals.
     fn sign(&mut self, cx: &mut Context) {
         let Some(statements) = self.statements() else { return };
         let seat = &self.seat;
@@ -196,6 +209,7 @@ impl Opening {
         cx.broadcast(Message::Endorsed(summary, signature));
     }
 
+    /// Publishes the totals once a quorum has signed them, and from then on accuses whoever has signed others.
     fn publish(&mut self, cx: &mut Context) {
         let Some((summary, statements)) = &self.totals else { return };
         let signatures = self.endorsers(summary);
