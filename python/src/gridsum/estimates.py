@@ -16,13 +16,22 @@ def with_estimates(table: pd.DataFrame) -> pd.DataFrame:
     """Adds `estimate_wh` and `estimate_margin_wh`. A system's row needs the rows of all its districts."""
     counted, enrolled = table.counted_meters, table.enrolled_meters
     missing, is_low, is_system = enrolled - counted, 100 * counted < _LOW_PERCENT * enrolled, table.district.isna()
+    has_total = table.net_wh.notna()
+    # A refused district is taken at the system's mean.
     mean = table.net_wh.astype("float64") / counted
-    is_given = table.net_wh.notna() & ~is_low & ((missing == 0) | (mean.abs() <= _MEAN_MAX_WH))
+    mean = mean.fillna(mean.where(is_system).groupby(table.interval).transform("max"))
+    is_withheld = is_low | ((missing > 0) & (mean.abs() > _MEAN_MAX_WH))
 
+    def of_districts(column: pd.Series, which: pd.Series) -> pd.Series:
+        """In the system's row, the sum over these of its districts. Elsewhere, 0."""
+        return column.where(which & ~is_system, 0).groupby(table.interval).transform("sum").where(is_system, 0)
+
+    rest = missing - of_districts(missing, has_total)
+    added = of_districts(np.floor(mean * missing + 0.5), has_total) + np.floor(mean * rest + 0.5)
     by_chance = (_MARGIN_FACTOR * mean.abs()).clip(lower=_MARGIN_MIN_WH) * np.sqrt(missing * enrolled / counted)
-    in_outages = missing.where(is_low & ~is_system, 0).groupby(table.interval).transform("sum").where(is_system, 0)
-    added, margin = np.floor(mean * missing + 0.5), np.ceil(by_chance + in_outages * mean.abs())
+    margin = np.ceil(by_chance) + of_districts(np.ceil((mean * missing).abs()), is_withheld)
+    is_given = has_total & ~is_withheld
     return table.assign(
-        estimate_wh=table.net_wh + pd.Series(added).where(is_given).astype("Int64"),
-        estimate_margin_wh=pd.Series(margin).where(is_given).astype("Int64"),
+        estimate_wh=table.net_wh + added.where(is_given).astype("Int64"),
+        estimate_margin_wh=margin.where(is_given).astype("Int64"),
     )

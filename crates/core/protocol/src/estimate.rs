@@ -15,10 +15,10 @@ const MARGIN_MIN_WH: f64 = 1_500.0;
 /// the total, and it does not say whether they are the ones that are missing.
 const MEAN_MAX_WH: f64 = 4_096.0;
 
-/// The net energy of all enrolled meters, if those that are missing are homes like those that were counted.
+/// The net energy of all enrolled meters, if a district has only homes, and the missing ones are like the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Estimate {
-    /// The total, scaled by enrolled over counted meters.
+    /// The total, with each district scaled by enrolled over counted meters.
     pub wh: i64,
     /// The truth is within so much of it, at least 9 times in 10.
     pub margin_wh: i64,
@@ -30,21 +30,34 @@ impl Estimate {
     /// There is no estimate of a refused total, of one that is not of homes, or in an outage, since homes in a
     /// power cut use nothing and scaling would invent their load.
     pub fn of<'a>(total: &Statement, parts: impl IntoIterator<Item = &'a Statement>) -> Option<Self> {
-        let wh = total.wh().filter(|_| total.counted > 0 && !is_low(total.count()))?;
-        let (counted, enrolled, missing) = (total.counted as f64, total.enrolled as f64, missing(total));
-        let mean = wh as f64 / counted;
-        if missing > 0.0 && mean.abs() > MEAN_MAX_WH {
-            return None;
+        let (wh, mean) = (total.wh()?, mean(total).filter(|&mean| !is_withheld(total, mean))?);
+        let by_chance = (MARGIN_FACTOR * mean.abs()).max(MARGIN_MIN_WH)
+            * (missing(total) * total.enrolled as f64 / total.counted as f64).sqrt();
+        // Districts differ, so each that has a total is scaled by its own mean. Only whole Wh are added up, which
+        // makes the result the same in any order and any language.
+        let (mut added, mut margin, mut rest) = (0.0, by_chance.ceil(), missing(total));
+        for part in parts {
+            let own_mean = self::mean(part);
+            let part_added = own_mean.unwrap_or(mean) * missing(part);
+            if own_mean.is_some() {
+                (added, rest) = (added + (part_added + 0.5).floor(), rest - missing(part));
+            }
+            // One district's outage or industry is too small to be the system's, but all that it adds may be wrong.
+            if is_withheld(part, own_mean.unwrap_or(mean)) {
+                margin += part_added.abs().ceil();
+            }
         }
-        let by_chance =
-            (MARGIN_FACTOR * mean.abs()).max(MARGIN_MIN_WH) * (missing * enrolled / counted).sqrt();
-        // One district's outage is too small to be the system's, but all that is added for it may be wrong.
-        let in_outages: f64 = parts.into_iter().filter(|it| is_low(it.count())).map(self::missing).sum();
-        Some(Self {
-            wh: wh.checked_add((mean * missing + 0.5).floor() as i64)?,
-            margin_wh: (by_chance + in_outages * mean.abs()).ceil() as i64,
-        })
+        added += (mean * rest + 0.5).floor();
+        Some(Self { wh: wh.checked_add(added as i64)?, margin_wh: margin as i64 })
     }
+}
+
+fn is_withheld(total: &Statement, mean: f64) -> bool {
+    is_low(total.count()) || (missing(total) > 0.0 && mean.abs() > MEAN_MAX_WH)
+}
+
+fn mean(total: &Statement) -> Option<f64> {
+    total.wh().filter(|_| total.counted > 0).map(|wh| wh as f64 / total.counted as f64)
 }
 
 fn missing(total: &Statement) -> f64 {
@@ -92,5 +105,18 @@ mod tests {
         let (system, districts) = (total(9_500_000, 9_500, 10_000), [total(500_000, 500, 1_000)]);
         let (wh, margin_wh) = estimate(&system, &districts).unwrap();
         assert!(wh - margin_wh <= 9_500_000 && margin_wh < 600_000);
+    }
+
+    #[test]
+    fn a_district_of_industry_neither_inflates_the_missing_homes_nor_hides_in_their_margin() {
+        let homes = total(9_500 * 400, 9_500, 10_000);
+        let with_works = |counted| {
+            let works = total(counted as i64 * 100_000, counted, 100);
+            let system = total(homes.wh().unwrap() + works.wh().unwrap(), 9_500 + counted, 10_100);
+            estimate(&system, &[homes.clone(), works]).unwrap()
+        };
+        let [(wh, margin_wh), (short_wh, short_margin_wh)] = [100, 95].map(with_works);
+        assert_eq!([wh, short_wh], [14_000_000; 2]);
+        assert!(margin_wh < 100_000 && short_margin_wh > 500_000);
     }
 }

@@ -32,7 +32,8 @@ pub struct Row {
     /// How many are enrolled.
     pub enrolled_meters: u64,
     /// An estimate, which nobody has signed, of the net energy of all enrolled meters. It takes the missing ones for
-    /// homes like the others. None in an outage, or where the load is not that of homes.
+    /// homes like the others, and is wrong for a district that mixes homes with industrial meters. None in an outage,
+    /// or where the load is plainly not that of homes.
     pub estimate_wh: Option<i64>,
     /// The truth is then within so many watt-hours of the estimate, at least 9 times in 10.
     pub estimate_margin_wh: Option<i64>,

@@ -149,7 +149,7 @@ fn write_table(out: &mut impl Write, rows: &[Row], signers: &str) -> io::Result<
     let name = |row: &Row| printable(row.district.as_deref());
     let width = rows.iter().map(|row| name(row).chars().count()).fold("district".len(), usize::max);
     let (counts, estimate) =
-        ("  counted   enrolled", "estimate, not signed: if the missing are typical homes");
+        ("  counted   enrolled", "estimate, not signed: if all are homes, and the missing typical");
     writeln!(out, "{:width$}  {:>14}  {counts}  {estimate}", "district", "net Wh")?;
     for row in rows {
         let wh = row.net_wh.map_or("refused".into(), |wh| wh.to_string());

@@ -6,11 +6,24 @@ const [MARGIN_FACTOR, MARGIN_MIN_WH, MEAN_MAX_WH] = [3, 1500, 4096];
 
 /** `parts` are the system's districts. It gives `wh` and `marginWh`, or else the reason why it is `withheld`. */
 export function estimate(total, parts = []) {
-  const { counted, enrolled } = total;
-  const [mean, missing] = [Number(total.wh) / counted, enrolled - counted];
-  if (isLow(total)) return { withheld: "too many meters are missing" };
-  if (missing > 0 && Math.abs(mean) > MEAN_MAX_WH) return { withheld: "the load is not that of homes" };
-  const byChance = Math.max(MARGIN_FACTOR * Math.abs(mean), MARGIN_MIN_WH) * Math.sqrt((missing * enrolled) / counted);
-  const inOutages = parts.filter(isLow).reduce((sum, part) => sum + part.enrolled - part.counted, 0);
-  return { wh: Number(total.wh) + Math.floor(mean * missing + 0.5), marginWh: Math.ceil(byChance + inOutages * Math.abs(mean)) };
+  const mean = meanOf(total);
+  const withheld = whyWithheld(total, mean);
+  if (withheld) return { withheld };
+  const byChance = Math.max(MARGIN_FACTOR * Math.abs(mean), MARGIN_MIN_WH) * Math.sqrt((missing(total) * total.enrolled) / total.counted);
+  let [added, marginWh, rest] = [0, Math.ceil(byChance), missing(total)];
+  for (const part of parts) {
+    const partMean = part.wh === null ? mean : meanOf(part);
+    const partAdded = partMean * missing(part);
+    if (part.wh !== null) [added, rest] = [added + Math.floor(partAdded + 0.5), rest - missing(part)];
+    if (whyWithheld(part, partMean)) marginWh += Math.ceil(Math.abs(partAdded));
+  }
+  return { wh: Number(total.wh) + added + Math.floor(mean * rest + 0.5), marginWh };
 }
+
+function whyWithheld(total, mean) {
+  if (isLow(total)) return "too many meters are missing";
+  return missing(total) > 0 && Math.abs(mean) > MEAN_MAX_WH ? "the load is not that of homes" : null;
+}
+
+const meanOf = ({ wh, counted }) => Number(wh) / counted;
+const missing = ({ enrolled, counted }) => enrolled - counted;

@@ -42,7 +42,7 @@ export function Estimate({ total, parts, timeline }) {
     <${Fact} name="Estimate, not signed">
       ${withheld
         ? html`Withheld <small>${withheld}</small>`
-        : html`<i>≈ ${load(wh)} ± ${load(marginWh)}</i> <small>if the missing are typical homes</small>`}
+        : html`<i>≈ ${load(wh)} ± ${load(marginWh)}</i> <small>if all are homes, and the missing typical</small>`}
     <//>
   `;
 }
