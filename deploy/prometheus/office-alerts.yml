@@ -28,8 +28,8 @@ groups:
           runbook: A calendar is missing
 
       - alert: GridsumStatementsMissing
-        expr: gridsum_office_stating_meters < 0.9 * gridsum_office_called_meters and gridsum_office_called_seconds > 86400
+        expr: gridsum_office_believed_meters < 0.9 * gridsum_office_called_meters and gridsum_office_called_seconds > 86400
         labels: {severity: ticket}
         annotations:
-          summary: "A day after the call, over a tenth of the meters have sent no statement."
+          summary: "A day after the call, over a tenth of the meters have sent no statement that can be billed."
           runbook: Statements do not come

@@ -82,6 +82,7 @@ async fn survey(intake: &Intake) -> anyhow::Result<Vec<(&'static str, &'static s
             ),
             ("called_meters", "Meters that were enrolled during that call's period.", progress.meters),
             ("stating_meters", "Those of them that have sent a statement.", progress.stating_meters),
+            ("believed_meters", "Those whose statement can be billed.", store.believed_meters(period).await?),
         ]);
     }
     Ok(gauges)

@@ -22,7 +22,7 @@ export const ESTIMATES = {
   partial: ["Partial", "The statement leaves out some intervals in which the meter was enrolled. Their energy is estimated."],
   apportioned: ["Move", "The home changed hands. The meter's one statement is shared out by days."],
   history: ["Silent", "No statement has come that can be used. This is the meter's last one, scaled by how its peers' use has changed."],
-  peers: ["Silent", "No statement has come that can be used, and there is no earlier one. This is the mean of its class in its district."],
+  peers: ["Silent", "No statement has come that can be used, and there is no earlier one. This is the mean of its class in its district, or of more meters if under 50 have stated there."],
 };
 
 export const Tag = ({ tone, children }) => html`<span class=${`tag ${tone}`}>${children}</span>`;

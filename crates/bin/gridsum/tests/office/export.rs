@@ -2,7 +2,7 @@
 
 use crate::homes::{WEEK, statement};
 use crate::town;
-use crate::town::{NIGHT_AND_DAY, Town};
+use crate::town::{INDUSTRIAL, NIGHT_AND_DAY, Town};
 
 /// Meter 1 feeds in and meter 2 has a move. Meter 3 has long gaps, meter 4 is half unmetered, and meter 5 is silent.
 fn stated() -> Town {
@@ -50,7 +50,7 @@ fn each_invoice_has_the_tariff_of_its_meters_contract_on_its_first_day() {
     town.write("tariff.toml", &format!("contracts = 'contracts.csv'\n{}", flat(1)));
     town.write("green.toml", &flat(2));
     let contracts = "meter,day,tariff\n1,2024-01-01,gone.toml\n1,2025-01-01,green.toml\n2,2025-10-23,green.toml\n\
-                     3,2025-10-21,green.toml\n4,2025-10-27,to-come.toml\n";
+                     3,2025-10-21,green.toml\n44,2025-10-27,to-come.toml\n";
     town.write("contracts.csv", contracts);
     let bills = town.json(0, "invoices --tariff tariff.toml");
     let prices = Vec::from_iter(bills.iter().map(|it| it["lines"][0]["price"].as_str().unwrap()));
@@ -63,10 +63,45 @@ fn each_invoice_has_the_tariff_of_its_meters_contract_on_its_first_day() {
         ("5,2025-01-01,grean.toml", "cannot read grean.toml"),
         ("5,January,green.toml", "contracts.csv, line 7"),
         ("2,2025-10-23,tariff.toml", "another row"),
+        ("55,2025-01-01,green.toml", "meter 55 was never enrolled"),
     ];
     for (row, complaint) in mistakes {
         town.write("contracts.csv", &format!("{contracts}{row}\n"));
         let (out, errors) = town.run(3, "invoices --tariff tariff.toml");
         assert!(out.is_empty() && errors.contains(complaint), "{errors}");
     }
+}
+
+#[test]
+fn a_meter_that_is_fitted_during_a_period_has_the_tariff_of_the_day_that_it_was_enrolled() {
+    let mut town = town(None, &[("Harbour", 1..3)]);
+    town.enrol(2 * 96 + 40, "Harbour", &[3]);
+    let calendar = town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    let mut fitted = statement(&calendar, 3, WEEK, |interval| if interval < 232 { 0 } else { 1000 });
+    fitted.unmetered = 232;
+    town.send(&town.open_office(), [fitted]);
+    let flat = |price| format!("currency = 'EUR'\nimport = {{ '*' = {price} }}\nexport = {{ '*' = 0 }}\n");
+    town.write("tariff.toml", &format!("contracts = 'contracts.csv'\n{}", flat(1)));
+    town.write("green.toml", &flat(2));
+    town.write("contracts.csv", "meter,day,tariff\n3,2025-10-22,green.toml\n");
+    let bill = &town.json(0, "invoices --tariff tariff.toml --meter 3")[0];
+    assert_eq!([&bill["basis"], &bill["total"]], ["statement", "888.00"]);
+}
+
+/// Whoever silences a meter is billed its peers' mean, and so reads a lone peer's statement in its own invoice.
+#[test]
+fn a_silent_meters_figures_do_not_show_the_statement_of_its_only_peer() {
+    let (works, rival) = (INDUSTRIAL.start, INDUSTRIAL.start + 1);
+    let town = town(None, &[("Farm", 100..102), ("Harbour", 0..50), ("Harbour", works..rival + 1)]);
+    let calendar = town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    let wh = |meter| if meter < 50 { 1000 } else { 3000 };
+    let state = |meter| statement(&calendar, meter, WEEK, |_| wh(meter));
+    town.send(&town.open_office(), (0..50).chain([100, works]).map(state));
+    let exported = town.run(0, "export").0;
+    let night_kwh = |meter: u64| {
+        let is_it = |line: &&str| line.starts_with(&format!("{meter},")) && line.contains(",import,night,");
+        exported.lines().find(is_it).unwrap().rsplit(',').next().unwrap()
+    };
+    assert_eq!([100, works].map(night_kwh), ["768"; 2]);
+    assert_eq!([101, rival].map(night_kwh), ["266"; 2], "the mean of all 51 homes");
 }

@@ -6,6 +6,7 @@ use crate::town::{NIGHT_AND_DAY, Town};
 use crate::{select, town};
 use gridsum_client::access::Access;
 use gridsum_office::Store;
+use gridsum_protocol::billing::Statement;
 use std::process::Command;
 
 const ALERTS: &str = include_str!("../../../../../deploy/prometheus/office-alerts.yml");
@@ -44,6 +45,10 @@ fn metrics_show_a_missing_calendar_and_statements_that_do_not_come() {
     assert!(gauge("without_calendar_seconds").unwrap() < without_calendar - 6 * 86_400);
     town.send(&office, (0..4).map(|meter| honest(&calendar, meter)));
     assert_eq!((gauge("stating_meters"), gauge("called_meters")), (Some(4), Some(10)));
+    // A statement with no metered interval is as good as none, so the alert must not count it.
+    town.send(&office, (4..10).map(|meter| Statement { unmetered: 676, ..honest(&calendar, meter) }));
+    assert_eq!((gauge("stating_meters"), gauge("believed_meters")), (Some(10), Some(4)));
+    assert!(ALERTS.contains("gridsum_office_believed_meters < "));
 
     for name in ALERTS.split_whitespace().filter_map(|word| word.strip_prefix("gridsum_office_")) {
         assert!(gauge(name).is_some(), "no office has {name}");

@@ -64,9 +64,8 @@ fn the_final_series_adds_up_to_the_bills_and_is_withheld_where_few_homes_state(d
     assert_eq!(points.len(), districts.len() * INTERVALS);
     assert!(points[..INTERVALS].iter().all(|it| it.final_wh.is_none()));
     let caveats = Vec::from_iter(caveats.lines());
-    assert!(
-        matches!(caveats[..], [few, open] if few.contains("Hamlet") && open.contains("\"Shaves\" does not close"))
-    );
+    assert!(matches!(caveats[..], [few, outage, open] if few.contains("Hamlet")
+            && outage.contains("\"Plain\" had an outage in 4 ") && open.contains("\"Shaves\" does not close")));
     for balance in town.json(1, "reconcile").iter().filter(|it| it["district"] != "Hamlet") {
         // Merged export leaves the other districts' bands open.
         if balance["band"].is_null() || balance["district"] == "Plain" {
@@ -94,6 +93,77 @@ fn the_final_series_adds_up_to_the_bills_and_is_withheld_where_few_homes_state(d
     assert!(areas[INTERVALS..].iter().all(|it| it.district == "West" && it.final_wh.is_none()));
     town.write("areas.csv", "district,area\nPlain,East\nMoon,East\n");
     assert!(town.run(3, "series --areas areas.csv").1.contains("no district \"Moon\""));
+}
+
+/// Publishes a week in which every home takes what `truth` says, and has the meters of `stating` state it.
+fn settle(
+    town: &Town,
+    truth: impl Fn(MeterId, Interval) -> i64 + Sync,
+    is_missed: impl Fn(MeterId, Interval) -> bool + Sync,
+    stating: std::ops::Range<MeterId>,
+) {
+    let calendar = town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    town.publish(INTERVALS as Interval, |meter, at| (!is_missed(meter, at)).then(|| truth(meter, at)));
+    let state = |meter| statement(&calendar, meter, WEEK, |at| truth(meter, at));
+    town.send(&town.open_office(), stating.map(state));
+}
+
+#[test]
+fn the_error_of_silent_meters_estimates_does_not_land_on_the_few_readings_that_were_missed() {
+    // Six homes are empty, and report but do not state. So each is billed 338 kWh that it did not use.
+    let town = town(None, &[("Harbour", 0..60)]);
+    settle(&town, |meter, _| if meter < 54 { 500 } else { 0 }, |meter, at| at == 50 && meter < 6, 0..54);
+    let finals = finals(&series(&town, 0, "").0, "Harbour").unwrap();
+    assert_eq!(finals.iter().sum::<i64>(), 60 * 338_000);
+    assert!(finals[50] < 35_000, "{} Wh, where 27,000 were used and 30,000 are billed", finals[50]);
+}
+
+#[test]
+fn a_series_that_rests_on_many_estimates_is_not_passed_as_final() {
+    let town = town(None, &[("Harbour", 0..100)]);
+    settle(&town, |meter, _| if meter < 51 { 500 } else { 100 }, |_, _| false, 0..51);
+    let (points, caveats) = series(&town, 1, "");
+    assert_eq!((points[0].net_wh, points[0].final_wh), (Some(30_400), Some(50_000)));
+    assert!(caveats.contains("over a tenth of its meters"), "{caveats}");
+}
+
+#[test]
+fn a_series_says_that_it_may_have_invented_the_load_of_a_power_cut() {
+    let (town, is_cut) = (town(None, &[("Harbour", 0..60)]), |at| (40..48).contains(&at));
+    let is_missed = |meter, at| is_cut(at) || (meter + at) % 20 == 0;
+    settle(&town, |_, at| if is_cut(at) { 0 } else { 500 }, is_missed, 0..60);
+    let (points, caveats) = series(&town, 0, "");
+    assert!(points[40].final_wh > Some(15_000));
+    assert!(caveats.contains("outage in 8 of its intervals"), "{:?} Wh: {caveats}", points[40].final_wh);
+}
+
+#[test]
+fn a_series_is_not_passed_as_final_when_its_meters_are_billed_in_another_district() {
+    let mut town = town(None, &[("Calm", 200..260), ("Harbour", 0..120)]);
+    town.publish(576, |_, _| Some(500));
+    town.enrol(576, "Quay", &Vec::from_iter(60..120));
+    let calendar = town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    town.publish(INTERVALS as Interval, |_, _| Some(500));
+    let state = |meter| statement(&calendar, meter, WEEK, |_| 500);
+    town.send(&town.open_office(), (0..120).chain(200..260).map(state));
+    let (points, caveats) = series(&town, 1, "");
+    // Every meter was counted, so the signed total is the truth.
+    let first = &points[INTERVALS];
+    assert!(first.net_wh == Some(60_000) && first.final_wh < Some(40_000));
+    let named = Vec::from_iter(caveats.lines().map(|line| line.split_once(" is billed for").unwrap().0));
+    assert_eq!(named, ["\"Harbour\"", "\"Quay\""]);
+}
+
+/// The readings differ in every home and interval. They cancel between two homes, and between two intervals of a band.
+#[test]
+fn weeks_with_the_same_totals_and_statements_give_the_same_series_and_export() {
+    let printed = |swing: i64| {
+        let town = town(None, &[("Harbour", 0..60)]);
+        let truth = |meter, at| 500 + swing * if (meter + at) % 2 == 0 { 1 } else { -1 };
+        settle(&town, truth, |meter, at| meter < 2 && at % 3 == 0, 0..59);
+        ["series", "export"].map(|command| town.run(0, command))
+    };
+    assert_eq!(printed(0), printed(400));
 }
 
 /// Each district is 5,000 of the measured homes, drawn with replacement and shifted by whole days, with 5% of its

@@ -35,6 +35,9 @@ const START_MS: u64 = 1_760_911_200_000;
 const PATIENCE: Duration = Duration::from_secs(180);
 pub const NIGHT_AND_DAY: &str = "band = [{ name = 'night', hours = '22:00-07:00' }, { name = 'day' }]";
 
+/// Meters with these numbers are enrolled as industrial.
+pub const INDUSTRIAL: std::ops::Range<MeterId> = 9_000_000..9_001_000;
+
 pub struct Town {
     pub runtime: Runtime,
     pub database: String,
@@ -148,6 +151,15 @@ impl Town {
         let motion = Motion { interval, head: amendment.place(), last: amendment.digest() };
         let certificate = self.rehearsal.certify(&self.committee, motion);
         served.adoptions.push(Arc::new(Adoption { proof, certificate, amendments: vec![amendment.into()] }));
+    }
+
+    /// Enrols meters in a district from this interval on, whether they are new or stood in another.
+    pub fn enrol(&mut self, from: Interval, district: &str, meters: &[MeterId]) {
+        let rows = self.roster.districts().iter().flat_map(|it| it.enrolments());
+        let others = rows.filter(|(_, it)| !meters.contains(&it.meter)).map(|(name, it)| (name, *it));
+        let rows = Vec::from_iter(others.chain(meters.iter().map(|&meter| (district, enrolment(meter)))));
+        self.roster = Roster::new(rows).unwrap();
+        self.amend(from, &[], &Vec::from_iter(meters.iter().map(|&meter| (meter, meter))));
     }
 
     fn sign(
@@ -293,7 +305,8 @@ pub fn exchange_secret(meter: MeterId) -> ExchangeSecret {
 
 fn enrolment(meter: MeterId) -> Enrolment {
     let signing_key = schnorr::SigningKey::from_seed(&seed(meter)).public();
-    Enrolment { meter, class: Class::Household, signing_key, exchange_key: exchange_secret(meter).public() }
+    let class = if INDUSTRIAL.contains(&meter) { Class::Industrial } else { Class::Household };
+    Enrolment { meter, class, signing_key, exchange_key: exchange_secret(meter).public() }
 }
 
 fn seed(meter: MeterId) -> [u8; 32] {

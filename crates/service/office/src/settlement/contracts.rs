@@ -1,14 +1,16 @@
 //! Which tariff each meter is on. A tariff file may name a file of *contracts*, for the meters that are on another.
 
-use super::Tariff;
+use super::{Settlement, Tariff};
 use crate::rows;
-use crate::store::Period;
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::label::Label;
 use jiff::civil::Date;
 use std::collections::BTreeMap;
 use std::path::Path;
+
+/// So many meters are looked up in one query.
+const LOOK_UP_METERS: usize = 4096;
 
 /// Every tariff that some meter is on during one period.
 #[derive(Clone, Debug)]
@@ -22,17 +24,20 @@ pub struct Tariffs {
 
 impl Tariffs {
     /// Reads a tariff file, and those that its contracts name. Any bad row is an error, since it would be a wrong bill.
-    pub fn read(path: &Path, period: &Period) -> anyhow::Result<Self> {
+    pub async fn read(path: &Path, settlement: &Settlement) -> anyhow::Result<Self> {
+        let period = settlement.period();
         let standard = Tariff::read(path, &period.calendar)?;
         let beside = |name: &str| path.parent().unwrap_or(Path::new("")).join(name);
         let contracts =
             standard.contracts.as_deref().map(|name| read_contracts(&beside(name))).transpose()?;
         let mut tariffs =
             Self { standard, others: BTreeMap::new(), contracts: contracts.unwrap_or_default() };
+        let mut meters = Vec::new();
         // A tariff that nobody is on in this period need not fit its calendar.
         for ((meter, day), name) in &tariffs.contracts {
             let is_in_force =
                 *day <= period.last_day && tariffs.name(*meter, period.first_day.max(*day)) == Some(name);
+            meters.extend(is_in_force.then_some(*meter));
             if is_in_force && !tariffs.others.contains_key(name) {
                 let (tariff, currency) =
                     (Tariff::read(&beside(name), &period.calendar)?, &tariffs.standard.currency);
@@ -42,6 +47,15 @@ impl Tariffs {
                     path.display()
                 );
                 tariffs.others.insert(name.clone(), tariff);
+            }
+        }
+        for meters in meters.chunks(LOOK_UP_METERS) {
+            let known = settlement.store.enrolments(meters).await?;
+            if let Some(&meter) = meters.iter().find(|meter| !known.contains_key(meter)) {
+                bail!(
+                    "meter {} was never enrolled; correct or remove its row in the contracts",
+                    Label(meter)
+                );
             }
         }
         Ok(tariffs)

@@ -7,11 +7,13 @@ use super::accounts::Account;
 use super::{Basis, ByBand, Settlement};
 use futures::TryStreamExt;
 use gridsum_protocol::billing::{Figure, Statement, Stay};
+use gridsum_protocol::cover::METERS_MIN;
 use std::collections::HashMap;
 
 /// How many periods back a meter's last statement is looked for.
 pub(super) const LOOK_BACK: usize = 3;
 const IMPORT: usize = 0;
+const HOUSEHOLDS: usize = 0;
 /// A hacked meter can state anything, and would set its neighbours' bills. So one that averages more than this part of
 /// its class's largest reading is nobody's peer. For a household's quarter hours that is 16 kW, day and night.
 pub(super) const PEER_LOAD_MAX: f64 = 1.0 / 8.0;
@@ -28,6 +30,7 @@ pub(super) struct Estimator {
 /// Sums over the statements of meters that are alike. Pairs are of import and export.
 #[derive(Default)]
 struct Peers {
+    meters: u32,
     kwh: [ByBand<f64>; 2],
     intervals: ByBand<f64>,
     /// For each earlier period, the mean kWh an interval of those that stated in both: then, and now.
@@ -80,7 +83,10 @@ impl Estimator {
     pub fn estimate(&self, settlement: &Settlement, account: &Account, stay: Stay, share: f64) -> Estimate {
         let class = usize::from(account.is_industrial);
         let near = self.by_district.get(&account.district).map(|peers| &peers[class]);
-        let peers = near.filter(|peers| peers.mean(IMPORT) > 0.0).unwrap_or(&self.everywhere[class]);
+        // The silent meter's owner reads the estimate on its invoice, and the mean of a few statements hides none.
+        let are_enough = |peers: &&Peers| peers.meters >= METERS_MIN && peers.mean(IMPORT) > 0.0;
+        let peers = near.into_iter().chain([&self.everywhere[class]]).find(are_enough);
+        let peers = peers.unwrap_or(&self.everywhere[HOUSEHOLDS]);
         let last = account.past.iter().enumerate().find_map(|(age, rates)| Some((age, (*rates)?)));
         let (basis, rates) = match last {
             Some((age, rates)) => (Basis::History, [0, 1].map(|flow| rates[flow] * peers.growth(age, flow))),
@@ -109,6 +115,7 @@ impl Peers {
         if all_rates.any(|rate| rate * 1000.0 > account.class().shift() as f64 * PEER_LOAD_MAX) {
             return;
         }
+        self.meters += 1;
         let share = metered / intervals.iter().sum::<u64>() as f64;
         self.intervals.iter_mut().zip(intervals).for_each(|(sum, count)| *sum += count as f64 * share);
         for (flow, kwh) in kwh.iter().enumerate() {

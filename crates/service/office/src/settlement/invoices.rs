@@ -51,7 +51,7 @@ pub enum Basis {
     Apportioned,
     /// The meter's last statement, scaled.
     History,
-    /// The mean of its class in its district.
+    /// The mean of its peers, who are those of its class in its district if enough have stated.
     Peers,
 }
 
@@ -79,8 +79,13 @@ impl Settlement {
     }
 
     async fn bills(&self, account: &Account, tariffs: &Tariffs) -> anyhow::Result<Vec<Bill>> {
+        // A meter that was fitted during the period states all of it, but can have no contract from before.
+        let enrolled_from = account.enrolled.first().map_or(0, |(_, intervals)| intervals.start);
+        let is_enrolled = |day: &u8| self.period.calendar.midnight(usize::from(*day) + 1) > enrolled_from;
         let bill = |usage: Usage| {
-            let first_day = self.period.first_day.checked_add(i32::from(usage.stay.from_day).days())?;
+            let Stay { from_day, until_day } = usage.stay;
+            let day = (from_day..until_day).find(is_enrolled).unwrap_or(from_day);
+            let first_day = self.period.first_day.checked_add(i32::from(day).days())?;
             let (tariff, name) = tariffs.of(account.meter, first_day);
             Ok(Bill { tariff: name.cloned(), ..self.bill(account, self.draft(usage, tariff)?, tariff)? })
         };

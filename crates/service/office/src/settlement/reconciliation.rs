@@ -242,8 +242,8 @@ pub(super) struct Billed {
     pub min_wh: f64,
     /// The most.
     pub max_wh: f64,
-    /// How much of it can be rounding.
-    pub rounding_wh: f64,
+    /// How much of it can be an error of the bills themselves: their rounding, and their estimates.
+    pub inexact_wh: f64,
 }
 
 impl District {
@@ -251,7 +251,13 @@ impl District {
         let Tally { stated, estimated, merged, rounding, .. } =
             band.map_or(&self.whole, |it| &self.bands[it]);
         let wh = stated[0] - stated[1] + estimated[0] - estimated[1];
-        Billed { wh, min_wh: wh - merged.max, max_wh: wh - merged.min, rounding_wh: rounding.bound() }
+        let inexact_wh = rounding.bound() + estimated[0] + estimated[1];
+        Billed { wh, min_wh: wh - merged.max, max_wh: wh - merged.min, inexact_wh }
+    }
+
+    /// How many readings are billed here though their meter was not enrolled here, or the reverse.
+    pub fn mismatched_readings(&self) -> f64 {
+        self.whole.unenrolled + self.whole.unbilled
     }
 
     /// Whether the gap is explained in each of so many bands, and in all together.

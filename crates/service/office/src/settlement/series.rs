@@ -11,10 +11,13 @@ use anyhow::ensure;
 use futures::TryStreamExt;
 use gridsum_protocol::Interval;
 use gridsum_protocol::cover::METERS_MIN;
+use gridsum_protocol::outage::OVERALL_LOW_PERCENT;
 use std::collections::HashMap;
 
 /// Halving a range so often leaves nothing that an `f64` could tell apart.
 const BISECTIONS: usize = 200;
+/// Meters are removed and replaced all the time, so bills and totals may differ in this share of the readings.
+const MISMATCH_MAX: f64 = 0.01;
 
 /// One district over a period.
 #[derive(Clone, Debug)]
@@ -24,7 +27,7 @@ pub struct Series {
     /// One for each interval of the period, in order.
     pub points: Vec<Point>,
     /// What its reader should know: why it has no final figures, or what casts doubt on them.
-    pub caveat: Option<Caveat>,
+    pub caveats: Vec<Caveat>,
 }
 
 /// One district in one interval.
@@ -40,7 +43,7 @@ pub struct Point {
     pub final_wh: Option<i64>,
 }
 
-/// Why a district's series is withheld or in doubt. Of several reasons, the first is given.
+/// Why a district's series is withheld or in doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Caveat {
     /// The sum of a few statements hides none of them.
@@ -52,9 +55,27 @@ pub enum Caveat {
     /// A false statement would be in every interval.
     #[error("does not close, so its series may rest on a false statement; run `gridsum office reconcile`")]
     DoesNotClose,
+    /// The estimates take the place of energy that the totals may have counted exactly.
+    #[error("is not final, since over a tenth of its meters are billed by estimates")]
+    ManyEstimates,
+    /// A meter is billed where it stood last, for all of the period.
+    #[error(
+        "is billed for other meters than it counted, as when some change district, so its series is off by them"
+    )]
+    OtherMeters,
+    /// The office cannot tell whether the homes lacked power, or only a network.
+    #[error("had an outage in {0} of its intervals; if that was a power cut, their figures are too high")]
+    Outage(usize),
     /// The totals do not say in which intervals such a meter was missing.
     #[error("has industrial meters; energy that one of them missed is in the right band, but spread over it")]
     Industrial,
+}
+
+impl Caveat {
+    /// Whether the series must not be settled on as it is. The other caveats only blur when its energy flowed.
+    pub fn is_unsettled(self) -> bool {
+        !matches!(self, Self::Outage(_) | Self::Industrial)
+    }
 }
 
 impl Settlement {
@@ -69,27 +90,41 @@ impl Settlement {
         let series = |(name, district): (String, District)| {
             let mut points = totals.remove(&name).unwrap_or_else(|| self.no_totals());
             let stating_meters = district.meters - district.silent_meters;
-            let caveat = if stating_meters < METERS_MIN.into() {
-                Some(Caveat::TooFewStatements)
+            let caveats = if stating_meters < METERS_MIN.into() {
+                vec![Caveat::TooFewStatements]
             } else if 2 * stating_meters <= district.meters {
-                Some(Caveat::StatementsToCome)
+                vec![Caveat::StatementsToCome]
             } else {
                 self.share_gaps(&district, &mut points);
-                let doubt =
-                    (!district.closes(self.period.calendar.names.len())).then_some(Caveat::DoesNotClose);
-                doubt.or(district.has_industry.then_some(Caveat::Industrial))
+                self.doubts(&district, &points)
             };
-            Series { district: name, points, caveat }
+            Series { district: name, points, caveats }
         };
         Ok(self.districts().await?.into_iter().map(series).collect())
+    }
+
+    /// What casts doubt on a district's final figures.
+    fn doubts(&self, district: &District, points: &[Point]) -> Vec<Caveat> {
+        let readings = points.iter().map(|it| it.enrolled_meters as f64).sum::<f64>();
+        let is_outage =
+            |it: &&Point| 100 * it.counted_meters < u64::from(OVERALL_LOW_PERCENT) * it.enrolled_meters;
+        let outages = points.iter().filter(is_outage).count();
+        let doubts = [
+            (!district.closes(self.period.calendar.names.len()), Caveat::DoesNotClose),
+            (10 * district.silent_meters > district.meters, Caveat::ManyEstimates),
+            (district.mismatched_readings() > MISMATCH_MAX * readings, Caveat::OtherMeters),
+            (outages > 0, Caveat::Outage(outages)),
+            (district.has_industry, Caveat::Industrial),
+        ];
+        doubts.into_iter().filter_map(|(holds, caveat)| holds.then_some(caveat)).collect()
     }
 
     /// Fills in the final figures.
     fn share_gaps(&self, district: &District, points: &mut [Point]) {
         let (calendar, whole) = (&self.period.calendar, district.billed(None));
         let mut members = ByBand::<Vec<&mut Point>>::default();
-        // Rounding is spread evenly. Or else the rounding of every statement would land on one missed reading.
-        let even_weight = whole.rounding_wh / points.len() as f64;
+        // The bills' own errors are spread evenly. Or else all of them would land on one missed reading.
+        let even_weight = whole.inexact_wh / points.len() as f64;
         for (interval, point) in calendar.period().zip(points) {
             members[calendar.band(interval).unwrap_or(0)].push(point);
         }

@@ -134,6 +134,12 @@ impl Store {
         })
     }
 
+    /// How many meters have sent a statement for a period that is not blank, and is believed at least in part.
+    pub(crate) async fn believed_meters(&self, period: &Period) -> anyhow::Result<u64> {
+        let sql = "SELECT COUNT(DISTINCT meter) FROM statements WHERE period = $1 AND believed_intervals > 0";
+        Ok(sqlx::query_scalar::<_, i64>(sql).bind(period.key()).fetch_one(&self.pool).await? as u64)
+    }
+
     /// Every period, in order.
     pub async fn periods(&self) -> anyhow::Result<Vec<Period>> {
         let query = sqlx::query_scalar::<_, Vec<u8>>("SELECT calendar FROM periods ORDER BY period");

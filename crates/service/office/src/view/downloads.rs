@@ -28,7 +28,7 @@ pub(super) async fn file(
     let body = match name.as_str() {
         "reconciliation.csv" => balances(&settlement).await.map_err(failure)?.into(),
         "invoices.csv" | "invoices.jsonl" => {
-            let (tariff, (mut sender, chunks)) = (desk.tariff(&settlement)?, mpsc::channel(1));
+            let (tariff, (mut sender, chunks)) = (desk.tariff(&settlement).await?, mpsc::channel(1));
             // An error cuts the response off, so that half a file is not taken for the whole.
             tokio::spawn(async move {
                 let pages =

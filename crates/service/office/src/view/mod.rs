@@ -88,8 +88,8 @@ impl Desk {
     }
 
     /// It is read each time, so that no bill has old prices.
-    fn tariff(&self, settlement: &Settlement) -> Result<Tariffs, Problem> {
-        Tariffs::read(&self.tariff, settlement.period()).map_err(failure)
+    async fn tariff(&self, settlement: &Settlement) -> Result<Tariffs, Problem> {
+        Tariffs::read(&self.tariff, settlement).await.map_err(failure)
     }
 }
 
@@ -107,7 +107,7 @@ async fn bills(
 ) -> Result<Json<Vec<Bill>>, Problem> {
     let meter = meter.parse::<Label>().map_err(|why| Problem::bad_request(why.to_string()))?;
     let settlement = &desk.settled(day).await?.settlement;
-    let bills = settlement.invoices_of(meter.0, &desk.tariff(settlement)?).await.map_err(failure)?;
+    let bills = settlement.invoices_of(meter.0, &desk.tariff(settlement).await?).await.map_err(failure)?;
     match bills.is_empty() {
         true => Err(Problem::not_found(format!("meter {meter} was not enrolled during this period"))),
         false => Ok(Json(bills)),

@@ -90,7 +90,7 @@ impl Settled {
     /// A mistake in the tariff costs the invoices, and not the reconciliation.
     async fn new(store: &Store, day: Date, tariff: &Path) -> anyhow::Result<Self> {
         let (began, settlement) = (Instant::now(), Settlement::open(store, Some(day)).await?);
-        let tariff = Tariffs::read(tariff, settlement.period());
+        let tariff = Tariffs::read(tariff, &settlement).await;
         let mut overview = Overview {
             as_of_ms: now_ms(),
             balances: settlement.reconcile(ALLOWANCE_DEFAULT).await?,

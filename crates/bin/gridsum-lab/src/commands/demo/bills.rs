@@ -33,7 +33,7 @@ pub async fn show(folder: &Path, cue: impl Future<Output = ()>) -> anyhow::Resul
 
     let store = Store::open(&database.to_string_lossy()).await?;
     let settlement = Settlement::open(&store, None).await?;
-    let prices = Tariffs::read(&tariff, settlement.period())?;
+    let prices = Tariffs::read(&tariff, &settlement).await?;
     settlement.invoices_of(solar_meter, &prices).await?.iter().for_each(show_bill);
 
     println!(

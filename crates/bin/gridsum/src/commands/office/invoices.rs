@@ -34,7 +34,7 @@ pub struct Args {
 pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
     let settlement = args.period.open(database).await?;
     let period = settlement.period();
-    let tariff = Tariffs::read(&args.tariff, period)?;
+    let tariff = Tariffs::read(&args.tariff, &settlement).await?;
     let mut summary = Summary::default();
     let mut print = |bills: Vec<Bill>| {
         let render = |(chunk, bills)| Bill::render(bills, args.json, summary.is_empty() && chunk == 0);

@@ -3,7 +3,7 @@
 use super::Which;
 use crate::areas::Areas;
 use anyhow::Context;
-use gridsum_office::settlement::{Caveat, Point, Series};
+use gridsum_office::settlement::{Point, Series};
 use std::process::ExitCode;
 
 const COLUMNS: [&str; 8] =
@@ -49,9 +49,9 @@ pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
     csv.flush()?;
 
     let mut is_unsettled = false;
-    for (district, caveat) in districts.iter().filter_map(|it| Some((&it.district, it.caveat?))) {
-        eprintln!("{district:?} {caveat}.");
-        is_unsettled |= caveat != Caveat::Industrial;
+    for Series { district, caveats, .. } in &districts {
+        caveats.iter().for_each(|caveat| eprintln!("{district:?} {caveat}."));
+        is_unsettled |= caveats.iter().any(|caveat| caveat.is_unsettled());
     }
     Ok(u8::from(is_unsettled).into())
 }
@@ -74,7 +74,7 @@ fn roll_up(areas: &Areas, districts: &[Series]) -> anyhow::Result<Vec<Series>> {
                 &part.with_context(|| format!("the period has no district {name:?}; check --areas"))?.points;
             points = Some(points.map_or_else(|| part.clone(), |it| it.iter().zip(part).map(add).collect()));
         }
-        all.push(Series { district: area.clone(), points: points.unwrap_or_default(), caveat: None });
+        all.push(Series { district: area.clone(), points: points.unwrap_or_default(), caveats: Vec::new() });
     }
     Ok(all)
 }
