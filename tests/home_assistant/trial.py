@@ -72,7 +72,7 @@ def trial(folder):
     latest = json.loads(run("gridsum totals --json"))["interval"]
     assert shown in [total(interval)["net_wh"] for interval in range(hung, latest + 1)]
     print(f"The dashboard shows {shown} Wh, which is a verified total.")
-    for process in processes[: len(OPERATORS)]:
+    for process in processes[: 2 * len(OPERATORS)]:
         os.killpg(process.pid, signal.SIGSTOP)
     wait_for(lambda: dashboard(url) == "unknown", "the dashboard to drop a stale total")
     print("Once the operators have stopped, it shows none.")
@@ -96,9 +96,10 @@ def total(interval):
 
 
 def start_committee():
-    """Holds a ceremony by files, starts the nodes with certificates of their own, and returns the first close."""
+    """Holds a ceremony by files, starts the nodes and their mirrors, and returns the first close."""
     for n in OPERATORS:
         addresses = f"--url https://127.0.0.1:{free_port()} --peer-address 127.0.0.1:{free_port()}"
+        addresses += f" --upload-url https://127.0.0.1:{free_port()}"
         run(f"gridsum ceremony card --exchange epoch0 --dir operator{n} --name Operator{n} {addresses}")
     first_close = (int(time.time()) // INTERVAL_S + 2) * INTERVAL_S
     terms = f"{datetime.fromtimestamp(first_close, UTC):%FT%TZ} --interval {INTERVAL_S}s --cutoff 8s --window 2s"
@@ -114,6 +115,7 @@ def start_committee():
     for n in OPERATORS:
         run(f"gridsum certificate --host 127.0.0.1 --out $PWD/operator{n}/tls >>operator{n}/node.toml")
         start(f"GRIDSUM_NODE_THREADS=2 gridsum node --config operator{n}/node.toml", f"operator{n}")
+        start(f"gridsum mirror --config operator{n}/node.toml", f"mirror{n}")
     run("cat operator*/tls/ca.pem >authorities.pem")
     return first_close
 
