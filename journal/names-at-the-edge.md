@@ -15,13 +15,14 @@ A review found that these crates spoke a private language, and that their commen
 | `Courier`, `Depot`, `Shipment`, `Room` | `Uploader`, `UploaderState`, `ActiveUpload`, `Capacity` | the client |
 | `Source`, `Follower`, `Survey` | `WorkerSource`, `HandoverFollower`, `CommitteeHealth` | |
 | `Desk`, `Rations`, trust, a pass | `CoapServer`, `Quotas`, the quota for unvetted parcels, a forward | the gateway |
+| `Charter` | `CommitteeChain` | the protocol, and all who follow handovers |
 | `Sortie` | `RunningFleet` | the lab |
 
 The worst were words that the glossary gives to something else. A *tally* is a worker's summed shares, a *pass* is an operator's attestation, and a *ledger* is a round's log. Each had a second meaning here.
 
 Some names were left on purpose:
 
-- **The file `book`** in a meter's folder. Renaming it would change behaviour, and leave old readings behind in a file that nothing prunes.
+- **The files `book`,** in a meter's folder, **and `charter`,** in a node's public one. Renaming them would change formats, and the first would leave old readings behind in a file that nothing prunes.
 - **`Dealer`, `Parcel` and `Ticket`.** The first is the field's own word, and the others are defined in the glossary and the wire format.
 - **`Error`, `Event` and `Config`** of a crate. Rust's custom is to tell those apart by their paths.
 

@@ -1,7 +1,7 @@
 // Runs in the browser, on the page's own verifier and docs/vectors. Returns what went wrong.
 async (vectors) => {
   const { Forgery } = await import("/app/proof/borsh.js");
-  const { Charter, Committee } = await import("/app/proof/committee.js");
+  const { CommitteeChain, Committee } = await import("/app/proof/committee.js");
   const { demandAllowed } = await import("/app/proof/cover.js");
   const { verifyEvidence } = await import("/app/proof/evidence.js");
   const { verifyPublication, verifyTotal } = await import("/app/proof/totals.js");
@@ -23,11 +23,11 @@ async (vectors) => {
     }
   };
   const flip = (hex, at = 0) => hex.slice(0, at) + (hex[at] === "0" ? "1" : "0") + hex.slice(at + 1);
-  const charter = () => new Charter(new Committee(vectors.committee.file));
+  const committeeChain = () => new CommitteeChain(new Committee(vectors.committee.file));
   const { publication, total } = vectors.publication;
 
-  check("fingerprint", charter().trusted.fingerprint === vectors.committee.fingerprint);
-  check("system total", verifyPublication(charter(), publication).system.wh === publication.statements.at(-1).outcome.wh);
+  check("fingerprint", committeeChain().trusted.fingerprint === vectors.committee.fingerprint);
+  check("system total", verifyPublication(committeeChain(), publication).system.wh === publication.statements.at(-1).outcome.wh);
   check("big numbers", parse('{"wh":-9007199254740993}').wh === -9007199254740993n);
 
   refuses(vectors.committee.file, (file) => new Committee(file), [
@@ -36,8 +36,8 @@ async (vectors) => {
     (file) => file.signatures.reverse(),
   ]);
 
-  // One charter for all, so that what it remembers of the genuine totals is tested too.
-  const shared = charter();
+  // One committee chain for all, so that what it remembers of the genuine totals is tested too.
+  const shared = committeeChain();
   refuses(publication, (forged) => verifyPublication(shared, forged), [
     (p) => (p.statements[0].outcome.wh += 1),
     (p) => (p.statements[0].outcome.wh += 0.5),
@@ -80,17 +80,17 @@ async (vectors) => {
   }
 
   const { handover, holds_from } = vectors.amendments;
-  refuses(handover, (forged) => charter().extend(forged), [
+  refuses(handover, (forged) => committeeChain().extend(forged), [
     (h) => (h.committee.signatures[0] = flip(h.committee.signatures[0], 70)),
     (h) => (h.place.sequence += 1),
     (h) => h.adoption.signatures.pop(),
     (h) => (h.committee = vectors.committee.file),
   ]);
-  const extended = charter();
+  const extended = committeeChain();
   extended.extend(handover);
   check("handover", extended.at(holds_from - 1).terms.epoch === 0 && extended.at(holds_from).terms.epoch === 1);
 
-  const misnumbered = charter();
+  const misnumbered = committeeChain();
   misnumbered.trusted.terms = { ...misnumbered.trusted.terms, epoch: 1 };
   refuses({}, ({ wrongEpoch }) => verifyPublication(wrongEpoch ? misnumbered : shared, publication), [
     (as) => (as.wrongEpoch = true),

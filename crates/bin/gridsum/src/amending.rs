@@ -72,7 +72,7 @@ impl Waiting {
         } else {
             println!(
                 "Adopted in interval {interval}. It holds from interval {from}, which starts at {}.",
-                utc(history.charter().trusted().schedule().start(from))
+                utc(history.committee_chain().trusted().schedule().start(from))
             );
         }
     }

@@ -143,7 +143,7 @@ pub struct Relay {
     pub report: Option<Report>,
 }
 
-/// A piece of the [`crate::charter::Handover`] to an epoch. Asking for no bytes tells whether there is one.
+/// A piece of the [`crate::committee_chain::Handover`] to an epoch. Asking for no bytes tells whether there is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wanted {
     /// The epoch.

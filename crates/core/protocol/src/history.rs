@@ -7,8 +7,8 @@
 use crate::Interval;
 use crate::amendment::{Amendment, AmendmentError, Change, Place};
 use crate::certificate::{Certificate, Motion};
-use crate::charter::{Charter, Handover};
 use crate::committee::Committee;
+use crate::committee_chain::{CommitteeChain, Handover};
 use crate::registry::Registry;
 use crate::roster::Roster;
 use crate::totals::SignedSummary;
@@ -18,27 +18,27 @@ use std::sync::Arc;
 /// The amendments since the first committee file. There may be later ones still. Clones share them.
 #[derive(Clone, Debug)]
 pub struct History {
-    charter: Charter,
+    committee_chain: CommitteeChain,
     adoptions: Vec<Arc<Adoption>>,
 }
 
 impl History {
     /// The history of a deployment that has had no amendment, given its committee of epoch 0.
     pub fn new(first: Arc<Committee>) -> Self {
-        Self { charter: Charter::new(first), adoptions: Vec::new() }
+        Self { committee_chain: CommitteeChain::new(first), adoptions: Vec::new() }
     }
 
     /// Adds the next adoption. The quorum that signed it answers for the rows inside.
     pub fn extend(&mut self, adoption: Arc<Adoption>) -> Result<(), AmendmentError> {
         let summary = &adoption.proof.summary;
-        let committee = self.charter.committee_at(summary.interval);
+        let committee = self.committee_chain.committee_at(summary.interval);
         adoption.proof.verify(committee)?;
         let mut place = self.next_place();
         for amendment in &adoption.amendments {
             if amendment.place() != place {
                 return Err(AmendmentError::OutOfPlace(self.next_place().sequence));
             }
-            amendment.check_warrant(self.charter.newest())?;
+            amendment.check_warrant(self.committee_chain.newest())?;
             place = amendment.next_place();
         }
         let (last, others) = adoption.amendments.split_last().ok_or(AmendmentError::NotAdopted)?;
@@ -56,15 +56,15 @@ impl History {
         adoption.certificate.verify(committee)?;
         if let Change::Committee(file) = last.change() {
             let (place, adoption) = (last.place(), adoption.proof.clone());
-            self.charter.extend(Handover { place, committee: (**file).clone(), adoption })?;
+            self.committee_chain.extend(Handover { place, committee: (**file).clone(), adoption })?;
         }
         self.adoptions.push(adoption);
         Ok(())
     }
 
     /// The committees.
-    pub fn charter(&self) -> &Charter {
-        &self.charter
+    pub fn committee_chain(&self) -> &CommitteeChain {
+        &self.committee_chain
     }
 
     /// The adoptions, oldest first.
@@ -79,13 +79,13 @@ impl History {
 
     /// Where the next amendment belongs.
     pub fn next_place(&self) -> Place {
-        let start = Place { sequence: 0, previous: self.charter.trusted().fingerprint() };
+        let start = Place { sequence: 0, previous: self.committee_chain.trusted().fingerprint() };
         self.amendments().next_back().map_or(start, |last| last.next_place())
     }
 
     /// The first interval in which an adoption holds.
     pub fn holds_from(&self, adoption: &Adoption) -> Interval {
-        adoption.interval().saturating_add(self.charter.trusted().terms().notice_intervals)
+        adoption.interval().saturating_add(self.committee_chain.trusted().terms().notice_intervals)
     }
 
     /// The first interval that has the same committee and roster as this one. It names their term.

@@ -7,7 +7,7 @@
 //! exchange the [`sums`] that have [`cover`], and sign the [`totals`]. Whoever cheats on the way leaves [`evidence`].
 //!
 //! The terms change by [`amendment`], which needs the operators' [`certificate`], and for rows the utility's
-//! [`application`]. Anyone can verify their [`history`], or only the [`charter`] of committees.
+//! [`application`]. Anyone can verify their [`history`], or only the [`committee_chain`].
 //! The [`registry`] says what they make of the roster.
 //!
 //! For readers, totals become [`row`]s, [`energy`] by the [`period`], and word of an [`outage`].
@@ -54,9 +54,9 @@ pub mod application;
 pub mod billing;
 #[cfg(feature = "std")]
 pub mod certificate;
-pub mod charter;
 pub mod coap;
 pub mod committee;
+pub mod committee_chain;
 #[cfg(feature = "std")]
 pub mod compact;
 pub mod cover;

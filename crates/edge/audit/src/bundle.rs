@@ -47,19 +47,20 @@ pub fn audit(
     }
     let publication: Publication = read(&mut input, "totals")?;
     // Each committee names the one before it, so a history that passes through the trusted one is genuine.
-    let mut until_then = history.charter().epochs().filter(|(from, _)| *from <= publication.interval());
+    let mut until_then =
+        history.committee_chain().epochs().filter(|(from, _)| *from <= publication.interval());
     let is_trusted = until_then.any(|(_, other)| other.fingerprint() == committee.fingerprint());
     if !is_trusted && publication.verify(committee).is_ok() {
         return Err(damaged("adoptions", "they do not lead to the committee that signed the totals"));
     }
     let committee =
-        if is_trusted { history.charter().committee_at(publication.interval()) } else { committee };
+        if is_trusted { history.committee_chain().committee_at(publication.interval()) } else { committee };
     let (roster_bytes, roster_start) = (length(&mut input, "roster")?, input.stream_position()?);
     let mut resume = roster_start.saturating_add(roster_bytes);
     if resume > input.seek(SeekFrom::End(0))? {
         return Err(damaged("roster", "the file ends early"));
     }
-    if committee.terms().first_roster != history.charter().trusted().terms().first_roster {
+    if committee.terms().first_roster != history.committee_chain().trusted().terms().first_roster {
         return Err(damaged("roster", "it is not the one that the committee signed"));
     }
     let interval = publication.interval();
@@ -108,7 +109,7 @@ impl<W: Write> Writer<W> {
         output.write_all(MAGIC)?;
         output.write_all(&[VERSION])?;
         let mut writer = Self(output);
-        writer.write(history.charter().trusted().file())?;
+        writer.write(history.committee_chain().trusted().file())?;
         writer.write(history.adoptions())?;
         writer.write(publication)?;
         first_roster.seek(SeekFrom::End(0))?.serialize(&mut writer.0)?;

@@ -8,8 +8,8 @@ use crate::reader::Failure;
 use crate::reader::body::Body;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Keeps a gateway's list of committees up to date, by asking for handovers.
 pub struct HandoverFollower {
-    charter: Mutex<Arc<Charter>>,
+    committee_chain: Mutex<Arc<CommitteeChain>>,
     http: reqwest::Client,
     gateways: Vec<String>,
     direct: bool,
@@ -29,19 +29,19 @@ pub struct HandoverFollower {
 impl HandoverFollower {
     /// Will ask these gateways, and with `direct` the operators too. Handovers are public, so it shows no token.
     pub fn new(
-        charter: Charter,
+        committee_chain: CommitteeChain,
         access: &Access,
         gateways: Vec<String>,
         direct: bool,
     ) -> Result<Self, AccessError> {
         let client = access.anonymous().client()?.pool_max_idle_per_host(0);
         let http = client.build().map_err(|error| AccessError::Client(error.to_string()))?;
-        Ok(Self { charter: Mutex::new(Arc::new(charter)), http, gateways, direct })
+        Ok(Self { committee_chain: Mutex::new(Arc::new(committee_chain)), http, gateways, direct })
     }
 
     /// The committees that are known so far.
-    pub fn charter(&self) -> Arc<Charter> {
-        self.charter.lock().clone()
+    pub fn committee_chain(&self) -> Arc<CommitteeChain> {
+        self.committee_chain.lock().clone()
     }
 
     /// Asks the gateways, and if they have nothing new the operators. Returns whether there is a new epoch.
@@ -50,8 +50,8 @@ impl HandoverFollower {
     }
 
     async fn learn(&self, urls: impl Fn(&Committee) -> Vec<String>) -> bool {
-        let (followed, _) = follow(&self.http, self.charter(), urls).await;
-        let mut known = self.charter.lock();
+        let (followed, _) = follow(&self.http, self.committee_chain(), urls).await;
+        let mut known = self.committee_chain.lock();
         let is_new = followed.newest().terms().epoch > known.newest().terms().epoch;
         if is_new {
             *known = followed;
@@ -60,18 +60,22 @@ impl HandoverFollower {
     }
 }
 
-/// Extends a charter for as long as any of `urls` has the next handover. Returns it, and how many said that there is none.
+/// Extends a committee chain for as long as any of `urls` has the next handover. Returns it, and how many said that there is none.
 pub(crate) async fn follow(
     http: &reqwest::Client,
-    mut charter: Arc<Charter>,
+    mut committee_chain: Arc<CommitteeChain>,
     urls: impl Fn(&Committee) -> Vec<String>,
-) -> (Arc<Charter>, usize) {
+) -> (Arc<CommitteeChain>, usize) {
     loop {
         let mut denials = 0;
-        match tokio::time::timeout(PATIENCE, next(http, &charter, urls(charter.newest()), &mut denials)).await
+        match tokio::time::timeout(
+            PATIENCE,
+            next(http, &committee_chain, urls(committee_chain.newest()), &mut denials),
+        )
+        .await
         {
-            Ok(Some(longer)) => charter = Arc::new(longer),
-            _ => return (charter, denials),
+            Ok(Some(longer)) => committee_chain = Arc::new(longer),
+            _ => return (committee_chain, denials),
         }
     }
 }
@@ -83,19 +87,19 @@ pub(crate) fn operator_urls(committee: &Committee) -> Vec<String> {
 /// Stops at a quorum of denials, so that operators that are down cost no time.
 async fn next(
     http: &reqwest::Client,
-    charter: &Charter,
+    committee_chain: &CommitteeChain,
     urls: Vec<String>,
     denials: &mut usize,
-) -> Option<Charter> {
-    let epoch = charter.newest().terms().epoch.checked_add(1)?;
+) -> Option<CommitteeChain> {
+    let epoch = committee_chain.newest().terms().epoch.checked_add(1)?;
     let fetch = |url: String| async move {
         let request = http.get(format!("{}/v1/epochs/{epoch}", url.trim_end_matches('/')));
         let handover = Body::open(request, Duration::ZERO, HANDOVER_BYTES_MAX).await?.json().await?;
-        let mut longer = charter.clone();
+        let mut longer = committee_chain.clone();
         longer.extend(handover).map(|()| longer).map_err(Failure::wrong)
     };
     let mut running: FuturesUnordered<_> = urls.into_iter().map(fetch).collect();
-    while *denials < charter.newest().threshold().quorum() {
+    while *denials < committee_chain.newest().threshold().quorum() {
         match running.next().await? {
             Ok(longer) => return Some(longer),
             Err(failure) => *denials += usize::from(matches!(failure, Failure::Absent(_))),

@@ -2,8 +2,8 @@
 
 use crate::storage::{Found, RecordStore};
 use crate::{Error, Record, Storage};
-use gridsum_protocol::charter::Handover;
 use gridsum_protocol::committee::{Committee, CommitteeFile};
+use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::{Hash, Interval, Shared};
 
 pub(crate) struct Epochs {

@@ -1,8 +1,8 @@
 //! What the API needs from whoever holds the data.
 
 use futures::stream::BoxStream;
-use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
@@ -14,11 +14,11 @@ use std::sync::Arc;
 /// The public data that one worker holds. Methods that can fail may block, and are called only where that is safe.
 pub trait Archive: Send + Sync + 'static {
     /// The committees so far.
-    fn charter(&self) -> Arc<Charter>;
+    fn committee_chain(&self) -> Arc<CommitteeChain>;
 
     /// The committee of the newest interval that is published.
     fn committee(&self) -> Arc<Committee> {
-        self.charter().committee_at(self.latest().unwrap_or(0)).clone()
+        self.committee_chain().committee_at(self.latest().unwrap_or(0)).clone()
     }
 
     /// The slice whose lists and stubs this worker holds.

@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use gridsum_protocol::charter::Handover;
 use gridsum_protocol::committee::CommitteeFile;
+use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::evidence::{Accusation, Labelled};
 use gridsum_protocol::{Hash, Interval};
 use serde::Deserialize;
@@ -25,9 +25,9 @@ const EVIDENCE_INTERVALS: Interval = 96;
     responses((status = OK, description = "The file.", body = CommitteeFile)),
 )]
 pub async fn committee(service: Service, Query(of): Query<Of>) -> Result<Json<CommitteeFile>, Problem> {
-    let (charter, epoch) =
-        (service.archive.charter(), of.epoch.unwrap_or(service.archive.committee().terms().epoch));
-    let found = charter.epochs().find(|(_, committee)| committee.terms().epoch == epoch);
+    let (committee_chain, epoch) =
+        (service.archive.committee_chain(), of.epoch.unwrap_or(service.archive.committee().terms().epoch));
+    let found = committee_chain.epochs().find(|(_, committee)| committee.terms().epoch == epoch);
     let file = found.map(|(_, committee)| Json(committee.file().clone()));
     file.ok_or_else(|| Problem::not_found(format!("there is no epoch {epoch}")))
 }
@@ -49,7 +49,7 @@ pub struct Of {
     responses((status = OK, description = "The committee file, and the old committee's signatures.", body = Handover)),
 )]
 pub async fn handover(service: Service, Path(epoch): Path<u32>) -> Result<Json<Handover>, Problem> {
-    let handover = service.archive.charter().handover(epoch).cloned();
+    let handover = service.archive.committee_chain().handover(epoch).cloned();
     handover
         .map(Json)
         .ok_or_else(|| Problem::not_found(format!("no committee has handed over to epoch {epoch}")))

@@ -84,7 +84,7 @@ pub fn signed_total(publication: &Publication, district: Option<&str>) -> Option
 pub async fn coverage(service: Service, Path(at): Path<At>) -> Result<Json<Coverage>, Problem> {
     let judge = move |archive: &dyn Archive| {
         let publication = at.publication(archive)?;
-        let rule = archive.charter().committee_at(publication.interval()).terms().rule();
+        let rule = archive.committee_chain().committee_at(publication.interval()).terms().rule();
         Ok(Coverage::of(rule, publication.districts()))
     };
     service.read(judge).await.map(Json)

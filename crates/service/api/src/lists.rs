@@ -66,7 +66,7 @@ pub async fn inclusion(
     Path((interval, meter)): Path<(Which, Label)>,
 ) -> Result<Json<Inclusion>, Problem> {
     let committee = match interval {
-        Which::Interval(interval) => service.archive.charter().committee_at(interval).clone(),
+        Which::Interval(interval) => service.archive.committee_chain().committee_at(interval).clone(),
         Which::Latest => service.archive.committee(),
     };
     let slice = committee.slice_of(meter.0);

@@ -117,7 +117,7 @@ impl Selection {
         let next = archive.latest().map_or(0, |latest| latest.saturating_add(1));
         let is_behind = self.from.is_some()
             && self.wanted(archive)?.end > next
-            && archive.now_ms() > *archive.charter().freshness(next.saturating_sub(1)).end();
+            && archive.now_ms() > *archive.committee_chain().freshness(next.saturating_sub(1)).end();
         match intervals.clone().find(|&interval| !archive.has(interval)).or(is_behind.then_some(next)) {
             Some(interval) => Err(gap(archive, interval)),
             None => Ok(intervals),

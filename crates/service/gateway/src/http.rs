@@ -73,7 +73,8 @@ async fn billing(
 
 async fn handover(State(gateway): State<Arc<Gateway>>, Path(epoch): Path<u32>) -> Result<Response, Problem> {
     let unknown = || Problem::new(StatusCode::NOT_FOUND, format!("the gateway knows of no epoch {epoch}"));
-    Ok(Json(gateway.uploaders.follower.charter().handover(epoch).ok_or_else(unknown)?).into_response())
+    Ok(Json(gateway.uploaders.follower.committee_chain().handover(epoch).ok_or_else(unknown)?)
+        .into_response())
 }
 
 fn problem(notice: Notice) -> Problem {

@@ -78,11 +78,14 @@ async fn watch_operators(uploaders: &Uploaders) {
 /// Asks for handovers often enough to learn of each in time. One is announced at least an interval before it takes
 /// effect.
 async fn watch_epochs(Uploaders { follower, .. }: &Uploaders) {
-    let period_ms = follower.charter().trusted().schedule().interval_ms / 3;
+    let period_ms = follower.committee_chain().trusted().schedule().interval_ms / 3;
     loop {
         sleep(Duration::from_millis(period_ms.clamp(500, 60_000))).await;
         if follower.refresh().await {
-            tracing::info!(epoch = follower.charter().newest().terms().epoch, "learned of a new committee");
+            tracing::info!(
+                epoch = follower.committee_chain().newest().terms().epoch,
+                "learned of a new committee"
+            );
         }
     }
 }

@@ -35,8 +35,8 @@ impl Uploaders {
 
     /// The uploader to the committee of an interval.
     pub fn to(&self, interval: Interval) -> Result<Uploader, String> {
-        let charter = self.follower.charter();
-        let committee = charter.committee_at(interval);
+        let committee_chain = self.follower.committee_chain();
+        let committee = committee_chain.committee_at(interval);
         let (epoch, mut made) = (committee.terms().epoch, self.made.lock());
         let stands = |(when, result): &&Creation| result.is_ok() || when.elapsed() < FAILURE_STANDS;
         if let Some((_, result)) = made.get(&epoch).filter(stands) {

@@ -5,7 +5,7 @@ use futures::StreamExt;
 use futures::executor::block_on;
 use futures::stream::{self, BoxStream};
 use gridsum_api::{Archive, LongFile, Missing, Pieces};
-use gridsum_protocol::charter::Charter;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
@@ -39,7 +39,7 @@ impl Mirror {
     }
 
     fn cached(&self, interval: Interval) -> Option<Arc<Publication>> {
-        let (deployment, mut cache) = (self.charter().trusted().fingerprint(), self.cache.lock());
+        let (deployment, mut cache) = (self.committee_chain().trusted().fingerprint(), self.cache.lock());
         if cache.0 != deployment {
             *cache = (deployment, BTreeMap::new());
         }
@@ -57,8 +57,8 @@ impl Mirror {
 }
 
 impl Archive for Mirror {
-    fn charter(&self) -> Arc<Charter> {
-        self.snapshots.borrow().charter.clone()
+    fn committee_chain(&self) -> Arc<CommitteeChain> {
+        self.snapshots.borrow().committee_chain.clone()
     }
 
     fn slice(&self) -> Slice {

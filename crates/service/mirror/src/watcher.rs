@@ -1,8 +1,8 @@
 //! The thread that follows the public folder.
 
 use axum::body::Bytes;
-use gridsum_protocol::charter::Charter;
-use gridsum_public::{CharterFile, Folder, Index, Item};
+use gridsum_protocol::committee_chain::CommitteeChain;
+use gridsum_public::{CommitteeChainFile, Folder, Index, Item};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fd::OwnedFd;
 use rustix::fs::inotify;
@@ -21,7 +21,7 @@ const BLIND_PERIOD: Duration = Duration::from_millis(20);
 #[derive(Clone)]
 pub(crate) struct Snapshot {
     pub index: Arc<Index>,
-    pub charter: Arc<Charter>,
+    pub committee_chain: Arc<CommitteeChain>,
     status: Bytes,
     /// When the status was last seen to change. Its own time is not used, so no clock has to be right.
     status_changed: Option<Instant>,
@@ -39,17 +39,17 @@ impl Snapshot {
     fn read(folder: &Folder, last: Option<&Self>) -> io::Result<Self> {
         let status = Bytes::from(std::fs::read(folder.path(Item::Status)).unwrap_or_default());
         let index: Index = folder.value(Item::Index)?;
-        let charter = match last {
-            Some(last) if last.charter.newest().fingerprint() == index.newest_committee => {
-                last.charter.clone()
+        let committee_chain = match last {
+            Some(last) if last.committee_chain.newest().fingerprint() == index.newest_committee => {
+                last.committee_chain.clone()
             }
-            _ => Arc::new(folder.value::<CharterFile>(Item::Charter)?.verify()?),
+            _ => Arc::new(folder.value::<CommitteeChainFile>(Item::CommitteeChain)?.verify()?),
         };
         let status_changed = last.and_then(|last| match last.status == status || status.is_empty() {
             true => last.status_changed.filter(|_| !status.is_empty()),
             false => Some(Instant::now()),
         });
-        Ok(Self { index: Arc::new(index), charter, status, status_changed })
+        Ok(Self { index: Arc::new(index), committee_chain, status, status_changed })
     }
 }
 

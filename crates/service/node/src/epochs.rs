@@ -140,7 +140,7 @@ impl Epochs {
         }
         if Instant::now() >= self.next_look {
             self.next_look = Instant::now() + KEYS_PERIOD;
-            let approved = self.keys.approved(history.charter().newest().terms().epoch + 1);
+            let approved = self.keys.approved(history.committee_chain().newest().terms().epoch + 1);
             self.approved = approved.into_iter().map(Arc::new).collect();
             seating.approve(self.approved.clone());
         }
@@ -187,7 +187,7 @@ impl Epochs {
         history: &History,
         term: Interval,
     ) -> anyhow::Result<()> {
-        let committee = Committee::clone(history.charter().committee_at(term));
+        let committee = Committee::clone(history.committee_chain().committee_at(term));
         let (epoch, began) = (committee.terms().epoch, Instant::now());
         let secrets = self.keys.secrets(&committee).with_context(|| format!("cannot serve epoch {epoch}"))?;
         let amendment = history.amendments_at(term).next_back().map(|amendment| amendment.digest());
@@ -270,7 +270,7 @@ impl Epochs {
 
     /// The caches to keep. That of an application is among them even before a restarted node has judged it again.
     fn caches_in_use(&self, worker: &Worker<Context>, history: &History) -> Vec<PadCache> {
-        let (newest, applied) = (history.charter().newest(), worker.amendments.applied());
+        let (newest, applied) = (history.committee_chain().newest(), worker.amendments.applied());
         let applied = applied.filter(|applied| applied.application.head == history.next_place());
         let waiting = applied.zip(worker.membership.place_in(newest)).and_then(|(applied, me)| {
             let (keyset, roster, slices) = (newest.keyset(), applied.run.last()?.digest(), newest.slices());
@@ -295,7 +295,7 @@ impl Epochs {
     }
 
     fn note_adoptions(&mut self, history: &History) -> anyhow::Result<()> {
-        for (_, committee) in history.charter().epochs().skip(self.noted_epoch as usize + 1) {
+        for (_, committee) in history.committee_chain().epochs().skip(self.noted_epoch as usize + 1) {
             self.keys.note_adopted(committee)?;
             self.noted_epoch = committee.terms().epoch;
         }
@@ -303,8 +303,9 @@ impl Epochs {
     }
 
     fn erase_keys(&mut self, oldest_live: Interval, history: &History) -> anyhow::Result<()> {
-        let live = history.charter().committee_at(oldest_live).terms().epoch;
-        for (_, committee) in history.charter().epochs().take(live as usize).skip(self.erased_below as usize)
+        let live = history.committee_chain().committee_at(oldest_live).terms().epoch;
+        for (_, committee) in
+            history.committee_chain().epochs().take(live as usize).skip(self.erased_below as usize)
         {
             if self.keys.erase_through(committee)? {
                 tracing::info!(epoch = self.erased_below, "the epoch is over, and its secrets are erased");

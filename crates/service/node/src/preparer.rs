@@ -72,20 +72,23 @@ enum State {
 impl ComingChange {
     /// The runs that are adopted and may not have their seat yet, and then the run that waits.
     pub fn runs(history: &History, oldest_live: Interval, waiting: Option<&Applied>) -> Vec<Self> {
-        let charter = history.charter();
+        let committee_chain = history.committee_chain();
         let recent = history.adoptions().iter().rev().take_while(|it| history.holds_from(it) > oldest_live);
-        let adopted = recent.map(|it| (&it.amendments, charter.committee_at(history.holds_from(it))));
+        let adopted = recent.map(|it| (&it.amendments, committee_chain.committee_at(history.holds_from(it))));
         let waiting = waiting.filter(|applied| applied.application.head == history.next_place());
         let change = |(run, committee): (&Vec<Arc<Amendment>>, &Arc<Committee>)| {
             let last = run.last().filter(|last| matches!(last.change(), Change::Roster(_)))?;
             Some(Self { digest: last.digest(), committee: committee.clone(), run: Some(run.clone()) })
         };
-        adopted.chain(waiting.map(|applied| (&applied.run, charter.newest()))).filter_map(change).collect()
+        adopted
+            .chain(waiting.map(|applied| (&applied.run, committee_chain.newest())))
+            .filter_map(change)
+            .collect()
     }
 
     /// The handover to an approved committee, if that can be the next.
     pub fn handover(history: &History, next: &Arc<Committee>) -> Option<Self> {
-        next.terms().may_follow(history.charter().newest()).ok()?;
+        next.terms().may_follow(history.committee_chain().newest()).ok()?;
         let digest = Amendment::handing_over(history.next_place(), next.file().clone()).digest();
         Some(Self { digest, committee: next.clone(), run: None })
     }

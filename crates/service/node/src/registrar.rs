@@ -180,7 +180,7 @@ impl Registrar {
         };
         let (first, approvals) = (self.first_roster.read()?, self.approvals.read()?);
         let adopted: Vec<_> = history.amendments().map(|amendment| amendment.change()).collect();
-        let rule = history.charter().newest().terms().rule();
+        let rule = history.committee_chain().newest().terms().rule();
         let run = applied.run.iter().map(|amendment| match amendment.change() {
             Change::Roster(rows) => Ok(rows),
             Change::Committee(_) => {

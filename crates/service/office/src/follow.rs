@@ -7,7 +7,7 @@ use futures::StreamExt;
 use gridsum_client::now_ms;
 use gridsum_client::reader::{NoTotals, Reader, Which};
 use gridsum_protocol::billing::SignedCalendar;
-use gridsum_protocol::charter::Charter;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::history::History;
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::wire;
@@ -68,11 +68,11 @@ impl Follower {
         };
         self.reader.grow(history).await;
         // The committee file may be of a later epoch than the oldest totals.
-        let newest = |charter: &Charter| charter.newest().terms().epoch;
-        if self.reader.charter().trusted().terms().epoch > 0
-            && newest(history.charter()) >= newest(self.reader.charter())
+        let newest = |committee_chain: &CommitteeChain| committee_chain.newest().terms().epoch;
+        if self.reader.committee_chain().trusted().terms().epoch > 0
+            && newest(history.committee_chain()) >= newest(self.reader.committee_chain())
         {
-            self.reader = self.reader.with_charter(history.charter().clone());
+            self.reader = self.reader.with_committee_chain(history.committee_chain().clone());
         }
         if self.store.adoptions().await? >= Some(history.adoptions().len()) {
             return Ok(());
@@ -90,7 +90,7 @@ impl Follower {
         let known = self.store.periods().await?;
         let holds = |bytes: &[u8]| {
             let signed = wire::decode_versioned::<SignedCalendar>(bytes);
-            signed.is_ok_and(|signed| signed.verify(self.reader.charter().newest()).is_ok())
+            signed.is_ok_and(|signed| signed.verify(self.reader.committee_chain().newest()).is_ok())
         };
         for signed in self.reader.calendars(0).await? {
             // After a handover, a calendar may have been signed again, and meters need the new signatures.
@@ -139,6 +139,6 @@ impl Follower {
 
     /// Whether an interval's totals are not yet overdue.
     fn may_wait_for(&self, interval: u64) -> bool {
-        now_ms() <= *self.reader.charter().freshness(interval.saturating_sub(1)).end()
+        now_ms() <= *self.reader.committee_chain().freshness(interval.saturating_sub(1)).end()
     }
 }

@@ -26,8 +26,8 @@ pub enum Item {
     Index,
     /// The node's status as plain JSON, not in blocks. It is rewritten only while the index is up to date.
     Status,
-    /// The versioned [`CharterFile`](crate::CharterFile).
-    Charter,
+    /// The versioned [`CommitteeChainFile`](crate::CommitteeChainFile).
+    CommitteeChain,
     /// The operator's versioned opinion of the application that waits.
     Opinion,
     /// An interval's versioned totals.
@@ -71,7 +71,7 @@ impl Folder {
         self.0.join(match item {
             Item::Index => "index".into(),
             Item::Status => "status.json".into(),
-            Item::Charter => "charter".into(),
+            Item::CommitteeChain => "charter".into(),
             Item::Opinion => "opinion".into(),
             Item::Totals(interval) => format!("totals/{interval}"),
             Item::List(interval) => format!("lists/{interval}"),

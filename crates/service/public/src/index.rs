@@ -2,8 +2,8 @@
 
 use crate::Held;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_protocol::charter::{Charter, Handover};
 use gridsum_protocol::committee::{Committee, CommitteeFile};
+use gridsum_protocol::committee_chain::{CommitteeChain, Handover};
 use gridsum_protocol::{Hash, Interval, Slice};
 use std::collections::BTreeSet;
 use std::io;
@@ -16,7 +16,7 @@ pub struct Index {
     pub slice: Slice,
     /// The worker's link key, by which it knows its own mirror.
     pub link_key: [u8; 32],
-    /// The fingerprint of the newest committee in the charter.
+    /// The fingerprint of the newest committee in the committee chain.
     pub newest_committee: Hash,
     /// The intervals that have totals.
     pub totals: Held,
@@ -40,23 +40,27 @@ pub struct Index {
 
 /// The first committee and every handover since.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct CharterFile {
+pub struct CommitteeChainFile {
     first: CommitteeFile,
     handovers: Vec<Handover>,
 }
 
-impl CharterFile {
-    /// What is written for a charter.
-    pub fn of(charter: &Charter) -> Self {
-        Self { first: charter.trusted().file().clone(), handovers: charter.handovers().cloned().collect() }
+impl CommitteeChainFile {
+    /// What is written for a committee chain.
+    pub fn of(committee_chain: &CommitteeChain) -> Self {
+        Self {
+            first: committee_chain.trusted().file().clone(),
+            handovers: committee_chain.handovers().cloned().collect(),
+        }
     }
 
     /// Checks each committee against the one before it.
-    pub fn verify(self) -> io::Result<Charter> {
-        let mut charter = Charter::new(Arc::new(Committee::new(self.first).map_err(io::Error::other)?));
+    pub fn verify(self) -> io::Result<CommitteeChain> {
+        let mut committee_chain =
+            CommitteeChain::new(Arc::new(Committee::new(self.first).map_err(io::Error::other)?));
         for handover in self.handovers {
-            charter.extend(handover).map_err(io::Error::other)?;
+            committee_chain.extend(handover).map_err(io::Error::other)?;
         }
-        Ok(charter)
+        Ok(committee_chain)
     }
 }

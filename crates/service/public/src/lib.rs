@@ -18,7 +18,7 @@ mod writer;
 pub use blocks::Damage;
 pub use folder::{Folder, Item, LinkedList, Pieces};
 pub use held::Held;
-pub use index::{CharterFile, Index};
+pub use index::{CommitteeChainFile, Index};
 pub use list_file::{ListFile, ListHead, ReadAt, encode_list};
 pub use writer::Writer;
 

@@ -8,8 +8,8 @@ use axum::{Json, routing};
 use futures::stream::{self, BoxStream};
 use gridsum_api::{Archive, Missing, Pieces};
 use gridsum_client::now_ms;
-use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::cover::{Count, Fate};
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::keys::{Endorsement, OperatorSecrets};
@@ -107,8 +107,8 @@ impl Past {
 }
 
 impl Archive for Past {
-    fn charter(&self) -> Arc<Charter> {
-        Arc::new(Charter::new(self.committee.clone()))
+    fn committee_chain(&self) -> Arc<CommitteeChain> {
+        Arc::new(CommitteeChain::new(self.committee.clone()))
     }
 
     fn slice(&self) -> Slice {

@@ -83,7 +83,7 @@ fn prepare(worker: &Worker<Machine>, seating: &Seating, approved: Vec<Arc<Commit
     let changes = approved
         .into_iter()
         .map(handover)
-        .chain(applied.map(|last| (last, history.charter().newest().clone())));
+        .chain(applied.map(|last| (last, history.committee_chain().newest().clone())));
     seating.prepare(
         changes.map(|(change, committee)| Preparation { change, committee, is_patient: false }).collect(),
     );

@@ -76,7 +76,7 @@ impl Town {
                     }
                     unread += 1;
                 }
-                let committee = history.charter().committee_at(interval).clone();
+                let committee = history.committee_chain().committee_at(interval).clone();
                 let roster = history.roster_at(first_roster.clone(), interval);
                 let homes = self.homes(&roster);
                 let reports = reports(&committee, interval, &homes);

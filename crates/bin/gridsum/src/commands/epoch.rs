@@ -59,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 async fn wait(next: &Committee, waiting: &Waiting) -> anyhow::Result<ExitCode> {
     let (reader, mut history) = waiting.connection.history().await?;
     eprintln!("Waiting for a quorum to sign for it, and to adopt it with an interval's totals.");
-    let handover = |history: &History| history.charter().handover(next.terms().epoch).cloned();
+    let handover = |history: &History| history.committee_chain().handover(next.terms().epoch).cloned();
     anyhow::ensure!(
         waiting.until(&reader, &mut history, |history| handover(history).is_some()).await,
         "it is not adopted yet, and still may be. An operator's node signs once it has approved the committee, \

@@ -7,7 +7,7 @@ use gridsum_client::uploader::Batching;
 use gridsum_client::{HandoverFollower, Uploader, UploaderConfig};
 use gridsum_gateway::{Limits, Listeners, Uploaders};
 use gridsum_http::Settings;
-use gridsum_protocol::charter::Charter;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -57,7 +57,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
     let listeners = Listeners::bind(args.listen, args.admin_listen, &settings)?;
     gridsum_gateway::runtime()?.block_on(async {
-        let follower = HandoverFollower::new(Charter::new(committee), &config.access, Vec::new(), true)?;
+        let follower =
+            HandoverFollower::new(CommitteeChain::new(committee), &config.access, Vec::new(), true)?;
         let make = move |committee| {
             let (_, config) = args.sending.load().map_err(|error| format!("{error:#}"))?;
             let config = UploaderConfig { batching, relayed_reports_max, relay_patience, ..config };

@@ -23,9 +23,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (_, history) = tokio::runtime::Runtime::new()?.block_on(args.connection.history())?;
-    let first = history.charter().trusted();
+    let first = history.committee_chain().trusted();
     if args.newest_committee {
-        print!("{}", history.charter().newest().to_toml());
+        print!("{}", history.committee_chain().newest().to_toml());
         return Ok(ExitCode::SUCCESS);
     }
     if !args.json {

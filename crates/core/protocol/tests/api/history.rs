@@ -6,8 +6,8 @@ use gridsum_protocol::amendment::{
     AMENDMENT_BYTES_MAX, Amendment, AmendmentError, Change, Place, RosterChange,
 };
 use gridsum_protocol::certificate::{Certificate, Ground, Motion};
-use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::CommitteeError;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::registry::Registry;
@@ -87,9 +87,9 @@ fn a_roster_change_holds_once_the_notice_has_run() {
 
 #[test]
 fn a_change_is_given_up_while_the_totals_can_still_be_on_time() {
-    let charter = World::new(7).history().charter().clone();
-    assert_eq!(charter.cutoff(3), charter.trusted().schedule().close(3) + 60_000);
-    assert_eq!(charter.adoption_deadline(3), charter.cutoff(3) + 30_000);
+    let committee_chain = World::new(7).history().committee_chain().clone();
+    assert_eq!(committee_chain.cutoff(3), committee_chain.trusted().schedule().close(3) + 60_000);
+    assert_eq!(committee_chain.adoption_deadline(3), committee_chain.cutoff(3) + 30_000);
 }
 
 #[test]
@@ -199,10 +199,13 @@ fn a_meter_follows_the_committees_from_handovers_alone() {
     }
     history.extend(second.adopt(15, history.next_place(), vec![third.handing_over()])).unwrap();
 
-    let mut charter = Charter::new(Arc::new(first.committee.clone()));
-    assert!(charter.extend(history.charter().handover(2).unwrap().clone()).is_err());
-    history.charter().handovers().for_each(|handover| charter.extend(handover.clone()).unwrap());
-    assert_eq!([14, 15, 26, 27].map(|k| charter.committee_at(k).terms().epoch), [0, 1, 1, 2]);
+    let mut committee_chain = CommitteeChain::new(Arc::new(first.committee.clone()));
+    assert!(committee_chain.extend(history.committee_chain().handover(2).unwrap().clone()).is_err());
+    history
+        .committee_chain()
+        .handovers()
+        .for_each(|handover| committee_chain.extend(handover.clone()).unwrap());
+    assert_eq!([14, 15, 26, 27].map(|k| committee_chain.committee_at(k).terms().epoch), [0, 1, 1, 2]);
 }
 
 #[test]

@@ -215,7 +215,7 @@ fn amendments() {
             "amendments": Value::from_iter(amendments),
             "adoptions": ([&rows, &adoption].map(|it| hex(wire::encode_versioned(it)))),
             "motion_digest": adoption.certificate.motion.digest(&world.committee, Ground::Approval),
-            "handover": history.charter().handover(1),
+            "handover": history.committee_chain().handover(1),
             "holds_from": holds_from,
             "roster": history.roster_at(world.roster, holds_from).digest(),
         }),

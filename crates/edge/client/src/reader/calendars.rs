@@ -32,7 +32,7 @@ impl Reader {
         }
         // A calendar may have been signed again after a handover. Meters need the copy that the newest committee
         // signed.
-        let is_outdated = |signed: &SignedCalendar| signed.verify(self.charter.newest()).is_err();
+        let is_outdated = |signed: &SignedCalendar| signed.verify(self.committee_chain.newest()).is_err();
         all.sort_by_cached_key(|signed| {
             (signed.calendar.first, signed.calendar.digest(), is_outdated(signed))
         });
@@ -74,13 +74,15 @@ impl WorkerSource {
                 from = signed.calendar.period().end;
                 match self
                     .reader
-                    .charter
+                    .committee_chain
                     .epochs()
                     .rev()
                     .any(|(_, committee)| signed.verify(committee).is_ok())
                 {
                     true => calendars.push(signed),
-                    false if self.reader.charter.trusted().terms().epoch > 0 && skips.next().is_some() => {}
+                    false
+                        if self.reader.committee_chain.trusted().terms().epoch > 0
+                            && skips.next().is_some() => {}
                     false => return Err(Failure::wrong("the calendar lacks its signatures")),
                 }
             }

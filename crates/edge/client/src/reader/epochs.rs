@@ -10,8 +10,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use gridsum_protocol::amendment::{AMENDMENT_BYTES_MAX, Amendment, RUN_AMENDMENTS_MAX};
 use gridsum_protocol::application::{Application, Objection, Opinion};
-use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::history::History;
 use gridsum_protocol::roster::{METERS_MAX, Roster};
 use gridsum_protocol::{Interval, Operator, wire};
@@ -30,8 +30,8 @@ const COMMITTEE_BYTES_MAX: usize = 1 << 20;
 
 impl Reader {
     /// The committees that totals are verified against.
-    pub fn charter(&self) -> &Arc<Charter> {
-        &self.charter
+    pub fn committee_chain(&self) -> &Arc<CommitteeChain> {
+        &self.committee_chain
     }
 
     /// A reader that knows every epoch that the operators can prove, and asks the committee that is in charge
@@ -45,15 +45,16 @@ impl Reader {
             }
             None => follower::operator_urls(committee),
         };
-        let (charter, denials) = follower::follow(&self.http, self.charter.clone(), urls).await;
-        let needed = if self.only.is_some() { 1 } else { charter.newest().threshold().witnesses() };
-        Self { charter, may_lack_epochs: denials < needed, ..self.clone() }.in_charge_now()
+        let (committee_chain, denials) =
+            follower::follow(&self.http, self.committee_chain.clone(), urls).await;
+        let needed = if self.only.is_some() { 1 } else { committee_chain.newest().threshold().witnesses() };
+        Self { committee_chain, may_lack_epochs: denials < needed, ..self.clone() }.in_charge_now()
     }
 
-    /// Returns a reader that verifies against this charter. With one that starts from the first committee, it can read
+    /// Returns a reader that verifies against this committee chain. With one that starts from the first committee, it can read
     /// totals of any age.
-    pub fn with_charter(&self, charter: Charter) -> Self {
-        Self { charter: Arc::new(charter), ..self.clone() }.in_charge_now()
+    pub fn with_committee_chain(&self, committee_chain: CommitteeChain) -> Self {
+        Self { committee_chain: Arc::new(committee_chain), ..self.clone() }.in_charge_now()
     }
 
     fn in_charge_now(&self) -> Self {
@@ -62,7 +63,7 @@ impl Reader {
 
     /// A reader that asks the committee of one interval, which alone has its lists and reports.
     pub fn at(&self, interval: Interval) -> Self {
-        let committee = self.charter.committee_at(interval).clone();
+        let committee = self.committee_chain.committee_at(interval).clone();
         let operators = self.only.map_or_else(|| shuffled(&committee), |operator| vec![operator]);
         Self { committee, operators, ..self.clone() }
     }
@@ -75,7 +76,7 @@ impl Reader {
             let errors = asked.grow(&mut history).await;
             // The current committee must be asked. Operators that have handed over hear of no later adoption, and would
             // truthfully say that there is none.
-            let current = self.with_charter(history.charter().clone());
+            let current = self.with_committee_chain(history.committee_chain().clone());
             if current.committee.terms().epoch > asked.committee.terms().epoch {
                 asked = current;
                 continue;
@@ -119,7 +120,7 @@ impl Reader {
 
     /// The committee that the history starts from. Each file names the one before it, so any later one proves it.
     pub async fn first_committee(&self) -> Result<Arc<Committee>, Unanswered> {
-        let mut committee = self.charter.trusted().clone();
+        let mut committee = self.committee_chain.trusted().clone();
         while committee.terms().epoch > 0 {
             let later = &*committee;
             committee =

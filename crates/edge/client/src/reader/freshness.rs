@@ -20,9 +20,9 @@ impl Reader {
     where
         F: Future<Output = Result<T, ReadError>>,
     {
-        let (charter, threshold) = (&self.charter, self.committee.threshold());
+        let (committee_chain, threshold) = (&self.committee_chain, self.committee.threshold());
         let count_fresh = |answers: &[T], now| {
-            answers.iter().filter(|answer| charter.freshness(interval(answer)).contains(&now)).count()
+            answers.iter().filter(|answer| committee_chain.freshness(interval(answer)).contains(&now)).count()
         };
         let mut running: FuturesUnordered<_> = self.sources(0).map(read).collect();
         let (mut answers, mut errors, mut now) = (Vec::new(), Vec::new(), now_ms());
@@ -36,7 +36,7 @@ impl Reader {
         let (fresh, needed, errors) =
             (count_fresh(&answers, now), threshold.witnesses(), Unanswered::sorted(errors));
         let Some(newest) = answers.into_iter().max_by_key(&interval) else { return Err(errors.into()) };
-        let (interval, times) = (interval(&newest), charter.freshness(interval(&newest)));
+        let (interval, times) = (interval(&newest), committee_chain.freshness(interval(&newest)));
         let stale = if now < *times.start() {
             Stale::Early { interval }
         } else if now > *times.end() {
@@ -51,8 +51,8 @@ impl Reader {
 
     /// Refuses an interval that may belong to a committee which this reader was kept from learning of.
     pub(super) fn check_epoch(&self, interval: Interval) -> Result<(), Stale> {
-        if self.may_lack_epochs && interval >= self.charter.earliest_succession() {
-            return Err(Stale::Epoch { epoch: self.charter.newest().terms().epoch });
+        if self.may_lack_epochs && interval >= self.committee_chain.earliest_succession() {
+            return Err(Stale::Epoch { epoch: self.committee_chain.newest().terms().epoch });
         }
         Ok(())
     }

@@ -18,8 +18,8 @@ pub use source::{Stubs, WAIT_MAX, WorkerSource};
 use crate::access::{Access, AccessError, bearer};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::list::{Listed, Page};
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
@@ -40,8 +40,8 @@ const HEAD_START_ENTRY: Duration = Duration::from_micros(5);
 /// Reads from any operator of one committee. Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Reader {
-    charter: Arc<Charter>,
-    /// Set if [`Self::follow`] heard from too few operators that the charter's newest committee has no successor.
+    committee_chain: Arc<CommitteeChain>,
+    /// Set if [`Self::follow`] heard from too few operators that the chain's newest committee has no successor.
     may_lack_epochs: bool,
     /// The one whose operators are asked.
     committee: Arc<Committee>,
@@ -57,9 +57,10 @@ impl Reader {
     /// It takes this committee to be in charge for good. Unless you know that it is, call [`Self::follow`].
     pub fn new(committee: Arc<Committee>, access: &Access) -> Result<Self, AccessError> {
         let http = access.client()?.build().map_err(|error| AccessError::Client(error.to_string()))?;
-        let (charter, operators) = (Arc::new(Charter::new(committee.clone())), shuffled(&committee));
+        let (committee_chain, operators) =
+            (Arc::new(CommitteeChain::new(committee.clone())), shuffled(&committee));
         Ok(Self {
-            charter,
+            committee_chain,
             may_lack_epochs: false,
             committee,
             http,

@@ -43,13 +43,15 @@ impl WorkerSource {
     /// An interval's totals, waiting up to `wait` (at most [`WAIT_MAX`]) for them to be published.
     pub async fn publication(&self, which: Which, wait: Duration) -> Result<Publication, ReadError> {
         self.blame(async {
-            let charter = self.reader.charter();
-            let slices = charter.epochs().map(|(_, committee)| committee.slices()).max().unwrap_or(1);
+            let committee_chain = self.reader.committee_chain();
+            let slices = committee_chain.epochs().map(|(_, committee)| committee.slices()).max().unwrap_or(1);
             let wait = wait.min(WAIT_MAX);
             let request = self.get(&format!("intervals/{which}?wait_ms={}", wait.as_millis()))?;
             let bytes_max = (DISTRICTS_MAX + 1) * (1024 + 128 * usize::from(slices));
             let publication: Publication = Body::open(request, wait, bytes_max).await?.json().await?;
-            publication.verify(charter.committee_at(publication.interval())).map_err(Failure::wrong)?;
+            publication
+                .verify(committee_chain.committee_at(publication.interval()))
+                .map_err(Failure::wrong)?;
             check_interval(which, publication.interval())?;
             Ok(publication)
         })
@@ -78,7 +80,7 @@ impl WorkerSource {
             let total: SignedTotal =
                 Body::open(request, Duration::ZERO, SMALL_BYTES_MAX).await?.json().await?;
             total
-                .verify(self.reader.charter().committee_at(total.signed.summary.interval))
+                .verify(self.reader.committee_chain().committee_at(total.signed.summary.interval))
                 .map_err(Failure::wrong)?;
             check_interval(which, total.signed.summary.interval)?;
             if total.statement.district.as_deref() != district {

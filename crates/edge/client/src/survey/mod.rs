@@ -12,8 +12,8 @@ pub use readings::CoverageHealth;
 use crate::now_ms;
 use crate::reader::Reader;
 use crate::uplink::probe;
-use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::status::{Dropped, OpenInterval, PeerStatus, Phase, Status};
 use gridsum_protocol::{Interval, Operator, Slice, UnixMs};
@@ -95,7 +95,7 @@ impl CommitteeHealth {
         // The answers describe this moment, however long the last of them is waited for.
         let now = now_ms();
         let workers = futures::future::join_all(operators.into_iter().flat_map(slices).map(ask)).await;
-        let mut survey = Self::new(reader.charter(), committee, workers, now, late_after_ms);
+        let mut survey = Self::new(reader.committee_chain(), committee, workers, now, late_after_ms);
         if let Some(last) = survey.next.checked_sub(1).filter(|_| !survey.stale) {
             survey.readings = CoverageHealth::fetch(reader, last).await;
         }
@@ -103,7 +103,7 @@ impl CommitteeHealth {
     }
 
     fn new(
-        charter: &Charter,
+        committee_chain: &CommitteeChain,
         committee: &Committee,
         mut workers: Vec<WorkerHealth>,
         now: UnixMs,
@@ -116,7 +116,7 @@ impl CommitteeHealth {
         claims.sort_unstable_by(|a, b| b.cmp(a));
         let next = claims.get(witnesses - 1).or(claims.last()).copied().unwrap_or(0);
         let stale = claims.len() < witnesses.min(workers.iter().filter(|worker| worker.worker == 0).count());
-        let after_cutoff_ms = now.wrapping_sub(charter.cutoff(next)) as i64;
+        let after_cutoff_ms = now.wrapping_sub(committee_chain.cutoff(next)) as i64;
         let is_late = !claims.is_empty() && after_cutoff_ms > late_after_ms as i64;
         let peers = |worker: &WorkerHealth| -> Vec<_> {
             let (operator, slice) = (worker.operator, worker.worker);
@@ -315,7 +315,7 @@ mod tests {
         };
         let now = committee.schedule().cutoff(0) + 60_000;
         let mut survey = CommitteeHealth::new(
-            &Charter::new(committee.clone().into()),
+            &CommitteeChain::new(committee.clone().into()),
             &committee,
             threshold.operators().map(worker).collect(),
             now,

@@ -27,7 +27,7 @@ impl CoverageHealth {
     pub(super) async fn fetch(reader: &Reader, interval: Interval) -> Option<Self> {
         let totals = reader.publication(Which::Interval(interval), Duration::ZERO);
         let totals = timeout(2 * PATIENCE, totals).await.ok()?.ok()?;
-        let rule = reader.charter().committee_at(interval).terms().rule();
+        let rule = reader.committee_chain().committee_at(interval).terms().rule();
         Some(Self { interval, coverage: Coverage::of(rule, totals.districts()) })
     }
 }

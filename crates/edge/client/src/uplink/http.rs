@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridsum_meter::{Error, Meter, Misconduct, Storage};
 use gridsum_protocol::answer::{Frame, FrameBody};
-use gridsum_protocol::charter::Handover;
+use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::datagram::{GroupVerdict, Request, Response, Subject};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::ticket::TicketKey;

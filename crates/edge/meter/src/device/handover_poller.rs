@@ -8,7 +8,7 @@ use super::network::{Address, Network, TokenGenerator, Transmit};
 use crate::exchange::Token;
 use crate::{Meter, Storage};
 use alloc::vec::Vec;
-use gridsum_protocol::charter::Handover;
+use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Request, Response, Wanted};
 use gridsum_protocol::{Operator, UnixMs, coap, wire};
 

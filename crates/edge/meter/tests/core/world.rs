@@ -5,8 +5,8 @@ use gridsum_meter::{Config, Meter, MeterSecret};
 use gridsum_protocol::amendment::{Amendment, Place};
 use gridsum_protocol::answer::{Group, Notice, Verdict};
 use gridsum_protocol::billing::{Approval, Calendar, SignedCalendar};
-use gridsum_protocol::charter::{Charter, Handover};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee_chain::{CommitteeChain, Handover};
 use gridsum_protocol::datagram::{GroupVerdict, Relay, Request, Response, Subject};
 use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::receipt::Receipt;
@@ -30,17 +30,17 @@ pub fn config() -> Config {
 /// Operator `i` is at port `i`.
 pub struct World {
     epochs: Vec<Rehearsal>,
-    pub charter: Charter,
+    pub committee_chain: CommitteeChain,
 }
 
 impl World {
     pub fn new() -> Self {
         let first = rehearsal(0);
-        Self { charter: Charter::new(Arc::new(first.sign().unwrap())), epochs: vec![first] }
+        Self { committee_chain: CommitteeChain::new(Arc::new(first.sign().unwrap())), epochs: vec![first] }
     }
 
     pub fn trusted(&self) -> Arc<Committee> {
-        self.charter.trusted().clone()
+        self.committee_chain.trusted().clone()
     }
 
     pub fn factory(&self) -> (Flash, Meter<Flash>) {
@@ -69,7 +69,7 @@ impl World {
         };
         let adoption = SignedSummary { summary, signatures: (1..=5).map(Operator).map(endorse).collect() };
         let handover = Handover { place, committee: file, adoption };
-        self.charter.extend(handover.clone()).unwrap();
+        self.committee_chain.extend(handover.clone()).unwrap();
         self.epochs.push(next);
         handover
     }
@@ -86,18 +86,18 @@ impl World {
         let (epoch, subject) = match request {
             Request::Report(_, report) => (report.header().epoch, Subject::from(report)),
             Request::Poll(_, subject) => {
-                (self.charter.committee_at(subject.interval).terms().epoch, *subject)
+                (self.committee_chain.committee_at(subject.interval).terms().epoch, *subject)
             }
             Request::Parcel(parcel) => (parcel.epoch(), Subject::from(parcel)),
             Request::Relay(Relay { subject, report, .. }) => {
-                let usual = self.charter.committee_at(subject.interval).terms().epoch;
+                let usual = self.committee_chain.committee_at(subject.interval).terms().epoch;
                 (report.as_ref().map_or(usual, |report| report.header().epoch), *subject)
             }
-            Request::Handover(wanted) => return self.charter.piece(*wanted),
+            Request::Handover(wanted) => return self.committee_chain.piece(*wanted),
             _ => return Response::Hint { notice: Notice::Missing, wait_ms: 0 },
         };
         let (Subject { interval, meter, id }, committee) =
-            (subject, self.charter.committee_at(subject.interval));
+            (subject, self.committee_chain.committee_at(subject.interval));
         if epoch != committee.terms().epoch {
             return Response::Hint { notice: Notice::WrongEpoch, wait_ms: 0 };
         }

@@ -6,8 +6,8 @@ use axum::http::Request;
 use axum::response::Response;
 use futures::stream::{self, BoxStream};
 use gridsum_api::{Archive, Missing, Pieces};
-use gridsum_protocol::charter::Charter;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::list::{Listed, Part, page_leaves};
@@ -111,8 +111,8 @@ impl Shelf {
 }
 
 impl Archive for Shelf {
-    fn charter(&self) -> Arc<Charter> {
-        Arc::new(Charter::new(self.committee.clone()))
+    fn committee_chain(&self) -> Arc<CommitteeChain> {
+        Arc::new(CommitteeChain::new(self.committee.clone()))
     }
 
     fn slice(&self) -> Slice {

@@ -222,7 +222,7 @@ impl CoapServer {
                     caller.respond(&hint(notice)).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
                 }
                 Deferred::Piece(Requester { peer, caller }, wanted) => {
-                    let piece = self.gateway.uploaders.follower.charter().piece(wanted);
+                    let piece = self.gateway.uploaders.follower.committee_chain().piece(wanted);
                     caller.respond(&piece).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
                 }
                 Deferred::Error(peer, bytes) => self.sender.push(peer, bytes),

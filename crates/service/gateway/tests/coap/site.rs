@@ -6,8 +6,8 @@ use gridsum_gateway::{Limits, Listeners, Uploaders};
 use gridsum_http::Settings;
 use gridsum_meter::exchange::ViaGateway;
 use gridsum_protocol::answer::Verdict;
-use gridsum_protocol::charter::Charter;
 use gridsum_protocol::coap;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::datagram::Response;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_udp::{Peer, Receiver, Sender, Socket};
@@ -49,8 +49,12 @@ impl Site {
         let (address, admin) = (parse(listeners.url()), parse(listeners.admin_url()));
         before(&listeners);
         let config = UploaderConfig { relayed_reports_max: reports_max, ..UploaderConfig::default() };
-        let follower =
-            HandoverFollower::new(Charter::new(stage.committee.clone()), &config.access, Vec::new(), false);
+        let follower = HandoverFollower::new(
+            CommitteeChain::new(stage.committee.clone()),
+            &config.access,
+            Vec::new(),
+            false,
+        );
         let make = move |committee| Ok(Uploader::new(committee, config.clone()).unwrap());
         let uploaders = Uploaders::new(follower.unwrap(), Box::new(make));
         let limits = Limits { receipts_max: reports_max, patience: PATIENCE };

@@ -81,7 +81,8 @@ impl Snapshot {
             .operators()
             .for_each(|operator| node.worker.metrics().note_accusations(operator, 0));
         let history = node.worker.membership.configuration().history;
-        let began = history.charter().epochs().last().map_or(0, |(from, _)| committee.schedule().start(from));
+        let began =
+            history.committee_chain().epochs().last().map_or(0, |(from, _)| committee.schedule().start(from));
         let help = "How long the newest committee has been in charge, with the same keys.";
         self.gauge("epoch_age_seconds", help, status.now_ms.saturating_sub(began) as f64 / 1e3);
         self.gauge("epoch", "The epoch of the first unpublished interval.", committee.terms().epoch.into());

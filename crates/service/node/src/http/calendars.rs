@@ -27,7 +27,7 @@ pub(super) async fn submit(
     let signed: SignedCalendar =
         wire::decode_versioned(&caller.receive(body, CALENDAR_BYTES_MAX).await?.bytes)
             .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
-    let committee = node.worker.membership.configuration().history.charter().newest().clone();
+    let committee = node.worker.membership.configuration().history.committee_chain().newest().clone();
     // Bytes that the utility has not signed get no thread, and no line in the log.
     signed.verify_proposal(&committee).map_err(|error| problem(&error.into()))?;
     let first_interval = signed.calendar.first;
@@ -65,7 +65,7 @@ async fn take(node: &Arc<Node>, signed: SignedCalendar) -> Result<bool, Refusal>
     let (turn, node) = (node.calendar_turn.clone().lock_owned().await, node.clone());
     let take = move || {
         let (_turn, committee) =
-            (turn, node.worker.membership.configuration().history.charter().newest().clone());
+            (turn, node.worker.membership.configuration().history.committee_chain().newest().clone());
         let now = node.worker.membership.last_opened(node.worker.now()).unwrap_or(0);
         let taken = node.calendars.take(signed, &committee, now)?;
         taken.news.iter().for_each(|news| node.worker.calendars.broadcast(news));

@@ -15,7 +15,7 @@ use bulk::BulkWriter;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use documents::Documents;
 use gridsum_protocol::Interval;
-use gridsum_public::{CharterFile, Folder, Held, Index, Item};
+use gridsum_public::{CommitteeChainFile, Folder, Held, Index, Item};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::io;
@@ -116,11 +116,17 @@ impl Publisher {
         // This comes first because it makes room, which the rest may need.
         let pruned = self.remove_old_lists();
         let totals = self.write_totals().await;
-        let charter = self.write_charter();
+        let committee_chain = self.write_committee_chain();
         let first_index = self.write_index();
         let lists = self.link_lists();
         let documents = self.documents.write(&shared.node, &shared.folder, &mut self.index).await;
-        pruned.and(totals).and(charter).and(first_index).and(lists).and(documents).and(self.write_index())?;
+        pruned
+            .and(totals)
+            .and(committee_chain)
+            .and(first_index)
+            .and(lists)
+            .and(documents)
+            .and(self.write_index())?;
         shared.folder.write_plain(Item::Status, &serde_json::to_vec(&shared.node.status())?[..])
     }
 
@@ -137,11 +143,13 @@ impl Publisher {
         Ok(())
     }
 
-    fn write_charter(&mut self) -> io::Result<()> {
+    fn write_committee_chain(&mut self) -> io::Result<()> {
         let history = self.shared.node.worker.membership.configuration().history;
-        let newest = history.charter().newest().fingerprint();
+        let newest = history.committee_chain().newest().fingerprint();
         if self.index.newest_committee != newest {
-            self.shared.folder.write_value(Item::Charter, &CharterFile::of(history.charter()))?;
+            self.shared
+                .folder
+                .write_value(Item::CommitteeChain, &CommitteeChainFile::of(history.committee_chain()))?;
             self.index.newest_committee = newest;
         }
         self.index.adoptions = history.adoptions().len() as u32;

@@ -45,7 +45,7 @@ pub struct Configuration {
 impl Configuration {
     /// The first interval whose terms an unseen decision could still change.
     pub fn horizon(&self) -> Interval {
-        self.settled.saturating_add(self.history.charter().trusted().terms().notice_intervals)
+        self.settled.saturating_add(self.history.committee_chain().trusted().terms().notice_intervals)
     }
 }
 
@@ -139,17 +139,17 @@ impl Membership {
 
     /// The committee in charge of an interval, as far as this worker knows.
     pub fn committee_at(&self, interval: Interval) -> Arc<Committee> {
-        self.configuration.borrow().history.charter().committee_at(interval).clone()
+        self.configuration.borrow().history.committee_chain().committee_at(interval).clone()
     }
 
     /// A piece of a handover, for a meter that has only datagrams.
     pub(crate) fn piece(&self, wanted: Wanted) -> Response {
-        self.configuration.borrow().history.charter().piece(wanted)
+        self.configuration.borrow().history.committee_chain().piece(wanted)
     }
 
     /// An interval's cutoff, which its own committee sets.
     pub fn cutoff(&self, interval: Interval) -> UnixMs {
-        self.configuration.borrow().history.charter().cutoff(interval)
+        self.configuration.borrow().history.committee_chain().cutoff(interval)
     }
 
     /// This worker's number among its operator's.
@@ -180,9 +180,9 @@ impl Membership {
         let live = starts
             .take_while(|from| *from > oldest)
             .filter(|from| *from <= opened.max(configuration.settled + 1));
-        let epochs = history.charter().epochs().map(|(from, _)| from).filter(|from| *from > oldest);
+        let epochs = history.committee_chain().epochs().map(|(from, _)| from).filter(|from| *from > oldest);
         let terms = live.chain(epochs).chain([history.term_of(oldest)]);
-        terms.filter(|term| self.place_in(history.charter().committee_at(*term)).is_some()).collect()
+        terms.filter(|term| self.place_in(history.committee_chain().committee_at(*term)).is_some()).collect()
     }
 
     /// How many adopted epochs, from an interval's on, have a place for this worker that it has no seat for.
@@ -190,8 +190,9 @@ impl Membership {
     /// Beyond a moment, that means that it lacks their secrets. Whoever stole its operator's identity may have them.
     pub(crate) fn epochs_without_seat(&self, interval: Interval) -> usize {
         let (history, seats) = (self.configuration().history, self.seats.borrow());
-        let present = history.charter().committee_at(interval).terms().epoch;
-        let mine = history.charter().epochs().map(|(_, it)| it).filter(|it| self.place_in(it).is_some());
+        let present = history.committee_chain().committee_at(interval).terms().epoch;
+        let mine =
+            history.committee_chain().epochs().map(|(_, it)| it).filter(|it| self.place_in(it).is_some());
         let epochs = mine.map(|committee| committee.terms().epoch).filter(|epoch| *epoch >= present);
         epochs.filter(|epoch| seats.values().all(|seat| seat.committee.terms().epoch != *epoch)).count()
     }
@@ -244,7 +245,7 @@ impl Membership {
     pub(super) fn peers_wanted(&self) -> Peers {
         let (oldest, mut peers) = (self.oldest_live(), BTreeMap::new());
         let (key, slice) = (self.key.public(), self.slice());
-        let newest = self.configuration.borrow().history.charter().newest().terms().epoch;
+        let newest = self.configuration.borrow().history.committee_chain().newest().terms().epoch;
         let mut committees = self.committees_from(oldest);
         committees.extend(self.outgoing.clone().filter(|outgoing| outgoing.terms().epoch > newest));
         for member in committees.iter().flat_map(|committee| &committee.terms().members) {
@@ -260,11 +261,16 @@ impl Membership {
     /// The committee of an interval, those adopted after it, and those approved after them.
     fn committees_from(&self, interval: Interval) -> Vec<Arc<Committee>> {
         let history = self.configuration().history;
-        let (charter, epoch) = (history.charter(), |committee: &Committee| committee.terms().epoch);
-        let adopted = charter.epochs().map(|(_, committee)| committee);
-        let adopted = adopted.filter(|committee| epoch(committee) >= epoch(charter.committee_at(interval)));
+        let (committee_chain, epoch) =
+            (history.committee_chain(), |committee: &Committee| committee.terms().epoch);
+        let adopted = committee_chain.epochs().map(|(_, committee)| committee);
+        let adopted =
+            adopted.filter(|committee| epoch(committee) >= epoch(committee_chain.committee_at(interval)));
         let approved = self.approved.borrow();
-        adopted.chain(approved.iter().filter(|next| epoch(next) > epoch(charter.newest()))).cloned().collect()
+        adopted
+            .chain(approved.iter().filter(|next| epoch(next) > epoch(committee_chain.newest())))
+            .cloned()
+            .collect()
     }
 }
 

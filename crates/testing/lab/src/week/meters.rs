@@ -8,8 +8,8 @@ use gridsum_client::now_ms;
 use gridsum_client::uplink::OfficeLink;
 use gridsum_meter::billing::BillingSession;
 use gridsum_meter::{Config, Entry, Meter, Record, Sample, Storage, StorageError};
-use gridsum_protocol::charter::{Charter, Handover};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee_chain::{CommitteeChain, Handover};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, MeterId};
@@ -53,7 +53,7 @@ impl Meters {
     pub async fn live(
         &mut self,
         answered: Vec<Letter>,
-        charter: Arc<Charter>,
+        committee_chain: Arc<CommitteeChain>,
         until: Interval,
     ) -> Result<Vec<Letter>> {
         let (mut all, threads) = (std::mem::take(&mut self.all), self.threads.clone());
@@ -61,7 +61,7 @@ impl Meters {
             for letter in answered.iter().filter(|letter| letter.meter == it.home.meter) {
                 it.core.meter.settle(it.core.registers.at_ms, letter.parcel.interval())?;
             }
-            charter.handovers().try_for_each(|handover| it.adopt(handover))?;
+            committee_chain.handovers().try_for_each(|handover| it.adopt(handover))?;
             it.live(until)
         };
         let work =

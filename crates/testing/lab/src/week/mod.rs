@@ -100,13 +100,15 @@ struct Parties {
 impl Parties {
     async fn play(&mut self, story: &Story, tell: &mut impl FnMut(&str)) -> Result<()> {
         let (step, end) = (STEP_INTERVALS, story.at_hour(HOURS));
-        let mut letters = self.meters.live(Vec::new(), self.reader.charter().clone(), step).await?;
+        let mut letters = self.meters.live(Vec::new(), self.reader.committee_chain().clone(), step).await?;
         let (mut answered, mut late, mut closing) = (Vec::new(), Vec::new(), 0..0);
         for first in (0..end + step).step_by(step as usize) {
             self.direct(first * story.interval_ms).await?.into_iter().for_each(&mut *tell);
             let schedule = *self.operators.first.schedule();
             // A change is adopted only in an interval that closes on time, so until the handover is, one in each step does.
-            if first * story.interval_ms >= DAY_MS && self.reader.charter().newest().terms().epoch == 0 {
+            if first * story.interval_ms >= DAY_MS
+                && self.reader.committee_chain().newest().terms().epoch == 0
+            {
                 self.operators.clock.set(schedule.cutoff(closing.start))?;
                 await_totals(&self.reader, closing.start..closing.start + 1).await?;
             }
@@ -120,12 +122,16 @@ impl Parties {
                 saved.extend(deliver(reader, late).await?);
                 Ok(saved)
             };
-            let next = self.meters.live(answered, self.reader.charter().clone(), end.min(first + 2 * step));
+            let next =
+                self.meters.live(answered, self.reader.committee_chain().clone(), end.min(first + 2 * step));
             (answered, letters) = try_join(committee, next).await?;
             (late, closing, self.reader) = (held, first..end.min(first + step), self.reader.follow().await);
             self.check()?;
         }
-        ensure!(self.reader.charter().committee_at(end - 1).terms().epoch == 1, "there was no handover");
+        ensure!(
+            self.reader.committee_chain().committee_at(end - 1).terms().epoch == 1,
+            "there was no handover"
+        );
 
         tell("Then       Each living meter sends the office its statement: a few whole kWh.");
         self.utility.record_moves(&eventually(|| self.utility.caught_up()).await?).await?;
@@ -175,10 +181,10 @@ impl Parties {
 
 /// Sends reports as a gateway would, and returns them once each has the verdict that the story calls for.
 async fn deliver(reader: &Reader, letters: Vec<Letter>) -> Result<Vec<Letter>> {
-    let charter = reader.charter();
-    let to_each = charter.epochs().map(async |(_, committee)| {
+    let committee_chain = reader.committee_chain();
+    let to_each = committee_chain.epochs().map(async |(_, committee)| {
         let uploader = Uploader::new(committee.clone(), UploaderConfig::default())?;
-        let epoch_of = |letter: &Letter| charter.committee_at(letter.parcel.interval()).terms().epoch;
+        let epoch_of = |letter: &Letter| committee_chain.committee_at(letter.parcel.interval()).terms().epoch;
         let send = async |&Letter { meter, ref parcel, is_late }| {
             let (interval, schedule) = (parcel.interval(), committee.schedule());
             let sent_ms = if is_late { schedule.cutoff(interval) + 1 } else { schedule.close(interval) };

@@ -106,7 +106,7 @@ async fn list(connection: &Connection, json: bool) -> anyhow::Result<()> {
     }
     for signed in published {
         table::print(&signed.calendar, None, json)?;
-        if let Err(error) = signed.verify(reader.charter().newest()) {
+        if let Err(error) = signed.verify(reader.committee_chain().newest()) {
             eprintln!("Since the handover, meters refuse it until it is proposed again: {error}.");
         }
     }

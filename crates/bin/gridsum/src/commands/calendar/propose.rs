@@ -38,7 +38,7 @@ pub async fn run(args: Args, json: bool) -> anyhow::Result<ExitCode> {
     let (standing, utility) = (Standing::read(&args.source.file)?, read_secrets(&args.utility_key)?.signing);
     let reader = args.connection.reader()?.follow().await;
     let published = reader.calendars(0).await.context("cannot fetch the calendars")?;
-    let committee = reader.charter().newest();
+    let committee = reader.committee_chain().newest();
     let now = committee.schedule().last_closed(now_ms()).map_or(0, |last| last + 1);
     for outline in standing.outlines(committee) {
         let (number, outline) = outline?;
@@ -72,7 +72,7 @@ async fn publish(reader: &Reader, proposal: &SignedCalendar, patience: Duration)
     if !missed.0.is_empty() {
         eprintln!("Some operators have not signed: {missed}");
     }
-    let (start, committee) = (Instant::now(), reader.charter().newest());
+    let (start, committee) = (Instant::now(), reader.committee_chain().newest());
     loop {
         let published = reader.calendars(proposal.calendar.first).await.unwrap_or_default();
         if published.iter().any(|it| it.calendar == proposal.calendar && it.verify(committee).is_ok()) {

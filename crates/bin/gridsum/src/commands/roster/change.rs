@@ -56,12 +56,12 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         let guess = nearest_district(name, known()).map(|near| format!("; is it {near:?}?"));
         eprintln!("warning: {name:?} would be a new district{}", guess.unwrap_or_default());
     }
-    let rule = history.charter().newest().terms().rule();
+    let rule = history.committee_chain().newest().terms().rule();
     for name in without_cover(rule, &after).difference(&without_cover(rule, &before)) {
         eprintln!("warning: {name:?} would be in no total, however many of its meters report");
     }
     let key = read_secrets(&args.utility_key)?.signing;
-    if key.public() != history.charter().newest().terms().utility {
+    if key.public() != history.committee_chain().newest().terms().utility {
         return refused(&AmendmentError::Unsigned);
     }
     if args.dry_run || changes.is_empty() {

@@ -59,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             );
         }
         let text = args.render(
-            reader.charter().committee_at(publication.interval()),
+            reader.committee_chain().committee_at(publication.interval()),
             &publication,
             std::mem::take(&mut first),
         )?;
@@ -77,7 +77,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// Waits for the interval after this one. Silence must not pass for "nothing new", so it says when that is overdue.
 async fn next(reader: &mut Reader, interval: Interval) -> Result<Publication, NoTotals> {
-    let overdue = *reader.charter().freshness(interval).end();
+    let overdue = *reader.committee_chain().freshness(interval).end();
     let warn = async {
         tokio::time::sleep(Duration::from_millis(overdue.saturating_sub(now_ms())).max(FETCH_PATIENCE)).await;
         eprintln!("warning: interval {interval} is stale, and the next is overdue; still waiting");

@@ -53,7 +53,7 @@ impl Args {
         let to = self.to.map_or(Timestamp::MAX, |to| to.at(zone));
         // A range that is wholly due does not depend on what is latest, so history can be read during an outage.
         if let Some(past) = self.from.map(|from| within(from.at(zone), to))
-            && now_ms() > *reader.charter().freshness(past.end.saturating_sub(2)).end()
+            && now_ms() > *reader.committee_chain().freshness(past.end.saturating_sub(2)).end()
         {
             return Ok(past);
         }
@@ -97,7 +97,7 @@ pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode
             }
             (Some(adder), None) => sums.extend(adder.add(interval, args.among(&publication))),
             (None, _) => {
-                let committee = reader.charter().committee_at(interval);
+                let committee = reader.committee_chain().committee_at(interval);
                 out.write_all(&args.render(committee, &publication, newest.is_none())?)?;
             }
         }

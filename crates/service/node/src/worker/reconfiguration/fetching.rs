@@ -66,7 +66,7 @@ impl<E: Runtime> Reconfiguration<E> {
         // A quorum has checked the rows that it adopted, and a worker that catches up has many to read.
         if self.missing.and_then(|motion| self.lack_of(&motion)) == lack {
             let history = self.membership.configuration().history;
-            let newest = history.charter().newest();
+            let newest = history.committee_chain().newest();
             let checked = match amendment.change() {
                 Change::Committee(_) => amendment.check(newest).map(drop),
                 Change::Roster(_) => amendment.check_warrant(newest),

@@ -38,7 +38,8 @@ impl<E: Runtime> Reconfiguration<E> {
         let known = self.heard.remove(&from).map(|(_, before)| before.backings).unwrap_or_default();
         waiting.backings.retain(|signed @ (motion, backing)| {
             self.is_next(motion)
-                && (known.contains(signed) || backing.verify(motion, history.charter().committee_at(settled)))
+                && (known.contains(signed)
+                    || backing.verify(motion, history.committee_chain().committee_at(settled)))
         });
         waiting.certificates.retain(|certificate| self.is_next(&certificate.motion));
         let mut outcome = Ok(());

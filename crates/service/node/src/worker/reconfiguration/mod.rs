@@ -201,7 +201,8 @@ impl<E: Runtime> Reconfiguration<E> {
         let adoption = Arc::new(Adoption { proof: proof.clone(), certificate, amendments });
         history.extend(adoption.clone()).inspect_err(|error| self.raise(error)).ok()?;
         self.missing = None;
-        let (amendments, epoch) = (adoption.amendments.len(), history.charter().newest().terms().epoch);
+        let (amendments, epoch) =
+            (adoption.amendments.len(), history.committee_chain().newest().terms().epoch);
         tracing::info!(interval, amendments, epoch, holds_from = history.holds_from(&adoption), "adopted");
         // What cannot be written is fetched again after the next start.
         self.store.adopt(&adoption).await.unwrap_or_else(|error| self.raise(&error));
@@ -213,7 +214,7 @@ impl<E: Runtime> Reconfiguration<E> {
     /// An application whose place another change has taken is kept, since an operator may yet approve its rows.
     async fn tidy(&mut self) {
         let Configuration { history, settled } = self.membership.configuration();
-        let (head, utility) = (history.next_place(), history.charter().newest().terms().utility);
+        let (head, utility) = (history.next_place(), history.committee_chain().newest().terms().utility);
         self.signed.retain(|(motion, _)| motion.interval == settled);
         // After a start, the disk may know of fewer totals than it did when these were written.
         self.pending.certificates.retain(|certificate| certificate.motion.interval >= settled);
@@ -258,7 +259,7 @@ impl<E: Runtime> Reconfiguration<E> {
             return Ok(());
         }
         let history = self.membership.configuration().history;
-        application.check(history.charter().newest())?;
+        application.check(history.committee_chain().newest())?;
         if application.head != history.next_place() {
             return Err(AmendmentError::OutOfPlace(history.next_place().sequence).into());
         }
@@ -279,7 +280,7 @@ impl<E: Runtime> Reconfiguration<E> {
         if self.pending.get(&amendment.digest()) == Some(&amendment) {
             return Ok(());
         }
-        amendment.check(self.membership.configuration().history.charter().newest())?;
+        amendment.check(self.membership.configuration().history.committee_chain().newest())?;
         if self.pending.get(&amendment.digest()).is_none() {
             self.store.add(&Kept::Amendment(amendment.clone())).await?;
             self.pending.insert(amendment);
@@ -309,7 +310,7 @@ impl<E: Runtime> Reconfiguration<E> {
             let is_next = interval == settled && head == history.next_place();
             match self.pending.run(head, last).ok().filter(|_| is_next).as_deref() {
                 Some([only]) if matches!(only.change(), Change::Committee(_)) => {
-                    committees.extend(history.charter().is_newest_in_charge(settled).then_some(last));
+                    committees.extend(history.committee_chain().is_newest_in_charge(settled).then_some(last));
                 }
                 Some(_) => rows.push(last),
                 None => {}
@@ -322,7 +323,7 @@ impl<E: Runtime> Reconfiguration<E> {
         let (Configuration { history, settled }, certified) =
             (self.membership.configuration(), self.votable());
         if let Some(round) = self.rounds.get(settled).filter(|_| !certified.is_empty()) {
-            let until = history.charter().adoption_deadline(settled);
+            let until = history.committee_chain().adoption_deadline(settled);
             let _ = round.events.try_send(Event::Amendments { certified, until });
         }
     }

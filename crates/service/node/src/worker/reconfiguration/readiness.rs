@@ -28,8 +28,9 @@ impl<E: Runtime> Reconfiguration<E> {
     /// So an operator whose register lags derives the pads with the rest. It will have to serve the rows all the same.
     pub(super) fn note_confirmation(&self) {
         let history = self.membership.configuration().history;
-        let (newest, is_next) =
-            (history.charter().newest(), |it: &Arc<Applied>| it.application.head == history.next_place());
+        let (newest, is_next) = (history.committee_chain().newest(), |it: &Arc<Applied>| {
+            it.application.head == history.next_place()
+        });
         self.confirmed.send_if_modified(|confirmed| confirmed.take_if(|it| !is_next(it)).is_some());
         let (applied, before) =
             (self.applied.borrow().clone().filter(is_next), self.confirmed.borrow().clone());

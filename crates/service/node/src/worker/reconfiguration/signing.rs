@@ -24,17 +24,17 @@ impl<E: Runtime> Reconfiguration<E> {
     /// Returns whether it has signed anything new.
     pub(super) async fn sign(&mut self) -> bool {
         let Configuration { history, settled } = self.membership.configuration();
-        let (charter, head) = (history.charter(), history.next_place());
-        let committee = charter.committee_at(settled);
+        let (committee_chain, head) = (history.committee_chain(), history.next_place());
+        let committee = committee_chain.committee_at(settled);
         let Some(me) = self.membership.place_in(committee).filter(|me| me.slice == 0) else { return false };
-        if self.services.now() >= charter.adoption_deadline(settled) || self.missing.is_some() {
+        if self.services.now() >= committee_chain.adoption_deadline(settled) || self.missing.is_some() {
             return false;
         }
         let ready = self.ready_changes(committee);
         let mut changes = Vec::from_iter(self.confirmed_rows().filter(|(last, _)| ready.contains(last)));
         // Only the committee in charge adopts the next, so that each handover verifies against the file before it.
         let approved = self.membership.approved().borrow().clone();
-        for next in approved.iter().filter(|_| charter.is_newest_in_charge(settled)) {
+        for next in approved.iter().filter(|_| committee_chain.is_newest_in_charge(settled)) {
             let handover = Arc::new(Amendment::handing_over(head, next.file().clone()));
             let last = handover.digest();
             if next.terms().may_follow(committee).is_ok() && ready.contains(&last) {
@@ -62,7 +62,7 @@ impl<E: Runtime> Reconfiguration<E> {
     /// next interval, since voters who are still fetching it at the cutoff would hold up the totals.
     fn confirmed_rows(&self) -> Option<(Hash, Ground)> {
         let Configuration { history, settled } = self.membership.configuration();
-        let schedule = history.charter().trusted().schedule();
+        let schedule = history.committee_chain().trusted().schedule();
         let Confirmation { application, ground } = self.membership.confirmation()?;
         let applied = self.applied.borrow().clone()?;
         let is_rows = |amendment: &Arc<Amendment>| matches!(amendment.change(), Change::Roster(_));

@@ -4,7 +4,7 @@
 // stream would be cheaper, but that node could hold totals back and nothing would show it.
 
 import { demand } from "../proof/borsh.js";
-import { Charter } from "../proof/committee.js";
+import { CommitteeChain } from "../proof/committee.js";
 import { verifyEvidence } from "../proof/evidence.js";
 import { verifyPublication, verifyTotal } from "../proof/totals.js";
 import { median, progress, readStatus } from "./health.js";
@@ -36,7 +36,7 @@ export class Feed {
   #fetching = 0;
 
   constructor({ committee, entry }, changed) {
-    this.charter = new Charter(committee);
+    this.committeeChain = new CommitteeChain(committee);
     this.schedule = committee.terms.schedule;
     this.changed = changed;
     this.#entry = entry;
@@ -81,13 +81,13 @@ export class Feed {
       for (const source of this.#ranked()) {
         while (first < after && totals.has(first)) first++;
         while (first < after && totals.has(after - 1)) after--;
-        if (first === after || answers > this.charter.newest.faults || !isWanted()) break;
+        if (first === after || answers > this.committeeChain.newest.faults || !isWanted()) break;
         const query = new URLSearchParams({ from: time(first), to: time(after), ...(district !== null && { district }) });
         await this.#ask(source, "history", async () => {
           const rows = (await source.get(`/v1/signed-totals?${query}`))?.totals ?? [];
           for (const [index, { proof }] of rows.slice(-TOTALS_PER_REQUEST).reverse().entries()) {
             if (!(await this.#canJudge(source, proof.signed.summary)) || !isWanted()) continue;
-            const total = verifyTotal(this.charter, district, proof);
+            const total = verifyTotal(this.committeeChain, district, proof);
             if (first <= total.interval && total.interval < after) totals.set(total.interval, total);
             this.changed();
             // A week's signatures take seconds, in which the page must not freeze.
@@ -158,7 +158,7 @@ export class Feed {
         await this.#followHandovers(source);
         const answer = await source.get(`/v1/intervals/${interval}/total`);
         if (!answer || !(await this.#canJudge(source, answer.signed?.summary))) throw new Error("it has none");
-        demand(verifyTotal(this.charter, null, answer).interval === interval, "they are another interval's");
+        demand(verifyTotal(this.committeeChain, null, answer).interval === interval, "they are another interval's");
         proved = interval;
       });
     }
@@ -170,7 +170,7 @@ export class Feed {
     await this.#ask(source, `totals for interval ${interval}`, async () => {
       const answer = await source.get(`/v1/intervals/${interval}`);
       if (!answer || !(await this.#canJudge(source, answer.signed?.summary))) throw new Error("it has none");
-      const publication = verifyPublication(this.charter, answer);
+      const publication = verifyPublication(this.committeeChain, answer);
       demand(publication.interval === interval, "they are another interval's");
       this.#accept(publication);
     });
@@ -190,7 +190,7 @@ export class Feed {
 
   /** Operators that leave get no later totals, so waiting for one from them would be waiting for ever. */
   #seatNext() {
-    this.#seat(this.charter.at(this.latest.interval + 1));
+    this.#seat(this.committeeChain.at(this.latest.interval + 1));
   }
 
   /** Asks for the evidence that may have come with an interval. */
@@ -209,16 +209,16 @@ export class Feed {
 
   /** What was signed before the trusted committee's time can be neither believed nor called false. */
   async #canJudge(source, summary) {
-    if (summary?.epoch > this.charter.newest.terms.epoch) await this.#followHandovers(source);
-    return !(summary?.epoch < this.charter.trusted.terms.epoch);
+    if (summary?.epoch > this.committeeChain.newest.terms.epoch) await this.#followHandovers(source);
+    return !(summary?.epoch < this.committeeChain.trusted.terms.epoch);
   }
 
   async #followHandovers(source) {
     for (;;) {
-      const { newest } = this.charter;
+      const { newest } = this.committeeChain;
       const handover = await source.get(`/v1/epochs/${newest.terms.epoch + 1}`);
       if (!handover) return;
-      if (newest === this.charter.newest) this.charter.extend(handover);
+      if (newest === this.committeeChain.newest) this.committeeChain.extend(handover);
     }
   }
 
@@ -227,13 +227,13 @@ export class Feed {
     await this.#ask(source, "evidence", async () => {
       const accusations = (await source.get(`/v1/evidence${query}`)) ?? [];
       // Only the trusted committee's first interval, which is not known, would tell older evidence from false.
-      const mayBeOlder = this.charter.trusted.terms.epoch > 0;
+      const mayBeOlder = this.committeeChain.trusted.terms.epoch > 0;
       for (const { kind, interval, accused, proof } of accusations.slice(-OFFENCES_MAX)) {
         if (kind === "two_readings" || this.offences.has(`${interval} ${kind} ${accused}`)) continue;
         try {
-          const offence = verifyEvidence(this.charter, proof);
+          const offence = verifyEvidence(this.committeeChain, proof);
           const key = `${offence.interval} ${offence.kind} operator ${offence.operator}`;
-          this.offences.set(key, { ...offence, source, committee: this.charter.at(offence.interval) });
+          this.offences.set(key, { ...offence, source, committee: this.committeeChain.at(offence.interval) });
         } catch (error) {
           if (!mayBeOlder) throw error;
         }

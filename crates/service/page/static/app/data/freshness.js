@@ -11,15 +11,15 @@ const SLOW_MS = 60_000;
  * `state` is waiting (no totals yet), checking, live or stale. Why they are stale is one of `retired`, `early`,
  * `overdueMs`, and `witnesses` with `needed`.
  */
-export function freshness({ latest, charter, committee, members }, now = Date.now()) {
+export function freshness({ latest, committeeChain, committee, members }, now = Date.now()) {
   if (!latest) return { state: "waiting" };
-  const [from, until] = freshTimes(charter, latest.interval);
-  if (latest.committee !== charter.at(latest.interval)) return { state: "stale", retired: true };
+  const [from, until] = freshTimes(committeeChain, latest.interval);
+  if (latest.committee !== committeeChain.at(latest.interval)) return { state: "stale", retired: true };
   if (now < from) return { state: "stale", early: true };
   if (now > until) return { state: "stale", overdueMs: now - until };
 
   // A node that has proved a later interval than the one on show speaks against it.
-  const agrees = ({ proved }) => Number.isInteger(proved) && proved <= latest.interval && now <= freshTimes(charter, proved)[1];
+  const agrees = ({ proved }) => Number.isInteger(proved) && proved <= latest.interval && now <= freshTimes(committeeChain, proved)[1];
   const [witnesses, needed] = [members.filter(agrees).length, committee.faults + 1];
   if (witnesses >= needed) return { state: "live" };
   const untried = members.filter(({ proved }) => proved === undefined).length;
@@ -27,8 +27,8 @@ export function freshness({ latest, charter, committee, members }, now = Date.no
 }
 
 /** From an interval's close until the next one's totals are overdue. */
-function freshTimes(charter, interval) {
-  const { first_close_ms, interval_ms, cutoff_ms } = charter.at(Number(interval) + 1).terms.schedule;
+function freshTimes(committeeChain, interval) {
+  const { first_close_ms, interval_ms, cutoff_ms } = committeeChain.at(Number(interval) + 1).terms.schedule;
   const close = first_close_ms + Number(interval) * interval_ms;
   return [close - SLOW_MS, close + interval_ms + cutoff_ms + Math.min(PUBLISHING_MS, interval_ms)];
 }

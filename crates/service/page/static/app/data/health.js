@@ -30,7 +30,7 @@ export function median(values) {
 
 /** Where an interval stands: `stage` is 0 while meters measure, 1 while they report, 2 in agreement, 3 in signing. */
 export function progress(feed, interval) {
-  const { first_close_ms, interval_ms, cutoff_ms } = feed.charter.at(interval).terms.schedule;
+  const { first_close_ms, interval_ms, cutoff_ms } = feed.committeeChain.at(interval).terms.schedule;
   const sinceCloseMs = feed.now() - first_close_ms - interval * interval_ms;
   const views = feed.statuses.flatMap((status) => status.intervals.find((open) => open.interval === interval) ?? []);
   const savedPercent = Math.min(100, median(views.map((view) => view.savedPercent)) ?? 0);
@@ -46,7 +46,7 @@ export function condition(feed, source) {
     const witnesses = feed.statuses.filter((other) => other.peersUp.has(operator)).length;
     if (!silence) return { tone: "idle", label: "Asking" };
     if (source.isLocked) return { tone: "warn", label: "Wants a token" };
-    if (witnesses > feed.charter.newest.faults) return { tone: "warn", label: "Unreachable", detail: "Its peers still hear it" };
+    if (witnesses > feed.committeeChain.newest.faults) return { tone: "warn", label: "Unreachable", detail: "Its peers still hear it" };
     return { tone: "bad", label: "Down" };
   }
   if (status.trouble) return { tone: "warn", label: "Not ready", detail: status.trouble };

@@ -85,7 +85,7 @@ export class Committee {
 }
 
 /** The trusted committee, and those after it. */
-export class Charter {
+export class CommitteeChain {
   constructor(trusted) {
     this.trusted = this.newest = trusted;
     this.epochs = [{ from: 0, committee: trusted }];

@@ -27,17 +27,17 @@ const OFFENCES = [
 const UNPROVEN = "its evidence proves nothing";
 
 /** Returns `{kind, interval, operator}`, as the proof itself has them. */
-export function verifyEvidence(charter, proof) {
+export function verifyEvidence(committeeChain, proof) {
   demand(typeof proof === "string" && /^[0-9a-f]+$/.test(proof) && proof.length % 2 === 0);
   const bytes = hexToBytes(proof);
   demand(bytes[0] === 3 && bytes[1] < OFFENCES.length);
   const [kind, codec, check] = OFFENCES[bytes[1]];
-  const [interval, operator] = check(charter, decode(codec, bytes.subarray(2)));
+  const [interval, operator] = check(committeeChain, decode(codec, bytes.subarray(2)));
   return { kind, interval, operator };
 }
 
-function fork(charter, { a, b }) {
-  const committee = charter.at(a.scope.interval);
+function fork(committeeChain, { a, b }) {
+  const committee = committeeChain.at(a.scope.interval);
   const signedDigest = ({ signature, ...signed }) => {
     const digest = hash("batch", record(batch), signed);
     demand(signed.scope.committee === committee.fingerprint, UNPROVEN);
@@ -49,8 +49,8 @@ function fork(charter, { a, b }) {
   return [a.scope.interval, a.author];
 }
 
-function badSums(charter, { basis, partial: { signature, ...signed } }) {
-  const committee = charter.at(basis.interval);
+function badSums(committeeChain, { basis, partial: { signature, ...signed } }) {
+  const committee = committeeChain.at(basis.interval);
   demand(basis.committee === committee.fingerprint && signed.basis === hash("basis", Basis, basis), UNPROVEN);
   demand(committee.signed(signed.operator, hash("sums", record(sums), signed), signature), UNPROVEN);
   const allFit =
@@ -75,15 +75,15 @@ function fits(share, commitments, operator) {
   }
 }
 
-function twoRoots(charter, { a, b }) {
-  const committee = charter.at(a.summary.interval);
+function twoRoots(committeeChain, { a, b }) {
+  const committee = committeeChain.at(a.summary.interval);
   demand(a.by.operator === b.by.operator && areRivals(a.summary, b.summary), UNPROVEN);
   demand(committee.endorsed(a.summary, a.by) && committee.endorsed(b.summary, b.by), UNPROVEN);
   return [a.summary.interval, a.by.operator];
 }
 
-function falseRoot(charter, { vote: { summary, by }, published }) {
-  const committee = charter.at(summary.interval);
+function falseRoot(committeeChain, { vote: { summary, by }, published }) {
+  const committee = committeeChain.at(summary.interval);
   committee.signers(published);
   demand(areRivals(summary, published.summary) && committee.endorsed(summary, by), UNPROVEN);
   return [summary.interval, by.operator];

@@ -18,8 +18,8 @@ const Statement = record({
 const NOT_SIGNED = "its figures are not the ones that were signed";
 
 /** All of one interval's totals. */
-export function verifyPublication(charter, { signed, statements }) {
-  const committee = charter.at(signed?.summary?.interval);
+export function verifyPublication(committeeChain, { signed, statements }) {
+  const committee = committeeChain.at(signed?.summary?.interval);
   const signers = committee.signers(signed);
   const { interval, root, statements: count } = signed.summary;
   demand(Array.isArray(statements) && statements.length === count && count > 0, NOT_SIGNED);
@@ -30,13 +30,13 @@ export function verifyPublication(charter, { signed, statements }) {
 }
 
 /** One district's total, or with `null` the system's. */
-export function verifyTotal(charter, district, { statement, position, path, signed }) {
-  charter.at(signed?.summary?.interval).signers(signed);
+export function verifyTotal(committeeChain, district, { statement, position, path, signed }) {
+  committeeChain.at(signed?.summary?.interval).signers(signed);
   const { interval, root, statements: count } = signed.summary;
   demand(climb(leaf(statement), position, count, path) === root, NOT_SIGNED);
   demand(statement.district === district, "it is another district's total");
   const total = flatten(interval, statement);
-  demandAllowedAlone(charter.at(interval).terms, total);
+  demandAllowedAlone(committeeChain.at(interval).terms, total);
   return total;
 }
 

@@ -8,7 +8,7 @@ import { Icon } from "./icon.js";
 export function Aggregators({ feed, publication }) {
   const { committee } = feed;
   // An earlier committee's numbers may be other operators'.
-  const signers = publication && feed.charter.at(publication.interval) === committee ? publication.signers : [];
+  const signers = publication && feed.committeeChain.at(publication.interval) === committee ? publication.signers : [];
   const conditions = feed.members.map((member) => condition(feed, member));
   const up = feed.members.filter((member) => member.status && !member.status.trouble).length;
   const offences = [...feed.offences.values()].filter((offence) => offence.committee === committee);

@@ -43,7 +43,7 @@ export function Chart({ feed, timeline, theme, span, publication, visit, name = 
       ${hovered &&
       html`<div class=${cursor.isLeft ? "tip" : "tip flipped"} style=${{ left: `${cursor.left}px`, top: "8px" }}>
         <span>${timeline.label(hovered.interval)}</span>
-        <b>${hovered.refusal ? refusal(hovered, feed.charter.at(hovered.interval).terms) : power(timeline.watts(hovered))}</b>
+        <b>${hovered.refusal ? refusal(hovered, feed.committeeChain.at(hovered.interval).terms) : power(timeline.watts(hovered))}</b>
         <span>${coverage(hovered)} of meters counted</span>
       </div>`}
     </div>

@@ -8,7 +8,7 @@ import { count, coverage, explainRefusal, power, refusal } from "./format.js";
 
 export function District(view) {
   const { feed, demo, timeline, district: total } = view;
-  const { terms } = feed.charter.at(total.interval);
+  const { terms } = feed.committeeChain.at(total.interval);
   const each = timeline.wattsPerMeter(total);
   return html`
     <section class="card district" aria-labelledby="district-title">

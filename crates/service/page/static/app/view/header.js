@@ -14,7 +14,7 @@ const STATES = { waiting: ["idle", "No totals yet"], checking: ["warn", "Checkin
 
 export function Header({ feed, state, isOutage, pin, theme, toggleTheme }) {
   const dialog = useRef();
-  const { trusted, newest } = feed.charter;
+  const { trusted, newest } = feed.committeeChain;
   const groups = trusted.fingerprint.match(/.{4}/g);
   const [tone, word] =
     (state === "waiting" && !feed.statuses.length && ["bad", "No node answers"]) ||

@@ -12,7 +12,7 @@ export function OpenInterval({ feed, timeline }) {
   }
   const interval = (feed.latest?.interval ?? -1) + 1;
   const { stage, savedPercent, closesInMs, cutoffInMs } = progress(feed, interval);
-  const { interval_ms, cutoff_ms } = feed.charter.at(interval).terms.schedule;
+  const { interval_ms, cutoff_ms } = feed.committeeChain.at(interval).terms.schedule;
   const isLate = -cutoffInMs > Math.min(60_000, interval_ms);
   const saved = `${savedPercent}% of readings saved`;
   const [headline, countdown] = [

@@ -23,7 +23,7 @@ export function System(view) {
     </section>`;
   }
   const { system, signers, interval } = publication;
-  const { terms } = feed.charter.at(interval);
+  const { terms } = feed.committeeChain.at(interval);
   const { first, totals } = recent(feed, null, span);
   const peak = totals.reduce((best, total) => (total?.wh != null && !(best?.wh >= total.wh) ? total : best), null);
   const options = spans(timeline).map((option) => [option, duration(option * timeline.intervalMs)]);

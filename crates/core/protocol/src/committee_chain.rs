@@ -1,4 +1,4 @@
-//! The charter: which committee is in charge of which interval, as anyone can verify from one committee file.
+//! The committee chain: which committee is in charge of which interval, as anyone can verify from one committee file.
 
 use crate::amendment::{Amendment, AmendmentError, Place};
 use crate::committee::{Committee, CommitteeFile};
@@ -19,7 +19,7 @@ const READER_SLOW_MS: u64 = 60_000;
 
 /// A trusted committee, and each that has been proved to come after it. There may be later ones still.
 #[derive(Clone, Debug)]
-pub struct Charter {
+pub struct CommitteeChain {
     trusted: Shared<Committee>,
     later: Vec<Epoch>,
 }
@@ -33,7 +33,7 @@ struct Epoch {
     encoded: Bytes,
 }
 
-impl Charter {
+impl CommitteeChain {
     /// Starts from a committee of any epoch. Nothing from before that epoch will verify.
     pub fn new(trusted: Shared<Committee>) -> Self {
         Self { trusted, later: Vec::new() }
@@ -78,7 +78,7 @@ impl Charter {
         schedule.opening(interval.saturating_add(1)).max(overdue).min(cutoff.saturating_add(ADOPTING_MS))
     }
 
-    /// The committee that this charter starts from.
+    /// The committee that this committee chain starts from.
     pub fn trusted(&self) -> &Shared<Committee> {
         &self.trusted
     }
@@ -93,7 +93,7 @@ impl Charter {
         self.later.last().is_none_or(|epoch| epoch.from <= interval)
     }
 
-    /// The first interval that a committee which is not in this charter could be in charge of.
+    /// The first interval that a committee which is not in this committee chain could be in charge of.
     pub fn earliest_succession(&self) -> Interval {
         let from = self.later.last().map_or(0, |epoch| epoch.from);
         from.saturating_add(self.newest().terms().notice_intervals)
