@@ -23,9 +23,7 @@ pub fn run(Args { out, households, hourly }: Args) -> anyhow::Result<ExitCode> {
     std::fs::create_dir(&out).with_context(|| format!("cannot make the folder {}", out.display()))?;
     let (program, folder) = (std::env::current_exe()?, std::path::absolute(out)?);
     lab::until_interrupted(async {
-        Week { program, folder, households, is_hourly: hourly, is_in_background: false }
-            .play(|news| println!("{news}"))
-            .await?;
+        Week { program, folder, households, is_hourly: hourly }.play(|news| println!("{news}")).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

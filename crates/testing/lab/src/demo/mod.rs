@@ -1,9 +1,11 @@
 //! A small town on short intervals, for as long as anyone cares to watch.
 
+mod background;
 mod stage;
 mod town;
 mod visitor;
 
+pub use background::on_half_of_the_cores;
 pub use stage::{Stage, Wishes};
 pub use town::{Prepared, Town};
 pub use visitor::stand_ins;

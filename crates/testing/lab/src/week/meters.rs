@@ -22,7 +22,6 @@ use tokio::task::spawn_blocking;
 
 /// Room for every reading that waits while the clock is wound on.
 const READINGS_MAX: usize = 64;
-const NICENESS: i32 = 5;
 const SESSIONS_AT_ONCE: usize = 16;
 
 /// Every meter. Their proofs are made on threads of their own.
@@ -40,13 +39,10 @@ pub(super) struct Letter {
 }
 
 impl Meters {
-    pub fn new(homes: &[Home], keys: Keys, committee: &Arc<Committee>, gives_way: bool) -> Result<Self> {
+    pub fn new(homes: &[Home], keys: Keys, committee: &Arc<Committee>) -> Result<Self> {
         let all =
             homes.iter().map(|home| Metered::new(home.clone(), keys, committee)).collect::<Result<_>>()?;
-        // On Linux, this is the calling thread's priority.
-        let threads = ThreadPoolBuilder::new()
-            .start_handler(move |_| _ = rustix::process::nice(NICENESS * i32::from(gives_way)));
-        Ok(Self { all, threads: threads.build()?.into() })
+        Ok(Self { all, threads: ThreadPoolBuilder::new().build()?.into() })
     }
 
     /// Tells each meter of its verdicts and of handovers. Then all live until the start of an interval, and report.

@@ -52,8 +52,6 @@ pub struct Week {
     pub households: Option<PathBuf>,
     /// Whether an interval is an hour, which is a quarter of the work.
     pub is_hourly: bool,
-    /// Whether the meters' proofs give way to other work on this machine.
-    pub is_in_background: bool,
 }
 
 /// What a week leaves.
@@ -77,7 +75,7 @@ impl Week {
         let operators = Operators::found(program, folder, keys, &story, STEP_INTERVALS)?;
         story.write(folder, operators.first.schedule())?;
         let mut parties = Parties {
-            meters: Meters::new(&story.homes, keys, &operators.first, self.is_in_background)?,
+            meters: Meters::new(&story.homes, keys, &operators.first)?,
             utility: Utility::found(program, folder, keys, &story, &operators.first)?,
             reader: Reader::new(operators.first.clone(), &Access::default())?,
             operators,

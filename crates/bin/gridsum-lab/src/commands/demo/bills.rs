@@ -2,6 +2,7 @@
 
 use futures::StreamExt;
 use futures::channel::mpsc;
+use gridsum_lab::demo::on_half_of_the_cores;
 use gridsum_lab::week::{Played, Week};
 use gridsum_office::settlement::{Bill, Tariffs};
 use gridsum_office::{Settlement, Store, View};
@@ -11,13 +12,8 @@ use std::process::Command;
 
 /// Starts at once, and says nothing before its `cue`. Returns the settlement view, which is not yet being served.
 pub async fn show(folder: &Path, cue: impl Future<Output = ()>) -> anyhow::Result<View> {
-    let week = Week {
-        program: std::env::current_exe()?,
-        folder: folder.into(),
-        households: None,
-        is_hourly: true,
-        is_in_background: true,
-    };
+    let program = std::env::current_exe()?;
+    let week = Week { program: program.clone(), folder: folder.into(), households: None, is_hourly: true };
     // A week has a line for each day.
     let (news, heard) = mpsc::unbounded();
     let tell = async {
@@ -28,7 +24,9 @@ pub async fn show(folder: &Path, cue: impl Future<Output = ()>) -> anyhow::Resul
         heard.for_each(async |line: String| println!("  {line}")).await;
         Ok(())
     };
-    let play = week.play(move |line| drop(news.unbounded_send(line.to_owned())));
+    let play = on_half_of_the_cores(async move || {
+        week.play(move |line| drop(news.unbounded_send(line.to_owned()))).await
+    });
     let (Played { database, tariff, solar_meter }, ()) = tokio::try_join!(play, tell)?;
 
     let store = Store::open(&database.to_string_lossy()).await?;
@@ -39,8 +37,7 @@ pub async fn show(folder: &Path, cue: impl Future<Output = ()>) -> anyhow::Resul
     println!(
         "\nStatements must add up to the signed totals. One meter in Hill stated half of what it used:\n"
     );
-    let table =
-        Command::new(&week.program).args(["office", "reconcile", "--database"]).arg(&database).output()?;
+    let table = Command::new(program).args(["office", "reconcile", "--database"]).arg(&database).output()?;
     String::from_utf8_lossy(&[table.stdout, table.stderr].concat())
         .lines()
         .for_each(|line| println!("  {line}"));

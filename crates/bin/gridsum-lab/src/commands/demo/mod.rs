@@ -30,9 +30,9 @@ enum Act {
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How many meters
-    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(200..))]
-    meters: u32,
+    /// How many meters [default: 250 for each core, from 500 to 2000]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(200..))]
+    meters: Option<u32>,
     /// How many districts [default: one for 100 meters, from 4 to 400]
     #[arg(long)]
     districts: Option<usize>,
@@ -62,8 +62,9 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         args.intervals.get_or_insert(ROUNDS_DEFAULT);
     }
     lab::until_interrupted(async {
-        let town = Town::new(args.meters as usize, args.districts, args.interval_s.into())?;
-        println!("{} meters are each splitting a reading into seven shares, with a proof.", args.meters);
+        let meters = args.meters.map_or_else(meters_default, |meters| meters as usize);
+        let town = Town::new(meters, args.districts, args.interval_s.into())?;
+        println!("{meters} meters are each splitting a reading into seven shares, with a proof.");
         let first = town.prepare(0).await?;
         println!("Starting seven aggregators. No two of them together can see any reading.");
         let demo = Demo::start(std::env::current_exe()?, town).await?;
@@ -87,6 +88,12 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         println!("\nThe aggregators are stopped, and their files removed.");
         Ok(if all_right? { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
+}
+
+/// This one machine makes every meter's proof, and checks them as all seven aggregators, within each interval.
+fn meters_default() -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (250 * cores).clamp(500, 2000)
 }
 
 async fn bill(
