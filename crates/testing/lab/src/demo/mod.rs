@@ -19,7 +19,7 @@ use crate::provisions::Provisions;
 use crate::record::FleetFigures;
 use crate::scenario::{Fault, FaultKind, Script};
 use crate::testbed::{Setting, Testbed};
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use gridsum_audit::Conclusion;
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
@@ -55,8 +55,9 @@ pub struct Round {
     pub fleet: FleetFigures,
     /// From the cutoff to the verified totals.
     pub after_cutoff_ms: Ms,
-    /// For each statement, the sum of the readings on its list, which only the demo can know.
-    pub true_wh: Vec<i64>,
+    /// For each statement, the sum of the readings on its list, which only the demo can know. It is `None` if the
+    /// list has a report that someone else sent, such as a copy of the visitor's meter. The audit still checks that one.
+    pub true_wh: Vec<Option<i64>>,
     /// The audit, with the totals that it checked.
     pub audit: Conclusion,
 }
@@ -134,7 +135,7 @@ impl Demo {
         };
         let sent = running_fleet.outcomes().map(|outcome| (outcome.report, outcome.wh));
         let sent = sent.chain(self.visitor.sent(interval)).collect();
-        let true_wh = true_sums(&sent, &list).context("a listed report is none that a meter sent")?;
+        let true_wh = true_sums(&sent, &list);
         let (runtime, reader) = (Handle::current(), self.reader.clone());
         let audit =
             move || gridsum_audit::online::audit(&runtime, &reader, &publication, Default::default(), None);
@@ -167,20 +168,21 @@ impl Demo {
 }
 
 impl Round {
-    /// Whether every published total is the true sum, and the audit found nothing wrong.
+    /// Whether every published total is the true sum, where that is known, and the audit found nothing wrong.
     pub fn is_right(&self) -> bool {
-        let mut totals = self.audit.publication.statements.iter().zip(&self.true_wh);
-        self.audit.passed() && totals.all(|(statement, &wh)| statement.wh().is_none_or(|signed| signed == wh))
+        let totals = self.audit.publication.statements.iter().zip(&self.true_wh);
+        let mut compared = totals.filter_map(|(statement, &wh)| statement.wh().zip(wh));
+        self.audit.passed() && compared.all(|(signed_wh, true_wh)| signed_wh == true_wh)
     }
 }
 
 /// Each district's sum, and then the system's, which leaves out the small districts if they are small together.
-fn true_sums(sent: &HashMap<Hash, i64>, list: &[Vec<Listed>]) -> Option<Vec<i64>> {
+fn true_sums(sent: &HashMap<Hash, i64>, list: &[Vec<Listed>]) -> Vec<Option<i64>> {
     let sum = |entries: &Vec<Listed>| entries.iter().map(|entry| sent.get(&entry.report)).sum();
-    let mut sums: Vec<i64> = list.iter().map(sum).collect::<Option<_>>()?;
+    let mut sums: Vec<Option<i64>> = list.iter().map(sum).collect();
     let is_small = |count: usize| count < METERS_MIN as usize;
     let pool = list.iter().map(Vec::len).filter(|&count| is_small(count)).sum();
     let covered = list.iter().zip(&sums).filter(|(entries, _)| !is_small(entries.len()) || !is_small(pool));
-    sums.push(covered.map(|(_, wh)| wh).sum());
-    Some(sums)
+    sums.push(covered.map(|(_, &wh)| wh).sum());
+    sums
 }

@@ -40,7 +40,7 @@ pub struct Wishes {
 struct Shared {
     wishes: mpsc::Sender<Disruption>,
     scene: Mutex<Scene>,
-    truths: Mutex<BTreeMap<Interval, Vec<i64>>>,
+    truths: Mutex<BTreeMap<Interval, Vec<Option<i64>>>>,
 }
 
 #[derive(Clone, Serialize)]
@@ -121,11 +121,12 @@ impl Wishes {
     }
 }
 
-/// One for each statement, in their order; `null` until the demo has worked them out.
+/// One for each statement, in their order; `null` until the demo has worked them out. A sum is `null` if the demo
+/// did not send all of its readings.
 async fn true_sums(
     State(shared): State<Arc<Shared>>,
     Path(interval): Path<Interval>,
-) -> Json<Option<Vec<i64>>> {
+) -> Json<Option<Vec<Option<i64>>>> {
     Json(shared.truths.lock().get(&interval).cloned())
 }
 

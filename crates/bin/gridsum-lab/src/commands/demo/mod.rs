@@ -214,10 +214,14 @@ fn show_round(round: &Round) {
     rows.sort_by_key(|(statement, _)| (statement.district.is_none(), std::cmp::Reverse(statement.enrolled)));
     let middle = DISTRICTS_SHOWN / 2..audit.publication.districts().len().saturating_sub(DISTRICTS_SHOWN / 2);
     for (position, (statement, &true_wh)) in rows.into_iter().enumerate() {
-        let (signed, remark) = match statement.wh() {
-            Some(wh) => (wh.to_string(), if wh == true_wh { "exact" } else { "WRONG" }),
-            None => ("refused".to_owned(), "too few meters to hide each one"),
+        let remark = match (statement.wh(), true_wh) {
+            (None, _) => "too few meters to hide each one",
+            (Some(_), None) => "has a reading that the demo did not send",
+            (signed_wh, true_wh) if signed_wh == true_wh => "exact",
+            _ => "WRONG",
         };
+        let signed = statement.wh().map_or("refused".to_owned(), |wh| wh.to_string());
+        let true_wh = true_wh.map_or("unknown".to_owned(), |wh| wh.to_string());
         let name = statement.district.as_deref().unwrap_or("system");
         if !middle.contains(&position) || remark == "WRONG" {
             println!("  {name:12}  {:>6}  {signed:>10}  {true_wh:>10}  {remark}", statement.counted);

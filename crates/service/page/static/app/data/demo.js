@@ -46,10 +46,12 @@ export class Demo {
     const sums = this.checks.has(interval) ? null : await this.host.get(`/demo/true-sums/${interval}`);
     if (!sums) return;
     const totals = [...districts, system];
+    // A sum is null if it has a reading that the demo did not send.
+    const isCompared = (total, position) => total.wh !== null && sums[position] !== null;
     this.checks.set(interval, {
       sums: new Map(totals.map((total, position) => [total.district, sums[position]])),
-      compared: totals.filter((total) => total.wh !== null).length,
-      wrong: totals.filter((total, position) => total.wh !== null && total.wh !== sums[position]).length,
+      compared: totals.filter(isCompared).length,
+      wrong: totals.filter((total, position) => isCompared(total, position) && total.wh !== sums[position]).length,
     });
     // The feed has dropped the totals that these sums were shown beside.
     for (const [old, check] of this.checks) if (!this.feed.publications.has(old)) check.sums.clear();

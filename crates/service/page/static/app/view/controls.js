@@ -27,9 +27,10 @@ export function Energy({ total, demo }) {
   if (total.wh === null) return null;
   const truth = demo?.checks.get(total.interval)?.sums.get(total.district);
   const mark = truth === total.wh ? html`<span class="good"><${Icon} name="check" />exact</span>` : html`<b class="bad">WRONG</b>`;
+  const unknown = truth === null ? "Unknown, since the demo did not send every reading" : "…";
   return html`
     <${Fact} name="Signed total"><data value=${String(total.wh)}>${count(total.wh)} Wh</data><//>
-    ${demo && html`<${Fact} name="True sum">${truth === undefined ? "…" : html`${count(truth)} Wh ${mark}`}<//>`}
+    ${demo && html`<${Fact} name="True sum">${truth === undefined || truth === null ? unknown : html`${count(truth)} Wh ${mark}`}<//>`}
   `;
 }
 
