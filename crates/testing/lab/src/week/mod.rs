@@ -3,7 +3,7 @@
 //! The week is in the past, and nobody waits for it. Meters are told the time with each sample, as firmware tells them.
 //! The office goes by this machine's clock, and is catching up. Only the nodes need a [`WoundClock`].
 //!
-//! That clock moves twelve intervals at a time, and the cutoff is as long. So each step opens one batch of intervals, and ends
+//! That clock moves three hours at a time, and the cutoff is as long. So each step opens one batch of intervals, and ends
 //! the batch before. It waits for every verdict and total, so a slow machine takes longer and writes the same bills.
 
 mod clock;
@@ -34,8 +34,9 @@ use std::time::{Duration, Instant};
 use story::{Event, HOUR_MS, HOURS, Story};
 use utility::Utility;
 
-/// As many as a committee in production may have undecided. Each open round costs a node time, even while it waits.
-const STEP_INTERVALS: Interval = 12;
+/// In quarter hours, this is as many intervals as a committee in production may have undecided. Longer steps are
+/// slower, since each open round costs a node time even while it waits.
+const STEP_MS: u64 = 3 * HOUR_MS;
 const DAY_MS: u64 = 24 * HOUR_MS;
 /// How long anything is waited for. It only turns a hang into an error.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -72,7 +73,7 @@ impl Week {
         let interval_ms = if self.is_hourly { HOUR_MS } else { HOUR_MS / 4 };
         let story = Story::new(Loads::new(self.households.as_deref(), interval_ms)?, interval_ms);
         std::fs::create_dir(folder.join("logs"))?;
-        let operators = Operators::found(program, folder, keys, &story, STEP_INTERVALS)?;
+        let operators = Operators::found(program, folder, keys, &story, STEP_MS / interval_ms)?;
         story.write(folder, operators.first.schedule())?;
         let mut parties = Parties {
             meters: Meters::new(&story.homes, keys, &operators.first)?,
@@ -97,7 +98,7 @@ struct Parties {
 
 impl Parties {
     async fn play(&mut self, story: &Story, tell: &mut impl FnMut(&str)) -> Result<()> {
-        let (step, end) = (STEP_INTERVALS, story.at_hour(HOURS));
+        let (step, end) = (STEP_MS / story.interval_ms, story.at_hour(HOURS));
         let mut letters = self.meters.live(Vec::new(), self.reader.committee_chain().clone(), step).await?;
         let (mut answered, mut late, mut closing) = (Vec::new(), Vec::new(), 0..0);
         for first in (0..end + step).step_by(step as usize) {
