@@ -1,20 +1,24 @@
 #!/usr/bin/env bash
 # Seven operators who share no secret set up a committee. With no code typed and no folder passed after that, it then
-# enrols more meters, signs three weeks' billing calendars, restarts, and rotates its keys twice. Last, it replaces an
-# operator and a lost utility key. No total is missed. It follows docs/ceremony.md, docs/epochs.md and docs/billing.md.
+# enrols more meters, restarts, rotates its keys twice, and bills three weeks. Meanwhile it replaces an operator and a
+# lost utility key. No total is missed. It follows docs/ceremony.md, docs/epochs.md, docs/billing.md and docs/office.md.
 #
-# Each party has a folder of its own here, where it would have a machine. Intervals last 3 s, so this takes two minutes.
-# A week would take 34, so no period ends here: examples/bills.sh plays one through to its invoices.
+# Each party has a folder of its own here, where it would have a machine. An interval lasts a second, and stands for
+# three hours. So a week passes in 56 s, and all of this takes three and a half minutes.
 # gridsum and gridsum-meter come from the path, or else from this repository's release build.
 #
 #   examples/seven-operators.sh [FOLDER]    FOLDER must be new, and is kept. By default a temporary one is used.
-#   PORTS     26 free ports on 127.0.0.1 (default: 7400 to 7425)
+#   PORTS     27 free ports on 127.0.0.1 (default: 7400 to 7426)
+#   WEEKS     how many billing periods to play (default: 3)
 set -euo pipefail
 
 PATH=$PATH:$(realpath -m "$(dirname "$0")/../target/release")
 hash gridsum gridsum-meter || { echo "run: cargo build --release" >&2 && exit 1; }
-read -ra PORTS <<<"${PORTS:-$(seq -s ' ' 7400 7425)}"
-INTERVAL=3
+read -ra PORTS <<<"${PORTS:-$(seq -s ' ' 7400 7426)}"
+INTERVAL=1
+WEEKS=${WEEKS:-3}
+WEEK=56 # Intervals in a week.
+UNIT=20 # Meter m uses m times this many Wh in every interval.
 EARLY=5 # An interval opens this many seconds before its close.
 METERS=52
 
@@ -23,7 +27,7 @@ mkdir logs
 declare -A running
 finish() {
     local status=$?
-    [[ $status -eq 0 ]] || tail -n 15 logs/{epoch*,operator*,gateway,meter1}.log >&2 || true
+    [[ $status -eq 0 ]] || tail -n 15 logs/{epoch*,operator*,gateway,office,meter2}.log >&2 || true
     kill "${running[@]}" 2>/dev/null || true
     wait
     [[ -z ${scratch:-} ]] || rm -rf "$scratch"
@@ -105,15 +109,15 @@ introduce() {
 # A meter knows only the first committee file and its gateway. Its registers come through a pipe.
 start_meter() {
     mkfifo "meter$1/registers"
-    start "meter$1" gridsum-meter run --dir "meter$1" --csv --tolerance 1 --log error,gridsum=info \
+    start "meter$1" gridsum-meter run --dir "meter$1" --csv --billing --tolerance 1 --log error,gridsum=info \
         --gateway "https://127.0.0.1:${PORTS[0]}" --no-direct --ca gateway/tls/ca.pem <>"meter$1/registers"
 }
 is_reading() { grep -q 'reading standard input' "logs/meter$1.log"; }
 
-# Meter m uses m Wh in every interval from $first on.
+# A meter's registers, from interval $first on.
 use_energy() {
     echo time,import_wh,export_wh
-    for ((k = first; k < first + 200; k++)); do echo "$((first_close + (k - 1) * INTERVAL)),$(($1 * k)),0"; done
+    for ((k = first; k < first + 900; k++)); do echo "$((first_close + (k - 1) * INTERVAL)),$(($1 * UNIT * k)),0"; done
 }
 
 # A meter makes its own key. Its row goes to the metering authority's register, and is printed for the utility.
@@ -130,6 +134,15 @@ fit_and_start() {
     use_energy "$1" >"meter$1/registers"
 }
 
+# Whether each meter that was there from the start, and stayed, is billed for a week by its own statement, to the kWh.
+is_billed() {
+    local invoices=utility/invoices-$1.csv m
+    gridsum office invoices --tariff utility/tariff.toml --period "$1" >"$invoices" || return
+    for m in $(seq 2 $METERS); do
+        grep -q "^$m,Harbour,$1,[^,]*,false,statement,import,flat,$(((m * UNIT * WEEK + 500) / 1000))," "$invoices" || return
+    done
+}
+
 say "Each meter makes its own key, and the utility collects the public halves"
 mkdir utility gateway authority
 echo meter,district,class,signing_key,exchange_key,status >authority/register.csv
@@ -138,15 +151,18 @@ for m in $(seq $METERS); do fit "$m"; done >utility/meters.csv
 say "The first ceremony"
 first_close=$((($(date +%s) + 16) / INTERVAL * INTERVAL))
 ceremony epoch0 "1 2 3 4 5 6 7" --utility-key utility/utility.key --meters utility/meters.csv \
-    --interval ${INTERVAL}s --cutoff 2s --notice 5 \
+    --interval ${INTERVAL}s --cutoff 3s --notice 14 \
     --first-close "$(date -u -d @$first_close +%FT%TZ 2>/dev/null || date -u -r $first_close +%FT%TZ)"
-export GRIDSUM_COMMITTEE=epoch0/committee.toml GRIDSUM_CA=authorities.pem
+export GRIDSUM_COMMITTEE=epoch0/committee.toml GRIDSUM_CA=authorities.pem GRIDSUM_DATABASE=utility/office.sqlite
 as_utility=(--utility-key utility/utility.key --tokens utility/tokens.toml --wait 120 --json)
 
-say "The operators, a gateway and the meters start"
+say "The operators, the office, a gateway and the meters start"
 for i in {1..7}; do start_node "$i" && start_mirror "$i"; done
 gridsum certificate --host 127.0.0.1 --out "$PWD/gateway/tls" >gateway/gateway.toml 2>/dev/null
-start gateway gridsum gateway --listen "127.0.0.1:${PORTS[0]}" --config gateway/gateway.toml --tokens gateway/tokens.toml
+gridsum key office utility/office.key >utility/weeks.toml
+start office gridsum office run --listen "127.0.0.1:${PORTS[26]}" --office-key utility/office.key --call-after 1
+start gateway gridsum gateway --listen "127.0.0.1:${PORTS[0]}" --config gateway/gateway.toml --tokens gateway/tokens.toml \
+    --office "http://127.0.0.1:${PORTS[26]}"
 for i in {1..7}; do eventually is_ready "$i"; done
 for m in $(seq $METERS); do start_meter "$m"; done
 for m in $(seq $METERS); do eventually is_reading "$m"; done
@@ -163,21 +179,18 @@ echo 1 >utility/leaving.csv
 roll_out=$(gridsum roster change --enrol utility/joining.csv --remove utility/leaving.csv "${as_utility[@]}" | field holds_from)
 echo "The new roster holds from interval $roll_out."
 
-say "Each operator approves the standing file once, and the nodes sign three weeks' calendars"
-gridsum key office utility/office.key >utility/weeks.toml
+say "Each operator approves the standing file once, and the nodes sign each week's calendar"
 cat >>utility/weeks.toml <<END
 time_zone = "Europe/Brussels"
 first_day = 2027-03-01
-first_interval = 0
+first_interval = $first
+interval_hours = 3
 every = "7 days"
-band = [{ name = "night", hours = "22:00-07:00" }, { name = "day" }]
+band = [{ name = "flat" }]
 END
 for i in {1..7}; do gridsum calendar approve utility/weeks.toml --dir "operator$i" >/dev/null; done
-propose_calendars() {
-    [[ $(gridsum calendar propose utility/weeks.toml --ahead 14 "${as_utility[@]}" | wc -l) -eq 3 ]] ||
-        fail "three calendars should have been published"
-    echo "Three calendars are published."
-}
+# This is what the utility's daily timer runs.
+propose_calendars() { gridsum calendar propose utility/weeks.toml --ahead 14 "${as_utility[@]}" >/dev/null && gridsum calendar list; }
 propose_calendars
 
 say "A rolling restart"
@@ -221,6 +234,16 @@ eventually no_old_keys
 stop operator7
 stop operator7-mirror
 
+say "Each week ends, the meters send their statements, and the office writes the invoices"
+printf 'currency = "EUR"\nimport = { flat = 0.30 }\nexport = { "*" = 0 }\n' >utility/tariff.toml
+for ((week = 0; week < WEEKS; week++)); do
+    day=2027-03-$(printf %02d $((1 + 7 * week)))
+    gridsum totals --interval $((first + WEEK * (week + 1))) --wait 120 >/dev/null
+    eventually is_billed "$day"
+    grep -E '^(meter|52),' "utility/invoices-$day.csv"
+done
+gridsum office status
+
 say "Every interval has its exact total"
 last=$(gridsum totals --json | field interval | tail -n 1)
 for ((k = 0; k < first; k++)); do
@@ -229,8 +252,9 @@ for ((k = 0; k < first; k++)); do
 done
 for k in $(seq "$first" $((last < last_roster ? last_roster : last + 1))); do
     expected=$((METERS * (METERS + 1) / 2 + (k >= roll_out ? 100 + 101 + 102 - 1 : 0) + (k >= last_roster ? 103 : 0)))
+    expected=$((expected * UNIT))
     total=$(gridsum totals --interval "$k" --wait 120 --district Harbour --json | field net_wh) || total=none
     echo "interval $k: $total Wh"
     [[ $total == "$expected" ]] || fail "it should be $expected Wh"
 done
-echo "No interval was missed."
+echo "$WEEKS week(s) were billed. No interval was missed."

@@ -13,6 +13,7 @@ use jiff::{SignedDuration, Span, Timestamp, ZonedDateTime};
 use rust_decimal::Decimal;
 use serde::Deserialize;
 use std::io::Read;
+use std::num::NonZeroU8;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use toml::Spanned;
@@ -137,6 +138,8 @@ struct File {
     last_day: Option<Spanned<toml::value::Date>>,
     /// Only for a rehearsal, whose intervals are not in real time.
     first_interval: Option<Spanned<Interval>>,
+    /// The hours that each of a rehearsal's intervals stands for, in place of a quarter of one.
+    interval_hours: Option<Spanned<NonZeroU8>>,
     #[serde(default)]
     band: Vec<Rule>,
     spot: Option<Spot>,
@@ -221,8 +224,14 @@ impl File {
     /// The first period's first interval, and how long an interval is taken to be.
     fn first_interval(&self, committee: &Committee, start_ms: u64) -> Result<(Interval, u64), Mistake> {
         let schedule = committee.schedule();
+        if let (Some(hours), None) = (&self.interval_hours, &self.first_interval) {
+            return Err(at(hours, "this is only for a rehearsal, which also gives first_interval"));
+        }
+        let hours_ms = self.interval_hours.as_ref().map(|hours| u64::from(hours.get_ref().get()) * 3_600_000);
         match (&self.first_interval, Calendar::is_time_lapse(schedule)) {
-            (Some(first), true) => Ok((*first.get_ref(), Calendar::TIME_LAPSE_INTERVAL_MS)),
+            (Some(first), true) => {
+                Ok((*first.get_ref(), hours_ms.unwrap_or(Calendar::TIME_LAPSE_INTERVAL_MS)))
+            }
             (Some(first), false) => {
                 Err(at(first, "this is only for committees with intervals under a minute"))
             }

@@ -32,13 +32,15 @@ use std::process::Command;
 fn the_example_takes_seven_operators_through_a_roll_out_rotations_and_a_lost_key_without_missing_an_interval()
 {
     let _turn = support::Turn::wait();
-    let ports: Vec<_> = (0..26).map(|_| Port::reserve().unwrap()).collect();
+    let ports: Vec<_> = (0..27).map(|_| Port::reserve().unwrap()).collect();
     let numbers: Vec<_> = ports.iter().map(|port| port.address().port().to_string()).collect();
     let folder = tempfile::tempdir().unwrap();
     let mut example = example("seven-operators.sh", folder.path());
     // The example starts its own mirrors, as an operator would.
     example.env("PORTS", numbers.join(" ")).env(gridsum_lab::mirror::OFF_VARIABLE, "1");
-    assert!(support::expect(0, &mut example).contains("No interval was missed."));
+    // Two weeks end while the rest is played. The third would only add a minute of waiting.
+    example.env("WEEKS", "2");
+    assert!(support::expect(0, &mut example).contains("2 week(s) were billed. No interval was missed."));
 }
 
 /// It plays the measured homes if they are at hand, and otherwise generated ones.

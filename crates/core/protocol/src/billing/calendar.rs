@@ -40,7 +40,7 @@ pub struct Calendar {
 }
 
 impl Calendar {
-    /// What each interval of a time lapse stands for.
+    /// What each interval of a time lapse stands for, at the least and by default.
     pub const TIME_LAPSE_INTERVAL_MS: u64 = 900_000;
 
     /// Names it, and is what the utility and operators sign.
@@ -49,7 +49,7 @@ impl Calendar {
     }
 
     /// Whether a schedule is a rehearsal's, with intervals under a minute. Each of them then stands for a quarter hour
-    /// on a day of the calendar's choosing. Otherwise a calendar's times must be the schedule's own.
+    /// or more, on a day of the calendar's choosing. Otherwise a calendar's times must be the schedule's own.
     pub fn is_time_lapse(schedule: &Schedule) -> bool {
         schedule.interval_ms < 60_000
     }
@@ -98,7 +98,7 @@ impl Calendar {
     pub fn check(&self, committee: &Committee) -> Result<(), CalendarError> {
         let schedule = committee.schedule();
         let is_on_schedule = match Self::is_time_lapse(schedule) {
-            true => self.interval_ms == Self::TIME_LAPSE_INTERVAL_MS,
+            true => self.interval_ms >= Self::TIME_LAPSE_INTERVAL_MS,
             false => (self.start_ms, self.interval_ms) == (schedule.start(self.first), schedule.interval_ms),
         };
         if self.deployment != committee.terms().first_roster || !is_on_schedule {
