@@ -181,7 +181,7 @@ echo "The new roster holds from interval $roll_out."
 
 say "Each operator approves the standing file once, and the nodes sign each week's calendar"
 cat >>utility/weeks.toml <<END
-time_zone = "Europe/Brussels"
+time_zone = "UTC"
 first_day = 2027-03-01
 first_interval = $first
 interval_hours = 3
