@@ -106,5 +106,62 @@ The last run met its time limit about 25 s after the last cutoff, while the new 
 Our wrong guess was that 300,000 would fit with room to spare. Making the reports took 99 s, at the same low priority as the pads, and so starved them. At the node whose log we read, the 100,000 new meters' pads took 82 s, and the new epoch's took 97 s
 where it had 50. A node without a meter's pads derives them as the report arrives. We take that to be why acks took 38 s (p99), but the run cannot separate it from the fleet's own lateness of 5.7 s, and it was not repeated with a longer notice.
 
-Production gives the pads three hours, and meters make their own reports, so we expect the target to be met. That is not a measurement. What the failure does show is that nothing holds a handover back for its pads: nodes sign once they have the secrets.
-Still to run: the same with `--notice 4`, and two million on separate machines.
+Production gives the pads three hours, and meters make their own reports, so we expect the target to be met. That is not a measurement. What the failure did show is that nothing held a handover back for its pads: nodes signed once they had the secrets.
+
+## Waiting for the pads
+
+Rows had the same hole, and no notice would have closed it: their pads were begun only one interval before they held, and one run can enrol 2.7 million meters.
+
+| option | why not, or why |
+|---|---|
+| Ask for a longer notice. | The time depends on the roster, the machines and their load, and the notice is fixed at the first ceremony. |
+| Let an adopted change hold only once the nodes are ready. | Meters must know in advance which keys an interval has. It would also take a second agreement. |
+| Vote for a change only with its pads. | A voter that refuses a proposal holds up the totals. |
+| **Sign for a change only with its pads on disk.** | Chosen. Nothing waits but the change, and the history, its formats and the model's rules stay as they were. |
+
+[The guide](../docs/epochs.md#a-change-waits-for-its-pads) has the rules. Each answers one way in which the simple form fails:
+
+| with only "sign once you have the pads" | so |
+|---|---|
+| Five signers may be three honest operators and two liars, and then the two slowest are needed for every ack. Waiting for all seven would give each a veto. | A node waits for the others as long again as its own pads took. That scales with the roster, and needs no setting. |
+| Newcomers give no signature, and those who leave have no pads to wait for. A wholly new committee could be adopted with no node running. | More than `f` unready newcomers are waited for without limit. Only a committee that could not work has so many. |
+| Only an operator's first worker signs. | It waits for its other workers, which it tells when to begin. |
+| An operator whose register lags would begin only at the adoption. | It begins when `f + 1` others say that the rows are confirmed. |
+| The utility could keep nodes deriving for rows that nobody confirms, or fill their disks. | Only a confirmed application is derived for, one at a time, and the last one's cache is erased. |
+| It could replace its application after the nodes had signed, and have them throw the pads away. | A run that is signed for keeps its pads until its interval is settled. |
+| Rows that are adopted meanwhile add to a handover's pads, so a thief could stay ahead for ever. | Readiness names the end of the history, pads already derived are carried over, and rows wait while a handover's are derived. |
+
+Pads for rows are kept for the enrolled meters alone, so 100,000 rows cost a twentieth of a second roster. The simulator's seats come with their pads: it plays the gossip, but not the waiting for slow members.
+Two tests with real nodes fail on the earlier code, where the change was adopted at once. No test covers the bounded wait, or the last three rows of the table.
+
+Two older tests handed over to a committee that had never run, which can no longer happen. Their newcomers now run until the adoption, and are then killed and put back as they were before their first start.
+
+**The failed run, again.** It had the same command, readings and notice. The driver now follows the adoption, and the intervals that this puts in carry no load. It ran once, with its files in memory, on a machine
+that others were using: the load average was 130 to 210 on 32 cores. [Performance](../docs/performance.md#changes-under-load) has the table.
+
+No reading was lost. The nodes took 16 s for the rows' pads, and 42 to 151 s for the new epoch's. The handover came three intervals later than before, and the new keys' first totals took 208 ms, against 251 without changes.
+
+**The record still fails its check,** for another reason. In the new roster's first interval all 300,000 readings were saved, but the totals came 106 s after the cutoff. That roster's pads had been on disk for 49 s.
+For about a minute the nodes hardly ran: even one that had finished all its pads could not answer its own health check in 5 s. An unrelated rehearsal with 2,000 meters had its totals 2 to 4 s late in the same minute, where they
+otherwise took 0.1 s. So we think that the machine was overloaded from outside. But some nodes were still deriving the next epoch's pads then, and the driver was making reports, and this run cannot clear either.
+It was not repeated. Two million on separate machines are still to run.
+
+## The ceiling
+
+A register that the utility feeds could add 2.7 million rows in every interval, until the nodes ran out of memory, and a restart would read the same history again.
+
+| option | why not, or why |
+|---|---|
+| Limit the meters that are enrolled. | A removed meter's rows stay in the history. |
+| Put the limit in the committee's terms. | Raising it would take a ceremony, and it is each operator's own machine that it protects. |
+| Work it out from the machine's memory. | Only the first worker judges rows, and operators would then disagree for reasons that none of them can see. |
+| Let an approval lift it. | The review shows what rows do to privacy, and says nothing of memory. |
+| **A setting, for the rows ever enrolled** | Chosen. Removals are exempt: there is at most one for each enrolment, and a stolen key must always be removable. |
+
+The default lets a pilot grow to the two million meters that a node is sized for, and then replace half of them. A pilot on small machines should set less.
+
+## Three billing periods in the example
+
+A rehearsal's interval stood for a quarter of an hour, so three weeks were 2,016 intervals. [The lab's week](a-week-in-a-minute.md) winds the nodes' clocks on, but the example is there to run the real programs on the real clock.
+A rehearsal's interval may now stand for some hours. A band needs 50 intervals, so the shortest week is 56 of three hours, with one band. With intervals of a second, three weeks end in under four minutes.
+The test plays two, which end while the rotations and the replacement are played.

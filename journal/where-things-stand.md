@@ -60,7 +60,7 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 | bytes from peers into a narrow node, for a reading | 100 | 190 under `phantom`, whose liars push most of them unasked; 60 under `ambush` |
 | wait for a receipt in the sharp burst with two liars, p99 | 35 s | 28.2, 28.7 and 43.7 s |
 | the same from 400 machines: with no faults, and with one liar and one node down | 20 s, 35 s | 25.9 s, 44.9 s |
-| a rotation under load loses no reading | at two million | not shown; at 300,000, with 50 s of notice, 35,964 were told `late` |
+| a rotation under load loses no reading | at two million | not shown; at 300,000 [none is lost now that a change waits for its pads](certified-changes.md#waiting-for-the-pads), but one total was 106 s late on an overloaded machine |
 | useful part of a link of a half, and a quarter, of the size | 70% | 48%, 55% |
 
 [Performance](../docs/performance.md) and [porting](../docs/porting.md) list the aims that were missed.
@@ -76,11 +76,9 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 ## Still open
 
 - **Two liars can make the totals miss the deadline if an honest operator is over 1.2 s away,** each way. [At 1.5 s they took 82 s](timeouts.md#what-is-left) of the 60 allowed.
-- **Nothing holds a handover back until the nodes have their pads.** With a notice far below the default, [that loses readings](certified-changes.md#under-load).
-- The example signs three calendars, but no billing period ends in it.
 - Through relays, the deadline is not expected to hold on [a link of under a fifth of the size](relaying.md#what-is-not-good-yet).
 - A stranger who can overtake meters' datagrams with copies can [delay their receipts](attacking-relays.md#what-is-left), though the readings count.
-- A register that the utility feeds is no safeguard, and [can grow a node without bound](attacking-changes.md#left-as-it-is).
+- A register that the utility feeds is no safeguard, though [a ceiling](certified-changes.md#the-ceiling) now keeps it from growing a node without bound.
 - A new operator that starts after its epoch's first totals sits out. Beside two liars, the totals then wait until it runs `gridsum rejoin`.
 - Five clocks that are wrong alike for over 15 minutes are believed.
 - One campaign run of version 0.2 failed. Through gateways on an overloaded machine, [2,176 readings sent just before the cutoff were told `late`](fault-campaign.md#on-the-final-code). It has since been [traced to waits for a core](late-through-gateways.md), which are now shorter. The run at full size has not been repeated.
