@@ -1,6 +1,6 @@
 """The terms of docs/protocol.md, as formulas on the state. `me` is the operator that judges.
 
-Most have a function of the same name in `crates/core/aggregator/src/reports/table.rs`.
+Most have a function of the same name in `crates/core/aggregator/src/reports/table/mod.rs`.
 """
 
 from .logic import OPERATOR, QUORUM, REPORT, WITNESSES, And, Implies, Not, Or

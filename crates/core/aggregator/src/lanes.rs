@@ -6,9 +6,13 @@ use gridsum_protocol::lane::{Batch, Body, Entry, Head, Slot};
 use gridsum_protocol::{Operator, OperatorSet, Threshold};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+/// Lets this module, and no other, write who has passed, failed or lost a report in the [`Table`].
+pub(crate) struct Owner(());
+
+const OWNER: Owner = Owner(());
+
 /// The batches of all lanes. It records in the [`Table`] who has passed, failed or lost each report.
 pub(crate) struct Lanes {
-    me: Operator,
     threshold: Threshold,
     /// Every batch at hand, followed or not, by the head that it makes.
     batches: BTreeMap<Head, KnownBatch>,
@@ -91,9 +95,8 @@ pub(crate) struct KnownBatch {
 }
 
 impl Lanes {
-    pub fn new(&Context { me, threshold, .. }: &Context) -> Self {
+    pub fn new(&Context { threshold, .. }: &Context) -> Self {
         Self {
-            me,
             threshold,
             batches: BTreeMap::new(),
             lanes: vec![Lane::default(); threshold.size()],
@@ -189,7 +192,7 @@ impl Lanes {
         if table.of(table[key].slot).any(|candidate| candidate.passes.contains(author)) {
             return self.freeze(author);
         }
-        table[key].passes.insert(author);
+        table.add_pass(OWNER, key, author);
         let passes = table[key].passes.len();
         self.certified += usize::from(passes == self.threshold.quorum());
         self.events.push_back(LaneEvent::Passed { author, key, passes: passes as u8 });
@@ -198,11 +201,10 @@ impl Lanes {
 
     /// Records a fail. Only a liar fails a meter twice.
     fn count_fail(&mut self, author: Operator, key: Key, table: &mut Table) {
-        // This operator's own fails are in the table from the moment that it decides on them.
-        if author != self.me && table.has_failed(author, table[key].slot) {
+        if table.has_failed(author, table[key].slot) {
             return self.freeze(author);
         }
-        table[key].fails.insert(author);
+        table.add_fail(OWNER, key, author);
         self.events.push_back(LaneEvent::Failed(key));
         self.freeze_false_failers(key, table);
     }
@@ -212,7 +214,7 @@ impl Lanes {
         if table.has_lost(author, slot) || !table.of(slot).any(|it| it.passes.contains(author)) {
             return self.freeze(author);
         }
-        table.note_lost(author, slot);
+        table.add_loss(OWNER, slot, author);
     }
 
     /// Freezes the lanes that have failed this report, if it is certified.

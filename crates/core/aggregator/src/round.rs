@@ -14,6 +14,7 @@ use crate::reports::{Key, Located, Location, ReportIndex, Table};
 use crate::sync::{Local, RoundState, Synchronizer, may_write_between_ticks};
 use crate::totals::Totals;
 use crate::verify::Verifier;
+use crate::verify::checks::Finding;
 use crate::{
     Action, Arrival, Clock, Context, Done, Event, Handled, Job, Message, Misbehaviour, Origin, Relaying,
 };
@@ -327,14 +328,16 @@ impl Round {
         match outcome {
             Outcome::Received { from, request, reports, signed } => {
                 let fetched =
-                    self.sync.fetcher.take_fetched(from, reports, &signed, &mut self.table, &mut self.cx);
-                self.store(fetched, Origin::Peer);
+                    self.sync.fetcher.take_fetched(from, reports, &signed, &self.table, &mut self.cx);
+                fetched.forged.iter().for_each(|&key| Verifier::note_forged(key, &mut self.table));
+                self.store(fetched.fresh, Origin::Peer);
                 self.with_sync(|sync, local| sync.finish_fetch(request, local));
             }
             Outcome::Verified { findings, accumulator } => {
                 self.totals.accumulators.take_back(accumulator);
                 self.table.prefetch(findings.iter().map(|(key, _)| key.0));
                 for (key, finding) in findings {
+                    Totals::note_verified(key, finding == Finding::Good, &mut self.table);
                     self.verifier.conclude(key, finding, &mut self.table, &mut self.cx);
                     if finding.is_rejection() {
                         self.review(key);
@@ -394,7 +397,10 @@ impl Round {
 
     /// Notes where a report is on disk, now or on replay.
     fn note_stored(&mut self, key: Key, location: Location, origin: Origin, due: bool) {
-        self.table.store(key, location, origin);
+        ReportIndex::note_stored(key, location, &mut self.table);
+        if origin == Origin::Peer {
+            Verifier::note_fetched(key, &mut self.table);
+        }
         self.enqueue(key, due);
     }
 
@@ -408,10 +414,9 @@ impl Round {
 
     /// Forgets a report that the disk did not give back, and asks for it again.
     fn lose(&mut self, &Located { key, location, .. }: &Located) {
-        let candidate = &mut self.table[key];
-        candidate.location.take_if(|current| *current == location);
+        ReportIndex::forget(key, location, &mut self.table);
         // It may have been fetched anew since the job was made; then only the job needs doing again.
-        if candidate.is_stored() {
+        if self.table[key].is_stored() {
             return self.enqueue(key, false);
         }
         self.losses.postpone();

@@ -1,6 +1,6 @@
 //! What the tests of single parts share. None of it needs keys or a committee.
 
-use crate::reports::Location;
+use crate::reports::{Location, ReportIndex};
 use crate::{Action, Clock, Context, Key, Origin, Table, Tuning};
 use gridsum_protocol::lane::{Entry, Scope, Slot};
 use gridsum_protocol::{Hash, Operator, OperatorSet, Threshold, UnixMs};
@@ -23,7 +23,8 @@ pub fn entry(slot: Slot, version: u8) -> Entry {
 
 pub fn store(table: &mut Table, entry: Entry, origin: Origin) -> Key {
     let key = table.intern(&entry);
-    table.store(key, Location::new(key.0, 0), origin);
+    ReportIndex::note_stored(key, Location::new(key.0, 0), table);
+    table[key].signed |= origin == Origin::Peer;
     key
 }
 

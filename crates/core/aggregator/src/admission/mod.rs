@@ -6,6 +6,8 @@
 mod verdict;
 mod waiters;
 
+pub(crate) use waiters::Owner;
+
 use crate::{Action, Arrival, Context, Key, Stage, Table};
 use bytes::Bytes;
 use gridsum_protocol::answer::{Answer, Notice};

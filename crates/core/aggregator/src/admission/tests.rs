@@ -75,7 +75,7 @@ fn a_certificate_earns_an_ack_only_before_the_seal_and_lateness_is_told_only_fro
     assert_eq!(verdicts(Stage::Saving), [saved, None]);
     assert_eq!([Stage::Recovering, Stage::Sealed, Stage::Decided].map(verdicts), [[None; 2]; 3]);
     assert_eq!(verdicts(Stage::Listed), [late, late]);
-    table.inclusion_mut(key).listed = true;
+    table.inclusion_for_test(key).listed = true;
     assert_eq!(final_answer(&entry(0, 1), Stage::Listed, &table, &context()), saved);
 }
 

@@ -9,6 +9,11 @@ use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::lane::{Entry, Slot};
 use std::collections::{BTreeMap, HashMap};
 
+/// Lets this module, and no other, write a report's first waiter in the [`Table`].
+pub(crate) struct Owner(());
+
+const OWNER: Owner = Owner(());
+
 /// The first asker to wait for a known report is kept in that report's candidate, where finding it costs no search. All
 /// other waiters are here.
 #[derive(Default)]
@@ -28,7 +33,7 @@ impl Waiters {
     /// Has an asker wait for the verdict on a report. If too many wait for that meter, the oldest is told to ask again.
     pub fn wait(&mut self, asker: Asker, entry: Entry, table: &mut Table) {
         if let Some(key) = table.find(&entry).filter(|&key| table[key].waiter.is_none()) {
-            table[key].waiter = Some(asker);
+            table.set_waiter(OWNER, key, Some(asker));
             return;
         }
         let extras = self.extras.entry(entry.slot).or_default();
@@ -47,7 +52,7 @@ impl Waiters {
             if let Some(asker) = table[key].waiter
                 && let Some(answer) = final_answer(&table[key].entry(), stage, table, cx)
             {
-                table[key].waiter = None;
+                table.set_waiter(OWNER, key, None);
                 self.answer(asker, answer);
             }
         });

@@ -53,9 +53,6 @@ fn a_lane_that_passes_or_fails_one_meter_twice_is_frozen() {
     let mut rig = Rig::new();
     rig.follow([2], passes(&[entry(0, 1)]));
     rig.follow([2, 3], fails(&[entry(0, 2)]));
-    // Its own fail is in the table before it is in the lane.
-    let own = rig.table.intern(&entry(0, 2));
-    rig.table[own].fails.insert(rig.cx.me);
     rig.follow([1], fails(&[entry(0, 2)]));
     assert!(rig.frozen().is_empty());
     rig.follow([2], passes(&[entry(0, 3)]));

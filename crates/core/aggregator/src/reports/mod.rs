@@ -50,6 +50,18 @@ impl ReportIndex {
         enrolled.map(|(entry, position)| (table.intern(entry), Location::new(chunk, position))).collect()
     }
 
+    /// Notes where a report is on disk.
+    pub fn note_stored(key: Key, location: Location, table: &mut Table) {
+        table.set_location(key, Some(location));
+    }
+
+    /// Forgets a location at which a report could not be read, unless the report has been stored anew since.
+    pub fn forget(key: Key, location: Location, table: &mut Table) {
+        if table[key].location == Some(location) {
+            table.set_location(key, None);
+        }
+    }
+
     /// For each chunk, a bit for each of its reports that is listed. `None` if a listed report is not on disk.
     pub fn listed(&self, table: &Table) -> Option<Vec<u32>> {
         let mut listed = vec![0; self.chunks as usize];

@@ -27,8 +27,8 @@ fn a_logged_report_of_no_meter_is_passed_over() {
 fn auditors_get_every_listed_report_or_none() {
     let (mut log, mut table) = (ReportIndex::default(), Table::new(METERS));
     for (key, place) in log.replay(0, &[entry(0, 1), entry(1, 1), entry(2, 1)], &mut table) {
-        table.store(key, place, Origin::Meter);
-        table.inclusion_mut(key).listed = key != Key(1);
+        ReportIndex::note_stored(key, place, &mut table);
+        table.inclusion_for_test(key).listed = key != Key(1);
     }
     assert_eq!(log.listed(&table), Some(vec![0b101]));
     table[Key(2)].location = None;

@@ -22,6 +22,7 @@ mod scheduler;
 mod statuses;
 
 pub(crate) use lanes::{Backfill, may_write_between_ticks};
+pub(crate) use reports::Owner as FetcherOwner;
 
 use crate::message::{Message, Status};
 use crate::{Action, Context, Handled, Key, Lanes, Misbehaviour, Stage, Table, Task, ensure};

@@ -4,6 +4,7 @@
 //! the certificates that it has. The draft is only a cache: the decision is checked against it for every report,
 //! and each district that differs is drawn again.
 
+use super::OWNER;
 use crate::params::DRAFT_STEP_METERS;
 use crate::{Key, SliceRoster, Table};
 use gridsum_protocol::lane::Slot;
@@ -72,7 +73,7 @@ impl Draft {
             // Only more than `f` faults can give a meter two such reports. Even then, everyone picks the same.
             let winner =
                 table.keys_of(slot).filter(|&key| certified(table, key)).min_by_key(|&key| &table[key].id);
-            table.update(slot, |table, key| table.inclusion_mut(key).listed = Some(key) == winner);
+            table.update(slot, |table, key| table.inclusion_mut(OWNER, key).listed = Some(key) == winner);
             if let Some(key) = winner {
                 district.entries.push(Listed { meter: roster.meter(slot).meter, report: table[key].id });
                 district.shift += roster.meter(slot).class.shift();

@@ -26,6 +26,11 @@ use reconciliation::Reconciliation;
 use recount::Recount;
 use std::sync::Arc;
 
+/// Lets this module, and no other, write whether a report is summed and listed in the [`Table`].
+pub(crate) struct Owner(());
+
+const OWNER: Owner = Owner(());
+
 /// The steps come in this order: `accumulators` hold the running sums, `draft` becomes the list, `reconciliation` makes
 /// the sums match it, the `tally` goes to the lead worker, and its `opening` makes the totals.
 pub(crate) struct Totals {
@@ -71,6 +76,11 @@ impl Totals {
         self.opening.as_mut().ok_or(Misbehaviour::Misdirected)
     }
 
+    /// Hears that a job has verified a report. If it was good, the job has added it to the running sums.
+    pub fn note_verified(key: Key, is_good: bool, table: &mut Table) {
+        table.inclusion_mut(OWNER, key).summed = is_good;
+    }
+
     /// Hears of a pass that an earlier run wrote in this operator's lane. Its report is to be summed again.
     pub fn note_old_pass(&mut self, key: Key, table: &Table) {
         if let Some(location) = table[key].location {
@@ -89,7 +99,7 @@ impl Totals {
         self.accumulators.take_back(accumulator);
         for key in summed {
             assert!(
-                !std::mem::replace(&mut table.inclusion_mut(key).summed, true),
+                !std::mem::replace(&mut table.inclusion_mut(OWNER, key).summed, true),
                 "a report is summed once"
             );
         }

@@ -1,6 +1,6 @@
 //! Correcting the running sums until they cover exactly the inclusion list.
 
-use super::{Accumulator, Sum};
+use super::{Accumulator, OWNER, Sum};
 use crate::message::{DistrictTally, Tally};
 use crate::params::JOB_REPORTS;
 use crate::reports::{Inclusion, Key, Table};
@@ -57,7 +57,7 @@ impl Reconciliation {
     ) -> u64 {
         let before = self.mismatched;
         for (key, weight) in weights {
-            let (slot, inclusion) = (table[key].slot, table.inclusion_mut(key));
+            let (slot, inclusion) = (table[key].slot, table.inclusion_mut(OWNER, key));
             let Some(weight) = weight.filter(|_| inclusion.disagree()) else { continue };
             let sum = &mut self.sums[roster.district_of(slot)];
             if inclusion.listed {
@@ -75,7 +75,7 @@ impl Reconciliation {
     pub fn restart_if_uncorrectable(&mut self, key: Key, table: &mut Table) {
         if is_uncorrectable(key, table) {
             self.sums.fill(Sum::default());
-            table.keys().for_each(|key| table.inclusion_mut(key).summed = false);
+            table.keys().for_each(|key| table.inclusion_mut(OWNER, key).summed = false);
             self.plan(table);
         }
     }

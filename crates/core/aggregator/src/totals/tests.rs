@@ -23,7 +23,7 @@ fn reconciled_sum(lost: Option<Key>) -> [[u8; 32]; 2] {
     let (roster, mut table) = (roster(), Table::new(METERS));
     for slot in 0..3 {
         let key = store(&mut table, entry(slot, 1), Origin::Meter);
-        table.inclusion_mut(key).summed = slot < 2;
+        table.inclusion_for_test(key).summed = slot < 2;
     }
     let (list, shifts) = Draft::new(roster.clone()).finish(&mut table, |key| matches!(key.0, 1 | 2));
     lost.into_iter().for_each(|key| table[key].location = None);

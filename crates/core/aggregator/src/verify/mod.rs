@@ -14,6 +14,11 @@ use line::Standing;
 use queue::{Echo, VerificationQueue};
 use std::collections::VecDeque;
 
+/// Lets this module, and no other, write how far a report has been verified in the [`Table`].
+pub(crate) struct Owner(());
+
+const OWNER: Owner = Owner(());
+
 pub(crate) struct Verifier {
     queue: VerificationQueue,
     /// The reports that have been deferred, some of which no longer are.
@@ -60,7 +65,7 @@ impl Verifier {
     pub fn enqueue(&mut self, key: Key, due: bool, table: &mut Table, cx: &Context) {
         if table.needs_verifying(key) {
             let due = due && !table.has_passed(table[key].slot);
-            if due && !std::mem::replace(&mut table[key].due, true) {
+            if due && !table.set_due(OWNER, key, true) {
                 self.backlog += 1;
             }
             self.queue.push(cx.now(), key, table);
@@ -74,7 +79,7 @@ impl Verifier {
     /// nothing would be certified until the links had carried everything.
     pub fn defer(&mut self, key: Key, table: &mut Table) {
         if table[key].verification == Verification::None && table[key].passes.is_empty() {
-            table[key].verification = Verification::Deferred;
+            table.set_verification(OWNER, key, Verification::Deferred);
             self.deferred.push(key);
         }
     }
@@ -88,7 +93,7 @@ impl Verifier {
 
     /// The lane need no longer wait for this report to be verified.
     pub fn excuse(&mut self, key: Key, table: &mut Table) {
-        self.backlog -= usize::from(std::mem::take(&mut table[key].due));
+        self.backlog -= usize::from(table.set_due(OWNER, key, false));
     }
 
     /// Hears how many entries this operator's lane has, and how many of them `f + 1` peers have followed.
@@ -108,10 +113,19 @@ impl Verifier {
         Some(Checks { reports: table.locate(keys), proofs, outlook })
     }
 
+    /// Hears that a report has come from a peer, and that its signature has been checked and is good.
+    pub fn note_fetched(key: Key, table: &mut Table) {
+        table.set_signed(OWNER, key);
+    }
+
+    /// Hears that a report has come from a peer with a bad signature, so that it is not asked for again.
+    pub fn note_forged(key: Key, table: &mut Table) {
+        table.set_verification(OWNER, key, Verification::Forged);
+    }
+
     /// Takes what a job found.
     pub fn conclude(&mut self, key: Key, finding: Finding, table: &mut Table, cx: &mut Context) {
-        table[key].verification = Verification::None;
-        table.inclusion_mut(key).summed = finding == Finding::Good;
+        table.set_verification(OWNER, key, Verification::None);
         if matches!(finding, Finding::Good | Finding::Bad) {
             self.note_signed(key, table, cx);
         }
@@ -119,7 +133,7 @@ impl Verifier {
             Finding::Unreadable => {}
             Finding::Forged => {
                 cx.counters.forged += 1;
-                table[key].verification = Verification::Forged;
+                table.set_verification(OWNER, key, Verification::Forged);
                 self.excuse(key, table);
             }
             Finding::Good if table.has_passed(table[key].slot) => {}
@@ -130,7 +144,7 @@ impl Verifier {
             Finding::Bad => {
                 self.bad += 1;
                 cx.counters.invalid += 1;
-                table[key].verification = Verification::Bad;
+                table.set_verification(OWNER, key, Verification::Bad);
                 self.excuse(key, table);
                 self.fail_if_passed(key, table, cx.me);
             }
@@ -182,14 +196,14 @@ impl Verifier {
     pub fn resume(key: Key, table: &mut Table) -> bool {
         let was_deferred = table[key].verification == Verification::Deferred;
         if was_deferred {
-            table[key].verification = Verification::None;
+            table.set_verification(OWNER, key, Verification::None);
         }
         was_deferred
     }
 
     fn note_signed(&mut self, key: Key, table: &mut Table, cx: &mut Context) {
         // What the log replays was exposed the first time.
-        if !std::mem::replace(&mut table[key].signed, true) && cx.clock.is_running() {
+        if !table.set_signed(OWNER, key) && cx.clock.is_running() {
             self.expose_conflict(key, table, cx);
         }
     }
@@ -197,7 +211,7 @@ impl Verifier {
     /// Uses this operator's one pass for a meter. Its other reports then need no verifying: every peer will see
     /// this pass, fetch the report, and so have the conflict that settles them.
     fn choose(&mut self, key: Key, table: &mut Table) {
-        table[key].verification = Verification::Passed;
+        table.set_verification(OWNER, key, Verification::Passed);
         table.update(table[key].slot, |table, key| self.excuse(key, table));
     }
 
@@ -210,7 +224,7 @@ impl Verifier {
             && table.may_fail_or_lose(me, candidate.slot)
         {
             self.fails.push(candidate.entry());
-            table[key].fails.insert(me);
+            table.set_verification(OWNER, key, Verification::Failed);
         }
     }
 }

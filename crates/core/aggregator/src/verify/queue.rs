@@ -10,6 +10,7 @@
 //!
 //! Waiting saves work, and after the cutoff the totals are waiting. From then on the line only orders the work.
 
+use super::OWNER;
 use super::line::{Lines, Standing};
 use crate::params::{ECHO_MS_MAX, JOB_REPORTS, SLACK_MS_MAX, SLACK_PARTS};
 use crate::{Key, Table, Tuning, Uptime, Verification};
@@ -161,7 +162,7 @@ impl Turns {
             for _ in 0..count {
                 let Some((key, _)) = turn.waiting.pop_front_if(|_| keys.len() < JOB_REPORTS) else { break };
                 if wanted(table, key) {
-                    table[key].verification = Verification::Pending;
+                    table.set_verification(OWNER, key, Verification::Pending);
                     keys.push(key);
                 }
             }

@@ -7,12 +7,17 @@ use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, Message};
 use crate::params::DEBT_SHARE;
 use crate::sync::RoundState;
 use crate::sync::scheduler::{Ask, Scheduler};
-use crate::{Context, Key, Misbehaviour, Stage, Table, Task, Verification};
+use crate::{Context, Key, Misbehaviour, Stage, Table, Task};
 use bytes::Bytes;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
 use gridsum_protocol::{Operator, OperatorSet, Threshold};
 use std::collections::BTreeMap;
+
+/// Lets this module, and no other, write whether a report has been asked for in the [`Table`].
+pub(crate) struct Owner(());
+
+const OWNER: Owner = Owner(());
 
 pub(crate) struct ReportFetcher {
     /// By operator, the reports to ask it for.
@@ -21,6 +26,14 @@ pub(crate) struct ReportFetcher {
     /// asked for nothing more.
     distrusted: OperatorSet,
     congestion: CongestionDetector,
+}
+
+/// What a reply has brought.
+pub(crate) struct Fetched {
+    /// The reports that are to be stored.
+    pub fresh: Vec<(Key, Bytes)>,
+    /// The reports that turn out not to be signed by their meters. An id covers the signature, so no better copy exists.
+    pub forged: Vec<Key>,
 }
 
 impl ReportFetcher {
@@ -47,31 +60,31 @@ impl ReportFetcher {
         }
     }
 
-    /// Picks from a checked reply the reports that are to be stored. `signed` says which of them their meters signed.
+    /// Picks from a checked reply the reports that were lacking. `signed` says which of them their meters signed.
     pub fn take_fetched(
         &mut self,
         from: Operator,
         reports: Vec<(Slot, Report)>,
         signed: &[bool],
-        table: &mut Table,
+        table: &Table,
         cx: &mut Context,
-    ) -> Vec<(Key, Bytes)> {
+    ) -> Fetched {
         if signed.contains(&false) {
             self.distrusted.insert(from);
             cx.blame(Misbehaviour::ForgedReport);
         }
-        let mut fresh = BTreeMap::new();
+        let (mut fresh, mut forged) = (BTreeMap::new(), Vec::new());
         for ((slot, report), &signed) in reports.into_iter().zip(signed) {
             let key = table.find(&Entry { slot, id: report.id() }).filter(|&key| table[key].is_lacking());
             match key {
                 Some(key) if signed => drop(fresh.insert(key, report.bytes().clone())),
-                Some(key) => table[key].verification = Verification::Forged,
+                Some(key) => forged.push(key),
                 None => {}
             }
         }
         cx.counters.fetched += fresh.len() as u64;
         self.congestion.note(fresh.len(), 0);
-        fresh.into_iter().collect()
+        Fetched { fresh: fresh.into_iter().collect(), forged }
     }
 
     /// Notes the reports that meters have just brought.
@@ -157,7 +170,7 @@ impl ReportFetcher {
                 if keys.is_empty() {
                     break;
                 }
-                keys.iter().for_each(|&key| table[key].asked = true);
+                keys.iter().for_each(|&key| table.set_asked(OWNER, key, true));
                 let entries = keys.iter().map(|&key| table[key].entry()).collect();
                 let (bytes, ask) = (keys.len() * REPORT_BYTES_MAX, Ask::Reports(keys));
                 scheduler.send(peer, ask, bytes, cx, |request| Message::Fetch { request, entries });
@@ -174,7 +187,7 @@ impl ReportFetcher {
         table: &mut Table,
         cx: &Context,
     ) {
-        keys.iter().for_each(|&key| table[key].asked = false);
+        keys.iter().for_each(|&key| table.set_asked(OWNER, key, false));
         let needed = keys.into_iter().filter(|&key| is_needed(key, state, table, cx.me));
         self.wanted[peer.index()].retry(cx.now() + cx.tuning.retry_ms, needed);
     }

@@ -8,6 +8,6 @@ mod fetcher;
 mod server;
 mod wanted;
 
-pub(crate) use fetcher::ReportFetcher;
 pub(super) use fetcher::accept_reply;
+pub(crate) use fetcher::{Owner, ReportFetcher};
 pub(super) use server::ReportServer;

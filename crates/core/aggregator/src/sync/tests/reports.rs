@@ -84,7 +84,7 @@ fn once_there_is_a_list_only_its_reports_are_fetched() {
     let mut rig = Rig { is_admitting: false, stage: Stage::Listed, ..Rig::new() };
     rig.hear_lane(&branch(7, [passes(0..3, 1)]));
     let stored = store(&mut rig.table, entry(0, 1), Origin::Meter);
-    [stored, Key(1)].into_iter().for_each(|key| rig.table.inclusion_mut(key).listed = true);
+    [stored, Key(1)].into_iter().for_each(|key| rig.table.inclusion_for_test(key).listed = true);
     assert_eq!(fetches(rig.run_to(0)), [1]);
 }
 

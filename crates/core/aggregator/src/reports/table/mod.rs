@@ -1,11 +1,13 @@
-//! All that a round knows about each report that it has heard of.
+//! All that a round knows about each report that it has heard of. `writing.rs` says which part may change what.
+
+mod writing;
 
 use super::Location;
-use crate::{Asker, Origin};
+use crate::Asker;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::{Hash, Operator, OperatorSet, Threshold};
 use std::num::NonZeroU32;
-use std::ops::{Index, IndexMut};
+use std::ops::Index;
 
 /// Names a [`Candidate`] in four bytes, where an [`Entry`] takes 36.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,7 +78,8 @@ impl Candidate {
 
     /// An honest operator found it bad. Then at most `f` shares fit, and no quorum can ever pass it.
     pub fn is_invalid(&self, threshold: Threshold) -> bool {
-        self.verification == Verification::Bad || self.fails.len() >= threshold.witnesses()
+        matches!(self.verification, Verification::Bad | Verification::Failed)
+            || self.fails.len() >= threshold.witnesses()
     }
 }
 
@@ -109,6 +112,8 @@ pub(crate) enum Verification {
     Passed,
     /// A bad proof or share.
     Bad,
+    /// Bad, and chosen as this meter's one fail.
+    Failed,
     /// Its meter did not sign it.
     Forged,
 }
@@ -151,12 +156,6 @@ impl Table {
         self.stored
     }
 
-    /// Notes where a report is on disk.
-    pub fn store(&mut self, key: Key, location: Location, origin: Origin) {
-        self[key].signed |= origin == Origin::Peer;
-        self.stored += usize::from(self[key].location.replace(location).is_none());
-    }
-
     /// Where those of these candidates are that are stored.
     pub fn locate(&self, keys: impl IntoIterator<Item = Key>) -> Vec<Located> {
         let located = |key: Key| {
@@ -197,10 +196,6 @@ impl Table {
         self.inclusions[key.0 as usize]
     }
 
-    pub fn inclusion_mut(&mut self, key: Key) -> &mut Inclusion {
-        &mut self.inclusions[key.0 as usize]
-    }
-
     pub fn find(&self, entry: &Entry) -> Option<Key> {
         self.keys_of(entry.slot).find(|&key| self[key].id == entry.id)
     }
@@ -216,13 +211,13 @@ impl Table {
         }
         let candidate = Candidate { id: entry.id, slot: entry.slot, known: true, ..Candidate::default() };
         let Some(last) = self.keys_of(entry.slot).last() else {
-            self[Key(entry.slot)] = candidate;
+            *self.row_mut(Key(entry.slot)) = candidate;
             return Key(entry.slot);
         };
         let key = Key(self.len() as u32);
         self.others.push(candidate);
         self.inclusions.push(Inclusion::default());
-        self[last].next = NonZeroU32::new(key.0);
+        self.row_mut(last).next = NonZeroU32::new(key.0);
         key
     }
 
@@ -261,7 +256,7 @@ impl Table {
         self.of(slot).any(|candidate| candidate.verification == Verification::Passed)
     }
 
-    /// Whether an operator has used its one fail for the meter.
+    /// Whether a lane has used its one fail for the meter.
     pub fn has_failed(&self, operator: Operator, slot: Slot) -> bool {
         self.of(slot).any(|candidate| candidate.fails.contains(operator))
     }
@@ -271,16 +266,11 @@ impl Table {
         self.losses.get(slot as usize).is_some_and(|authors| authors.contains(operator))
     }
 
-    /// Notes such a declaration. The caller has checked that the slot exists.
-    pub fn note_lost(&mut self, operator: Operator, slot: Slot) {
-        self.losses.resize(self.meters, OperatorSet::default());
-        self.losses[slot as usize].insert(operator);
-    }
-
-    /// Whether an operator may still fail a report of the meter, or declare its pass lost. A lane has room for only
+    /// Whether this operator, `me`, may still fail a report of the meter, or declare its pass lost. A lane has room for only
     /// one of the two, and only a meter that signs two reports can give cause for both.
-    pub fn may_fail_or_lose(&self, operator: Operator, slot: Slot) -> bool {
-        !self.has_failed(operator, slot) && !self.has_lost(operator, slot)
+    pub fn may_fail_or_lose(&self, me: Operator, slot: Slot) -> bool {
+        let has_chosen_a_fail = self.of(slot).any(|candidate| candidate.verification == Verification::Failed);
+        !has_chosen_a_fail && !self.has_failed(me, slot) && !self.has_lost(me, slot)
     }
 
     /// Whether a stored report is still to be verified. Once another report of its meter has been passed here, only its
@@ -297,7 +287,9 @@ impl Table {
     /// With two that the meter signed, every pass of that meter is settled here. Peers need two as well. They get their
     /// second from this operator, `me`, once its lane has passed or failed one.
     pub fn has_enough(&self, slot: Slot, me: Operator) -> bool {
-        let mentioned = |it: &Candidate| it.verification == Verification::Passed || it.fails.contains(me);
+        let mentioned = |it: &Candidate| {
+            matches!(it.verification, Verification::Passed | Verification::Failed) || it.fails.contains(me)
+        };
         self.has_conflict(slot) && self.of(slot).any(mentioned)
     }
 
@@ -315,6 +307,13 @@ impl Table {
             || self.has_conflict(candidate.slot)
             || self.has_lost(author, candidate.slot)
     }
+
+    fn row_mut(&mut self, key: Key) -> &mut Candidate {
+        match (key.0 as usize).checked_sub(self.meters) {
+            None => &mut self.firsts[key.0 as usize],
+            Some(index) => &mut self.others[index],
+        }
+    }
 }
 
 impl Index<Key> for Table {
@@ -324,15 +323,6 @@ impl Index<Key> for Table {
         match (key.0 as usize).checked_sub(self.meters) {
             None => &self.firsts[key.0 as usize],
             Some(index) => &self.others[index],
-        }
-    }
-}
-
-impl IndexMut<Key> for Table {
-    fn index_mut(&mut self, key: Key) -> &mut Candidate {
-        match (key.0 as usize).checked_sub(self.meters) {
-            None => &mut self.firsts[key.0 as usize],
-            Some(index) => &mut self.others[index],
         }
     }
 }
