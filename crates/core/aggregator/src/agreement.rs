@@ -159,6 +159,11 @@ impl Agreement {
     /// Writes down a proposal. This is done only for those that the engine names, so liars cannot fill the disk with
     /// them.
     pub fn adopt(&mut self, proposal: Proposal, backfill: &mut Backfill, lanes: &Lanes, cx: &mut Context) {
+        assert_eq!(
+            proposal.seals.len(),
+            cx.threshold.quorum(),
+            "decision_has_a_quorum: a vote is for `2f + 1` seals"
+        );
         cx.record(Record::Proposed(proposal.clone()));
         self.keep(proposal, backfill, lanes, cx);
     }

@@ -279,6 +279,10 @@ impl Lanes {
             reached
                 .extend(self.branch(head).take_while(|(head, _)| seen.insert(*head)).map(|(_, batch)| batch));
         }
+        assert!(
+            reached.iter().all(|batch| batch.previous.batches == 0 || seen.contains(&batch.previous)),
+            "decision_covers_its_seals: the list is drawn up only from whole branches"
+        );
         self.intern_certified_unfollowed(&reached, table);
         let mut passers = vec![OperatorSet::default(); table.len()];
         for batch in reached {

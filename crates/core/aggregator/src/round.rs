@@ -151,6 +151,7 @@ impl Round {
         self.advance_vote();
         self.advance_totals();
         self.with_sync(Synchronizer::request);
+        self.assert_stage_matches_lane();
     }
 
     /// Says that the clock has been stepped since the last event, so that timers do not take the step for time passed.
@@ -444,6 +445,17 @@ impl Round {
     /// Signs the next batch of this operator's lane, and sends it.
     fn append(&mut self, body: Body) {
         assert_ne!(self.stage, Stage::Recovering, "an old disk would fork the lane");
+        match body {
+            Body::End => assert!(
+                !self.admission.is_open() && self.verifier.has_attested_all(),
+                "on_time_is_passed_before_the_end: all that was admitted is verified, and in the lane"
+            ),
+            Body::Seal(_) => assert!(
+                self.own_lane().has_ended() && !self.own_lane().sealed,
+                "seal_reaches_what_was_followed: an operator seals once, after its end"
+            ),
+            Body::Attested { .. } | Body::Lost(_) => {}
+        }
         let batch = self.lanes.append(body, &self.seat.secrets.signing, &mut self.table, &mut self.cx);
         self.sync.announce(batch, self.state(), &mut self.cx);
         self.dispatch_lane_events();
@@ -538,6 +550,20 @@ impl Round {
             && self.admission.is_open()
             && !self.cx.clock.is_near_cutoff(SHORT_TICKS_LEAD_MS);
         self.cx.tick_ms = if may_relax { relaxed_tick_ms } else { tick_ms };
+    }
+
+    /// Between events, the stage and admission are never behind what this operator's own lane says. The names in the
+    /// messages of these assertions, here and in the parts, are those of the model in `formal/model`.
+    fn assert_stage_matches_lane(&self) {
+        let lane = self.own_lane();
+        assert!(
+            !(lane.sealed && self.stage == Stage::Saving),
+            "ack_is_under_the_seal: no ack follows the seal"
+        );
+        assert!(
+            !(lane.has_ended() && self.admission.is_open()),
+            "ended_is_closed: nothing is admitted after the end"
+        );
     }
 
     fn enter(&mut self, stage: Stage) {

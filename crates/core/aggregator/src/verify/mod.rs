@@ -56,6 +56,11 @@ impl Verifier {
         self.backlog
     }
 
+    /// Whether every report that is due has been verified, and what was found has been handed to the lane.
+    pub fn has_attested_all(&self) -> bool {
+        self.backlog == 0 && self.passes.is_empty() && self.fails.is_empty()
+    }
+
     /// Where this operator stands in the line for a meter.
     pub fn standing(&self, slot: Slot) -> Standing {
         self.queue.standing(slot)
@@ -105,6 +110,10 @@ impl Verifier {
     /// The checks for one job, if any are due. Unless it is `patient`, no proof waits for peers to check it.
     pub fn next_checks(&mut self, patient: bool, table: &mut Table, cx: &mut Context) -> Option<Checks> {
         let (keys, proofs) = self.queue.take(cx.now(), patient, table, &cx.tuning)?;
+        assert!(
+            proofs || keys.iter().all(|&key| table[key].passes.len() >= cx.threshold.witnesses()),
+            "chosen_is_sound: a proof is skipped only if an honest operator has passed the report"
+        );
         let outlook = Outlook::after(self.proofs, self.bad);
         if proofs {
             self.proofs += keys.len() as u64;
@@ -211,6 +220,10 @@ impl Verifier {
     /// Uses this operator's one pass for a meter. Its other reports then need no verifying: every peer will see
     /// this pass, fetch the report, and so have the conflict that settles them.
     fn choose(&mut self, key: Key, table: &mut Table) {
+        assert!(
+            table[key].verification == Verification::Passed || !table.has_passed(table[key].slot),
+            "one_choice_a_meter: an operator passes one report of a meter"
+        );
         table.set_verification(OWNER, key, Verification::Passed);
         table.update(table[key].slot, |table, key| self.excuse(key, table));
     }

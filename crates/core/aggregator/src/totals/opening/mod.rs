@@ -157,6 +157,7 @@ impl Opening {
 
     /// Works out which sets may be opened, and sends all peers this operator's share of each.
     fn begin(&mut self, cx: &mut Context) {
+        assert!(self.sets.is_none(), "an operator releases one set of shares in an interval");
         let Some((statements, sets)) = self.group() else { return };
         let (seat, witnesses) = (&self.seat, cx.threshold.witnesses());
         let commitments = sets.iter().map(|set| set.sum.commitments.encode(witnesses)).collect();
