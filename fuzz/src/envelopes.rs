@@ -49,7 +49,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (Forwarded::Question(report.header().meter, report.id()), ticket),
     ];
     let groups = vec![ForwardedGroup { serial: Some(1), members }];
-    let (root, verdict, signature) = (report.id(), Verdict::Saved, seat.secrets.signing.sign(&report.id()));
+    let (root, verdict, signature) =
+        (report.id().into(), Verdict::Saved, seat.secrets.signing.sign(&report.id().into()));
     let signed = GroupSignature { serial: 1, interval: 0, count: 2, root, verdict, members: 3, signature };
     let others = [
         Envelope::Relay(RelayMessage::Forward(Forward { number: 1, interval: 0, groups })),

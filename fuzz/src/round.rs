@@ -13,7 +13,7 @@ use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head, Proposal};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::sums::PartialSums;
-use gridsum_protocol::{Hash, Operator, OperatorSet, wire};
+use gridsum_protocol::{Operator, OperatorSet, ReportId, wire};
 use rand_core::{Rng, SeedableRng};
 
 const MOVES_MAX: usize = 100;
@@ -259,7 +259,7 @@ impl Play {
             }
             Lie::Echo(number) => pick(&self.stage.overheard, number)?,
             Lie::Short { count, salt, flip } => {
-                let passes = (0..count.into()).map(|slot| Entry { slot, id: Hash([salt; 32]) }).collect();
+                let passes = (0..count.into()).map(|slot| Entry { slot, id: ReportId([salt; 32]) }).collect();
                 let body = Body::Attested { passes, fails: Vec::new() };
                 let (batch, _) = Batch::sign(&scope, liar, tip(liar, 0), body, key);
                 let mut bytes = wire::encode(&Message::announcing(&batch));
@@ -275,7 +275,7 @@ impl Play {
                 gaps: vec![positions.map(u16::from).into()],
             },
             Lie::Ids { request, count, salt } => {
-                Message::Ids { request: (request % 8).into(), ids: vec![Hash([salt; 32]); count.into()] }
+                Message::Ids { request: (request % 8).into(), ids: vec![ReportId([salt; 32]); count.into()] }
             }
         })
     }
@@ -298,7 +298,7 @@ impl Play {
         assert!(stage.nodes.iter().all(|node| node.totals.as_ref().unwrap().statements == totals.statements));
         assert!(list.matches(totals, 0));
         let is_listed =
-            |id: &Hash| list.districts().iter().flat_map(|d| &d.1).any(|entry| entry.report == *id);
+            |id: &ReportId| list.districts().iter().flat_map(|d| &d.1).any(|entry| entry.report == *id);
         // The liars add their own acks, or rejections, to those of honest operators.
         for ((id, verdict), operators) in &stage.verdicts {
             match verdict {

@@ -10,7 +10,7 @@ use gridsum_protocol::list::List;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::upload::Upload;
-use gridsum_protocol::{Hash, Operator, OperatorSet};
+use gridsum_protocol::{Operator, OperatorSet, ProposalDigest, ReportId};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use std::collections::{BTreeMap, VecDeque};
@@ -28,12 +28,12 @@ pub struct Stage {
     pub overheard: Vec<Message>,
     pub evidence: Vec<Evidence>,
     /// Who has given which report which verdict.
-    pub verdicts: BTreeMap<(Hash, Verdict), OperatorSet>,
+    pub verdicts: BTreeMap<(ReportId, Verdict), OperatorSet>,
     /// What the engine is voting on, and who has approved it.
-    pub ballot: Option<(Hash, OperatorSet)>,
-    pub decision: Option<Hash>,
+    pub ballot: Option<(ProposalDigest, OperatorSet)>,
+    pub decision: Option<ProposalDigest>,
     now: u64,
-    uploads: Vec<Vec<Hash>>,
+    uploads: Vec<Vec<ReportId>>,
 }
 
 pub struct Node {
@@ -74,7 +74,14 @@ impl Stage {
             let report = report?;
             let entry = Entry { slot: seat.screen(0, report.header()).ok()?, id: report.id() };
             let (asker, report) = (Asker::new(request, position), Some(report.bytes().clone()));
-            Some(Arrival { asker, entry, report, on_time: self.now <= CUTOFF_MS, waits: true, relaying: None })
+            Some(Arrival {
+                asker,
+                entry,
+                report,
+                on_time: self.now <= CUTOFF_MS,
+                waits: true,
+                relaying: None,
+            })
         };
         let arrivals = upload.reports.into_iter().zip(0..).filter_map(arrival).collect();
         self.tell(to, Event::Arrived(arrivals, 0));

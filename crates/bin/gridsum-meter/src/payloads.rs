@@ -68,7 +68,7 @@ pub fn request(RequestArgs { reading, wh, operator, relay, out }: RequestArgs) -
             let worker = worker.with_context(|| format!("the committee has no operator {operator}"))?;
             println!("{}", coap_url(&worker.url)?);
             let counter = counter_at(committee.schedule(), interval, now);
-            let ticketed = if relay { parcel.digest() } else { parcel.id() };
+            let ticketed = if relay { parcel.digest() } else { parcel.id().into() };
             let ticketed = if is_poll { poll_digest(interval, &ticketed) } else { ticketed };
             let ticket = posted.ticket_keys[operator.index()].ticket(&ticketed, counter);
             let credential = Credential { counter, ticket };

@@ -7,7 +7,7 @@ use crate::{Action, Context, Decision, Handled, Message, Misbehaviour, Record, e
 use bytes::Bytes;
 use gridsum_protocol::keys::Signature;
 use gridsum_protocol::lane::{Batch, Head, Proposal};
-use gridsum_protocol::{Hash, Operator, OperatorSet, UnixMs};
+use gridsum_protocol::{Hash, Operator, OperatorSet, ProposalDigest, UnixMs};
 use std::collections::BTreeMap;
 
 /// This round's side of consensus. The engine itself is outside the round, and knows proposals only by their digests.
@@ -22,9 +22,9 @@ pub(crate) struct Agreement {
     /// The leaders that the engine has been told to refuse.
     deposed: OperatorSet,
     /// Proposals on disk, each with the heads of its seals.
-    proposals: BTreeMap<Hash, (Proposal, Vec<Head>)>,
+    proposals: BTreeMap<ProposalDigest, (Proposal, Vec<Head>)>,
     /// The proposal on which the engine awaits an opinion. It asks about one at a time.
-    examining: Option<Hash>,
+    examining: Option<ProposalDigest>,
 }
 
 impl Agreement {
@@ -60,7 +60,7 @@ impl Agreement {
         self.decision.as_ref()
     }
 
-    pub fn proposal(&self, digest: &Hash) -> Option<&Proposal> {
+    pub fn proposal(&self, digest: &ProposalDigest) -> Option<&Proposal> {
         self.proposals.get(digest).map(|(proposal, _)| proposal)
     }
 
@@ -70,7 +70,7 @@ impl Agreement {
     }
 
     /// The proposal that matters now, if it is not at hand.
-    pub fn wanted(&self) -> Option<Hash> {
+    pub fn wanted(&self) -> Option<ProposalDigest> {
         let digest = self.decision.as_ref().map(|decision| decision.proposal).or(self.examining);
         digest.filter(|digest| !self.proposals.contains_key(digest))
     }
@@ -125,7 +125,7 @@ impl Agreement {
 
     /// Notes that the engine awaits an opinion on this proposal. [`Self::advance`] gives it, once the proposal is
     /// resolved.
-    pub fn examine(&mut self, digest: Hash) {
+    pub fn examine(&mut self, digest: ProposalDigest) {
         self.examining = Some(digest);
     }
 
@@ -176,7 +176,7 @@ impl Agreement {
     }
 
     /// A proposal, if it and every batch that it reaches are at hand.
-    fn resolved(&self, digest: &Hash, backfill: &Backfill) -> Option<&Proposal> {
+    fn resolved(&self, digest: &ProposalDigest, backfill: &Backfill) -> Option<&Proposal> {
         let (proposal, seals) = self.proposals.get(digest)?;
         seals.iter().all(|seal| backfill.is_resolved(seal)).then_some(proposal)
     }
@@ -305,7 +305,7 @@ mod tests {
     #[test]
     fn a_decision_from_the_log_is_final() {
         let (mut agreement, mut cx) = (Agreement::default(), context());
-        let decision = |byte| Decision { proposal: Hash([byte; 32]), certificate: Bytes::new() };
+        let decision = |byte| Decision { proposal: ProposalDigest([byte; 32]), certificate: Bytes::new() };
         agreement.restore(decision(1));
         agreement.decide(decision(2), &mut cx);
         assert_eq!(agreement.decision(), Some(&decision(1)));

@@ -8,7 +8,7 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::{Batch, Entry, Proposal};
 use gridsum_protocol::list::List;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Hash, Operator, Slice, UnixMs};
+use gridsum_protocol::{Hash, Operator, ProposalDigest, Slice, UnixMs};
 use std::num::NonZeroU16;
 use std::sync::Arc;
 
@@ -27,7 +27,7 @@ pub enum Event {
     /// The engine wants a proposal from this operator. The reply is [`Action::Propose`].
     Lead,
     /// The engine wants a vote on this proposal. The reply, if there ever is one, is [`Action::Approve`].
-    Examine(Hash),
+    Examine(ProposalDigest),
     /// The engine has finalized a proposal, or has checked a peer's certificate.
     Decided(Decision),
     /// A person has commanded this operator to seal without waiting for lanes to settle. It is ignored unless the
@@ -114,9 +114,9 @@ pub enum Action {
     /// Start the engine for this interval: there is something to decide on.
     StartEngine,
     /// Reply to [`Event::Lead`].
-    Propose(Hash),
+    Propose(ProposalDigest),
     /// Reply to [`Event::Examine`].
-    Approve(Hash),
+    Approve(ProposalDigest),
     /// This peer has been caught cheating, so the engine is to refuse its proposals unseen.
     Depose(Peer),
     /// Have the engine check a peer's certificate, and report [`Event::Decided`] if it holds.
@@ -159,7 +159,7 @@ pub enum Record {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Decision {
     /// The digest of the proposal.
-    pub proposal: Hash,
+    pub proposal: ProposalDigest,
     /// The engine's proof, which convinces a peer that missed the vote.
     pub certificate: Bytes,
 }

@@ -9,7 +9,7 @@ use gridsum_protocol::lane::{Batch, Entry, Head, Link, Proposal};
 use gridsum_protocol::list::Part;
 use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::totals::Summary;
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Operator, ProposalDigest, ReportId};
 
 /// No honest message is longer. The longest is a tally of the most districts that a roster may have.
 /// The node's `net/largest.rs` tests every kind at its largest.
@@ -19,7 +19,7 @@ pub const RUN_BATCHES_MAX: usize = 512;
 /// A run of batches stops growing once its entries take this many bytes.
 pub const RUN_BYTES_MAX: usize = 1 << 20;
 /// The most ids that one request may ask for. They take a megabyte and a half.
-pub const WANT_IDS_MAX: usize = 3 * RUN_BYTES_MAX / 2 / size_of::<Hash>() - 1;
+pub const WANT_IDS_MAX: usize = 3 * RUN_BYTES_MAX / 2 / size_of::<ReportId>() - 1;
 /// The most reports in one request.
 pub const FETCH_REPORTS_MAX: usize = 512;
 /// The most such requests that may be open between two workers, each way.
@@ -69,7 +69,7 @@ pub enum Message {
     /// A proposal that the engine is voting on.
     Proposal(Proposal),
     /// Asks for a proposal by its digest.
-    WantProposal(Hash),
+    WantProposal(ProposalDigest),
     /// The engine's certificate, for a peer that has not decided.
     Certificate(Bytes),
     /// From a worker to its own operator's lead, and to nobody else.
@@ -94,7 +94,7 @@ pub enum Message {
         /// Which request.
         request: u32,
         /// In the order asked.
-        ids: Vec<Hash>,
+        ids: Vec<ReportId>,
     },
     /// The reply to a [`Message::Pull`] or [`Message::Backfill`].
     Run {

@@ -3,7 +3,7 @@
 use crate::reports::{Location, ReportIndex};
 use crate::{Action, Clock, Context, Key, Origin, Table, Tuning};
 use gridsum_protocol::lane::{Entry, Scope, Slot};
-use gridsum_protocol::{Hash, Operator, OperatorSet, Threshold, UnixMs};
+use gridsum_protocol::{Hash, Operator, OperatorSet, ReportId, Threshold, UnixMs};
 
 pub const METERS: usize = 70;
 pub const CUTOFF: UnixMs = 60_000;
@@ -18,7 +18,7 @@ pub fn context() -> Context {
 
 /// One of a meter's reports.
 pub fn entry(slot: Slot, version: u8) -> Entry {
-    Entry { slot, id: Hash([version; 32]) }
+    Entry { slot, id: ReportId([version; 32]) }
 }
 
 pub fn store(table: &mut Table, entry: Entry, origin: Origin) -> Key {

@@ -6,7 +6,7 @@
 
 use crate::keys::Signature;
 use crate::wire::{self, DecodeError};
-use crate::{Hash, Interval, MeterId, Slice};
+use crate::{Hash, Interval, MeterId, ReportId, Slice};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::{hash, merkle};
@@ -157,7 +157,7 @@ impl Group {
     }
 
     /// The leaf for one report.
-    pub fn leaf(meter: MeterId, id: &Hash) -> Hash {
+    pub fn leaf(meter: MeterId, id: &ReportId) -> Hash {
         hash("gridsum/1 answer leaf", &[&meter.to_le_bytes(), &id.0])
     }
 

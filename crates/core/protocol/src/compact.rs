@@ -7,7 +7,7 @@
 
 use crate::keys::Signature;
 use crate::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head, Slot};
-use crate::{Hash, Operator};
+use crate::{Hash, Operator, ReportId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Each of the three rows of parities has one for about this many passes. That adds 1.3 bytes to a pass, and
@@ -53,7 +53,7 @@ impl Form {
     /// Puts back as many ids as can be worked out from the receiver's `candidates` for each meter.
     ///
     /// Returns `None` if the sizes are impossible.
-    pub fn reconstruct<I: Iterator<Item = Hash>>(
+    pub fn reconstruct<I: Iterator<Item = ReportId>>(
         &self,
         candidates: impl Fn(Slot) -> I,
     ) -> Option<Reconstruction> {
@@ -76,7 +76,7 @@ pub struct CompactBatch {
     /// The passes, in the batch's order.
     pub passes: Vec<u32>,
     /// The ids that are not left out, each with its position among the passes.
-    pub ids: Vec<(u16, Hash)>,
+    pub ids: Vec<(u16, ReportId)>,
     /// Each is the exclusive or of some of the passes' ids.
     pub parities: Vec<Hash>,
     /// The fails. They are rare, and travel whole.
@@ -110,7 +110,7 @@ impl CompactBatch {
         self.passes.iter().map(|pass| pass & self.slot_mask)
     }
 
-    fn reconstruct<I: Iterator<Item = Hash>>(
+    fn reconstruct<I: Iterator<Item = ReportId>>(
         &self,
         candidates: impl Fn(Slot) -> I,
     ) -> Option<Reconstruction> {
@@ -186,7 +186,7 @@ impl Grid {
     }
 
     /// Adds an id to its parities, or takes it out again.
-    fn toggle(self, parities: &mut [Hash], position: usize, id: Hash) {
+    fn toggle(self, parities: &mut [Hash], position: usize, id: ReportId) {
         for cell in self.cells(position) {
             parities[cell].0.iter_mut().zip(id.0).for_each(|(byte, other)| *byte ^= other);
         }
@@ -202,7 +202,7 @@ impl Grid {
         let mut promising: Vec<_> = (0..self.len()).collect();
         while let Some(cell) = promising.pop() {
             let [position] = covered[cell][..] else { continue };
-            passes[position].id = parities[cell];
+            passes[position].id = parities[cell].into();
             self.toggle(&mut parities, position, passes[position].id);
             for cell in self.cells(position) {
                 covered[cell].retain(|&other| other != position);
@@ -222,7 +222,7 @@ mod tests {
     const METERS: usize = 1 << 16;
 
     fn entry(slot: u32, salt: u32) -> Entry {
-        Entry { slot, id: wire::digest("test", &(slot, salt)) }
+        Entry { slot, id: wire::digest("test", &(slot, salt)).into() }
     }
 
     fn batch(passes: u32) -> Batch {

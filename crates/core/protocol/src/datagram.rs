@@ -11,7 +11,7 @@ use crate::report::Report;
 use crate::shared::{Bytes, part_of};
 use crate::ticket::Ticket;
 use crate::wire::{self, DecodeError};
-use crate::{Hash, Interval, MeterId, Operator, Threshold, billing};
+use crate::{Hash, Interval, MeterId, Operator, ReportId, Threshold, billing};
 use alloc::vec;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -167,7 +167,8 @@ pub struct Credential {
 ///
 /// A report names its interval, but a poll only claims one. Without this, anyone could turn last interval's datagram into a
 /// poll about this one, with a counter that makes all of the meter's own look like replays.
-pub fn poll_digest(interval: Interval, ticketed: &Hash) -> Hash {
+pub fn poll_digest(interval: Interval, ticketed: &(impl Copy + Into<Hash>)) -> Hash {
+    let ticketed: Hash = (*ticketed).into();
     wire::digest("gridsum/1 poll", &(interval, ticketed))
 }
 
@@ -179,7 +180,7 @@ pub struct Subject {
     /// Its meter.
     pub meter: MeterId,
     /// Its id.
-    pub id: Hash,
+    pub id: ReportId,
 }
 
 impl From<&Report> for Subject {

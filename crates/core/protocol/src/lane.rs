@@ -2,7 +2,7 @@
 
 use crate::committee::Committee;
 use crate::keys::{Signature, SigningKey};
-use crate::{Hash, Interval, Operator, Slice, Threshold, wire};
+use crate::{Hash, Interval, Operator, ProposalDigest, ReportId, Slice, Threshold, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The most entries in one batch.
@@ -148,7 +148,7 @@ pub struct Entry {
     /// The meter.
     pub slot: Slot,
     /// The report.
-    pub id: Hash,
+    pub id: ReportId,
 }
 
 /// A batch without its body. Two at the same place in a lane prove a fork.
@@ -190,7 +190,7 @@ pub struct Proposal {
 
 impl Proposal {
     /// What the engine's votes name.
-    pub fn digest(&self, scope: &Scope) -> Hash {
-        wire::digest("gridsum/1 proposal", &(scope, self))
+    pub fn digest(&self, scope: &Scope) -> ProposalDigest {
+        wire::digest("gridsum/1 proposal", &(scope, self)).into()
     }
 }

@@ -69,6 +69,7 @@ pub mod estimate;
 pub mod evidence;
 #[cfg(feature = "std")]
 pub mod history;
+mod ids;
 pub mod keys;
 pub mod label;
 #[cfg(feature = "std")]
@@ -106,6 +107,7 @@ pub mod upload;
 pub mod wire;
 
 pub use gridsum_crypto::{Hash, Operator, OperatorSet, Threshold};
+pub use ids::{ProposalDigest, ReportId};
 pub use shared::{Bytes, Shared};
 
 /// A meter's number, chosen by the utility. People type and read it as a [`label::Label`].

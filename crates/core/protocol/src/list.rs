@@ -4,7 +4,7 @@
 //! Pages, not entries, are the Merkle leaves: hashing is ten times faster, and a page is what readers fetch.
 
 use crate::totals::Publication;
-use crate::{Hash, MeterId, Slice, wire};
+use crate::{Hash, MeterId, ReportId, Slice, wire};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::merkle;
@@ -22,7 +22,8 @@ pub struct Listed {
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
     pub meter: MeterId,
     /// Its report.
-    pub report: Hash,
+    #[cfg_attr(feature = "openapi", schema(value_type = Hash))]
+    pub report: ReportId,
 }
 
 impl Listed {
@@ -114,7 +115,7 @@ impl List {
     }
 
     /// A meter's position among all the entries, and the id of its report. It searches each district.
-    pub fn find(&self, meter: MeterId) -> Option<(usize, Hash)> {
+    pub fn find(&self, meter: MeterId) -> Option<(usize, ReportId)> {
         let mut before = 0;
         for (_, entries) in &self.districts {
             if let Ok(position) = entries.binary_search_by_key(&meter, |listed| listed.meter) {

@@ -4,7 +4,7 @@ use crate::answer::Notice;
 use crate::parcel::Parcel;
 use crate::ticket::Ticket;
 use crate::upload::UPLOAD_REPORTS_MAX;
-use crate::{Hash, Interval, MeterId, Operator};
+use crate::{Interval, MeterId, Operator, ReportId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The longest manifest, which names as many reports as an upload can hold. Its answer is shorter.
@@ -25,7 +25,7 @@ pub struct Item {
     /// Whose it is.
     pub meter: MeterId,
     /// Its id.
-    pub id: Hash,
+    pub id: ReportId,
     /// As in an upload.
     pub ticket: Ticket,
 }

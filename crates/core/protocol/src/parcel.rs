@@ -4,7 +4,7 @@ use crate::report::{REPORT_BYTES_MAX, Report};
 use crate::shared::{Bytes, part_of};
 use crate::ticket::{Ticket, TicketKey};
 use crate::wire::{self, DecodeError};
-use crate::{Hash, Interval, MeterId, Operator};
+use crate::{Hash, Interval, MeterId, Operator, ReportId};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 use borsh::{BorshSerialize, io};
@@ -20,7 +20,7 @@ pub struct Parcel {
     epoch: u32,
     meter: MeterId,
     interval: Interval,
-    id: Hash,
+    id: ReportId,
     tickets: Tickets,
     report: Bytes,
 }
@@ -75,7 +75,7 @@ impl Parcel {
     }
 
     /// The report's id.
-    pub fn id(&self) -> Hash {
+    pub fn id(&self) -> ReportId {
         self.id
     }
 
@@ -106,7 +106,7 @@ impl Tickets {
     }
 
     /// The digest of the parcel that these make with the report of this id.
-    pub fn parcel_digest(&self, id: &Hash) -> Hash {
+    pub fn parcel_digest(&self, id: &ReportId) -> Hash {
         wire::digest("gridsum/1 parcel", &(id, &self.0))
     }
 

@@ -4,7 +4,7 @@ use crate::answer::{GROUP_REPORTS, Group, Verdict};
 use crate::committee::Committee;
 use crate::datagram::Subject;
 use crate::keys::Signature;
-use crate::{Hash, Interval, MeterId, Operator, OperatorSet, Threshold};
+use crate::{Hash, Interval, MeterId, Operator, OperatorSet, ReportId, Threshold};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::merkle;
@@ -20,7 +20,7 @@ pub struct Receipt {
     /// The interval.
     pub interval: Interval,
     /// The report's id.
-    pub report: Hash,
+    pub report: ReportId,
     /// One for each group that brought a verdict: each operator has its own for datagrams, and all share an upload's.
     #[borsh(deserialize_with = "crate::wire::read_list")]
     pub placements: Vec<Placement>,

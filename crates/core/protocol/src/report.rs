@@ -11,7 +11,7 @@
 use crate::roster::Class;
 use crate::shared::Bytes;
 use crate::wire::{self, DecodeError};
-use crate::{Hash, Interval, MeterId};
+use crate::{Hash, Interval, MeterId, ReportId};
 use alloc::vec::Vec;
 use borsh::io;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -30,7 +30,7 @@ pub struct Report {
     hidden: Hash,
     signature: schnorr::Signature,
     digest: Hash,
-    id: Hash,
+    id: ReportId,
     bytes: Bytes,
 }
 
@@ -67,7 +67,7 @@ impl Report {
     }
 
     /// Names this report in lanes, lists and receipts.
-    pub fn id(&self) -> Hash {
+    pub fn id(&self) -> ReportId {
         self.id
     }
 
@@ -125,7 +125,7 @@ impl Stub {
     pub const BYTES: usize = 149;
 
     /// The id of the report.
-    pub fn id(&self) -> Hash {
+    pub fn id(&self) -> ReportId {
         id(&self.digest(), &self.signature)
     }
 
@@ -207,8 +207,8 @@ impl fmt::Debug for Header {
     }
 }
 
-fn id(digest: &Hash, signature: &schnorr::Signature) -> Hash {
-    hash("gridsum/1 report id", &[&digest.0, signature])
+fn id(digest: &Hash, signature: &schnorr::Signature) -> ReportId {
+    hash("gridsum/1 report id", &[&digest.0, signature]).into()
 }
 
 /// One byte counts the commitments, where Borsh would spend four of the meter's.

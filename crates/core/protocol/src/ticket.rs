@@ -4,7 +4,7 @@
 //! proves nothing to anyone else: the report's signature is still to be checked.
 
 use crate::answer::Notice;
-use crate::{Hash, Threshold, wire};
+use crate::{Hash, ReportId, Threshold, wire};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -46,9 +46,10 @@ impl TicketKey {
         threshold.operators().map(|operator| Self::new(shared_with(operator))).collect()
     }
 
-    /// The ticket for a report. A meter raises the counter with each datagram; in an upload it is 0.
-    pub fn ticket(&self, id: &Hash, counter: u32) -> Ticket {
-        Ticket(truncate(hash("gridsum/1 ticket", &[&self.0, &id.0, &counter.to_le_bytes()])))
+    /// The ticket for a report's id, or for the digest of a parcel or a poll. A meter raises the counter with each datagram; in an upload it is 0.
+    pub fn ticket(&self, ticketed: &(impl Copy + Into<Hash>), counter: u32) -> Ticket {
+        let ticketed: Hash = (*ticketed).into();
+        Ticket(truncate(hash("gridsum/1 ticket", &[&self.0, &ticketed.0, &counter.to_le_bytes()])))
     }
 
     /// Bits that only the meter and this operator can work out, and that differ for each `purpose` and `input`.
@@ -57,7 +58,7 @@ impl TicketKey {
     }
 
     /// What shows a meter that a notice is the operator's answer to the datagram with this counter.
-    pub fn notice_tag(&self, id: &Hash, counter: u32, notice: Notice, wait_ms: u16) -> Ticket {
+    pub fn notice_tag(&self, id: &ReportId, counter: u32, notice: Notice, wait_ms: u16) -> Ticket {
         let said = wire::encode(&(counter, notice, wait_ms));
         Ticket(truncate(hash("gridsum/1 notice", &[&self.0, &id.0, &said])))
     }

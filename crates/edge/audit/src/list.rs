@@ -6,7 +6,7 @@ use gridsum_protocol::lane::Slot;
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::slice_roster::SliceRoster;
 use gridsum_protocol::totals::Statement;
-use gridsum_protocol::{Hash, MeterId, Slice};
+use gridsum_protocol::{MeterId, ReportId, Slice};
 use rayon::prelude::*;
 
 /// The listed report of each enrolled meter of one slice.
@@ -20,7 +20,7 @@ pub struct List {
 
 #[derive(Clone, Copy, Debug)]
 struct Entry {
-    report: Hash,
+    report: ReportId,
     /// Whether the report has been added to the audit.
     is_shown: bool,
 }
@@ -73,7 +73,7 @@ impl List {
     }
 
     /// The meter's slot, if this report of it is listed.
-    pub fn find(&self, meter: MeterId, report: &Hash) -> Option<Slot> {
+    pub fn find(&self, meter: MeterId, report: &ReportId) -> Option<Slot> {
         let is_listed =
             |slot: &Slot| self.entries[*slot as usize].is_some_and(|entry| entry.report == *report);
         self.roster.slot(meter).filter(is_listed)

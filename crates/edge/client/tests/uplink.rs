@@ -11,7 +11,7 @@ use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::{Hash, Operator, Threshold, UnixMs, coap};
+use gridsum_protocol::{Hash, Operator, ReportId, Threshold, UnixMs, coap};
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::net::{TcpListener, UdpSocket};
@@ -174,11 +174,11 @@ struct Server {
     udp: UdpSocket,
     manner: Manner,
     key: TicketKey,
-    id: Hash,
+    id: ReportId,
 }
 
 impl Server {
-    fn new(tcp: TcpListener, udp: UdpSocket, manner: Manner, key: TicketKey, id: Hash) -> Self {
+    fn new(tcp: TcpListener, udp: UdpSocket, manner: Manner, key: TicketKey, id: ReportId) -> Self {
         tcp.set_nonblocking(true).unwrap();
         udp.set_nonblocking(true).unwrap();
         if matches!(manner, Closed) {

@@ -10,7 +10,7 @@ use gridsum_meter::home::{Home, HomeError, Records};
 use gridsum_meter::store::StoreError;
 use gridsum_meter::{Address, BillingOutcome, Device, Entry, Event, Sample};
 use gridsum_protocol::answer::Verdict;
-use gridsum_protocol::{Hash, Interval, MeterId, UnixMs};
+use gridsum_protocol::{Interval, MeterId, ReportId, UnixMs};
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
@@ -42,7 +42,7 @@ pub struct ReportOutcome {
     /// The interval.
     pub interval: Interval,
     /// The report's id.
-    pub report: Hash,
+    pub report: ReportId,
     /// The final answer and the file that holds its receipt, or why there is none yet.
     pub answer: Result<(Verdict, PathBuf), Undelivered>,
 }
@@ -241,7 +241,7 @@ impl MeterDaemon {
         Ok(ReportOutcome { meter, interval, report, answer: Err(Undelivered { refused, reasons }) })
     }
 
-    fn identify(&self, interval: Interval) -> Result<(MeterId, Hash), HomeError> {
+    fn identify(&self, interval: Interval) -> Result<(MeterId, ReportId), HomeError> {
         let report = self.home.with(|meter| meter.report(interval))?.report;
         Ok((report.header().meter, report.id()))
     }

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use gridsum_crypto::merkle;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::receipt::{Placement, Receipt, SignedVerdict, Votes};
-use gridsum_protocol::{Hash, Interval, MeterId, Operator, OperatorSet, Shared, Threshold, UnixMs};
+use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, ReportId, Shared, Threshold, UnixMs};
 
 /// What became of one report. Every vote in it has been verified.
 #[derive(Clone, Debug, Default)]
@@ -98,6 +98,6 @@ pub(crate) struct GroupProof {
 /// Which reports a group holds.
 #[derive(Debug)]
 pub(crate) struct GroupNames {
-    pub reports: Vec<(MeterId, Hash)>,
+    pub reports: Vec<(MeterId, ReportId)>,
     pub tree: merkle::Tree,
 }

@@ -12,7 +12,7 @@ use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Group, Notice};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::receipt::{SignedVerdict, Votes};
 use gridsum_protocol::wire::DecodeError;
-use gridsum_protocol::{Hash, Interval, MeterId, Operator, OperatorSet, Shared, Slice, UnixMs};
+use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, ReportId, Shared, Slice, UnixMs};
 
 /// The votes on the reports of one upload.
 pub struct Tracker {
@@ -23,7 +23,7 @@ pub struct Tracker {
 
 impl Tracker {
     /// Starts to follow these reports, given by meter and id in the upload's order.
-    pub fn new(committee: Shared<Committee>, interval: Interval, reports: &[(MeterId, Hash)]) -> Self {
+    pub fn new(committee: Shared<Committee>, interval: Interval, reports: &[(MeterId, ReportId)]) -> Self {
         let groups = reports.chunks(GROUP_REPORTS).map(|reports| GroupVotes::new(interval, reports));
         Self { committee, groups: groups.collect(), finished: Vec::new() }
     }
@@ -187,7 +187,7 @@ struct GroupVotes {
 }
 
 impl GroupVotes {
-    fn new(interval: Interval, reports: &[(MeterId, Hash)]) -> Self {
+    fn new(interval: Interval, reports: &[(MeterId, ReportId)]) -> Self {
         let leaves: Vec<_> = reports.iter().map(|(meter, id)| Group::leaf(*meter, id)).collect();
         let tree = merkle::Tree::new(&leaves);
         Self {

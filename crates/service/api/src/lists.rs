@@ -12,7 +12,7 @@ use gridsum_protocol::label::Label;
 use gridsum_protocol::list::{PAGE_ENTRIES, Page};
 use gridsum_protocol::schedule::Which;
 use gridsum_protocol::totals::{Publication, SignedTotal};
-use gridsum_protocol::{Hash, MeterId, Slice, wire};
+use gridsum_protocol::{MeterId, ReportId, Slice, wire};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -90,7 +90,8 @@ pub struct Inclusion {
     /// The meter's number.
     meter: String,
     /// The id of its report.
-    report: Hash,
+    #[schema(value_type = gridsum_protocol::Hash)]
+    report: ReportId,
     /// The page that lists it.
     page: Page,
     /// The page's path leads to the root of this part of the statement's list.

@@ -13,7 +13,7 @@ use crate::blocks::{self, BLOCK_BYTES, CONTENT_BYTES, Damage, Encoder};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::list::{List, Listed, PAGE_ENTRIES, page_leaves};
 use gridsum_protocol::wire;
-use gridsum_protocol::{Hash, MeterId};
+use gridsum_protocol::{Hash, MeterId, ReportId};
 use std::ops::Range;
 
 /// The version, and the length of the rest of the head.
@@ -127,7 +127,7 @@ impl<F: ReadAt> ListFile<F> {
     }
 
     /// A meter's position among the entries, and the id of its report.
-    pub async fn find(&self, meter: MeterId) -> Result<Option<(usize, Hash)>, F::Error> {
+    pub async fn find(&self, meter: MeterId) -> Result<Option<(usize, ReportId)>, F::Error> {
         let Some(run) = self.head.fences.partition_point(|first| *first <= meter).checked_sub(1) else {
             return Ok(None);
         };

@@ -4,7 +4,7 @@
 
 use futures::executor::block_on;
 use gridsum_protocol::list::{List, Listed};
-use gridsum_protocol::{Hash, wire};
+use gridsum_protocol::{Hash, ReportId, wire};
 use gridsum_public::blocks::{BLOCK_BYTES, CONTENT_BYTES};
 use gridsum_public::{Folder, Held, Index, Item, encode_list};
 use serde_json::{Value, json};
@@ -85,13 +85,15 @@ fn the_files_match_their_vector() {
 
     let mut list = List::default();
     for meters in [&[5, 9][..], &[], &[7]] {
-        list.push(meters.iter().map(|&meter| Listed { meter, report: Hash([meter as u8; 32]) }).collect());
+        list.push(
+            meters.iter().map(|&meter| Listed { meter, report: ReportId([meter as u8; 32]) }).collect(),
+        );
     }
     let blocks: Vec<u8> = encode_list(&list).1.flatten().collect();
     fs::write(root.path().join("list"), [&[0; 4096][..], &blocks].concat()).unwrap();
     folder.link(Item::List(21), &root.path().join("list")).unwrap();
     let found = block_on(async { folder.list(21).await?.find(7).await });
-    assert_eq!(found.unwrap(), Some((2, Hash([7; 32]))));
+    assert_eq!(found.unwrap(), Some((2, ReportId([7; 32]))));
 
     let (contents, checksum) = blocks.split_at(CONTENT_BYTES);
     let used = contents.iter().rposition(|byte| *byte != 0).unwrap() + 4;

@@ -4,7 +4,7 @@ use gridsum_aggregator::message::{Message, Order, run};
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::lane::{Batch, Body, Head, Scope};
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Operator, ReportId};
 
 /// What is sent unasked in one message.
 const PUSH: Order = Order { request: 0, bytes: 576 << 10, whole: true };
@@ -55,7 +55,7 @@ impl Branch {
     }
 
     /// The ids of some passes in the batches that follow this many.
-    pub fn ids(&self, after: u32, gaps: &[Vec<u16>]) -> Option<Vec<Hash>> {
+    pub fn ids(&self, after: u32, gaps: &[Vec<u16>]) -> Option<Vec<ReportId>> {
         let later = self.batches.get(after.checked_sub(self.base.batches)? as usize..)?;
         let id = |batch: &Batch, position: u16| match &batch.body {
             Body::Attested { passes, .. } => Some(passes.get(usize::from(position))?.id),

@@ -101,7 +101,7 @@ impl Plot {
 
     /// An entry for a report that does not exist. Colluders that give the same `salt` get the same one.
     pub fn phantom(&self, slot: Slot, salt: u64) -> Entry {
-        Entry { slot, id: wire::digest("gridsum/1 phantom", &(self.seed, slot, salt)) }
+        Entry { slot, id: wire::digest("gridsum/1 phantom", &(self.seed, slot, salt)).into() }
     }
 
     /// Extends the lane that `peer` is told.

@@ -16,7 +16,7 @@ use gridsum_aggregator::message::Message;
 use gridsum_node::net::{EngineChannel, Envelope};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::lane::{Batch, Proposal};
-use gridsum_protocol::{Hash, Interval, Operator};
+use gridsum_protocol::{Interval, Operator, ProposalDigest};
 use std::collections::BTreeMap;
 
 pub(crate) type Vote = types::Vote<Scheme, Digest>;
@@ -72,7 +72,7 @@ impl Ballots {
     }
 
     /// The first block of a chain, in any view.
-    pub fn block(&self, view: u64, proposal: Hash) -> Block<Digest> {
+    pub fn block(&self, view: u64, proposal: ProposalDigest) -> Block<Digest> {
         Block::new(Round::new(Epoch::new(self.interval), View::new(view)), View::zero(), Digest(proposal.0))
     }
 

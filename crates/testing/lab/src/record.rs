@@ -6,7 +6,7 @@ use crate::scenario::digits;
 use anyhow::{Context, Result};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::{Hash, Interval, MeterId, OperatorSet};
+use gridsum_protocol::{Interval, MeterId, OperatorSet, ReportId};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
@@ -25,7 +25,7 @@ pub struct Outcome {
     /// The reading.
     pub wh: i64,
     /// The report's id.
-    pub report: Hash,
+    pub report: ReportId,
     /// When it was first sent.
     pub sent_ms: Ms,
     /// The final answer and when it came, if one did.

@@ -11,7 +11,7 @@ use gridsum_protocol::history::History;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::roster::{Class, Roster};
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Hash, Interval, MeterId};
+use gridsum_protocol::{Interval, MeterId, ReportId};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -135,7 +135,7 @@ impl Town {
             let pending = reports.into_iter().map(|report| uploader.deliver(report, SendOptions::default()));
             tokio::time::timeout(PATIENCE, futures::future::join_all(pending)).await.expect("final answers")
         });
-        let mut saved: BTreeMap<&str, Vec<(MeterId, Hash)>> = BTreeMap::new();
+        let mut saved: BTreeMap<&str, Vec<(MeterId, ReportId)>> = BTreeMap::new();
         let mut late = 0;
         for ((home, id), delivery) in homes.iter().zip(ids).zip(deliveries) {
             match (&home.district, delivery.outcome) {

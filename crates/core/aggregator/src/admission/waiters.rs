@@ -4,7 +4,7 @@ use super::final_answer;
 use crate::params::EXTRA_WAITERS_MAX;
 use crate::{Asker, Context, RequestId, Stage, Table};
 use foldhash::fast::FixedState;
-use gridsum_protocol::Hash;
+use gridsum_protocol::ReportId;
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::lane::{Entry, Slot};
 use std::collections::{BTreeMap, HashMap};
@@ -20,7 +20,7 @@ const OWNER: Owner = Owner(());
 pub(super) struct Waiters {
     /// By meter, each further waiter with the report that it asks about, the oldest first. When receipts are slow, most
     /// meters ask a second relay, and so have an entry here.
-    extras: HashMap<Slot, Vec<(Asker, Hash)>, FixedState>,
+    extras: HashMap<Slot, Vec<(Asker, ReportId)>, FixedState>,
     /// The answers that go out at the next tick, each with its position in its request.
     answers: BTreeMap<RequestId, Vec<(u16, Answer)>>,
 }

@@ -2,13 +2,13 @@
 
 use crate::{Context, Message};
 use gridsum_protocol::lane::Proposal;
-use gridsum_protocol::{Hash, Operator, Threshold};
+use gridsum_protocol::{Operator, ProposalDigest, Threshold};
 
 pub(crate) struct ProposalInbox {
     /// By operator, the last proposal that it sent, with its digest. One each bounds what a liar can have kept.
-    sent: Vec<Option<(Hash, Proposal)>>,
+    sent: Vec<Option<(ProposalDigest, Proposal)>>,
     /// The proposal that peers have been asked for since this worker's last status.
-    requested: Option<Hash>,
+    requested: Option<ProposalDigest>,
 }
 
 impl ProposalInbox {
@@ -22,7 +22,7 @@ impl ProposalInbox {
     }
 
     /// Hands over the proposal with this digest if a peer has sent it, and otherwise asks all peers for it.
-    pub fn take_or_request(&mut self, wanted: Hash, cx: &mut Context) -> Option<Proposal> {
+    pub fn take_or_request(&mut self, wanted: ProposalDigest, cx: &mut Context) -> Option<Proposal> {
         let sent = self.sent.iter_mut().find_map(|sent| sent.take_if(|(digest, _)| *digest == wanted));
         if sent.is_none() && self.requested.replace(wanted) != Some(wanted) {
             cx.broadcast(Message::WantProposal(wanted));

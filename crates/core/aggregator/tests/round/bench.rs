@@ -14,7 +14,7 @@ use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::roster::{Class, Roster};
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Hash, Operator, Slice, Threshold};
+use gridsum_protocol::{Operator, ProposalDigest, ReportId, Slice, Threshold};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -33,8 +33,8 @@ pub struct Bench {
     /// Says whether a message from one operator to another arrives.
     pub link: fn(u8, u8, &Message) -> bool,
     pub in_flight: VecDeque<(Peer, Peer, Message)>,
-    uploads: Vec<Vec<Hash>>,
-    proposal: Option<Hash>,
+    uploads: Vec<Vec<ReportId>>,
+    proposal: Option<ProposalDigest>,
     rng: ChaCha20Rng,
 }
 
@@ -44,7 +44,7 @@ pub struct Node {
     pub round: Option<Round>,
     pub ledger: Vec<Record>,
     pub spool: BTreeMap<ChunkId, Chunk>,
-    pub answers: BTreeMap<Hash, Answer>,
+    pub answers: BTreeMap<ReportId, Answer>,
     pub totals: Option<Publication>,
     pub evidence: Vec<Evidence>,
     pub deposed: Vec<u8>,

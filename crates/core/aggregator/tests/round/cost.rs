@@ -5,7 +5,7 @@ use gridsum_aggregator::message::Message;
 use gridsum_aggregator::{Event, Tuning};
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Operator, ReportId};
 
 /// A lane may lead by 80 entries and owe 20 reports, and a trickle is one report.
 fn miniature(meters: usize) -> Bench {
@@ -33,7 +33,7 @@ fn sign(bench: &mut Bench, author: u8, bodies: impl IntoIterator<Item = Body>) -
 }
 
 fn inventions(count: u32) -> Vec<Entry> {
-    (0..count).map(|slot| Entry { slot, id: Hash([1; 32]) }).collect()
+    (0..count).map(|slot| Entry { slot, id: ReportId([1; 32]) }).collect()
 }
 
 fn real(bench: &mut Bench, count: usize) -> Vec<Entry> {

@@ -5,7 +5,7 @@ use gridsum_aggregator::message::Message;
 use gridsum_aggregator::{Event, Record};
 use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Operator, ReportId};
 
 const LIAR: u8 = 7;
 
@@ -17,7 +17,7 @@ fn bench(meters: usize) -> Bench {
 
 /// Fails of reports that do not exist.
 fn phantoms(slots: &[u32], salt: u8) -> Body {
-    let phantom = |(&slot, index): (&u32, u8)| Entry { slot, id: Hash([salt ^ index; 32]) };
+    let phantom = |(&slot, index): (&u32, u8)| Entry { slot, id: ReportId([salt ^ index; 32]) };
     Body::Attested { passes: Vec::new(), fails: slots.iter().zip(0..).map(phantom).collect() }
 }
 

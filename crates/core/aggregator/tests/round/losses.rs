@@ -7,7 +7,7 @@ use gridsum_aggregator::{Event, Phase, Record};
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::report::Report;
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Operator, ReportId};
 
 /// By now a report that is gone has been declared lost.
 const DECLARED_MS: u64 = CUTOFF_MS + 8_000;
@@ -100,7 +100,7 @@ fn liars_that_declare_a_report_lost_cannot_drop_it_once_it_has_reached_three_hon
     bench.send(std::slice::from_ref(&victim), &[1, 2, 3]);
     // The others lack a certificate, since only three honest operators are heard and the liars pass something else.
     for liar in [6, 7] {
-        let lane = [pass(Entry { slot: 50, id: Hash([liar; 32]) }), Body::End, Body::Lost(vec![50])];
+        let lane = [pass(Entry { slot: 50, id: ReportId([liar; 32]) }), Body::End, Body::Lost(vec![50])];
         assert_eq!(hand_to_all(&mut bench, liar, lane), 3);
     }
     bench.run_until(DECLARED_MS);
@@ -125,7 +125,7 @@ fn a_lane_that_declares_a_loss_twice_or_without_a_pass_is_followed_no_further() 
     for (slots, followed) in [(vec![0], 3), (vec![0, 0], 2), (vec![1], 2), (vec![2], 1)] {
         let mut bench = Bench::new(&[2]);
         bench.node(7).round = None;
-        let lane = [pass(Entry { slot: 0, id: Hash([1; 32]) }), Body::Lost(slots), Body::End];
+        let lane = [pass(Entry { slot: 0, id: ReportId([1; 32]) }), Body::Lost(slots), Body::End];
         assert_eq!(hand_to_all(&mut bench, 7, lane), followed);
     }
 }

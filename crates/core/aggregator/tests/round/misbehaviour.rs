@@ -7,7 +7,7 @@ use gridsum_protocol::keys::Signature;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head, Proposal};
 use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::totals::Summary;
-use gridsum_protocol::{Hash, Operator, wire};
+use gridsum_protocol::{Hash, Operator, ProposalDigest, ReportId, wire};
 
 const LIAR: Peer = Peer { operator: Operator(7), slice: 0 };
 const UNSIGNED: Signature = Signature([0; 64]);
@@ -49,7 +49,7 @@ fn offence(reason: Misbehaviour, bench: &mut Bench) -> (Peer, Vec<Message>) {
     let seat = bench.node(7).seat.clone();
     let (scope, key) = (seat.scope(0), &seat.secrets.signing);
     let batch = |body| Batch::sign(&scope, LIAR.operator, Head::default(), body, key).0;
-    let phantom = Entry { slot: 0, id: Hash([1; 32]) };
+    let phantom = Entry { slot: 0, id: ReportId([1; 32]) };
     let fetch = |entries| Message::Fetch { request: 0, entries: vec![phantom; entries] };
     let sums = |basis, sets| PartialSums::sign(LIAR.operator, basis, vec![[[0; 32]; 2]; sets], key);
     let endorsed = |summary: Summary| Message::Endorsed(summary, key.sign(&summary.digest()));
@@ -57,7 +57,7 @@ fn offence(reason: Misbehaviour, bench: &mut Bench) -> (Peer, Vec<Message>) {
     let summary = Summary { committee, epoch: 0, interval: 0, roster, amendment: None, statements: 2, root };
     let message = match reason {
         Misbehaviour::Unneeded => Message::Reports { request: 1, reports: Vec::new() },
-        Misbehaviour::Unanswerable => Message::WantProposal(Hash::default()),
+        Misbehaviour::Unanswerable => Message::WantProposal(ProposalDigest::default()),
         Misbehaviour::Overflow => return (LIAR, vec![fetch(1); FETCH_REQUESTS_MAX + 1]),
         Misbehaviour::Misdirected => return (Peer { slice: 1, ..LIAR }, vec![fetch(1)]),
         Misbehaviour::MalformedStatus => {

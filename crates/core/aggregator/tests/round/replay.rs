@@ -4,7 +4,7 @@ use crate::bench::{self, Bench, CUTOFF_MS};
 use gridsum_aggregator::message::{Message, Order};
 use gridsum_aggregator::{Event, Phase, Record, Round, Tuning};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head, Proposal};
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Operator, ReportId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -14,7 +14,7 @@ fn sign(bench: &mut Bench, author: u8, previous: Head, body: Body) -> (Batch, He
 }
 
 fn fail(slot: u32) -> Body {
-    Body::Attested { passes: Vec::new(), fails: vec![Entry { slot, id: Hash([1; 32]) }] }
+    Body::Attested { passes: Vec::new(), fails: vec![Entry { slot, id: ReportId([1; 32]) }] }
 }
 
 /// Whether operator 1 answers a peer's request with what was asked for.

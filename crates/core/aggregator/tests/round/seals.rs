@@ -4,7 +4,7 @@ use crate::bench::{Bench, CUTOFF_MS};
 use gridsum_aggregator::Event;
 use gridsum_aggregator::message::{Message, Order, RUN_BATCHES_MAX, Status};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head, Proposal};
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Hash, Operator, ReportId};
 use std::collections::BTreeSet;
 
 const LIAR: u8 = 7;
@@ -16,7 +16,7 @@ fn bench(meters: usize) -> Bench {
 }
 
 fn phantom(slot: u32) -> Body {
-    Body::Attested { passes: Vec::new(), fails: vec![Entry { slot, id: Hash([1; 32]) }] }
+    Body::Attested { passes: Vec::new(), fails: vec![Entry { slot, id: ReportId([1; 32]) }] }
 }
 
 fn sign(bench: &mut Bench, author: u8, previous: Head, body: Body) -> (Batch, Head) {

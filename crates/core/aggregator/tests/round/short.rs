@@ -7,7 +7,7 @@ use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::compact::CompactBatch;
 use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Hash, Operator, ReportId};
 
 fn entries_followed(bench: &mut Bench, by: u8) -> Vec<u32> {
     bench.node(by).round.as_ref().expect("it is up").progress().lane_entries
@@ -23,7 +23,7 @@ fn with_liar(meters: usize) -> Bench {
 /// Operator 7's passes of ten reports that do not exist.
 fn phantoms(bench: &mut Bench, previous: Head, salt: u8) -> (Batch, Head) {
     let first = previous.entries;
-    let passes = (first..first + 10).map(|slot| Entry { slot, id: Hash([salt; 32]) }).collect();
+    let passes = (first..first + 10).map(|slot| Entry { slot, id: ReportId([salt; 32]) }).collect();
     let (seat, body) = (&bench.node(7).seat, Body::Attested { passes, fails: Vec::new() });
     Batch::sign(&seat.scope(0), Operator(7), previous, body, &seat.secrets.signing)
 }
@@ -72,7 +72,7 @@ fn once_a_lane_has_come_out_wrong_a_report_that_is_not_held_needs_three_passes()
     // A liar's own wrong batch does not make other lanes dearer.
     let (next, _) = phantoms(&mut bench, batch.head(&echo.scope(0)), 1);
     say(&mut bench, 3, Message::announcing(&Batch { signature: batch.signature, ..next }));
-    say(&mut bench, 3, Message::Ids { request: 1, ids: vec![Hash([1; 32]); 10] });
+    say(&mut bench, 3, Message::Ids { request: 1, ids: vec![ReportId([1; 32]); 10] });
     assert_eq!(bench.counters(3).wrong_reconstructions, 1);
     let asked = [1, 2, 3].map(|to| {
         let before = bench.counters(to).ids_asked;
@@ -111,7 +111,7 @@ fn an_end_that_overtakes_a_waiting_batch_is_kept() {
     say(&mut bench, 1, Message::announcing(&batch));
     say(&mut bench, 1, Message::announcing(&end));
     assert_eq!(entries_followed(&mut bench, 1)[6], 0);
-    say(&mut bench, 1, Message::Ids { request: 1, ids: vec![Hash([1; 32]); 10] });
+    say(&mut bench, 1, Message::Ids { request: 1, ids: vec![ReportId([1; 32]); 10] });
     assert_eq!(entries_followed(&mut bench, 1)[6], 11);
 }
 
@@ -138,7 +138,7 @@ fn wrong_tags_parities_and_ids_never_change_what_is_followed() {
     say(&mut bench, 2, Message::Compact(short.clone()));
     short.passes.iter_mut().for_each(|pass| *pass ^= 1 << 30);
     say(&mut bench, 3, Message::Compact(short));
-    say(&mut bench, 3, Message::Ids { request: 1, ids: vec![Hash([9; 32]); 20] });
+    say(&mut bench, 3, Message::Ids { request: 1, ids: vec![ReportId([9; 32]); 20] });
     for to in [2, 3] {
         let asks_for_it_whole = |(from, _, message): &(Peer, Peer, Message)| {
             from.operator.0 == to && matches!(message, Message::Pull { order, .. } if order.whole)
@@ -162,7 +162,7 @@ fn a_fork_told_in_short_is_convicted() {
     for to in 1..=6 {
         let (batch, _) = phantoms(&mut bench, Head::default(), to);
         say(&mut bench, to, Message::announcing(&batch));
-        say(&mut bench, to, Message::Ids { request: 1, ids: vec![Hash([to; 32]); 10] });
+        say(&mut bench, to, Message::Ids { request: 1, ids: vec![ReportId([to; 32]); 10] });
     }
     bench.run_until(500);
     assert!((1..=6).all(|to| bench.node(to).evidence[0].accused() == Culprit::Operator(Operator(7))));
@@ -173,8 +173,10 @@ fn a_liar_that_gives_no_ids_is_asked_for_a_window_of_them_and_no_more() {
     for (size, asked) in [(10, 410), (8192, 1)] {
         let mut bench = with_liar(50);
         let (mut batch, _) = phantoms(&mut bench, Head::default(), 1);
-        batch.body =
-            Body::Attested { passes: vec![Entry { slot: 0, id: Hash([1; 32]) }; size], fails: Vec::new() };
+        batch.body = Body::Attested {
+            passes: vec![Entry { slot: 0, id: ReportId([1; 32]) }; size],
+            fails: Vec::new(),
+        };
         let mut short = CompactBatch::new(&batch, |_| true).expect("it is long enough");
         for after in (0..500).rev() {
             short.previous.batches = after;

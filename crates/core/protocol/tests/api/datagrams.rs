@@ -170,7 +170,7 @@ fn tickets_and_datagrams_match_their_vectors() {
 
     let credential = |counter| Credential { counter, ticket: key.ticket(&parcel.id(), counter) };
     let for_relay = |counter| Credential { counter, ticket: key.ticket(&parcel.digest(), counter) };
-    let for_poll = |ticketed| Credential {
+    let for_poll = |ticketed: Hash| Credential {
         counter: 750,
         ticket: key.ticket(&poll_digest(parcel.interval(), &ticketed), 750),
     };
@@ -188,7 +188,7 @@ fn tickets_and_datagrams_match_their_vectors() {
         (
             "poll",
             750,
-            Request::poll(for_poll(parcel.id()), Subject::from(parcel)),
+            Request::poll(for_poll(parcel.id().into()), Subject::from(parcel)),
             Response::Verdict(verdict(&world, &parcels)),
         ),
         ("parcel", 501, Request::parcel(parcel), Response::Hint { notice, wait_ms }),

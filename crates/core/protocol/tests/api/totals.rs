@@ -77,7 +77,7 @@ fn a_summary_that_names_another_epoch_is_refused_even_if_signed() {
 fn a_page_proves_exactly_its_entries() {
     for count in [0, 1, PAGE_ENTRIES, PAGE_ENTRIES + 1, 5 * PAGE_ENTRIES - 1] {
         let entries: Vec<_> =
-            (0..count as u64).map(|meter| Listed { meter, report: some_hash(meter) }).collect();
+            (0..count as u64).map(|meter| Listed { meter, report: some_hash(meter).into() }).collect();
         let part = Part::of(&entries);
         assert_eq!(Page::of(&entries, part.pages() as u32), None);
         for index in 0..part.pages() as u32 {

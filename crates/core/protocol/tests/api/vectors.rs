@@ -150,7 +150,7 @@ fn upload_frames_and_receipt() {
 
 #[test]
 fn list_of_three_pages() {
-    let entries: Vec<_> = (1..=514).map(|meter| Listed { meter, report: some_hash(meter) }).collect();
+    let entries: Vec<_> = (1..=514).map(|meter| Listed { meter, report: some_hash(meter).into() }).collect();
     let leaves: Vec<Hash> = gridsum_protocol::list::page_leaves(&entries);
     pin(
         "list",

@@ -4,13 +4,13 @@ use crate::server::{Conduct::Honest, serve};
 use crate::world::{INTERVAL, World};
 use gridsum_audit::flapping::{Attendance, Flapping};
 use gridsum_protocol::list::Listed;
-use gridsum_protocol::{Hash, MeterId};
+use gridsum_protocol::{MeterId, ReportId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::time::Instant;
 
 fn listed(meters: impl Iterator<Item = MeterId>) -> Vec<Listed> {
-    meters.map(|meter| Listed { meter, report: Hash::default() }).collect()
+    meters.map(|meter| Listed { meter, report: ReportId::default() }).collect()
 }
 
 #[test]

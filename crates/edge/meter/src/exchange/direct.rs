@@ -121,7 +121,8 @@ impl Direct {
             true => Request::report(credential, &report),
             false => Request::poll(credential, subject),
         };
-        let ticketed = if needs_report { subject.id } else { poll_digest(subject.interval, &subject.id) };
+        let ticketed =
+            if needs_report { subject.id.into() } else { poll_digest(subject.interval, &subject.id) };
         Some((operator, self.request(operator, now, &ticketed, payload)))
     }
 

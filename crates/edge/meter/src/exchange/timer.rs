@@ -2,7 +2,7 @@
 
 use gridsum_protocol::datagram::HOLD_MS;
 use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::{Hash, Interval, UnixMs};
+use gridsum_protocol::{Interval, ReportId, UnixMs};
 
 /// CoAP's `ACK_TIMEOUT`. It doubles with each silence.
 const TIMEOUT_MS: u64 = 2_000;
@@ -132,6 +132,6 @@ pub(super) fn jitter(most: u64, jitter_seed: u32) -> u64 {
 
 /// A seed for [`jitter`] that differs by report and by server. It is taken from the report's id, which is a hash, so
 /// the meter needs no source of randomness.
-pub(super) fn jitter_seed(id: &Hash, server: usize) -> u32 {
+pub(super) fn jitter_seed(id: &ReportId, server: usize) -> u32 {
     u32::from_le_bytes(core::array::from_fn(|index| id.0[(3 * server + index) % id.0.len()]))
 }

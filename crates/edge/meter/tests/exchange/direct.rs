@@ -5,7 +5,7 @@ use crate::servers::{CLOSE, CUTOFF, END, Servers, World, hint, respond};
 use gridsum_meter::exchange::Direct;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::datagram::{Request, Response, Subject};
-use gridsum_protocol::{Hash, Operator, UnixMs, coap};
+use gridsum_protocol::{Operator, ReportId, UnixMs, coap};
 
 #[track_caller]
 fn assert_proves(meter: &Direct, world: &World, verdict: Verdict) {
@@ -140,7 +140,7 @@ fn spoofed_answers_change_nothing_but_the_notices() {
         let (key, id) = (world.dealer.ticket_keys()[(operator.index() + 1) % 7], world.parcel.id());
         let (_, Request::Report(credential, _)) = coap::read_request(request).unwrap() else { panic!() };
         let (notice, wait_ms) = (Notice::Pending, u16::MAX);
-        let other_report = Subject { id: Hash::default(), ..world.subject() };
+        let other_report = Subject { id: ReportId::default(), ..world.subject() };
         let other_interval = Subject { interval: 0, ..world.subject() };
         for forgery in [
             Response::Notice {

@@ -99,7 +99,7 @@ impl World {
     pub fn notice(&self, operator: Operator, request: &[u8], notice: Notice, wait_ms: u16) -> Vec<u8> {
         let (key, id) = (self.dealer.ticket_keys()[operator.index()], self.parcel.id());
         let (credential, ticketed) = match coap::read_request(request).unwrap().1 {
-            Request::Report(credential, _) => (credential, id),
+            Request::Report(credential, _) => (credential, id.into()),
             Request::Poll(credential, subject) => (credential, poll_digest(subject.interval, &id)),
             Request::Relay(relay) if relay.report.is_none() => {
                 (relay.credential, poll_digest(relay.subject.interval, &relay.tickets.parcel_digest(&id)))

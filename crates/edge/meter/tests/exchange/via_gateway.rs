@@ -3,7 +3,7 @@
 use crate::network::Link;
 use crate::servers::{CLOSE, CUTOFF, END, Servers, World, hint, respond};
 use gridsum_meter::exchange::ViaGateway;
-use gridsum_protocol::Hash;
+use gridsum_protocol::ReportId;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::datagram::{Response, Subject};
 
@@ -90,7 +90,7 @@ fn no_receipt_is_believed_but_a_whole_one_for_this_very_report() {
         world.receipt(Verdict::Late, 2, ours),
         world.receipt(Verdict::Saved, 5, Subject { meter: 8, ..ours }),
         world.receipt(Verdict::Saved, 5, Subject { interval: 0, ..ours }),
-        world.receipt(Verdict::Saved, 5, Subject { id: Hash::default(), ..ours }),
+        world.receipt(Verdict::Saved, 5, Subject { id: ReportId::default(), ..ours }),
         stranger.receipt(Verdict::Saved, 5, ours),
         repeated,
     ] {

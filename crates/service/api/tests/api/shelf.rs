@@ -53,7 +53,7 @@ impl Shelf {
         rehearsal.terms.schedule.first_close_ms = 1_798_761_600_000 + 900_000;
         let committee = Arc::new(rehearsal.sign().unwrap());
         let mut meters = (u64::MAX - 5000..).filter(|&meter| committee.slice_of(meter) == SLICE);
-        let listed = |meter| Listed { meter, report: wire::digest("test", &meter) };
+        let listed = |meter| Listed { meter, report: wire::digest("test", &meter).into() };
         let lists =
             DISTRICTS.iter().map(|(_, count)| meters.by_ref().take(*count).map(listed).collect()).collect();
         let shelf = Arc::new(Self {

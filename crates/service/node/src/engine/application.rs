@@ -8,7 +8,7 @@ use commonware_consensus::simplex::types::{Activity, Certificate, Context, Final
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
-use gridsum_protocol::{Hash, keys};
+use gridsum_protocol::{ProposalDigest, keys};
 use tokio::sync::{mpsc, oneshot};
 
 /// What an instance asks or reports.
@@ -23,7 +23,7 @@ pub(super) enum Signal {
 /// A new proposal that awaits an opinion. With none, its leader loses the view when that times out.
 pub(super) struct Examination {
     pub leader: keys::PublicKey,
-    pub proposal: Hash,
+    pub proposal: ProposalDigest,
     pub reply: oneshot::Sender<bool>,
 }
 
@@ -62,7 +62,7 @@ impl Automaton for Application {
             // A quorum voted for the parent, so `f + 1` honest operators already hold all that it reaches.
             Some(digest) => drop(reply.send(digest == payload)),
             None => {
-                let (leader, proposal) = (link_key(&context.leader), Hash(payload.0));
+                let (leader, proposal) = (link_key(&context.leader), ProposalDigest(payload.0));
                 drop(self.0.send(Signal::Examine(Examination { leader, proposal, reply })).await)
             }
         }

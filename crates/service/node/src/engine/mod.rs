@@ -38,7 +38,7 @@ use gridsum_aggregator::{Decision, Event, Seat};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::lane::Scope;
-use gridsum_protocol::{Hash, wire};
+use gridsum_protocol::{Hash, ProposalDigest, wire};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
 use std::time::{Duration, SystemTime};
@@ -61,8 +61,8 @@ const EARLY_MESSAGES_MAX: usize = 32;
 #[derive(Debug)]
 pub(crate) enum EngineCommand {
     Start,
-    Propose(Hash),
-    Approve(Hash),
+    Propose(ProposalDigest),
+    Approve(ProposalDigest),
     Depose(PublicKey),
     CheckCertificate(Bytes),
     Stop,
@@ -368,7 +368,7 @@ async fn next_signal(instance: &mut Option<Instance>) -> Result<Signal, Stopped>
 
 fn decided(finalization: &Finalization<Scheme, Digest>) -> Event {
     Event::Decided(Decision {
-        proposal: Hash(finalization.proposal.payload.0),
+        proposal: ProposalDigest(finalization.proposal.payload.0),
         certificate: finalization.encode(),
     })
 }

@@ -167,7 +167,7 @@ mod tests {
     #[test]
     fn catching_up_relaying_and_open_intervals_have_a_queue_each() {
         let envelopes = [
-            Envelope::Round(1, Message::WantProposal(Hash::default())),
+            Envelope::Round(1, Message::WantProposal(Default::default())),
             Envelope::Engine(1, EngineChannel::Votes, Bytes::new()),
             Envelope::Archive(ArchiveMessage::WantTotals { interval: 1, piece: 0 }),
             Envelope::Amendment(AmendmentMessage::Want(Hash::default())),

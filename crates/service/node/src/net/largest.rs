@@ -23,7 +23,7 @@ use gridsum_protocol::report::REPORT_BYTES_MAX;
 use gridsum_protocol::roster::{DISTRICT_NAME_MAX, DISTRICTS_MAX};
 use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::totals::{Outcome, Publication, SignedSummary, Statement, Summary};
-use gridsum_protocol::{Operator, Threshold};
+use gridsum_protocol::{Operator, ReportId, Threshold};
 
 #[test]
 fn every_kind_of_message_fits_at_the_largest_size_that_the_limits_allow() {
@@ -85,7 +85,9 @@ fn largest_of_round(kind: Message) -> Vec<Message> {
             let gaps = vec![vec![0; WANT_IDS_MAX.div_ceil(RUN_BATCHES_MAX)]; RUN_BATCHES_MAX];
             Message::WantIds { request, after, gaps }
         }
-        Message::Ids { request, .. } => Message::Ids { request, ids: vec![Hash::default(); WANT_IDS_MAX] },
+        Message::Ids { request, .. } => {
+            Message::Ids { request, ids: vec![ReportId::default(); WANT_IDS_MAX] }
+        }
         Message::Proposal(_) => {
             let seals = vec![batch(Body::Seal(heads())); threshold().quorum()];
             Message::Proposal(Proposal { seals, amendment: Some(Hash::default()) })
@@ -129,7 +131,7 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
         },
         ArchiveMessage::Totals(_) => ArchiveMessage::Totals(TotalsPiece::of(&totals(WORKERS_MAX), 0)),
         ArchiveMessage::ListPiece { interval, after, .. } => {
-            let entries = vec![Listed { meter: 0, report: Hash::default() }; PIECE_ENTRIES];
+            let entries = vec![Listed { meter: 0, report: ReportId::default() }; PIECE_ENTRIES];
             ArchiveMessage::ListPiece { interval, after, entries }
         }
         fixed @ (ArchiveMessage::WantTotals { .. } | ArchiveMessage::WantList { .. }) => fixed,
@@ -244,5 +246,5 @@ fn attested(passes: usize, fails: usize) -> Body {
 }
 
 fn entries(count: usize) -> Vec<Entry> {
-    (0..count as u32).map(|slot| Entry { slot, id: Hash::default() }).collect()
+    (0..count as u32).map(|slot| Entry { slot, id: ReportId::default() }).collect()
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::keys::Signature;
 use gridsum_protocol::ticket::Ticket;
-use gridsum_protocol::{Hash, Interval, MeterId};
+use gridsum_protocol::{Hash, Interval, MeterId, ReportId};
 
 /// The most groups in one [`Forward`].
 pub const FORWARD_GROUPS_MAX: usize = 64;
@@ -49,7 +49,7 @@ pub enum Forwarded {
     /// The report.
     Report(Bytes),
     /// Only its meter and its id, since the receiver should have it already or the cutoff has passed.
-    Question(MeterId, Hash),
+    Question(MeterId, ReportId),
 }
 
 /// The sender's verdict on some members of a group. It has all that is needed to verify it.

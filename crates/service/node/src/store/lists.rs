@@ -10,7 +10,7 @@ use bytes::Bytes;
 use commonware_runtime::{Blob, Error, ReadOptions, WriteOptions};
 use gridsum_protocol::list::{List, Listed, page_leaves};
 use gridsum_protocol::wire::DecodeError;
-use gridsum_protocol::{Hash, Interval, MeterId};
+use gridsum_protocol::{Hash, Interval, MeterId, ReportId};
 use gridsum_public::{ListFile, ReadAt, encode_list};
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
@@ -70,12 +70,16 @@ impl<E: Runtime> Lists<E> {
     }
 
     /// Which report, if any, is listed for a meter. It takes at most two reads of 8 KiB, on the caller's runtime.
-    pub async fn listed(&self, interval: Interval, meter: MeterId) -> Result<Option<Hash>, NoList> {
+    pub async fn listed(&self, interval: Interval, meter: MeterId) -> Result<Option<ReportId>, NoList> {
         Ok(self.find(interval, meter).await?.map(|(_, report)| report))
     }
 
     /// The same, with the meter's position among the [`Self::entries`].
-    pub async fn find(&self, interval: Interval, meter: MeterId) -> Result<Option<(usize, Hash)>, NoList> {
+    pub async fn find(
+        &self,
+        interval: Interval,
+        meter: MeterId,
+    ) -> Result<Option<(usize, ReportId)>, NoList> {
         match self.get(interval)? {
             KeptList::Memory(list) => Ok(list.find(meter)),
             KeptList::Disk(file) => self.or_forget(interval, &file, file.find(meter).await),
@@ -248,7 +252,9 @@ mod tests {
         let mut list = List::default();
         for (count, district) in [3, 0, 30_000, 256, 257].into_iter().zip(0..) {
             let meters = (0..count).map(|n| 11 + 10 * n + 2 * district);
-            list.push(meters.map(|meter| Listed { meter, report: wire::digest("test", &meter) }).collect());
+            list.push(
+                meters.map(|meter| Listed { meter, report: wire::digest("test", &meter).into() }).collect(),
+            );
         }
         Arc::new(list)
     }
@@ -295,7 +301,7 @@ mod tests {
             drop(blob);
 
             let lists = Lists::open(context.child("second")).await.unwrap();
-            assert_eq!(lists.listed(7, 21).await, Ok(Some(wire::digest("test", &21u64))));
+            assert_eq!(lists.listed(7, 21).await, Ok(Some(wire::digest("test", &21u64).into())));
             assert_eq!(lists.listed(7, 150_006).await, Ok(None));
             assert_eq!(lists.listed(7, 150_005).await, Err(NoList));
             assert!(!lists.has(7), "a damaged list is fetched again");

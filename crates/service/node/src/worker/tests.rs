@@ -27,7 +27,7 @@ use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::{Class, Roster};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
-use gridsum_protocol::{Hash, Operator, Threshold};
+use gridsum_protocol::{Hash, Operator, ProposalDigest, ReportId, Threshold};
 use rand::SeedableRng;
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,7 +79,9 @@ fn each_reason_for_dropping_a_message_is_counted_alone() {
                 DropReason::Unanswerable => {
                     peer.send(Envelope::Archive(ArchiveMessage::WantTotals { interval: 0, piece: 0 }))
                 }
-                DropReason::NoRound => peer.send(Envelope::Round(9, Message::WantProposal(Hash::default()))),
+                DropReason::NoRound => {
+                    peer.send(Envelope::Round(9, Message::WantProposal(ProposalDigest::default())))
+                }
                 DropReason::Misdirected => peer.inbox.deliver(PublicKey([7; 32]), vote(1).encode()),
                 DropReason::OtherProtocol => peer.inbox.deliver(peer.key, vec![PEER_PROTOCOL + 1, 0].into()),
                 DropReason::Undecodable => peer.inbox.deliver(peer.key, vec![PEER_PROTOCOL, 99].into()),
@@ -161,7 +163,7 @@ fn a_run_of_the_most_and_smallest_amendments_is_served_long_before_the_cutoff() 
 fn a_peer_that_asks_without_end_gets_its_share_of_the_link_and_no_more() {
     Runner::default().start(async |context| {
         let mut peer = Prober::with_meters(context, 1_000, 900_000, Arc::new(Unmeasured)).await;
-        let passes = (0..1_000).map(|slot| Entry { slot, id: Hash([7; 32]) }).collect();
+        let passes = (0..1_000).map(|slot| Entry { slot, id: ReportId([7; 32]) }).collect();
         let (scope, body) = (peer.seat.scope(0), Body::Attested { passes, fails: Vec::new() });
         let (batch, head) = Batch::sign(&scope, Operator(2), Head::default(), body, &peer.signing);
         peer.send(Envelope::Round(0, Message::Batches(vec![batch])));
@@ -256,7 +258,7 @@ impl Prober {
 }
 
 fn list_piece(meter: u64) -> Envelope {
-    let entries = vec![Listed { meter, report: Hash::default() }];
+    let entries = vec![Listed { meter, report: ReportId::default() }];
     Envelope::Archive(ArchiveMessage::ListPiece { interval: 0, after: 0, entries })
 }
 
@@ -267,7 +269,7 @@ fn unsigned_verdict() -> GroupSignature {
 }
 
 fn unsigned_totals() -> Publication {
-    let list = vec![Part::of(&[Listed { meter: 1, report: Hash::default() }])];
+    let list = vec![Part::of(&[Listed { meter: 1, report: ReportId::default() }])];
     let outcome = Outcome::Refused { reason: Refusal::TooFewMeters };
     let district = Statement { district: Some("A".into()), outcome, counted: 1, enrolled: 1, list };
     let statements = vec![district.clone(), Statement { district: None, list: Vec::new(), ..district }];

@@ -12,7 +12,7 @@ use gridsum_aggregator::message::{Message, Status};
 use gridsum_node::net::Envelope;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Head, Slot};
-use gridsum_protocol::{Hash, Interval, Operator};
+use gridsum_protocol::{Interval, Operator, ProposalDigest, ReportId};
 use std::collections::BTreeMap;
 
 /// The lane begins this long before the cutoff, and may grow for as long after it.
@@ -31,7 +31,7 @@ pub(super) struct Ambush {
 /// The reports that have arrived, until the strike makes batches of them.
 #[derive(Default)]
 struct Stock {
-    reports: BTreeMap<Slot, Hash>,
+    reports: BTreeMap<Slot, ReportId>,
     bodies: Option<std::vec::IntoIter<Body>>,
 }
 
@@ -81,7 +81,7 @@ impl Attack for Ambush {
         if let &Envelope::Round(interval, _) = envelope {
             for view in plot.views_to_lead(interval) {
                 let ballots = &plot.scene(interval).ballots;
-                let vote = ballots.support(&ballots.block(view, Hash::default())).swap_remove(0);
+                let vote = ballots.support(&ballots.block(view, ProposalDigest::default())).swap_remove(0);
                 plot.honest().into_iter().for_each(|peer| plot.lie(peer, &vote));
             }
         }
@@ -89,7 +89,7 @@ impl Attack for Ambush {
     }
 }
 
-fn passes(reports: &BTreeMap<Slot, Hash>) -> Vec<Body> {
+fn passes(reports: &BTreeMap<Slot, ReportId>) -> Vec<Body> {
     let entries: Vec<_> = reports.iter().map(|(&slot, &id)| Entry { slot, id }).collect();
     let batches = entries.chunks(entries.len().div_ceil(BATCHES).clamp(1, BATCH_ENTRIES_MAX));
     batches.map(|passes| Body::Attested { passes: passes.to_vec(), fails: Vec::new() }).collect()

@@ -10,7 +10,7 @@ use gridsum_crypto::{Scalar, Share};
 use gridsum_node::net::{ArchiveMessage, Envelope};
 use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::totals::{Outcome, Summary};
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Hash, Operator, ReportId};
 use rand::RngExt;
 
 pub(super) struct BadSums;
@@ -28,7 +28,7 @@ impl Attack for BadSums {
             Envelope::Round(_, Message::Endorsed(..)) if audience == 0 => Fate::Drop,
             Envelope::Round(interval, Message::Endorsed(summary, _)) => {
                 // Colluders agree on the false root, as if to gather a quorum for it.
-                let summary = Summary { root: plot.phantom(0, to.0.into()).id, ..*summary };
+                let summary = Summary { root: plot.phantom(0, to.0.into()).id.into(), ..*summary };
                 let endorsed = Message::Endorsed(summary, plot.key().sign(&summary.digest()));
                 if plot.rank(to) == 1 {
                     // A peer that has published convicts on a false root at once, and never waits for a second.
@@ -48,7 +48,7 @@ impl Attack for BadSums {
             }
             Envelope::Archive(ArchiveMessage::ListPiece { interval, after, entries }) => {
                 let mut entries = entries.clone();
-                entries.iter_mut().take(1).for_each(|listed| listed.report = Hash(plot.rng.random()));
+                entries.iter_mut().take(1).for_each(|listed| listed.report = ReportId(plot.rng.random()));
                 Fate::Swap(Envelope::Archive(ArchiveMessage::ListPiece {
                     interval: *interval,
                     after: *after,

@@ -34,7 +34,8 @@ impl Attack for Burn {
     fn retell(&mut self, plot: &mut Plot, interval: Interval, to: Operator, body: Body) -> Vec<Body> {
         match body {
             Body::Seal(mut heads) if !plot.is_liar(to) && !plot.scene(interval).ended.contains(to) => {
-                heads[plot.me.index()] = Head { batches: 1, entries: 1, digest: plot.phantom(0, 0).id };
+                heads[plot.me.index()] =
+                    Head { batches: 1, entries: 1, digest: plot.phantom(0, 0).id.into() };
                 vec![Body::Seal(heads)]
             }
             body => vec![body],

@@ -55,8 +55,9 @@ impl Attack for Filibuster {
             let real: Vec<_> = signed.iter().map(|(motion, _)| *motion).collect();
             let is_favoured = self.ticks % self.signed.len() == turn;
             let backed = real.iter().copied().filter(|motion| is_favoured && is_rows(motion));
-            let invented =
-                real.iter().map(|motion| Motion { last: plot.phantom(0, peer.0.into()).id, ..*motion });
+            let invented = real
+                .iter()
+                .map(|motion| Motion { last: plot.phantom(0, peer.0.into()).id.into(), ..*motion });
             let waiting = Waiting {
                 application: self.applications.first().cloned(),
                 backings: backed.chain(invented).take(MOTIONS_MAX).map(|it| (it, back(plot, it))).collect(),
@@ -71,7 +72,8 @@ impl Attack for Filibuster {
 
     fn outbound(&mut self, plot: &mut Plot, to: Operator, envelope: &Envelope) -> Fate {
         if let Some((interval, view)) = plot.as_lead(envelope) {
-            let motions = [Some(&plot.phantom(0, interval).id), self.known.first(), self.known.last(), None];
+            let motions =
+                [Some(&plot.phantom(0, interval).id.into()), self.known.first(), self.known.last(), None];
             let amendment = motions[(plot.rank(to) / 2 + interval as usize) % motions.len()].copied();
             let amendment = amendment.filter(|_| plot.seed.is_multiple_of(2));
             let seals = plot.seals_with(interval, &plot.empty_heads(), 0);

@@ -11,7 +11,7 @@ use gridsum_protocol::keys::{Endorsement, Signature};
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Head, Proposal, Slot};
 use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::totals::{SignedSummary, Statement, Summary};
-use gridsum_protocol::{Hash, Interval, Operator, OperatorSet};
+use gridsum_protocol::{Hash, Interval, Operator, OperatorSet, ReportId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
@@ -83,7 +83,7 @@ fn small(plot: &mut Plot, interval: Interval) -> Option<Envelope> {
         9 => {
             let (view, digest) = (plot.rng.random_range(1..20), Hash(plot.rng.random()));
             let ballots = &plot.scene(interval).ballots;
-            return ballots.support(&ballots.block(view, digest)).into_iter().next();
+            return ballots.support(&ballots.block(view, digest.into())).into_iter().next();
         }
         10 => {
             let channels = [EngineChannel::Votes, EngineChannel::Certificates, EngineChannel::Repair];
@@ -95,7 +95,7 @@ fn small(plot: &mut Plot, interval: Interval) -> Option<Envelope> {
             after: number,
             gaps: vec![(0..plot.rng.random_range(0..100)).collect()],
         },
-        13 => Message::Ids { request: number, ids: vec![Hash::default(); plot.rng.random_range(0..3)] },
+        13 => Message::Ids { request: number, ids: vec![ReportId::default(); plot.rng.random_range(0..3)] },
         14 => Message::Run { request: number, batches: vec![Form::Compact(unsigned_short(plot, interval)?)] },
         _ => return Some(Envelope::Archive(ArchiveMessage::WantList { interval, after: number })),
     };

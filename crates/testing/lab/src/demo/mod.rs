@@ -26,7 +26,7 @@ use gridsum_client::reader::{Reader, WAIT_MAX, Which};
 use gridsum_protocol::cover::METERS_MIN;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::{Hash, Interval, OperatorSet};
+use gridsum_protocol::{Interval, OperatorSet, ReportId};
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -177,7 +177,7 @@ impl Round {
 }
 
 /// Each district's sum, and then the system's, which leaves out the small districts if they are small together.
-fn true_sums(sent: &HashMap<Hash, i64>, list: &[Vec<Listed>]) -> Vec<Option<i64>> {
+fn true_sums(sent: &HashMap<ReportId, i64>, list: &[Vec<Listed>]) -> Vec<Option<i64>> {
     let sum = |entries: &Vec<Listed>| entries.iter().map(|entry| sent.get(&entry.report)).sum();
     let mut sums: Vec<Option<i64>> = list.iter().map(sum).collect();
     let is_small = |count: usize| count < METERS_MIN as usize;

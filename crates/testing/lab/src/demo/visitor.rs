@@ -4,7 +4,7 @@ use super::Town;
 use anyhow::Result;
 use gridsum_meter::home::Home;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::{Hash, Interval};
+use gridsum_protocol::{Interval, ReportId};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -32,7 +32,7 @@ impl Visitor {
     }
 
     /// The report that the visitor has signed for an interval, if any, and its reading.
-    pub fn sent(&self, interval: Interval) -> Option<(Hash, i64)> {
+    pub fn sent(&self, interval: Interval) -> Option<(ReportId, i64)> {
         self.home
             .with(|meter| Ok(Some(meter.report(interval)?.report.id()).zip(meter.reading(interval))))
             .ok()?

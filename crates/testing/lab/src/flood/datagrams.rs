@@ -11,7 +11,7 @@ use gridsum_protocol::datagram::{Credential, Request, Subject};
 use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::ticket::Ticket;
-use gridsum_protocol::{Hash, MeterId, OperatorSet, UnixMs, coap, wire};
+use gridsum_protocol::{MeterId, OperatorSet, ReportId, UnixMs, coap, wire};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -160,7 +160,7 @@ impl DatagramFlood {
             (self.meters.choose(rng)?, self.committee.schedule().last_opened(now)?);
         let credential = Credential { counter: rng.random(), ticket: Ticket(rng.random()) };
         let payload = if rng.random_ratio(1, 8) {
-            Request::poll(credential, Subject { interval, meter, id: Hash(rng.random()) })
+            Request::poll(credential, Subject { interval, meter, id: ReportId(rng.random()) })
         } else {
             let header =
                 Header { meter, class, interval, nonce: rng.random(), ..self.model.header().clone() };

@@ -2,7 +2,7 @@
 
 use gridsum_aggregator::{Counted, Origin, Record, Seat};
 use gridsum_protocol::lane::{self, Entry, Slot};
-use gridsum_protocol::{Hash, Interval, MeterId};
+use gridsum_protocol::{Hash, Interval, MeterId, ProposalDigest, ReportId};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -21,11 +21,11 @@ pub(super) enum Event {
         batch: Batch,
     },
     Proposed {
-        proposal: Hash,
+        proposal: ProposalDigest,
         seals: Vec<Batch>,
     },
     Decided {
-        proposal: Hash,
+        proposal: ProposalDigest,
     },
     Listed {
         reports: Vec<ReportName>,
@@ -38,7 +38,7 @@ pub(super) enum Event {
 }
 
 #[derive(Serialize)]
-pub(super) struct ReportName(pub MeterId, pub Hash);
+pub(super) struct ReportName(pub MeterId, pub ReportId);
 
 #[derive(Serialize)]
 pub(super) struct Batch {

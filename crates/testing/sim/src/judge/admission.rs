@@ -10,7 +10,7 @@ use gridsum_protocol::compact::Form;
 use gridsum_protocol::datagram::Response;
 use gridsum_protocol::lane::{Batch, Body};
 use gridsum_protocol::report::Report;
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Operator, ReportId};
 
 impl Judge {
     /// Takes a response as it leaves a host, since a verdict binds whether or not it arrives.
@@ -39,7 +39,7 @@ impl Judge {
     ///
     /// Short batches name no pass, but a pass of an unsigned copy cannot settle, or else shows on the list.
     pub(super) fn require_signed(&self, operator: Operator, message: &Message) {
-        let (deed, ids): (_, Vec<Hash>) = match message {
+        let (deed, ids): (_, Vec<ReportId>) = match message {
             Message::Reports { reports, .. } => (
                 "served",
                 reports.iter().filter_map(|bytes| Some(Report::decode(bytes.clone()).ok()?.id())).collect(),

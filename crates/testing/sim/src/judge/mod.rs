@@ -14,7 +14,7 @@ use crate::disk::Disk;
 use crate::log;
 use crate::plan::{Effect, Plan};
 use crate::stock::{Pick, Stock};
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Operator, ReportId};
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -80,7 +80,7 @@ pub(crate) struct Judge {
     plan: Arc<Plan>,
     stock: Arc<Stock>,
     /// The reports of the plan that their meters did not sign, by id.
-    unsigned: BTreeMap<Hash, Pick>,
+    unsigned: BTreeMap<ReportId, Pick>,
     violation: OnceLock<Violation>,
     readings: Mutex<readings::Readings>,
     totals: Mutex<totals::Totals>,

@@ -21,7 +21,7 @@ use gridsum_protocol::compact::{CompactBatch, Form};
 use gridsum_protocol::keys::Signature;
 use gridsum_protocol::lane::{Batch, Head};
 use gridsum_protocol::totals::Summary;
-use gridsum_protocol::{Hash, Interval, Operator, Slice};
+use gridsum_protocol::{Interval, Operator, ProposalDigest, Slice};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -36,7 +36,7 @@ pub(super) struct Wire {
     sums: BTreeSet<(Interval, Operator, Shares)>,
     /// The hosts and intervals whose decisions have been found on disk.
     inspected: BTreeSet<(usize, Interval)>,
-    decisions: BTreeMap<(Interval, Slice), Hash>,
+    decisions: BTreeMap<(Interval, Slice), ProposalDigest>,
     summaries: BTreeMap<Interval, Summary>,
     /// Each honest host's signature at each place in its lane. It is the same only for the same batch.
     batches: BTreeMap<(usize, Interval, u32), Signature>,

@@ -5,7 +5,7 @@ mod writing;
 use super::Location;
 use crate::Asker;
 use gridsum_protocol::lane::{Entry, Slot};
-use gridsum_protocol::{Hash, Operator, OperatorSet, Threshold};
+use gridsum_protocol::{Operator, OperatorSet, ReportId, Threshold};
 use std::num::NonZeroU32;
 use std::ops::Index;
 
@@ -20,7 +20,7 @@ pub(crate) struct Key(pub u32);
 #[derive(Clone, Debug, Default)]
 #[repr(align(64))]
 pub(crate) struct Candidate {
-    pub id: Hash,
+    pub id: ReportId,
     pub slot: Slot,
     /// Where it is on disk.
     pub location: Option<Location>,

@@ -7,7 +7,7 @@ use crate::message::RUN_BATCHES_MAX;
 use crate::sync::scheduler::{Ask, Scheduler};
 use crate::{Handled, Message, Misbehaviour, ensure};
 use gridsum_protocol::compact::{Form, Reconstruction};
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Operator, ReportId};
 
 impl LaneSync {
     /// Takes batches that a peer has sent as its own.
@@ -111,7 +111,7 @@ impl LaneSync {
                 && let Some(form) = incoming.waiting.get(after + gaps.len() as u32)
                 && let Some(guess) = self.reconstruct(form, lx)
             {
-                bytes += guess.gaps.len() * size_of::<Hash>();
+                bytes += guess.gaps.len() * size_of::<ReportId>();
                 entries += guess.batch.body.entries();
                 gaps.push(guess.gaps);
             }
@@ -119,7 +119,7 @@ impl LaneSync {
                 self.incoming[author.index()].stalled_at = None;
                 continue;
             }
-            lx.cx.counters.ids_asked += (bytes / size_of::<Hash>()) as u64;
+            lx.cx.counters.ids_asked += (bytes / size_of::<ReportId>()) as u64;
             let ask = Ask::Ids(after, gaps.clone());
             scheduler.send(author, ask, bytes, lx.cx, |request| Message::WantIds { request, after, gaps });
         }
@@ -130,7 +130,7 @@ impl LaneSync {
         &mut self,
         from: Operator,
         request: u32,
-        ids: &[Hash],
+        ids: &[ReportId],
         scheduler: &mut Scheduler,
         lx: &mut LaneContext,
     ) -> Handled {

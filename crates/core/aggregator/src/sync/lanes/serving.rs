@@ -5,7 +5,7 @@ use crate::message::{Message, Order, RUN_BATCHES_MAX, WANT_IDS_MAX, run};
 use crate::{Context, Handled, Lanes, Misbehaviour, Table, ensure};
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::Entry;
-use gridsum_protocol::{Hash, Operator};
+use gridsum_protocol::{Operator, ReportId};
 
 /// Sends as many of these batches as the order allows. If there are none it says so, and the peer can turn to another.
 ///
@@ -33,7 +33,7 @@ pub(in crate::sync) fn own_ids(
     lanes: &Lanes,
     table: &Table,
     cx: &Context,
-) -> Result<Vec<Hash>, Misbehaviour> {
+) -> Result<Vec<ReportId>, Misbehaviour> {
     let (count, mut ids) = (gaps.iter().map(Vec::len).sum::<usize>(), Vec::new());
     ensure(count <= WANT_IDS_MAX, Misbehaviour::MalformedRequest)?;
     for (batch, gaps) in lanes.followed(cx.me, after).zip(gaps).take(RUN_BATCHES_MAX) {

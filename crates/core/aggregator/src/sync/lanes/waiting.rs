@@ -2,7 +2,7 @@
 
 use crate::params::WAITING_BYTES_MAX;
 use crate::{Handled, Misbehaviour, ensure};
-use gridsum_protocol::Hash;
+use gridsum_protocol::ReportId;
 use gridsum_protocol::compact::Form;
 use std::collections::BTreeMap;
 
@@ -35,7 +35,7 @@ impl WaitingBatches {
     }
 
     /// Adds ids to a compact batch, each with its position.
-    pub fn supply(&mut self, after: u32, ids: Vec<(u16, Hash)>) {
+    pub fn supply(&mut self, after: u32, ids: Vec<(u16, ReportId)>) {
         if let Some(Form::Compact(compact)) = self.batches.get_mut(&after) {
             self.bytes += size_of_val(&ids[..]);
             compact.ids.extend(ids);
@@ -90,7 +90,7 @@ mod tests {
         let (form, mut waiting) = (Form::Compact(compact), WaitingBatches::default());
         (0..2).for_each(|_| waiting.add(form.clone()).unwrap());
         assert_eq!(waiting.bytes, 2 * size_of::<Form>() + form.bytes() + parities);
-        waiting.supply(0, vec![(0, Hash::default())]);
+        waiting.supply(0, vec![(0, ReportId::default())]);
         assert_eq!(waiting.bytes, weight(waiting.get(0).unwrap()));
     }
 }

@@ -9,9 +9,9 @@ use crate::worker::clock::MonotonicMs;
 use gridsum_aggregator::{Arrival, Phase, Progress, RequestId, Seat};
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::datagram::Credential;
-use gridsum_protocol::lane::{Entry, Slot};
+use gridsum_protocol::lane::Slot;
 use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::{Interval, UnixMs};
+use gridsum_protocol::{Hash, Interval, UnixMs};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -167,7 +167,12 @@ impl AdmissionQueue {
 }
 
 /// Checks a ticket, and returns its key. Deriving pads is too slow to do here, so a meter waits until they are at hand.
-pub(crate) fn check_ticket(seat: &Seat, entry: &Entry, credential: Credential) -> Result<TicketKey, Notice> {
-    let key = seat.keyring.ticket_key(entry.slot).ok_or(Notice::Busy)?;
-    (key.ticket(&entry.id, credential.counter) == credential.ticket).then_some(key).ok_or(Notice::BadTicket)
+pub(crate) fn check_ticket(
+    seat: &Seat,
+    slot: Slot,
+    ticketed: Hash,
+    credential: Credential,
+) -> Result<TicketKey, Notice> {
+    let key = seat.keyring.ticket_key(slot).ok_or(Notice::Busy)?;
+    (key.ticket(&ticketed, credential.counter) == credential.ticket).then_some(key).ok_or(Notice::BadTicket)
 }

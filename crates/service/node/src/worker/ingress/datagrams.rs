@@ -149,7 +149,12 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
                 return Ok(DatagramFate::Handover);
             }
         };
-        self.sort_question(from, caller, Incoming { credential, subject, report, ticketed: subject.id }, now)
+        self.sort_question(
+            from,
+            caller,
+            Incoming { credential, subject, report, ticketed: subject.id.into() },
+            now,
+        )
     }
 
     /// Takes a request that this worker answers alone.
@@ -321,11 +326,11 @@ impl Incoming {
             Some(report) => seat.screen(self.subject.interval, report.header())?,
             None => seat.find(self.subject.meter)?,
         };
-        let id = match self.report {
+        let ticketed = match self.report {
             Some(_) => self.ticketed,
             None => datagram::poll_digest(self.subject.interval, &self.ticketed),
         };
-        let key = check_ticket(seat, &Entry { slot, id }, self.credential)?;
+        let key = check_ticket(seat, slot, ticketed, self.credential)?;
         Ok((Entry { slot, id: self.subject.id }, key))
     }
 

@@ -10,7 +10,7 @@ use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice, Verdict};
 use gridsum_protocol::coap::Caller;
 use gridsum_protocol::datagram::{GroupVerdict, HOLD_MS, Response, Subject};
 use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::{Hash, Interval, MeterId};
+use gridsum_protocol::{Interval, MeterId, ReportId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,7 +55,7 @@ pub(super) struct Question<A> {
     pub from: A,
     pub caller: Caller,
     pub meter: MeterId,
-    pub id: Hash,
+    pub id: ReportId,
     /// `None` if the ticket could not be checked.
     pub key: Option<TicketKey>,
     pub counter: u32,

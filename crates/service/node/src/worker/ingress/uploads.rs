@@ -46,7 +46,7 @@ impl<E: Runtime> Ingress<E> {
         let seat = self.membership.seat(manifest.interval);
         let check = |&Item { meter, id, ticket }| {
             let seat = seat.as_deref().ok_or(Notice::Busy)?;
-            check_ticket(seat, &Entry { slot: seat.find(meter)?, id }, Credential { counter: 0, ticket })
+            check_ticket(seat, seat.find(meter)?, id.into(), Credential { counter: 0, ticket })
         };
         manifest.items.iter().map(|item| check(item).err()).collect()
     }
@@ -59,7 +59,7 @@ impl<E: Runtime> Ingress<E> {
         let mut arrival = |report: Option<Report>, ticket, position| {
             let report = report.ok_or(Notice::Malformed)?;
             let entry = Entry { slot: admission.seat.screen(interval, report.header())?, id: report.id() };
-            check_ticket(&admission.seat, &entry, Credential { counter: 0, ticket })?;
+            check_ticket(&admission.seat, entry.slot, entry.id.into(), Credential { counter: 0, ticket })?;
             // Anyone who has seen a ticket can say that it is late, so that must not use up the meter's place.
             let is_first = admission.is_first(entry.slot, on_time && !late);
             firsts += usize::from(is_first && on_time && !late);

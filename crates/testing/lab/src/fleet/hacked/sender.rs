@@ -41,12 +41,12 @@ pub(super) fn run(
             let Act { report, to, polls, .. } = acts[act];
             let Signed { parcel, keys } = &reports[report];
             for operator in to.iter() {
-                let credential = |ticketed| Credential {
+                let credential = |ticketed: gridsum_protocol::Hash| Credential {
                     counter,
                     ticket: keys[operator.index()].ticket(&ticketed, counter),
                 };
                 let payload = match counter {
-                    1 => Request::report(credential(parcel.id()), parcel.report()),
+                    1 => Request::report(credential(parcel.id().into()), parcel.report()),
                     _ => {
                         Request::poll(credential(poll_digest(parcel.interval(), &parcel.id())), parcel.into())
                     }

@@ -11,7 +11,7 @@ use gridsum_protocol::datagram::Response;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::parcel::Tickets;
 use gridsum_protocol::receipt::{Placement, Receipt, SignedVerdict, Votes};
-use gridsum_protocol::{Hash, Interval, MeterId, Operator, OperatorSet};
+use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, ReportId};
 use std::sync::Arc;
 
 pub(super) struct RelayedGroup<A> {
@@ -31,7 +31,7 @@ pub(super) struct RelayedGroup<A> {
 
 struct Member<A> {
     meter: MeterId,
-    id: Hash,
+    id: ReportId,
     tickets: Tickets,
     /// Until the peers have it, or it is of no more use to them.
     report: Option<(Slot, Bytes)>,

@@ -141,7 +141,12 @@ impl Item {
             None => admission.seat.find(self.subject.meter)?,
         };
         let entry = Entry { slot, id: self.subject.id };
-        check_ticket(&admission.seat, &entry, Credential { counter: 0, ticket: self.ticket })?;
+        check_ticket(
+            &admission.seat,
+            entry.slot,
+            entry.id.into(),
+            Credential { counter: 0, ticket: self.ticket },
+        )?;
         let is_news = self.report.is_some() && admission.relayed.note_forwarded(slot);
         let report =
             self.report.filter(|_| admission.is_first(slot, on_time)).map(|report| report.bytes().clone());
