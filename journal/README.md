@@ -28,6 +28,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [A week in a minute](a-week-in-a-minute.md): whose clock to wind on, too many open rounds, and a page that shows bills.
 - [Stalls](stalls.md): totals in pieces, what a liar can do with "lost", and a seal on command.
 - [Breaking up the round](breaking-up-the-round.md): one owner for each piece of state, and how we knew that nothing changed.
+- [Owners in the round](owners-in-the-round.md): the synchronizer in parts, one writer for each field, and types for ids.
 
 ## Getting in
 
