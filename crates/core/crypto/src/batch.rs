@@ -168,6 +168,8 @@ impl<'a> Hunt<'a> {
     }
 
     fn sum(&self, span: Range<usize>, scale: impl Fn(usize) -> Option<Factor>) -> Element {
+        #[cfg(test)]
+        tests::SUMMED.set(tests::SUMMED.get() + span.len());
         let equations = &self.equations[span.clone()];
         let bases = equations.iter().map(|equation| equation.fixed.len()).max().unwrap_or(0);
         let mut fixed = Zeroizing::new((0..bases).map(|base| (base, Factor::ZERO)).collect::<Vec<_>>());
@@ -190,4 +192,54 @@ impl<'a> Hunt<'a> {
 fn halves(span: Range<usize>) -> [Range<usize>; 2] {
     let middle = span.start + span.len() / 2;
     [span.start..middle, middle..span.end]
+}
+
+#[cfg(test)]
+mod tests {
+    extern crate std;
+
+    use super::*;
+    use crate::bases;
+    use core::cell::Cell;
+    use rand_core::SeedableRng;
+
+    const COUNT: usize = 512;
+
+    std::thread_local! {
+        /// How many equations have gone into sums, with repeats.
+        pub(super) static SUMMED: Cell<usize> = const { Cell::new(0) };
+    }
+
+    /// Demands the right verdicts on a batch that is false in these places. Returns how many equations were summed.
+    fn summed(is_false: impl Fn(usize) -> bool, outlook: Outlook, is_secret: bool) -> usize {
+        let base = [bases::element(bases::VALUE)];
+        let weights = weights(COUNT, &mut rand_chacha::ChaCha20Rng::from_seed([1; 32]));
+        let equation = |(place, weight): (usize, Factor)| {
+            let multiple = weight * Factor::from(1 + u64::from(is_false(place)));
+            Some(Equation { own: vec![(weight, base[0])], fixed: vec![-multiple] })
+        };
+        let equations: Vec<_> = weights.into_iter().enumerate().map(equation).collect();
+        SUMMED.set(0);
+        let valid = solve(if is_secret { Fixed::Secret } else { Fixed::Public(&base) }, &equations, outlook);
+        assert!(valid.into_iter().eq((0..COUNT).map(|place| !is_false(place))));
+        SUMMED.get()
+    }
+
+    #[test]
+    fn a_batch_that_is_all_false_is_not_halved_again_and_again() {
+        assert_eq!(summed(|_| true, Outlook::Hostile, false), SPAN_MIN);
+        assert_eq!(summed(|_| true, Outlook::Clean, true), COUNT + SPAN_MIN);
+    }
+
+    /// These go from sums to single checks and back, at many places.
+    #[test]
+    fn runs_of_false_equations_are_found_and_none_has_the_batch_summed_more_than_five_times() {
+        let cases = [(Outlook::Clean, true), (Outlook::Clean, false), (Outlook::Hostile, false)];
+        for (period, run) in [(9, 1), (17, 1), (34, 2), (68, 4), (71, 30), (200, 9), (512, 1), (512, 504)] {
+            for (outlook, is_secret) in cases {
+                assert!(summed(|place| place % period < run, outlook, is_secret) <= 5 * COUNT);
+                assert!(summed(|place| place % period >= period - run, outlook, is_secret) <= 5 * COUNT);
+            }
+        }
+    }
 }

@@ -147,3 +147,16 @@ fn a_node_whose_link_is_behind_asks_for_each_id_once_and_leaves_the_reports_to_t
     let counters = bench.counters(1);
     assert!(counters.ids_asked <= 600 && counters.fetched <= 100, "{counters:?}");
 }
+
+#[test]
+fn while_every_lane_is_held_up_nobody_repeats_the_proofs_of_others() {
+    let mut bench = Bench::new(&[70]);
+    bench.link = |_, _, message| matches!(message, Message::Status(_));
+    bench.send_own_numbers(0..70);
+    bench.run_until(2_000);
+    assert_eq!(bench.counters(1).certified, 0);
+    bench.link = |_, _, _| true;
+    assert_eq!(bench.finish().statements[0].counted, 70);
+    let proofs = ALL.iter().map(|&operator| bench.counters(operator).proofs_checked).sum::<u64>();
+    assert!((3 * 70..=4 * 70).contains(&proofs), "{proofs}");
+}
