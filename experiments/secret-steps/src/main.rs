@@ -35,7 +35,7 @@ fn main() {
         )),
         "sign" => drop(black_box(SigningKey::from_seed(&seed).sign(&context, &context))),
         "share" => {
-            drop(black_box(ShareKey::new(threshold, Operator(1)).share(&pads, 0, &[0; 16], Scalar::ONE)))
+            drop(black_box(ShareKey::new(threshold, Operator(1)).share(&pads[..15], 0, &[0; 16], Scalar::ONE)))
         }
         "pads" => drop(black_box(operator_pads(&context, 1, &meter, &secrets))),
         // This one is known to leak, and shows that a leak is seen.

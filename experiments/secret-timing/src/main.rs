@@ -21,7 +21,7 @@ fn main() {
     black_box(deal(threshold, &pads, 0, &[0; 16], secret(value).into()));
     black_box(statement.prove(secret(value), &secret(blinding), &secret([1; 32])));
     black_box(SigningKey::from_seed(&secret([2; 32])).sign(&context, &context));
-    black_box(ShareKey::new(threshold, Operator(1)).share(&pads, 0, &[0; 16], Scalar::ONE));
+    black_box(ShareKey::new(threshold, Operator(1)).share(&pads[..15], 0, &[0; 16], Scalar::ONE));
     let secrets = [(OperatorSet(3), ExchangeSecret::from_seed(&secret([3; 32])))];
     black_box(operator_pads(&context, 1, &statement.commitment, &secrets));
 }
