@@ -41,7 +41,8 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 
 - [The baseline](baseline.md), and what was gained on it.
 - [Checking reports](verifier.md): our own arithmetic and verifier.
-- [Who checks each proof](who-checks-proofs.md).
+- [Who checks each proof](who-checks-proofs.md), and why nodes checked twice as many as they had to.
+- [Junk at the cutoff](junk-at-the-cutoff.md): what a hacked tenth costs, and its best answer to the cure.
 - [Proofs on shares](proofs-on-shares.md): Prio3, tried and not taken, and a cheaper proof that waits for a review.
 - [The round's thread](the-round-thread.md), and the work after the decision.
 - [What the round costs](slower-ticks.md): slower ticks until the cutoff, and where a node's memory is.

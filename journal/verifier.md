@@ -172,3 +172,25 @@ With two nodes down and IFMA, vector arithmetic is now 35% of a node. Two things
 - Scalar products, 6%. Eight at a time might save 4%, but would replace proved code with ours, and only with IFMA.
 - BLAKE3, 6%, on inputs too short for the library's lanes. Its function for many inputs at once is not a public interface. Judging
   hashes each report a second time, and we kept that: it is why a bad disk is never blamed on a meter.
+
+## A third pass
+
+The figures are µs for one reading, in batches of 512, on a Zen 5 whose cores were shared with other work. Old and new ran alternately, and each figure is the second
+percentile of the best run. Even so they move by about 5%.
+
+| | IFMA, before | after | AVX2, before | after |
+|---|--:|--:|--:|--:|
+| signature | 2.8 | 2.7 | 8.0 | 7.6 |
+| take the share | 2.4 | 0.8 | 2.4 | 0.9 |
+| decode the commitments | 1.4 | 1.1 | 4.8 | 5.0 |
+| check the share | 1.0 | 1.1 | 3.0 | 3.1 |
+| check the share and the proof | 20.0 | 18.6 | 59.6 | 51.2 |
+| **operator, 3 proofs in 7** | **14.1** | **11.7** | **37.9** | **32.9** |
+
+- **Masks.** The 15 hashes of a share are one compression each, and took 160 ns apiece through the library. One plain loop over 16 pads, which the compiler turns into vector code,
+  does them all at once. It is 60 lines of BLAKE3 that are ours. Meters still use the library, so every share that fits tests the one against the other.
+- **Two chains of squarings** in decoding. The first pass found 5% in this on a Xeon. Here it is a fifth with IFMA, and AVX2 loses a little.
+- **Affine points** in long sums. Twice before this was left out as a second formula. Now it is the only one: the few points whose `z` is not 1 share an inversion, which is why a share's check got dearer.
+
+Scalar products are the largest part that is left outside the lanes, at 3% of a node in a burst, and stay as they are for the reason above. Digits of 11 bits would save a tenth of the additions
+in a sum of 512 proofs, by counting, and need eight times the tails. They were not tried. The larger gains were in [who checks each proof](who-checks-proofs.md#counting-again-beside-faults), and in [the hunt](junk-at-the-cutoff.md).
