@@ -2,9 +2,12 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
+#[path = "support/memory.rs"]
+mod memory;
+
 use futures::FutureExt;
 use gridsum_client::uplink::{Settings, Transport, Uplink};
-use gridsum_meter::{Config, Dealer, Device, Meter, MeterSecret, Recipient, Record, Storage, StorageError};
+use gridsum_meter::{Config, Dealer, Device, Meter, MeterSecret, Recipient};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response};
 use gridsum_protocol::rehearsal::Rehearsal;
@@ -12,7 +15,7 @@ use gridsum_protocol::roster::Class;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, Operator, ReportId, Threshold, UnixMs, coap};
-use std::collections::BTreeMap;
+use memory::Memory;
 use std::io::Read;
 use std::net::{TcpListener, UdpSocket};
 use std::time::Duration;
@@ -239,19 +242,5 @@ impl Server {
                 (1..=7).map(|operator| [&hint[..11], &[operator], &hint[12..]].concat()).collect()
             }
         }
-    }
-}
-
-#[derive(Default)]
-struct Memory(BTreeMap<Record, Vec<u8>>);
-
-impl Storage for Memory {
-    fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.0.get(&record).cloned())
-    }
-
-    fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError> {
-        self.0.insert(record, bytes.into());
-        Ok(())
     }
 }

@@ -1,12 +1,12 @@
 //! A meter that has only datagrams, as firmware does, against real nodes and a real gateway.
 
 use crate::deployment::{Deployment, PATIENCE, secret};
+use crate::memory::Memory;
 use gridsum_client::now_ms;
-use gridsum_meter::{Address, Config, Device, Event, Meter, Network, Record, Storage, StorageError};
+use gridsum_meter::{Address, Config, Device, Event, Meter, Network};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::roster::Class;
-use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::net::UdpSocket;
 use std::process::{Child, Stdio};
@@ -44,20 +44,6 @@ fn report(it: &Deployment, meter: MeterId, network: Network) {
         }
     }
     assert_eq!(device.receipt().unwrap().verify(&it.committee("epoch1")), Ok(Verdict::Saved));
-}
-
-#[derive(Default)]
-struct Memory(BTreeMap<Record, Vec<u8>>);
-
-impl Storage for Memory {
-    fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.0.get(&record).cloned())
-    }
-
-    fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError> {
-        self.0.insert(record, bytes.into());
-        Ok(())
-    }
 }
 
 struct Gateway(Child);

@@ -9,6 +9,8 @@ mod deployment;
 mod device;
 mod handing_in;
 mod liars;
+#[path = "../../../../edge/client/tests/support/memory.rs"]
+mod memory;
 mod office;
 mod outages;
 mod pads;
