@@ -17,7 +17,7 @@ const REQUESTS: usize = 100_000;
 const REPORT: &[u8] = &[0; 701];
 
 #[test]
-#[ignore = "a measurement"]
+#[ignore = "a benchmark"]
 fn cpu_for_each_request() {
     let (folder, token) = (tempfile::tempdir().unwrap(), Token::generate());
     let authority = Authority::new(&["127.0.0.1".into()]).unwrap();

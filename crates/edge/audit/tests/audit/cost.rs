@@ -5,7 +5,7 @@ use crate::world::World;
 use std::time::Instant;
 
 #[test]
-#[ignore = "a measurement, not a test"]
+#[ignore = "a benchmark"]
 fn audit_of_100_000_meters() {
     let world = World::new(&[10_000; 10]);
     let bytes = bundle::write(&world, 32_768);

@@ -47,7 +47,7 @@ async fn an_interval_that_cannot_be_read_is_reported_and_is_nobodys_lapse() {
 }
 
 #[test]
-#[ignore = "a measurement"]
+#[ignore = "a benchmark"]
 fn cost_and_false_alarms_with_two_million_meters() {
     let start = Instant::now();
     day(2_000_000, 192, |attendance| {
