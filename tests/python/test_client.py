@@ -79,6 +79,7 @@ def test_a_silent_operator_is_not_waited_for(monkeypatch):
 
     try:
         assert len(Client(FIRST.committee, session=Network(serve), timeout_s=3600).totals()) == 3
+        assert first_asked.locked(), "no operator was silent"
     finally:
         release.set()
 

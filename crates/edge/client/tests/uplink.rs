@@ -73,7 +73,7 @@ async fn slow_dead_or_lying_relays_bring_no_connection() {
 #[tokio::test]
 async fn a_meter_whose_datagrams_are_dropped_connects_to_all_with_a_third_of_its_time_left() {
     for left_ms in [15_000, 30_000, 60_000] {
-        let trial = Trial::new([Silent; 7], left_ms);
+        let mut trial = Trial::new([Silent; 7], left_ms);
         assert_eq!(trial.connected_by(left_ms / 3 * 2).await, [1, 2, 3, 4, 5, 6, 7], "{left_ms} ms");
     }
 }
@@ -81,7 +81,7 @@ async fn a_meter_whose_datagrams_are_dropped_connects_to_all_with_a_third_of_its
 #[tokio::test]
 async fn forged_notices_do_not_keep_a_meter_from_http() {
     for left_ms in [15_000, 30_000, 60_000] {
-        let trial = Trial::new([Impersonated; 7], left_ms);
+        let mut trial = Trial::new([Impersonated; 7], left_ms);
         assert_eq!(trial.connected_by(left_ms / 3 * 2).await, [1, 2, 3, 4, 5, 6, 7], "{left_ms} ms");
     }
 }
@@ -100,7 +100,10 @@ async fn a_meter_that_is_turned_away_everywhere_connects_at_once() {
 
 /// Lets a meter try from 4 s before the cutoff until 1 s after it, so it sends to all at once.
 async fn connected_to(manners: [Manner; 7]) -> Vec<u8> {
-    Trial::new(manners, 4_000).connected_by(5_000).await
+    let mut trial = Trial::new(manners, 4_000);
+    let connected = trial.connected_by(5_000).await;
+    assert!(trial.servers.iter().all(|it| it.was_asked), "an operator had no chance to play its part");
+    connected
 }
 
 /// A meter and its operators, on real sockets and a clock that moves only when they have all had their say.
@@ -147,7 +150,7 @@ impl Trial {
     }
 
     /// The operators that the meter has connected to within this long.
-    async fn connected_by(mut self, elapsed_ms: u64) -> Vec<u8> {
+    async fn connected_by(&mut self, elapsed_ms: u64) -> Vec<u8> {
         let mut now = CLOSE;
         while now <= CLOSE + elapsed_ms {
             self.settle(now).await;
@@ -155,7 +158,7 @@ impl Trial {
             // `gridsum-meter` wakes at least once a second.
             now = self.device.poll_timeout().clamp(now + 1, now + 1_000);
         }
-        (1..).zip(self.servers).filter(|(_, it)| it.was_connected_to()).map(|(number, _)| number).collect()
+        (1..).zip(&self.servers).filter(|(_, it)| it.was_connected_to()).map(|(number, _)| number).collect()
     }
 
     /// Lets everyone act until nothing more happens. The loopback delivers at once, so that takes turns of the runtime, and no time.
@@ -164,7 +167,7 @@ impl Trial {
         while quiet_turns < 20 {
             self.uplink.drive(&mut self.device, || now).unwrap();
             tokio::task::yield_now().await;
-            let served: usize = self.servers.iter().map(Server::serve).sum();
+            let served: usize = self.servers.iter_mut().map(Server::serve).sum();
             let has_news = self.uplink.ready().now_or_never().is_some();
             quiet_turns = if served > 0 || has_news { 0 } else { quiet_turns + 1 };
         }
@@ -178,6 +181,8 @@ struct Server {
     manner: Manner,
     key: TicketKey,
     id: ReportId,
+    /// Whether the report, or a question about it, has come by UDP.
+    was_asked: bool,
 }
 
 impl Server {
@@ -188,7 +193,7 @@ impl Server {
             // A connected socket takes nothing from anyone else, and keeps its port from other tests.
             udp.connect(udp.local_addr().unwrap()).unwrap();
         }
-        Self { tcp, udp, manner, key, id }
+        Self { tcp, udp, manner, key, id, was_asked: false }
     }
 
     /// A meter that has just started asks for a handover by HTTP if the UDP port is closed. That is not under test.
@@ -202,7 +207,7 @@ impl Server {
     }
 
     /// Answers the datagrams that have come, and returns how many they were.
-    fn serve(&self) -> usize {
+    fn serve(&mut self) -> usize {
         let (mut buffer, mut count) = ([0; 2048], 0);
         while let Ok((length, meter)) = self.udp.recv_from(&mut buffer) {
             count += 1;
@@ -213,7 +218,7 @@ impl Server {
         count
     }
 
-    fn responses(&self, datagram: &[u8]) -> Vec<Vec<u8>> {
+    fn responses(&mut self, datagram: &[u8]) -> Vec<Vec<u8>> {
         let (caller, request) = coap::read_request(datagram).unwrap();
         let credential = match request {
             Request::Report(credential, _) | Request::Poll(credential, _) => credential,
@@ -224,6 +229,7 @@ impl Server {
             }
             _ => panic!("that is for a gateway"),
         };
+        self.was_asked = true;
         match self.manner {
             Silent | Closed => Vec::new(),
             Busy => {

@@ -254,6 +254,11 @@ fn a_process_that_has_read_a_key_file_leaves_no_core_dump() {
 fn a_read_only_key_file_is_erased_too() {
     let file = tempfile::NamedTempFile::new().unwrap();
     file.as_file().set_permissions(std::fs::Permissions::from_mode(0o400)).unwrap();
+    // Root may write to any file, unless its thread gives up that right.
+    let mut capabilities = rustix::thread::capabilities(None).unwrap();
+    capabilities.effective.remove(rustix::thread::CapabilitySet::DAC_OVERRIDE);
+    rustix::thread::set_capabilities(None, capabilities).unwrap();
+    assert!(std::fs::File::options().write(true).open(file.path()).is_err());
     gridsum_ceremony::files::erase(file.path()).unwrap();
     assert!(!file.path().exists());
 }

@@ -109,6 +109,8 @@ impl std::ops::Add for OwnFigures {
                 resends: ours.resends + theirs.resends,
                 received: ours.received + theirs.received,
                 dropped: ours.dropped + theirs.dropped,
+                lost: ours.lost + theirs.lost,
+                duplicated: ours.duplicated + theirs.duplicated,
             },
             hacked_datagrams: self.hacked_datagrams + other.hacked_datagrams,
             gateways: [self.gateways, other.gateways].concat(),
@@ -129,6 +131,10 @@ pub struct DatagramCounts {
     pub received: u64,
     /// Lost at the fleet's own sockets, either way. If there are any, the fleet needs more machine.
     pub dropped: u64,
+    /// Lost on purpose, either way, by a lossy path.
+    pub lost: u64,
+    /// Delivered twice by such a path.
+    pub duplicated: u64,
 }
 
 /// The spread of some waits. All zero if there are none.

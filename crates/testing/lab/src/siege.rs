@@ -30,6 +30,7 @@ pub struct Siege {
     /// Each request draws one of these, and each upload one of the intervals.
     paths: Vec<String>,
     past: Vec<Interval>,
+    tally: Arc<Tally>,
 }
 
 /// What a siege got through.
@@ -95,7 +96,7 @@ impl Siege {
             .flat_map(|worker| [&worker.url, &worker.upload_url])
             .map(|url| url.strip_prefix("http://")?.parse().ok())
             .collect();
-        Self { victims, paths, past }
+        Self { victims, paths, past, tally: Arc::default() }
     }
 
     /// Asks only at these ports of this machine.
@@ -103,12 +104,17 @@ impl Siege {
         Self { victims: ports.iter().map(|&port| Some((Ipv4Addr::LOCALHOST, port).into())).collect(), ..self }
     }
 
+    /// What it has got through so far. The figures go on rising while it runs.
+    pub fn tally(&self) -> Arc<Tally> {
+        self.tally.clone()
+    }
+
     /// Keeps one connection from each of these many addresses to each victim, for this long.
     pub async fn run(self, addresses: u16, duration: Duration) -> Result<Arc<Tally>> {
         let victims: Vec<_> =
             self.victims.iter().flatten().copied().filter(|it| it.ip().is_loopback()).collect();
         ensure!(victims.len() == self.victims.len(), "every worker must be at http:// on loopback");
-        let (siege, tally, mut besiegers) = (Arc::new(self), Arc::<Tally>::default(), JoinSet::new());
+        let (tally, siege, mut besiegers) = (self.tally(), Arc::new(self), JoinSet::new());
         for (&victim, number) in victims.iter().flat_map(|victim| (0..addresses).map(move |n| (victim, n))) {
             let (siege, tally) = (siege.clone(), tally.clone());
             besiegers.spawn(async move {

@@ -45,7 +45,7 @@ fn links_of_a_second_each_way_decide_though_the_liars_are_near() {
     let plans = pairs().enumerate().map(|(index, liars)| {
         Plan::burn_on_slow_links(liars, honest(liars).take([1, 2, 5][index % 3]).collect(), 1_000, 30_000)
     });
-    play(plans.collect());
+    assert!(play(plans.collect()) > 0, "no view failed");
 }
 
 #[test]

@@ -22,6 +22,7 @@ fn the_bulkiest_liars_cost_a_needed_node_on_a_narrow_link_seconds_and_few_bytes(
             "{liars:?}: {measure:?}"
         );
         assert!(measure.bytes["runs"] <= 30.0, "{liars:?}: {measure:?}");
+        assert!(measure.lies > 0, "{liars:?} told no lie");
     }
 }
 
@@ -38,4 +39,5 @@ fn three_accidents_beside_two_liars_and_a_narrow_link_cost_no_reading_and_keep_t
     let measure = trial.run(&Arc::new(City::new(1_000)), false);
     assert!(measure.counted == 1.0 && measure.close_ms.is_some_and(|ms| ms <= 60_000), "{measure:?}");
     assert_eq!(measure.restarts, 1, "the full disk did not strike");
+    assert!(measure.lies > 0, "the liars told no lie");
 }

@@ -20,7 +20,7 @@ fn the_roster_and_the_committee_change_under_liars_and_kills() {
 
 /// `STRATEGY=probe METERS=36000 cargo test -p gridsum-lab-cli --test epochs -- --ignored --nocapture`
 #[test]
-#[ignore = "needs some 16 cores"]
+#[ignore = "by hand: it takes minutes, on 16 idle cores"]
 fn the_same_with_any_strategy_at_any_size() {
     let setting = |name, default: &str| std::env::var(name).unwrap_or(default.into());
     let size = setting("METERS", "36000").parse().unwrap();
@@ -128,6 +128,7 @@ fn liars_that_crowd_the_registrar_do_not_keep_the_utility_out() {
             scope.spawn(move || hand_in(operator));
         }
     });
+    assert!(LIARS.iter().all(|&liar| it.folder_of(liar).score(0).sent > 0), "a liar crowded nobody");
 }
 
 fn filibustered(schedule: &str) -> Deployment {

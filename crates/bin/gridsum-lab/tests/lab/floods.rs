@@ -57,6 +57,7 @@ fn withstands_datagrams(fake: Fake) -> (u64, u64) {
     assert_eq!((system.wh(), system.counted), (Some((1..=100).sum()), 100));
     running.runtime.block_on(running.running_fleet.finished());
     assert_eq!(running.running_fleet.saved(), 100);
+    assert!(exchange.drawn > 0, "no node was seen to get the flood: {exchange:?}");
     assert!(exchange.bytes_drawn < exchange.bytes_sent, "{exchange:?}");
     (exchange.bytes_sent, exchange.bytes_drawn)
 }

@@ -12,8 +12,7 @@ fn withstands(strategy: &str, intervals: u64) {
         Played::generate(&format!("--meters 300 --hostile 0.04 --dying 0.03 --intervals {intervals}"))
             .with_faults(&[&format!("kind = 'lie'; strategy = '{strategy}'; nodes = [4, 6]; at_s = -0.5")]);
     played.run("").check().assert_exact();
-    let fault = &played.summary()["faults"][0];
-    assert!(fault["lies_sent"].as_u64() > Some(0) && fault["lies_heard"].as_u64() > Some(0), "{fault}");
+    played.assert_lies_were_heard();
     for honest in [1, 2, 3, 5, 7] {
         let log = played.text(&format!("record/logs/node-{honest}-0.log"));
         assert!(!log.contains("panicked"), "{log}");

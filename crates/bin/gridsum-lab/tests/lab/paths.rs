@@ -10,6 +10,11 @@ fn count(value: &Value) -> u64 {
     value.as_u64().unwrap()
 }
 
+/// How many of the meters' datagrams the path `lost` or `duplicated`.
+fn datagrams(played: &Played, fate: &str) -> u64 {
+    count(&played.summary()["datagrams"][fate])
+}
+
 fn survives_faults_on_links(path: &str) {
     let played = Played::generate("--meters 200 --all-behaviours").with_faults(&[
         "kind = 'pause'; nodes = [3]; at_s = -0.2",
@@ -48,6 +53,8 @@ fn two_lying_relays_and_a_lossy_path_keep_no_reading_out() {
     let played = Played::generate(ROOM_TO_RELAY)
         .with_faults(&["kind = 'lie'; strategy = 'censor'; nodes = [4, 6]; at_s = -0.5"]);
     played.run("--relayed --lose 0.01 --duplicate 0.1 --reorder 0.1").check().assert_exact();
+    played.assert_lies_were_heard();
+    assert!(datagrams(&played, "duplicated") > 0);
 }
 
 #[test]
@@ -55,6 +62,7 @@ fn relayed_meters_are_counted_across_a_partition_that_spans_the_cutoff() {
     let played = Played::generate(ROOM_TO_RELAY)
         .with_faults(&["kind = 'partition'; nodes = [1, 2, 3]; at_s = -0.5; until_s = 17"]);
     played.run("--relayed").check().assert_exact();
+    assert!(count(&played.summary()["publish_ms"][0]) >= 17_000, "the partition held nothing up");
 }
 
 fn survives_a_liar_and_a_lost_disk(path: &str) -> Played {
@@ -63,6 +71,7 @@ fn survives_a_liar_and_a_lost_disk(path: &str) -> Played {
         "kind = 'wipe'; nodes = [2]; at_s = 0.5; until_s = 1.5",
     ]);
     played.run(&format!("{path} --workers 2")).check().assert_exact();
+    played.assert_lies_were_heard();
     played
 }
 
@@ -87,6 +96,7 @@ fn gateways_do_too_and_each_has_work() {
 fn direct_meters_get_through_a_lossy_path() {
     let played = Played::generate(PATIENT);
     played.run("--direct --lose 0.05 --duplicate 0.05 --reorder 0.05").check().assert_exact();
+    assert!(datagrams(&played, "lost") > 0 && datagrams(&played, "duplicated") > 0);
 }
 
 #[test]
@@ -94,6 +104,8 @@ fn a_meter_sends_again_what_did_not_reach_its_gateway() {
     let played = Played::generate(PATIENT);
     // Of 200 meters, one loses all three tries in one run of 5,000.
     played.run("--gateways 1 --lose 0.01 --duplicate 0.2 --reorder 0.2").check().assert_exact();
+    // This path is so good that about one run in fifty loses nothing, so only the duplicates show that it was used.
+    assert!(datagrams(&played, "duplicated") > 0);
 }
 
 #[test]

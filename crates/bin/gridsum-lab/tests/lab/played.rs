@@ -86,6 +86,14 @@ impl Played {
         servers
     }
 
+    /// The checker asks only that liars sent lies. This asks that an honest node was seen to get one.
+    #[track_caller]
+    pub fn assert_lies_were_heard(&self) {
+        let summary = self.summary();
+        let lie = summary["faults"].as_array().unwrap().iter().find(|fault| fault["kind"] == "lie").unwrap();
+        assert!(lie["lies_sent"].as_u64() > Some(0) && lie["lies_heard"].as_u64() > Some(0), "{lie}");
+    }
+
     /// Every saved reading is listed, no rejected one is, and every total is the sum of its list.
     #[track_caller]
     pub fn assert_exact(&self) {

@@ -9,6 +9,8 @@ use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, Operator};
 use std::fs;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 
@@ -50,11 +52,15 @@ fn questions_about_past_intervals_load_no_list_and_make_no_reading_late() {
     let (small, large) = ([0, 1, 2].map(|interval| question(interval, 1)), question(0, 4096));
 
     running.publication(3);
-    let jam = async |address: SocketAddr, small: Vec<_>, large: Vec<u8>| {
+    let jam = async |address: SocketAddr, small: Vec<_>, large: Vec<u8>, sent: Arc<AtomicUsize>| {
         let (mut socket, mut wire) = (connect(address, 0).await?, Http2::default());
         let questions =
             small.iter().cycle().take(20_000).flat_map(|body: &Vec<u8>| wire.post("/v1/reports", body));
-        let _ = socket.write_all(&Http2::greeting(0).into_iter().chain(questions).collect::<Vec<_>>()).await;
+        let volley: Vec<_> = Http2::greeting(0).into_iter().chain(questions).collect();
+        for piece in volley.chunks(1 << 20) {
+            let Ok(()) = socket.write_all(piece).await else { break };
+            sent.fetch_add(piece.len(), Relaxed);
+        }
         let head = format!("POST /v1/reports HTTP/1.1\r\nhost: a\r\ncontent-length: {}\r\n\r\n", large.len());
         let mut held = vec![socket];
         for _ in 0..24 {
@@ -66,10 +72,14 @@ fn questions_about_past_intervals_load_no_list_and_make_no_reading_late() {
     };
     let jams = [2, 3, 4].map(|operator| {
         let address = url(operator).trim_start_matches("http://").parse().unwrap();
-        running.runtime.spawn(jam(address, small.iter().map(|body| body.to_vec()).collect(), large.to_vec()))
+        let (small, sent) = (small.iter().map(|body| body.to_vec()).collect(), Arc::<AtomicUsize>::default());
+        (running.runtime.spawn(jam(address, small, large.to_vec(), sent.clone())), sent)
     });
     assert_eq!(running.publication(4).statements.pop().unwrap().counted, METERS as u64);
-    jams.iter().for_each(|jam| jam.abort());
+    for (jam, sent) in jams {
+        assert!(!jam.is_finished() && sent.load(Relaxed) > 0, "a jam could not connect, or sent nothing");
+        jam.abort();
+    }
 
     let (before, http) =
         (bytes_read(&running), gridsum_client::access::Access::default().client().unwrap().build().unwrap());
@@ -86,6 +96,7 @@ fn a_siege_of_every_route_costs_no_reading_and_stops_no_audit() {
     let scenario = busy_town(100, 2);
     let running = Running::start_with(&scenario, 4, 1);
     let siege = Siege::of_every_route(running.testbed.committee(), &scenario);
+    let tally = siege.tally();
     let siege = running.runtime.spawn(siege.run(120, Duration::from_secs(300)));
     for interval in 0..2 {
         assert_eq!(running.publication(interval).statements.pop().unwrap().counted, 100);
@@ -93,4 +104,5 @@ fn a_siege_of_every_route_costs_no_reading_and_stops_no_audit() {
     let mut audit = crate::support::gridsum("audit --interval 1 --committee");
     crate::support::expect(0, audit.arg(running.committee_file()));
     assert!(!siege.is_finished());
+    assert!(tally.requests.load(Relaxed) > 1000 && tally.bytes_taken.load(Relaxed) > 0, "{tally}");
 }

@@ -3,6 +3,8 @@
 use crate::site::{Site, until};
 use gridsum_lab::siege::{Http2, connect};
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// Asks for a path on 65,000 streams, and gives no window for any response. Returns whether it was cut off.
@@ -74,18 +76,22 @@ fn a_stream_of_false_amendments_stops_no_interval() {
     let mut site = Site::running();
     site.nodes[1].kill();
     let address = site.nodes[0].upload.address();
-    let pester = |number| async move {
+    let refused = Arc::<AtomicUsize>::default();
+    let pester = |number, refused: Arc<AtomicUsize>| async move {
         loop {
             let mut socket = connect(address, number).await.unwrap();
             let head = "POST /v1/amendments HTTP/1.1\r\nhost: a\r\ncontent-length: 100000\r\n\r\n";
             socket.write_all(&[head.as_bytes(), &[0; 100_000]].concat()).await.unwrap();
-            let _ = socket.read_u8().await;
+            let mut status = [0; 12];
+            let _ = socket.read_exact(&mut status).await;
+            refused.fetch_add(usize::from(&status == b"HTTP/1.1 400"), Relaxed);
             tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         }
     };
-    let pests: Vec<_> = (0..100).map(|number| site.runtime.spawn(pester(number))).collect();
-    until("the node has callers", || site.metric(0, "gridsum_connections").filter(|count| *count > 0.0));
+    let pests: Vec<_> = (0..100).map(|number| site.runtime.spawn(pester(number, refused.clone()))).collect();
+    let before = until("the node has read some", || Some(refused.load(Relaxed)).filter(|count| *count > 0));
     let burst = site.burst();
     site.assert_served(0, &burst);
+    assert!(refused.load(Relaxed) > before, "the stream stopped before the interval");
     pests.iter().for_each(|pest| pest.abort());
 }

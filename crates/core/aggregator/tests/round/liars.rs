@@ -2,7 +2,7 @@
 
 use crate::bench::{Bench, CUTOFF_MS};
 use gridsum_aggregator::message::Message;
-use gridsum_aggregator::{Event, Record};
+use gridsum_aggregator::{Event, Misbehaviour, Record};
 use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::{Operator, ReportId};
@@ -106,6 +106,7 @@ fn a_peer_that_serves_a_forgery_is_asked_no_more() {
     bench.run_until(1_200);
     let (liar, reports) = (bench.node(LIAR).seat.me, vec![forgery.into()]);
     bench.tell(1, Event::Message(liar, Message::Reports { request: 1, reports }));
+    assert_eq!(bench.counters(1).dropped[Misbehaviour::ForgedReport as usize], 1);
     bench.link = |from, _, message| {
         assert!(from != 1 || !matches!(message, Message::Fetch { .. }));
         true
@@ -186,6 +187,7 @@ fn forks_at_the_last_moment_stay_short_and_are_fetched_from_their_sealers() {
         bench.run_until(strike_ms + 700);
         assert!((1..=6).all(|operator| bench.node(operator).totals.is_some()), "at {strike_ms}");
         assert!((1..=6).all(|operator| followed(&mut bench, operator) <= 256), "at {strike_ms}");
+        assert!((1..=6).any(|operator| followed(&mut bench, operator) > 0), "no fork struck at {strike_ms}");
     }
 }
 

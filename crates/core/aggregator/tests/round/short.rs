@@ -90,6 +90,7 @@ fn if_the_ids_never_come_the_lane_is_pulled() {
     bench.send(&reports, &[1, 2, 3, 4, 5, 6]);
     bench.run_until(CUTOFF_MS / 2);
     assert_eq!(bench.counters(7).certified, 70);
+    assert!(bench.counters(7).ids_asked > 0 && bench.counters(7).pulls > 0);
 }
 
 #[test]

@@ -258,7 +258,7 @@ fn two_liars_can_neither_change_the_outcome_nor_drain_the_battery() {
                 _ => servers.serve(to, now, it),
             });
             assert_proves(&meter, &world, outcome);
-            assert!(log.to(1).count() < 35, "{} datagrams to one liar", log.to(1).count());
+            assert!((1..35).contains(&log.to(1).count()), "{} datagrams to one liar", log.to(1).count());
         }
     }
 }

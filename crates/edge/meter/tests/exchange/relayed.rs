@@ -109,6 +109,7 @@ fn two_dead_relays_cost_twelve_seconds_at_most_and_two_lying_ones_thirty() {
         });
         assert_proves(&meter, &world, Verdict::Saved);
         assert!(log.sent.len() <= 3);
+        assert!(liars.contains(&log.sent[0].to), "the meter never met a liar");
     }
 }
 

@@ -76,9 +76,10 @@ fn junk_and_replays_at_five_times_the_honest_rate_cost_no_receipt_and_draw_fewer
     assert_eq!(outcomes, [SAVED; 300]);
     until(|| site.metric("gridsum_gateway_backlog_reports") == 0);
     attacker.arrived();
-    assert!(attacker.received_bytes < attacker.sent_bytes);
+    assert!(0 < attacker.received_bytes && attacker.received_bytes < attacker.sent_bytes);
     let forwarded: usize = site.stage.seen_by(3).iter().map(|upload| upload.meters.len()).sum();
     assert!(forwarded <= 4 * 300, "nothing is sent twice");
+    assert!(forwarded > 300, "no junk got as far as the operators");
 }
 
 #[test]

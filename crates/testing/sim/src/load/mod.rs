@@ -79,6 +79,8 @@ pub struct Measure {
     pub counted: f64,
     /// How often a worker exited and was started again.
     pub restarts: u32,
+    /// How many messages the liars invented, changed, delayed or withheld.
+    pub lies: u64,
     /// The bytes for each reading that peers sent into the narrow link: by kind of message, or as "from liars".
     pub bytes: BTreeMap<&'static str, f64>,
 }
@@ -90,6 +92,9 @@ impl Trial {
             .with_cycle(Duration::from_micros(20))
             .with_start_time(machine::moment(0));
         let play = |context| world::play(context, self, city);
-        log::keep(trace, || deterministic::Runner::new(config).start(play)).0
+        let (measure, log) = log::keep(trace, || deterministic::Runner::new(config).start(play));
+        let is_lie_sent = |name: &str| name.starts_with("lies.") && name != "lies.seen_to_arrive";
+        let lies = log.counts.iter().filter(|(name, _)| is_lie_sent(name)).map(|(_, count)| count).sum();
+        Measure { lies, ..measure }
     }
 }

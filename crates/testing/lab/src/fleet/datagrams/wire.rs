@@ -151,8 +151,10 @@ impl Wire {
     fn carry(&mut self, mut transit: Transit, now: UnixMs) {
         let Condition { is_cut: false, delay_ms, .. } = self.conditions[transit.server] else { return };
         let mut copies = self.network.lossy.copies(&mut self.rng).peekable();
+        self.tally.figures.datagrams.lost += u64::from(copies.peek().is_none());
         while let Some(added_ms) = copies.next() {
             let is_last = copies.peek().is_none();
+            self.tally.figures.datagrams.duplicated += u64::from(!is_last);
             let bytes = if is_last { std::mem::take(&mut transit.bytes) } else { transit.bytes.clone() };
             let copy = Transit { bytes, ..transit };
             if delay_ms + added_ms == 0 {
