@@ -12,9 +12,10 @@ use gridsum_protocol::committee::{Committee, CommitteeFile};
 use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::roster::Roster;
-use gridsum_protocol::{Threshold, wire};
+use gridsum_protocol::{Threshold, slice_roster, wire};
 use gridsum_register::Register;
 use std::fs;
+use std::io::Cursor;
 use std::sync::{Arc, LazyLock};
 use tempfile::TempDir;
 
@@ -49,7 +50,10 @@ pub fn run(input: &[u8]) {
     let text = &String::from_utf8_lossy(bytes);
     match decoder % 12 {
         0 => {
+            let scanned = slice_roster::scan(Cursor::new(bytes), [], &FOUR.committee, 0);
+            assert_eq!(scanned.is_ok(), bytes == FOUR.roster.encode());
             let Ok(roster) = Roster::decode(bytes) else { return };
+            slice_roster::check_file(bytes, roster.digest()).unwrap();
             assert_eq!(roster.encode(), bytes);
             let _ = roster.find(1);
         }

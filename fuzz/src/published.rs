@@ -21,7 +21,9 @@ pub fn run(input: &[u8]) {
         3 => drop(serde_json::from_slice(bytes).map(|(part, page): (Part, Page)| part.holds(&page))),
         4 => drop(wire::decode(bytes).map(|evidence: Evidence| evidence.verify(committee, roster))),
         5 => drop(serde_json::from_slice(bytes).map(|Accusation(proof)| proof.verify(committee, roster))),
-        _ => drop(bundle::audit(committee, Cursor::new(bytes), Claims::default()).map(|audit| audit.conclude())),
+        _ => drop(
+            bundle::audit(committee, Cursor::new(bytes), Claims::default()).map(|audit| audit.conclude()),
+        ),
     }
 }
 
@@ -52,7 +54,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
 
     let mut bytes = Vec::new();
     let history = gridsum_protocol::history::History::new(FOUR.committee.clone().into());
-    let mut writer = bundle::Writer::new(&mut bytes, &history, Cursor::new(FOUR.roster.encode()), &totals).unwrap();
+    let mut writer =
+        bundle::Writer::new(&mut bytes, &history, Cursor::new(FOUR.roster.encode()), &totals).unwrap();
     writer.begin_slice(&Vec::from_iter(list.districts().iter().map(|(_, entries)| entries.clone()))).unwrap();
     let stubs: Vec<_> = FOUR.choices.iter().chain(&FOUR.crowd).map(|report| report.stub()).collect();
     writer.add_stubs(&Vec::from_iter(&stubs)).unwrap();

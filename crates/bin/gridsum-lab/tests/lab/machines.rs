@@ -3,7 +3,10 @@
 use crate::played::Played;
 use crate::support::{Guarded, Turn, expect};
 use gridsum_client::now_ms;
+use gridsum_lab::mirror;
 use gridsum_lab::testbed::Port;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::Stdio;
 
 #[test]
@@ -60,4 +63,39 @@ fn machines_that_share_no_disk_make_one_record() {
 
     let stranger = format!("fleet scenario --part 1/50 --committee {node_url} --out stranger");
     assert!(expect(3, &mut played.gridsum(&stranger)).contains("same --seed"));
+}
+
+#[test]
+fn a_worker_restarts_from_its_slice_without_reading_the_roster_and_scans_again_if_the_slice_is_damaged() {
+    let played = Played::generate("--meters 40");
+    let ports = [(); 3].map(|()| Port::reserve().unwrap());
+    let own = format!("{}:{}:{}", ports[0].address(), ports[1].address().port(), ports[2].address().port());
+    let others = (1..14).map(|number| format!("127.0.1.{number}:1"));
+    let hosts = Vec::from_iter([own].into_iter().chain(others)).join(",");
+    let prepare = format!("lab prepare scenario --hosts {hosts} --index 0 --state state --dir node");
+    expect(0, &mut played.gridsum(&format!("{prepare} --zero-at {}", now_ms() + 3_600_000)));
+    // Returns the log, up to the line that says that it serves or that it cannot.
+    let start = || {
+        let mut node = played.gridsum("node --config node/node.toml");
+        let mut node = Guarded(node.env(mirror::OFF_VARIABLE, "1").stderr(Stdio::piped()).spawn().unwrap());
+        let lines = BufReader::new(node.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+        lines.take_while(|line| !line.contains("serving worker=")).collect::<String>()
+    };
+    let damage = |path: &Path| {
+        let mut bytes = std::fs::read(path).unwrap();
+        let position = bytes.len() - 70;
+        bytes[position] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    };
+    assert!(start().contains("scanned=true"));
+    damage(&played.path("node/roster"));
+    assert!(start().contains("scanned=false"));
+    let checked = played.gridsum("node --check --config node/node.toml").output().unwrap();
+    assert!(String::from_utf8_lossy(&checked.stdout).contains("FAILED  the committee file, the roster"));
+
+    damage(&played.path("node/data/slices").read_dir().unwrap().next().unwrap().unwrap().path());
+    let log = start();
+    assert!(!log.contains("seated") && log.contains("cannot use"), "{log}");
+    damage(&played.path("node/roster"));
+    assert!(start().contains("scanned=true"));
 }
