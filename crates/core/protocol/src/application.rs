@@ -103,7 +103,7 @@ pub enum Objection {
     StillRegistered,
     /// The district has changed as much as it may without a person's approval.
     OverLimit,
-    /// The operator approved the row, but was shown a larger district than this run would leave.
+    /// The operator approved the row, but was shown a larger district than this run would leave, or an empty one.
     PartOfApproval,
     /// More rows would have been enrolled, in all, than the operator allows its node to hold.
     OverCeiling,
@@ -130,7 +130,7 @@ impl std::fmt::Display for Objection {
             Self::NotAsRegistered => "NOT AS IN THE REGISTER",
             Self::StillRegistered => "STILL IN THE REGISTER",
             Self::OverLimit => "the district has changed as much as it may without approval",
-            Self::PartOfApproval => "APPROVED FOR A LARGER DISTRICT THAN THESE ROWS LEAVE",
+            Self::PartOfApproval => "APPROVED FOR OTHER SIZES OF DISTRICT THAN THESE ROWS LEAVE",
             Self::OverCeiling => "the operator must first raise `roster_rows_max` in its node's settings",
         })
     }

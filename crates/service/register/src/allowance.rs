@@ -97,18 +97,19 @@ impl<'a> Ledger<'a> {
         sizes
     }
 
-    /// Whether a row is approved, but `sizes` has one of its districts well below what the person was shown.
+    /// Whether a row is approved, but `sizes` would hide one of its districts' homes worse than the person was shown.
     ///
     /// The utility chooses which approved rows it applies for. From a move of thousands to a new district it could
-    /// otherwise pick one home, and 49 that it knows to be empty.
+    /// otherwise pick one home, and 49 that it knows to be empty. It could also leave just those behind in a district that
+    /// was shown as empty, so such a district must really be emptied.
     pub fn falls_short(&self, row: RowChange<'a>, sizes: &Sizes, rule: Rule) -> bool {
         let Some(shown) = self.approval_of(row).and_then(|position| self.shown.get(position)) else {
             return false;
         };
         self.home_of(row.meter()).into_iter().chain(row.district()).any(|name| {
-            let size = shown.get(name).copied().unwrap_or(0);
-            sizes.get(name).copied().unwrap_or(0) + Allowance { size, ..Allowance::default() }.limit(rule)
-                < size
+            let [size, left] = [shown, sizes].map(|sizes| sizes.get(name).copied().unwrap_or(0));
+            let leeway = Allowance { size, ..Allowance::default() }.limit(rule);
+            left + leeway < size || (size == 0 && left > 0)
         })
     }
 

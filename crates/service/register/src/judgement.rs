@@ -123,7 +123,7 @@ impl<'a> Hearing<'a, '_> {
         Ok(ground)
     }
 
-    /// Sends approved rows back to the person, if the rows that pass would leave a district smaller than was shown.
+    /// Sends approved rows back to the person, if the rows that pass would not leave its districts as they were shown.
     ///
     /// Sending back a move can leave its other district short in turn. Each pass but the last closes a district to
     /// some approval, so the passes are few.

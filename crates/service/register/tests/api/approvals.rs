@@ -116,3 +116,20 @@ fn a_damaged_approval_is_an_error_and_is_not_passed_over() {
     std::fs::write(path, "").unwrap();
     assert!(folder.read().unwrap_err().to_string().contains("restore it, or remove it"));
 }
+
+/// The person saw a district renamed, and nobody left in the old one. The utility would leave behind its victim and 49
+/// homes that it knows to be empty.
+#[test]
+fn the_utility_cannot_leave_a_few_homes_in_a_district_that_an_approval_emptied() {
+    let renamed = Vec::from_iter((0..1000).map(|meter| (meter, Some(("Quay", OWN_KEYS)))));
+    for rows in [renamed, removals(0..1000)] {
+        let mut operator = Operator::new(&[("Harbour", 1000)]);
+        operator.approve(&rows);
+        for left in [50, 1] {
+            let objections = operator.offer(Basis::Nothing, &rows[left..]);
+            assert_eq!(operator.roster().districts()[0].meters.len(), 1000);
+            assert_eq!(objections, vec![Some(PartOfApproval); 1000 - left]);
+        }
+        assert_eq!(signed_for(&operator.offer(Basis::Nothing, &rows)), 1000);
+    }
+}
