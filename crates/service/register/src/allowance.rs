@@ -102,7 +102,7 @@ impl<'a> Ledger<'a> {
     /// The utility chooses which approved rows it applies for. From a move of thousands to a new district it could
     /// otherwise pick one home, and 49 that it knows to be empty. It could also leave just those behind in a district that
     /// was shown as empty, so such a district must really be emptied.
-    pub fn falls_short(&self, row: RowChange<'a>, sizes: &Sizes, rule: Rule) -> bool {
+    pub fn departs_from_approval(&self, row: RowChange<'a>, sizes: &Sizes, rule: Rule) -> bool {
         let Some(shown) = self.approval_of(row).and_then(|position| self.shown.get(position)) else {
             return false;
         };

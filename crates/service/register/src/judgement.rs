@@ -132,7 +132,7 @@ impl<'a> Hearing<'a, '_> {
             let passing = rows.iter().zip(&*objections).filter(|(_, objection)| objection.is_none());
             let (sizes, mut is_settled) = (self.ledger.sizes_after(passing.map(|(row, _)| *row)), true);
             for (row, objection) in rows.iter().zip(&mut *objections) {
-                if objection.is_none() && self.ledger.falls_short(*row, &sizes, self.case.rule) {
+                if objection.is_none() && self.ledger.departs_from_approval(*row, &sizes, self.case.rule) {
                     let unconfirmed = match self.case.basis {
                         Basis::Register(register) => register.confirms(*row).err(),
                         Basis::UnreadableRegister => Some(Objection::RegisterUnreadable),
