@@ -6,7 +6,7 @@
 use crate::Config;
 use crate::first_roster::FirstRoster;
 use crate::pads::{self, Derivers, PadCache};
-use crate::preparer::{ComingChange, Preparer};
+use crate::preparer::{self, ComingChange, Preparer};
 use crate::runtime::Context;
 use crate::slice_file::{self, SliceFile};
 use crate::worker::{Membership, Preparation, Seating, Worker, WorkerIdentity};
@@ -272,9 +272,10 @@ impl Epochs {
     fn caches_in_use(&self, worker: &Worker<Context>, history: &History) -> Vec<PadCache> {
         let (newest, applied) = (history.committee_chain().newest(), worker.amendments.applied());
         let applied = applied.filter(|applied| applied.application.head == history.next_place());
-        let waiting = applied.zip(worker.membership.place_in(newest)).and_then(|(applied, me)| {
-            let (keyset, roster, slices) = (newest.keyset(), applied.run.last()?.digest(), newest.slices());
-            Some(PadCache { keyset, roster, operator: me.operator, slice: me.slice, slices })
+        let waiting = applied.zip(worker.membership.place_in(newest)).map(|(applied, me)| {
+            let (keyset, roster, slices) =
+                (newest.keyset(), preparer::run_digest(&applied.run), newest.slices());
+            PadCache { keyset, roster, operator: me.operator, slice: me.slice, slices }
         });
         let seated = self.seats.values().map(|prepared| PadCache::of(&prepared.seat));
         seated.chain(self.preparer.caches()).chain(waiting).collect()

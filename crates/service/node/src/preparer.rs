@@ -21,7 +21,7 @@ use gridsum_protocol::history::History;
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::slice_roster::SliceRoster;
-use gridsum_protocol::{Hash, Interval, Slice};
+use gridsum_protocol::{Hash, Interval, Slice, wire};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -131,7 +131,7 @@ impl Preparer {
         let seat = Arc::new(Seat::with_slice(committee, meters, secrets, self.slice)?);
         // A committee's cache is the very one that its first seat will look for.
         let whole = PadCache::of(&seat);
-        let cache = if is_committee { whole } else { PadCache { roster: change.digest, ..whole } };
+        let cache = change.run.as_ref().map_or(whole, |run| PadCache { roster: run_digest(run), ..whole });
         let state = if cache.load(&self.data_dir, &seat) {
             State::OnDisk
         } else {
@@ -177,12 +177,26 @@ impl Preparer {
     }
 
     /// Erases the caches of the jobs that were given up, so that no number of proposals can fill the disk.
+    ///
+    /// One that is in use is remembered until it no longer is, unless another job has taken it over.
     pub fn erase_dropped(&mut self, in_use: &[PadCache]) -> anyhow::Result<()> {
-        let ended = self.dropped.extract_if(.., |(_, it)| it.as_ref().is_none_or(JoinHandle::is_finished));
+        let taken_over = Vec::from_iter(self.caches());
+        let ended = self.dropped.extract_if(.., |(cache, thread)| {
+            thread.as_ref().is_none_or(JoinHandle::is_finished)
+                && (!in_use.contains(cache) || taken_over.contains(cache))
+        });
         let unused = ended.map(|(cache, _)| cache).filter(|cache| !in_use.contains(cache));
         let erase = |cache: PadCache| gridsum_ceremony::files::erase(&cache.path(&self.data_dir));
         unused.map(erase).fold(Ok(()), Result::and)
     }
+}
+
+/// Stands for the roster in the name of a run's cache.
+///
+/// The last amendment's digest would not do. Once a run's beginning is adopted, its end is a run with the same last
+/// amendment and other meters, which would each be given another's pads.
+pub(crate) fn run_digest(run: &[Arc<Amendment>]) -> Hash {
+    wire::digest("gridsum/1 run", &Vec::from_iter(run.iter().map(|amendment| amendment.digest())))
 }
 
 impl Job {
@@ -208,5 +222,88 @@ impl Job {
             "cannot write the pads for a change, and will not sign for it until it can; check the room in data_dir"
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_meter::MeterSecret;
+    use gridsum_protocol::amendment::RosterChange;
+    use gridsum_protocol::application::Application;
+    use gridsum_protocol::rehearsal::Rehearsal;
+    use gridsum_protocol::roster::Class;
+    use gridsum_protocol::{MeterId, Threshold};
+    use std::num::NonZeroUsize;
+
+    /// One operator's preparer, and a run of two amendments that enrol meters 1 and 2.
+    struct Bench {
+        preparer: Preparer,
+        secrets: OperatorSecrets,
+        history: History,
+        run: Vec<Arc<Amendment>>,
+        folder: tempfile::TempDir,
+    }
+
+    impl Bench {
+        fn new() -> Self {
+            let (threshold, folder) = (Threshold::new(4).unwrap(), tempfile::tempdir().unwrap());
+            let all =
+                Rehearsal::new(threshold, 1, Hash::default(), |_, _| Default::default(), &mut rand::rng());
+            let history = History::new(Arc::new(all.sign().unwrap()));
+            let row = |meter| ("A", MeterSecret::random(&mut rand::rng()).enrolment(meter, Class::Household));
+            let pieces = [1, 2].into_iter().flat_map(|meter| RosterChange::split(&[], [row(meter)]));
+            let (_, run) = Application::sign(0, history.next_place(), pieces, &all.utility);
+            let derivers = Derivers::new(NonZeroUsize::MIN, folder.path().into()).unwrap();
+            let preparer = Preparer::new(0, folder.path().into(), derivers);
+            let (secrets, run) = (all.operators[0].clone(), run.into_iter().map(Arc::new).collect());
+            Self { preparer, secrets, history, run, folder }
+        }
+
+        /// Gives up every job, and then prepares the run without so many of its first amendments.
+        fn prepare(&mut self, skipped: usize) -> &Job {
+            let committee = self.history.committee_chain().newest().clone();
+            let settings = "committee = ''\nroster = ''\nkey_file = ''\ndata_dir = ''\n\
+                            listen = '[::]:1'\npeer_listen = '[::]:2'";
+            std::fs::write(self.folder.path().join("node.toml"), settings).unwrap();
+            let config = crate::Config::load(&self.folder.path().join("node.toml")).unwrap();
+            let first = FirstRoster::new(&config, &committee);
+            let (digest, run) = (self.run[1].digest(), Some(self.run[skipped..].to_vec()));
+            let changes = [ComingChange { digest, committee, run }];
+            self.preparer.retain(&[]).unwrap();
+            let known = (&self.history, &first);
+            self.preparer.begin(&changes[0], self.secrets.clone(), known, [].into_iter()).unwrap();
+            while self.preparer.preparation(&changes[0]).is_none() {
+                std::thread::sleep(Duration::from_millis(1));
+                self.preparer.retain(&changes).unwrap();
+            }
+            &self.preparer.jobs[&digest]
+        }
+    }
+
+    /// Once the first amendment is adopted alone, the second is a run by itself, with the same last digest as before.
+    #[test]
+    fn the_end_of_a_run_does_not_take_the_pads_of_its_beginning() {
+        let pads = |job: &Job, meter: MeterId| {
+            job.seat.keyring.get(job.seat.roster.slot(meter).unwrap()).unwrap().to_vec()
+        };
+        let mut bench = Bench::new();
+        let whole = bench.prepare(0);
+        let (first, second) = (pads(whole, 1), pads(whole, 2));
+        let end = pads(bench.prepare(1), 2);
+        assert!(end != first, "meter 2 was given the pads of meter 1");
+        assert!(end == second);
+    }
+
+    /// The utility can apply for a run again just as its job is given up, and then withdraw it before it is judged.
+    #[test]
+    fn a_cache_that_an_application_kept_from_being_erased_goes_with_that_application() {
+        let mut bench = Bench::new();
+        let cache = bench.prepare(0).cache;
+        bench.preparer.retain(&[]).unwrap();
+        bench.preparer.erase_dropped(&[cache]).unwrap();
+        assert!(cache.path(bench.folder.path()).exists());
+        bench.preparer.erase_dropped(&[]).unwrap();
+        assert!(!cache.path(bench.folder.path()).exists());
     }
 }
