@@ -6,7 +6,7 @@ use super::{Parts, Seating, Worker, neighbours};
 use crate::net::relay::{Forward, ForwardedGroup, GroupSignature, RelayMessage};
 use crate::net::{
     AmendmentMessage, ArchiveMessage, DropReason, EngineChannel, Envelope, Inbox, PEER_PROTOCOL, TotalsPiece,
-    Transport,
+    Transport, Waiting,
 };
 use crate::{BackgroundPool, Cores, DiskGauge, NoFaults, Retention, Unmeasured};
 use bytes::Bytes;
@@ -24,7 +24,7 @@ use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::Rehearsal;
-use gridsum_protocol::roster::{Class, Roster};
+use gridsum_protocol::roster::{Class, Enrolment, Roster};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
 use gridsum_protocol::{Hash, Operator, ProposalDigest, ReportId, Threshold};
@@ -156,6 +156,28 @@ fn a_run_of_the_most_and_smallest_amendments_is_served_long_before_the_cutoff() 
         }
         peer.wait(10_000).await;
         assert_eq!(peer.worker.metrics().drops(DropReason::Unanswerable), 1);
+    });
+}
+
+/// Checking a long amendment takes a fifth of a second, and the utility can sign one whose last key is unusable.
+#[test]
+fn a_peer_that_was_asked_for_an_amendment_has_only_one_answer_checked() {
+    Runner::default().start(async |context| {
+        let mut peer = Prober::new(context).await;
+        let head = peer.worker.membership.configuration().history.next_place();
+        let (signing_key, exchange_key) = Default::default();
+        let unusable = Enrolment { meter: 1, class: Class::Household, signing_key, exchange_key };
+        let pieces = RosterChange::split(&[], [("A", unusable)]);
+        let (application, run) = Application::sign(0, head, pieces, &peer.utility);
+        let waiting = Waiting { application: Some(application), ..Waiting::default() };
+        peer.send(Envelope::Amendment(AmendmentMessage::Waiting(Box::new(waiting))));
+        peer.wait(100).await;
+        for _ in 0..20 {
+            peer.send(Envelope::Amendment(AmendmentMessage::Amendment(Arc::new(run[0].clone()))));
+            peer.wait(50).await;
+        }
+        let drops = |why| peer.worker.metrics().drops(why);
+        assert_eq!([DropReason::RefusedAmendment, DropReason::Unneeded].map(drops), [1, 19]);
     });
 }
 

@@ -3,6 +3,7 @@
 use super::{Configuration, Reconfiguration};
 use crate::Runtime;
 use crate::net::{AmendmentMessage, DropReason, Waiting};
+use crate::worker::clock::MonotonicMs;
 use crate::worker::contacts::SILENCE_MS;
 use gridsum_protocol::Hash;
 use gridsum_protocol::amendment::{Amendment, Change};
@@ -19,6 +20,15 @@ pub(super) enum Lack {
     Certificate(Motion),
 }
 
+/// What a peer has been asked for.
+#[derive(Clone, Copy)]
+pub(super) struct Request {
+    lack: Lack,
+    sent_ms: MonotonicMs,
+    /// Only the first answer is checked, since a long amendment takes a fifth of a second and may be refused at its end.
+    is_answered: bool,
+}
+
 impl<E: Runtime> Reconfiguration<E> {
     /// Each thing is asked of up to `f + 1` peers at once, and the next time of others first.
     pub(super) fn fetch(&mut self) {
@@ -28,7 +38,7 @@ impl<E: Runtime> Reconfiguration<E> {
             return;
         }
         let (mut asked, wanted) = (self.asked.clone(), self.wanted_motions());
-        asked.retain(|_, (when, lack)| now.abs_diff(*when) < RETRY_MS && self.reply_to(*lack).is_none());
+        asked.retain(|_, it| now.abs_diff(it.sent_ms) < RETRY_MS && self.reply_to(it.lack).is_none());
         let mut peers = self.membership.peer_keys();
         let turn = (now / RETRY_MS).checked_rem(peers.len() as u64).unwrap_or(0);
         peers.rotate_left(turn as usize);
@@ -37,11 +47,11 @@ impl<E: Runtime> Reconfiguration<E> {
             let adopted = self.missing.filter(|_| has_totals).and_then(|motion| self.lack_of(&motion));
             let offered = || self.heard.get(&peer).and_then(|(_, waiting)| self.offered(waiting, &wanted));
             let Some(lack) = adopted.or_else(offered) else { continue };
-            let askees = asked.values().filter(|(_, asked)| *asked == lack).count();
+            let askees = asked.values().filter(|request| request.lack == lack).count();
             if !asked.contains_key(&peer)
                 && askees < self.membership.committee_at(settled).threshold().witnesses()
             {
-                asked.insert(peer, (now, lack));
+                asked.insert(peer, Request { lack, sent_ms: now, is_answered: false });
                 let request = match lack {
                     Lack::Amendment(digest) => AmendmentMessage::Want(digest),
                     Lack::Certificate(motion) => AmendmentMessage::WantCertificate(motion),
@@ -73,9 +83,8 @@ impl<E: Runtime> Reconfiguration<E> {
             };
             return checked.map(|()| self.pending.insert(amendment)).or(Err(DropReason::RefusedAmendment));
         }
-        if self.asked.get(&from).map(|(_, asked)| *asked) != lack {
-            return Err(DropReason::Unneeded);
-        }
+        let request = self.asked.get_mut(&from).filter(|it| Some(it.lack) == lack && !it.is_answered);
+        request.ok_or(DropReason::Unneeded)?.is_answered = true;
         self.admit_amendment(amendment).await.map_err(|error| {
             tracing::debug!(%error, "a peer sent an amendment that cannot be taken");
             DropReason::RefusedAmendment

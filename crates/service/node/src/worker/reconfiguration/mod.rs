@@ -31,7 +31,7 @@ use crate::Runtime;
 use crate::net::{AmendmentMessage, DropReason, Envelope, Waiting};
 use crate::store::{AmendmentStore, Kept, StoreError};
 use desk::{AmendmentRequest, DeskEnds};
-use fetching::Lack;
+use fetching::{Lack, Request};
 use gridsum_aggregator::Event;
 use gridsum_protocol::amendment::{Amendment, AmendmentError, Change};
 use gridsum_protocol::application::{Application, POSTDATING_MS_MAX};
@@ -76,7 +76,7 @@ pub(super) struct Reconfiguration<E: Runtime> {
     /// What each peer last said, and when. Only signatures that hold are kept.
     heard: BTreeMap<PublicKey, (MonotonicMs, Waiting)>,
     /// The one request that is out with each peer.
-    asked: BTreeMap<PublicKey, (MonotonicMs, Lack)>,
+    asked: BTreeMap<PublicKey, Request>,
 }
 
 impl<E: Runtime> Reconfiguration<E> {
