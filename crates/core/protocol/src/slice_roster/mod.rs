@@ -12,7 +12,7 @@ use crate::lane::Slot;
 use crate::roster::{Enrolment, Roster, RosterError};
 use crate::{Hash, MeterId};
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use foldhash::fast::FixedState;
+use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use std::hash::BuildHasher;
@@ -26,6 +26,8 @@ pub struct SliceRoster {
     meters: Vec<Enrolment>,
     /// Each slot, under the hash of its meter's number. Keeping the numbers here too would take three times the room.
     slots: HashTable<Slot>,
+    /// The utility chooses the meters' numbers. If it knew their hashes, it could make each lookup search them all.
+    hasher: RandomState,
 }
 
 /// A district of the whole roster, which may have no meter in the slice.
@@ -77,7 +79,7 @@ impl SliceRoster {
 
     /// Finds a meter.
     pub fn slot(&self, meter: MeterId) -> Option<Slot> {
-        self.slots.find(hash(meter), |&slot| self.meter(slot).meter == meter).copied()
+        self.slots.find(self.hasher.hash_one(meter), |&slot| self.meter(slot).meter == meter).copied()
     }
 
     /// The index of a slot's district.
@@ -98,13 +100,15 @@ impl SliceRoster {
         let districts = extents.into_iter().map(district).collect();
         let (mut slots, number) =
             (HashTable::with_capacity(meters.len()), |slot| meters[slot as usize].meter);
+        let hasher = RandomState::default();
+        let hash = |meter: MeterId| hasher.hash_one(meter);
         for (&Enrolment { meter, .. }, slot) in meters.iter().zip(0..) {
             match slots.entry(hash(meter), |&other| number(other) == meter, |&other| hash(number(other))) {
                 Entry::Vacant(vacant) => vacant.insert(slot),
                 Entry::Occupied(_) => return Err(RosterError::Twice(meter)),
             };
         }
-        Ok(Self { digest, districts, meters, slots })
+        Ok(Self { digest, districts, meters, slots, hasher })
     }
 }
 
@@ -132,6 +136,30 @@ impl BorshDeserialize for SliceRoster {
     }
 }
 
-fn hash(meter: MeterId) -> u64 {
-    FixedState::default().hash_one(meter)
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::roster::Class;
+    use gridsum_crypto::Point;
+
+    #[test]
+    fn numbers_that_collide_in_one_table_do_not_collide_in_another() {
+        let slice = |numbers: &[MeterId]| {
+            let (key, class) = (Point([1; 32]), Class::Household);
+            let row = |&meter: &MeterId| Enrolment { meter, class, signing_key: key, exchange_key: key };
+            SliceRoster::assemble(Hash::default(), Vec::new(), numbers.iter().map(row).collect()).unwrap()
+        };
+        // A table of 100 has 128 buckets. It picks one by a hash's lowest bits, and tells entries apart by the highest.
+        let (known, used_bits) = (slice(&[]).hasher, (0x7f << 57) | 0x7f);
+        let numbers =
+            Vec::from_iter((0..).filter(|it: &MeterId| known.hash_one(it) & used_bits == 0).take(100));
+        let (slice, mut comparisons) = (slice(&numbers), 0);
+        for &meter in &numbers {
+            slice.slots.find(slice.hasher.hash_one(meter), |&slot| {
+                comparisons += 1;
+                slice.meter(slot).meter == meter
+            });
+        }
+        assert!(comparisons < 2_500, "{comparisons} comparisons for 100 lookups");
+    }
 }
