@@ -1,16 +1,21 @@
 //! Plans that would make a valid committee, but not one that anybody meant. Most of these can never be amended.
 
 use crate::{Address, Card, Plan};
-use gridsum_protocol::UnixMs;
 use gridsum_protocol::quoted::Quoted;
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::row::utc;
 use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{UnixMs, wire};
 use std::collections::BTreeMap;
 
 /// A ceremony by files may overrun by this much. Beyond it, a wrong date is likelier.
 const FIRST_CLOSE_AGE_MS_MAX: u64 = 24 * 3_600_000;
 const NAME_BYTES_MAX: usize = 100;
+/// The longest handover that a meter's firmware fetches by default.
+const HANDOVER_BYTES_USUAL: usize = 8192;
+/// What a handover holds beside the terms: its place and the summary, and two signatures for each member.
+const HANDOVER_BYTES_FIXED: usize = 200;
+const HANDOVER_BYTES_PER_MEMBER: usize = 129;
 
 /// What is wrong with a plan. Names are [`Quoted`], as a hostile card could otherwise redraw the screen.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,6 +35,13 @@ pub enum Flaw {
         Quoted(.0), Quoted(.1), .2
     )]
     SameAddress(String, String, Address),
+    /// Meters that cannot fetch a handover are never counted again.
+    #[error(
+        "the card of {} is over twice as long as most, and the handover would be too long for meters; \
+         it must give a shorter name and addresses",
+        Quoted(.0)
+    )]
+    LongCard(String),
     /// One district would be published as two.
     #[error(
         "the districts {} and {} differ only by case or spaces; spell them alike in the meters' CSV",
@@ -51,6 +63,7 @@ impl Flaw {
     /// Checks what every party checks for itself. Later epochs cannot change the first roster or the first close.
     pub fn check_plan(plan: &Plan, roster: &Roster, now: UnixMs) -> Result<(), Self> {
         Self::check_cards(&plan.cards)?;
+        Self::check_length(plan)?;
         if plan.epoch > 0 {
             return Ok(());
         }
@@ -94,6 +107,24 @@ impl Flaw {
             }
         }
         Ok(())
+    }
+
+    /// A committee may be large, but not because a few members have padded their cards. Liars cannot move the median
+    /// beyond the honest members' cards.
+    fn check_length(plan: &Plan) -> Result<(), Self> {
+        let Ok(terms) = plan.draft() else { return Ok(()) };
+        let proof_bytes = HANDOVER_BYTES_FIXED + HANDOVER_BYTES_PER_MEMBER * terms.members.len();
+        if wire::encode(&terms).len() + proof_bytes <= HANDOVER_BYTES_USUAL {
+            return Ok(());
+        }
+        let mut lengths = Vec::from_iter(terms.members.iter().map(|it| (wire::encode(it).len(), &it.name)));
+        lengths.sort_unstable();
+        match (lengths.get(lengths.len() / 2), lengths.last()) {
+            (Some((median, _)), Some(&(longest, name))) if longest > 2 * median => {
+                Err(Self::LongCard(name.clone()))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Checks that closes fall on whole intervals of UTC. Hourly closes in India rightly do not, so the utility may insist.

@@ -3,11 +3,13 @@
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
 use gridsum_ceremony::{
-    CeremonyError, Code, Contribution, Exchange, Fault, KeyFolder, Offer, Participant, Plan, RollCall,
+    CeremonyError, Code, Contribution, Endpoints, Exchange, Fault, Flaw, KeyFolder, Offer, Participant, Plan,
+    RollCall,
 };
 use gridsum_crypto::Point;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
+use gridsum_protocol::roster::Roster;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Hash, Operator};
 use std::os::unix::fs::PermissionsExt;
@@ -329,4 +331,27 @@ fn every_wrong_digit_and_every_swap_in_a_code_is_noticed() {
             assert!(is_noticed(&|heard| _ = heard.remove(place)));
         }
     }
+}
+
+/// A meter that cannot fetch a handover is never counted again, and goes on dealing to the old keys.
+#[test]
+fn two_operators_cannot_pad_their_cards_until_the_handover_is_too_long_for_meters() {
+    let table = Table::new(7);
+    let plan = |workers: u16, padding: usize| {
+        let card = |(operator, n): (&Participant, u8)| {
+            let host = format!("{}node.op{n}.example", "x".repeat(if n <= 2 { padding } else { 0 }));
+            let worker =
+                |w| Endpoints::new(format!("{host}:{}", 7200 + w), format!("https://{host}:{}", 7100 + w));
+            operator.card(format!("Op {n}"), (0..workers).map(worker))
+        };
+        Plan { epoch: 1, cards: table.operators.iter().zip(1..).map(card).collect(), ..table.plan.clone() }
+    };
+    let bytes = |plan: &Plan| gridsum_protocol::wire::encode(&plan.draft().unwrap()).len();
+    let check = |plan: &Plan| Flaw::check_plan(plan, &Roster::new([]).unwrap(), 0);
+    let (honest, padded) = (plan(4, 0), plan(4, 230));
+    assert!(bytes(&honest) < 5_000 && bytes(&padded) > 8_192, "{} and {}", bytes(&honest), bytes(&padded));
+    assert!(check(&padded).is_err_and(|flaw| flaw.to_string().contains("too long for meters")));
+
+    // Long addresses that do no harm are allowed, and so is a committee that is simply large.
+    assert_eq!([honest, plan(1, 230), plan(16, 0)].map(|plan| check(&plan)), [Ok(()), Ok(()), Ok(())]);
 }
