@@ -95,6 +95,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [What the simulator missed](what-the-simulator-missed.md): five planted bugs, accidents below the links, and 1,500 mutants.
 - [A proof](proof.md), and keeping it true of the code.
 - [Modelling changes, and attacking them](attacking-changes.md): a home read with an innocent approval, and three ways to stall.
+- [Attacking changes again](attacking-changes-again.md): homes left behind by an approval, pads given to the wrong meter, and padded cards.
 - [Attacking admission](attacking-admission.md): the simulator on both paths, and five bugs found by reading.
 - [Attacking the relays](attacking-relays.md): replays that kept receipts from meters, and liars that made work.
 - [An attack from outside](outside-attack.md): eight ways to stop a gateway, a node or a handover, and what closed them.

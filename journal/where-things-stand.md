@@ -25,6 +25,7 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 | Liars that pretended to come and go kept the new timeouts too short. | [a review](timeouts.md) |
 | Replays and liars kept receipts from meters, or multiplied a relay's work. | [an attack](attacking-relays.md) |
 | The utility read a home with part of an approved move, and three lesser holes. | [an attack](attacking-changes.md) |
+| It read a home by leaving it behind in a renamed district, and five lesser holes. | [another](attacking-changes-again.md) |
 | Forged notices kept a meter from turning to HTTP, and eleven changed tests were weaker than the old. | [reviews](replaced-tests.md) |
 
 | in version 0.1, or while 0.2 was built | found by |
