@@ -43,7 +43,7 @@ panic when that fails. For example, two certified reports of one meter cannot be
 ## How we know that nothing changed
 
 We ran 200 seeds of the simulator (150 ordinary, 10 with a handover, 40 with accidents) before and after the split and the renames, and again before and after the writers, assertions and types.
-Each time, every count in the summary was the same. All mutants of `tests/mutants.toml` still apply and compile. Four of them write another part's field, and must now first remove the protection.
+Each time, every count in the summary was the same. The simulator still catches each of the 39 mutants that change the aggregator, by the rule that it should and not by an assertion. Four of them write another part's field, and must now first remove the protection.
 
 ## The price
 

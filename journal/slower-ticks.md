@@ -48,6 +48,9 @@ no longer synced at once, but with the next action or tick: nothing leaves befor
 The round's own thread went from 17 to 9 µs. At 200 ms, passes came so late that operators lost patience and checked up to half as many proofs again. With 200,000 meters in 30 s the
 two periods could not be told apart (74 and 85 µs, against 80 and 76), and operators checked 6% more proofs with the longer.
 
+With the changes to verification and to the node's threads that were made at the same time, the same scenario took 116 and 99 µs. Version 0.2 took 198 and 181 on its direct path,
+timed alternately at a load of about 90. The p99 of receipts was 0.9 s, against 0.3 s, and operators checked at most 1% more proofs than their share.
+
 Two things had silently relied on the period. A lane counted as late if 50 batches were missing, which was a second only at 20 ms. It is now late if a
 batch that its author claimed a second ago is missing. And a peer's window faded by a fixed part in each tick.
 
