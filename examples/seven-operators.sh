@@ -92,18 +92,16 @@ rotate() {
 # What a party has on its screen after these words. Real operators read their codes to each other on a call.
 heard() { eventually grep -q "$2" "logs/$1.log" && sed -n "s/.*$2//p" "logs/$1.log"; }
 
-# A new operator names its register, turns on TLS, and lets in only the gateway and the utility to upload.
+# A new operator names its register, turns on TLS, and gives the gateway a token.
 introduce() {
     local config=operator$1/settings card=$2/cards/operator-$1.toml key
     eventually test -e "$card"
     key=$(grep -A2 '^\[member\]' "$card" | grep -Eo '[0-9a-f]{64}')
-    printf 'register = "../authority/register.csv"\nthreads = 2\n\n[access]\nanonymous_uploads = false\n' >"$config"
+    printf 'register = "../authority/register.csv"\nthreads = 2\n' >"$config"
     gridsum certificate --host 127.0.0.1 --out "$PWD/operator$1/tls" >>"$config" 2>/dev/null
     cat "operator$1/tls/ca.pem" >>authorities.pem
-    for client in gateway utility; do
-        gridsum token $client --may-upload --out "$client/token$1" >>"$config" 2>/dev/null
-        echo "$key = \"$(cat "$client/token$1")\"" >>$client/tokens.toml
-    done
+    gridsum token gateway --may-upload --out "gateway/token$1" >>"$config" 2>/dev/null
+    echo "$key = \"$(cat "gateway/token$1")\"" >>gateway/tokens.toml
 }
 
 # A meter knows only the first committee file and its gateway. Its registers come through a pipe.
@@ -154,7 +152,7 @@ ceremony epoch0 "1 2 3 4 5 6 7" --utility-key utility/utility.key --meters utili
     --interval ${INTERVAL}s --cutoff 3s --notice 14 \
     --first-close "$(date -u -d @$first_close +%FT%TZ 2>/dev/null || date -u -r $first_close +%FT%TZ)"
 export GRIDSUM_COMMITTEE=epoch0/committee.toml GRIDSUM_CA=authorities.pem GRIDSUM_DATABASE=utility/office.sqlite
-as_utility=(--utility-key utility/utility.key --tokens utility/tokens.toml --wait 120 --json)
+as_utility=(--utility-key utility/utility.key --wait 120 --json)
 
 say "The operators, the office, a gateway and the meters start"
 for i in {1..7}; do start_node "$i" && start_mirror "$i"; done

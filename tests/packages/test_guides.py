@@ -71,7 +71,14 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
     assert 'new district; is it "Harbour"?' in utility.run(f"{change} utility.key")
     assert "utilty.key" in utility.run(f"{change} utilty.key", code=3)
     utility.run("gridsum key office office.key")
-    utility.run(*commands("docs/installing.md", "A gateway"))
+    make_token, start_gateway = commands("docs/installing.md", "A gateway")
+    tokens = []
+    for operator in operators:
+        operator.run(make_token + READY)
+        number = operator.shows("join.log", r"You are operator (\d)")
+        tokens.append(f'{number} = "{(operator.home / "gateway.token").read_text().strip()}"\n')
+    (utility.home / "tokens.toml").write_text("".join(tokens))
+    utility.run(start_gateway)
     start_office, office_status = commands("docs/installing.md", "An office")
     utility.run(start_office)
     utility.run(start_meter)

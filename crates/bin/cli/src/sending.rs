@@ -1,7 +1,6 @@
 //! The options of every command that sends reports to a committee.
 
-use crate::{Trust, read_ca, read_tokens};
-use gridsum_client::UploaderConfig;
+use crate::{Trust, read_ca};
 use gridsum_client::access::Access;
 use gridsum_protocol::committee::Committee;
 use std::path::PathBuf;
@@ -15,17 +14,12 @@ pub struct Sending {
     /// Trust these certificate authorities (PEM) for https, instead of the system's
     #[arg(long, value_name = "FILE", env = "GRIDSUM_CA")]
     ca: Option<PathBuf>,
-    /// The bearer token that each operator gave us, in lines like `3 = "token"`
-    #[arg(long, value_name = "FILE", env = "GRIDSUM_TOKENS")]
-    tokens: Option<PathBuf>,
 }
 
 impl Sending {
     /// Reads the files that the options name.
-    pub fn load(&self) -> anyhow::Result<(Arc<Committee>, UploaderConfig)> {
-        let committee = self.trust.committee()?;
+    pub fn load(&self) -> anyhow::Result<(Arc<Committee>, Access)> {
         let access = Access { ca_pem: self.ca.as_deref().map(read_ca).transpose()?, token: None };
-        let tokens = read_tokens(self.tokens.as_deref(), &committee)?;
-        Ok((Arc::new(committee), UploaderConfig { access, tokens, ..UploaderConfig::default() }))
+        Ok((Arc::new(self.trust.committee()?), access))
     }
 }

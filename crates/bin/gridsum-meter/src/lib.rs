@@ -76,7 +76,7 @@ struct Reporting {
     /// Never go straight to the operators
     #[arg(long, requires = "gateway")]
     no_direct: bool,
-    /// What carries reports: CoAP over UDP, HTTP, or with `auto` UDP first and HTTP where that gets no answer
+    /// What carries reports: CoAP over UDP, HTTP, or with `auto` UDP first and HTTP where that gets no answer. Only gateways and the office take HTTP
     #[arg(long, env = "GRIDSUM_TRANSPORT", default_value = "auto", value_parser = ["auto", "udp", "http"])]
     transport: String,
     /// How long to wait for a final answer. A reading that gets none stays in the outbox
@@ -97,15 +97,19 @@ impl Reporting {
         office: Option<String>,
         adjust: impl FnOnce(&mut Config),
     ) -> anyhow::Result<MeterDaemon> {
-        let (committee, http) = self.sending.load()?;
+        let (committee, access) = self.sending.load()?;
         let transport = match self.transport.as_str() {
             "udp" => Transport::Udp,
             "http" => Transport::Http,
             _ => Transport::Auto,
         };
+        anyhow::ensure!(
+            transport != Transport::Http || !self.gateway.is_empty(),
+            "operators take a meter's reports only over UDP; with --transport http, name a --gateway"
+        );
         let (gateways, patience) = (self.gateway.clone(), Duration::from_secs(self.timeout.into()));
         let uplink =
-            Uplink::new(Settings { gateways, direct: !self.no_direct, office, transport, http, patience })?;
+            Uplink::new(Settings { gateways, direct: !self.no_direct, office, transport, access, patience })?;
         let home = Home::open(&self.folder.dir, committee, |config| {
             config.keep_ms = u64::from(self.keep_days) * 24 * 3_600_000;
             adjust(config);

@@ -104,6 +104,7 @@ pub mod ticket;
 pub mod totals;
 #[cfg(feature = "std")]
 pub mod upload;
+pub mod utility_token;
 pub mod wire;
 
 pub use gridsum_crypto::{Hash, Operator, OperatorSet, Threshold};

@@ -18,6 +18,9 @@ pub fn lab_utility() -> SigningKey {
     SigningKey::from_seed(&gridsum_crypto::hash("gridsum/1 lab utility", &[]).0)
 }
 
+/// The token that every node of the lab's takes uploads with. Like the lab's keys, it is no secret.
+pub const LAB_TOKEN: &str = "gridsum_lab";
+
 /// Every secret of a committee, and terms that may be edited before they are signed.
 #[derive(Clone, Debug)]
 pub struct Rehearsal {

@@ -1,4 +1,4 @@
-//! Whom a meter opens a connection to, when operators are slow, silent or lying over UDP.
+//! Whom a meter opens a connection to, when operators or its gateway are slow, silent or lying over UDP.
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
@@ -22,6 +22,9 @@ use std::time::Duration;
 
 const CLOSE: UnixMs = 1_800_000_000_000;
 
+/// Its number among the servers, after the operators.
+const GATEWAY: u8 = 8;
+
 #[derive(Clone, Copy, Debug)]
 enum Manner {
     /// Has the report, and never a verdict.
@@ -37,73 +40,31 @@ enum Manner {
 
 use Manner::{Busy, Closed, Forging, Impersonated, Silent};
 
+/// `connected_by` also checks that the report is not given up, whatever is forged.
 #[tokio::test]
-async fn operators_that_are_only_slow_get_no_connection() {
-    assert_eq!(connected_to([Busy; 7]).await, [0u8; 0]);
-}
-
-#[tokio::test]
-async fn only_the_silent_get_one() {
-    assert_eq!(connected_to([Busy, Silent, Busy, Silent, Busy, Silent, Busy]).await, [2, 4, 6]);
-}
-
-#[tokio::test]
-async fn not_even_they_do_during_the_burst_if_a_quorum_has_the_report() {
-    assert_eq!(connected_to([Silent, Silent, Busy, Busy, Busy, Busy, Busy]).await, [0u8; 0]);
-}
-
-#[tokio::test]
-async fn two_liars_cannot_turn_a_meter_to_tcp() {
-    assert_eq!(connected_to([Forging, Forging, Busy, Busy, Busy, Busy, Busy]).await, [0u8; 0]);
-}
-
-#[tokio::test]
-async fn slow_dead_or_lying_relays_bring_no_connection() {
-    let pairs = [[Busy, Busy], [Silent, Silent], [Closed, Closed], [Forging, Forging], [Silent, Forging]];
-    for [one, other] in pairs {
-        // Each trial has new keys, and so another order of relays.
-        for first in 0..6 {
-            let mut manners = [Busy; 7];
-            (manners[first], manners[first + 1]) = (one, other);
-            assert_eq!(Trial::new(manners, 60_000).connected_by(70_000).await, [0u8; 0], "{manners:?}");
+async fn no_operator_gets_a_connection_and_no_forged_hint_ends_a_report_before_its_cutoff() {
+    for manner in [Busy, Silent, Forging, Impersonated, Closed] {
+        for left_ms in [4_000, 60_000] {
+            let mut trial = Trial::new([manner; 7], None, left_ms);
+            assert_eq!(trial.connected_by(left_ms).await, [0u8; 0], "{manner:?}");
+            let were_asked = matches!(manner, Closed) || trial.servers.iter().all(|it| it.was_asked);
+            assert!(were_asked, "an operator had no chance to play its part");
         }
     }
 }
 
 #[tokio::test]
-async fn a_meter_whose_datagrams_are_dropped_connects_to_all_with_a_third_of_its_time_left() {
+async fn a_silent_gateway_gets_a_connection_with_a_third_of_the_time_left_but_not_in_the_burst() {
     for left_ms in [15_000, 30_000, 60_000] {
-        let mut trial = Trial::new([Silent; 7], left_ms);
-        assert_eq!(trial.connected_by(left_ms / 3 * 2).await, [1, 2, 3, 4, 5, 6, 7], "{left_ms} ms");
+        let mut trial = Trial::new([Silent; 7], Some(Silent), left_ms);
+        assert_eq!(trial.connected_by(left_ms / 3 * 2).await, [GATEWAY], "{left_ms} ms");
     }
+    assert_eq!(Trial::new([Silent; 7], Some(Silent), 60_000).connected_by(14_000).await, [0u8; 0]);
 }
 
 #[tokio::test]
-async fn forged_notices_do_not_keep_a_meter_from_http() {
-    for left_ms in [15_000, 30_000, 60_000] {
-        let mut trial = Trial::new([Impersonated; 7], left_ms);
-        assert_eq!(trial.connected_by(left_ms / 3 * 2).await, [1, 2, 3, 4, 5, 6, 7], "{left_ms} ms");
-    }
-}
-
-#[tokio::test]
-async fn three_silent_relays_bring_no_connection_before_a_burst_is_over() {
-    assert_eq!(Trial::new([Silent; 7], 60_000).connected_by(14_000).await, [0u8; 0]);
-}
-
-#[tokio::test]
-async fn a_meter_that_is_turned_away_everywhere_connects_at_once() {
-    for manner in [Closed, Forging] {
-        assert_eq!(Trial::new([manner; 7], 60_000).connected_by(1_000).await, [1, 2, 3, 4, 5, 6, 7]);
-    }
-}
-
-/// Lets a meter try from 4 s before the cutoff until 1 s after it, so it sends to all at once.
-async fn connected_to(manners: [Manner; 7]) -> Vec<u8> {
-    let mut trial = Trial::new(manners, 4_000);
-    let connected = trial.connected_by(5_000).await;
-    assert!(trial.servers.iter().all(|it| it.was_asked), "an operator had no chance to play its part");
-    connected
+async fn a_gateway_whose_port_is_closed_gets_a_connection_at_once() {
+    assert_eq!(Trial::new([Closed; 7], Some(Closed), 60_000).connected_by(1_000).await, [GATEWAY]);
 }
 
 /// A meter and its operators, on real sockets and a clock that moves only when they have all had their say.
@@ -115,7 +76,8 @@ struct Trial {
 
 impl Trial {
     /// The meter begins `left_ms` before the cutoff.
-    fn new(manners: [Manner; 7], left_ms: u64) -> Self {
+    fn new(operators: [Manner; 7], gateway: Option<Manner>, left_ms: u64) -> Self {
+        let manners = Vec::from_iter(operators.into_iter().chain(gateway));
         let mut sockets = Vec::new();
         while sockets.len() < manners.len() {
             let tcp = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -130,15 +92,16 @@ impl Trial {
         let dealer =
             Dealer::new(7, Class::Household, secret.clone(), &Recipient::new(&rehearsal.terms).unwrap());
         let id = dealer.report(0, 1).unwrap().id();
-        let servers = (sockets.into_iter().zip(manners).zip(dealer.ticket_keys()))
+        let gateways =
+            sockets.iter().skip(7).map(|(tcp, _)| format!("http://{}", tcp.local_addr().unwrap())).collect();
+        let servers = (sockets.into_iter().zip(manners).zip(dealer.ticket_keys().iter().cycle()))
             .map(|(((tcp, udp), manner), &key)| Server::new(tcp, udp, manner, key, id))
             .collect();
 
         rehearsal.terms.schedule = Schedule::new(CLOSE, 900_000, left_ms);
         let committee = rehearsal.sign().unwrap().into();
-        let (transport, http, patience) = (Transport::Auto, Default::default(), Duration::from_secs(180));
-        let settings =
-            Settings { gateways: Vec::new(), direct: true, office: None, transport, http, patience };
+        let (transport, access, patience) = (Transport::Auto, Default::default(), Duration::from_secs(180));
+        let settings = Settings { gateways, direct: true, office: None, transport, access, patience };
         let (uplink, mut memory) = (Uplink::new(settings).unwrap(), Memory::default());
         let config = Config::new(7, Class::Household, secret);
         Meter::format(&mut memory, &config, None).unwrap();
@@ -149,7 +112,7 @@ impl Trial {
         Self { uplink, device, servers }
     }
 
-    /// The operators that the meter has connected to within this long.
+    /// The servers that the meter has connected to within this long.
     async fn connected_by(&mut self, elapsed_ms: u64) -> Vec<u8> {
         let mut now = CLOSE;
         while now <= CLOSE + elapsed_ms {
@@ -227,7 +190,7 @@ impl Server {
             Request::Handover(_) => {
                 return vec![caller.respond(&Response::Piece { total: 0, bytes: Vec::new() }).unwrap()];
             }
-            _ => panic!("that is for a gateway"),
+            _ => return Vec::new(),
         };
         self.was_asked = true;
         match self.manner {

@@ -18,12 +18,7 @@ impl Addresses {
 
     /// The party of a new connection, and what the connection must hold while it is open.
     pub fn enter(&mut self, address: IpAddr) -> Result<(Party, Arc<()>), Refusal> {
-        let id = match address.to_canonical() {
-            IpAddr::V4(address) => address.to_bits().into(),
-            // One subscriber has a whole /64.
-            IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
-        };
-        let party = Party { id, is_known: false };
+        let party = Party { id: crate::listener::subscriber(address), is_known: false };
         let presence = self.presences.entry(party).or_default();
         if Arc::strong_count(presence) > self.connections_max {
             return Err(Refusal::Connections);

@@ -3,6 +3,7 @@
 use crate::crowd::{Crowd, Guest};
 use crate::gate::{Gate, is_upload};
 use crate::memory::Pool;
+use crate::request::{HEADER_BYTES_MAX, overhead};
 use crate::response::{Counted, OpenClaim, PIECE_BYTES};
 use crate::session::{Session, Streams};
 use crate::valve::{Allowance, Valve};
@@ -30,12 +31,8 @@ use tower_service::Service;
 
 const HANDSHAKE: Duration = Duration::from_secs(20);
 const HEADERS: Duration = Duration::from_secs(30);
-const HEADER_BYTES_MAX: usize = 16 << 10;
 /// How long a download or an event stream may go on once its connection takes no more requests.
 const LAST_RESPONSES: Duration = Duration::from_secs(3600);
-/// About what an open request costs before it has any body, and each of its headers besides its text.
-const REQUEST_BYTES: usize = 4096;
-const HEADER_BYTES: usize = 96;
 const ANSWERS_MIB: NonZeroU32 = NonZeroU32::new(64).unwrap();
 
 /// What all of a server's connections share.
@@ -211,12 +208,4 @@ impl Connection {
         self.is_active.store(true, Relaxed);
         self.reader.get().into_iter().chain([&self.guest]).for_each(Guest::note_request);
     }
-}
-
-/// One byte on the wire can stand for a whole header. The address is counted twice, as routing copies it.
-fn overhead<B>(request: &Request<B>) -> usize {
-    let headers =
-        request.headers().iter().map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
-    let address = request.uri().path_and_query().map_or(0, |address| address.as_str().len());
-    REQUEST_BYTES + 2 * address + headers.sum::<usize>()
 }

@@ -144,7 +144,7 @@ mod tests {
 
     #[test]
     fn a_thousand_gateways_keep_their_connections_among_a_hundred_hoarders() {
-        let (crowd, mut ids) = (Crowd::new(19_488, 8, Duration::MAX, Arc::new(Counts::new(1))), 0..);
+        let (crowd, mut ids) = (Crowd::new(19_488, 8, Duration::MAX, Arc::new(Counts::default())), 0..);
         let session = |id| Session::new(id, Default::default(), Sides::default());
         let mut join = |party| crowd.join(party, session(ids.next().unwrap_or_default()));
         let mut gateways: Vec<_> = (0..4000).map(|n| join(n % 1000)).collect();

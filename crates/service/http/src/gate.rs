@@ -2,7 +2,7 @@
 
 use crate::{Access, Party, Refusal, TokenHash};
 use anyhow::ensure;
-use axum::http::{HeaderValue, Method, Request, header};
+use axum::http::{Method, Request};
 use std::collections::BTreeMap;
 
 pub(crate) struct Gate {
@@ -32,7 +32,8 @@ impl Gate {
     /// `stranger` is who the request is from if it has no token.
     pub fn admit<B>(&self, request: &Request<B>, stranger: Party) -> Result<Party, Refusal> {
         let uploads = request.method() == Method::POST;
-        match request.headers().get(header::AUTHORIZATION).map(|value| self.client(value)) {
+        match crate::token::shown_in(request.headers())?.map(|token| self.clients.get(&TokenHash::of(token)))
+        {
             Some(Some((_, false))) if uploads => Err(Refusal::ReadOnly),
             Some(Some((client, _))) => Ok(*client),
             Some(None) => Err(Refusal::BadToken),
@@ -41,17 +42,12 @@ impl Gate {
             None => Err(Refusal::NoToken),
         }
     }
-
-    fn client(&self, authorization: &HeaderValue) -> Option<&(Party, bool)> {
-        let (scheme, token) = authorization.as_bytes().split_at_checked("Bearer ".len())?;
-        self.clients.get(&TokenHash::of(token)).filter(|_| scheme.eq_ignore_ascii_case(b"Bearer "))
-    }
 }
 
 /// Whether an open interval may be waiting for this request.
 pub(crate) fn is_upload<B>(request: &Request<B>) -> bool {
-    let can_wait = ["/v1/amendments", "/v1/calendars", "/v1/billing"];
-    request.method() == Method::POST && !can_wait.iter().any(|path| request.uri().path().starts_with(path))
+    let can_wait = "/v1/billing";
+    request.method() == Method::POST && !request.uri().path().starts_with(can_wait)
 }
 
 /// Probes, pages and a browser's preflight hold no data, and every meter needs the committee files.

@@ -24,7 +24,7 @@ pub enum Refusal {
     NoRoom,
     #[error("memory ran short while a request on this connection stalled")]
     Displaced,
-    #[error("too many connections from this address")]
+    #[error("too many connections from this address, or with this token")]
     Connections,
     #[error("connections ran short, and this one was the oldest, or its address had the most")]
     Evicted,

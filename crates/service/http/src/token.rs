@@ -1,5 +1,8 @@
 //! Bearer tokens. A server keeps only their hashes, so its settings are no secret.
 
+use crate::Refusal;
+use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -29,7 +32,8 @@ impl Token {
 pub struct TokenHash(#[serde(with = "hex")] [u8; 32]);
 
 impl TokenHash {
-    pub(crate) fn of(token: &[u8]) -> Self {
+    /// The hash of a token.
+    pub fn of(token: &[u8]) -> Self {
         Self(Sha256::digest(token).into())
     }
 }
@@ -37,5 +41,14 @@ impl TokenHash {
 impl std::fmt::Display for TokenHash {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(&hex::encode(self.0))
+    }
+}
+
+/// The token that a request shows, if it shows any.
+pub(crate) fn shown_in(headers: &HeaderMap) -> Result<Option<&[u8]>, Refusal> {
+    let Some(authorization) = headers.get(AUTHORIZATION) else { return Ok(None) };
+    match authorization.as_bytes().split_at_checked("Bearer ".len()) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"Bearer ") => Ok(Some(token)),
+        _ => Err(Refusal::BadToken),
     }
 }

@@ -7,15 +7,14 @@ use crate::register_source::RegisterSource;
 use crate::{Config, data_dir};
 use anyhow::Context;
 use axum::Router;
-use axum::routing::get;
 use gridsum_ceremony::KeyFolder;
 use gridsum_client::now_ms;
 use gridsum_client::uplink::probe::QUESTION;
-use gridsum_http::Server;
+use gridsum_http::Application;
 use gridsum_protocol::coap;
 use gridsum_protocol::committee::Worker as Card;
 use gridsum_protocol::datagram::{DATAGRAM_BYTES_MAX, Request, Response};
-use gridsum_protocol::status::{Expiry, NAME_HEADER};
+use gridsum_protocol::status::Expiry;
 use std::io;
 use std::num::NonZeroUsize;
 use tokio::net::{TcpListener, UdpSocket};
@@ -101,13 +100,14 @@ fn serve_name(config: &Config, card: &Card, address: std::net::SocketAddr) -> an
     let is_taken = |error: &anyhow::Error| {
         error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::AddrInUse)
     };
-    let server = match Server::bind(address, config.server_settings()) {
+    let server = match config.bind(address) {
         Err(error) if is_taken(&error) => return Ok(false),
-        server => server?.with_threads(NonZeroUsize::MIN),
+        server => server?,
     };
-    let name = [(NAME_HEADER, hex::encode(card.link_key.0))];
-    let router = Router::new().route("/healthz", get(async move || (name, "only checking\n")));
-    tokio::spawn(server.serve(router, std::future::pending()));
+    let (name, is_utility) = (hex::encode(card.link_key.0), Box::new(|_: &[u8]| false));
+    tokio::spawn(
+        server.serve(Application { router: Router::new(), name, is_utility }, std::future::pending()),
+    );
     Ok(true)
 }
 

@@ -1,6 +1,6 @@
 //! A node's configuration file.
 
-use gridsum_http::{Access, Limits, Settings, Tls};
+use gridsum_http::{Client, Limits, QuotaServer, Tls};
 use gridsum_protocol::Slice;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -94,9 +94,25 @@ impl Config {
         self.upload_listen.unwrap_or((self.listen.ip(), usual_port).into())
     }
 
-    /// Those of the server for uploads.
-    pub(crate) fn server_settings(&self) -> Settings {
-        Settings { tls: self.tls.clone(), access: self.access.clone(), limits: self.limits }
+    /// Binds a server with the certificate, the tokens and the limits of the one for uploads.
+    pub(crate) fn bind(&self, address: SocketAddr) -> anyhow::Result<QuotaServer> {
+        QuotaServer::bind(address, self.tls.clone(), &self.access.clients, self.limits)
+    }
+}
+
+/// Who may upload to the node, and who may read from its mirror.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Access {
+    /// Whether the mirror serves totals, lists and the status to those who have no token.
+    pub anonymous_reads: bool,
+    /// The holders of tokens, by name. Only they, and the utility, can upload.
+    pub clients: BTreeMap<String, Client>,
+}
+
+impl Default for Access {
+    fn default() -> Self {
+        Self { anonymous_reads: true, clients: BTreeMap::new() }
     }
 }
 

@@ -48,7 +48,7 @@ pub mod worker;
 
 pub use background::BackgroundPool;
 pub use check::{Finding, check};
-pub use config::{Config, Retention};
+pub use config::{Access, Config, Retention};
 pub use cores::Cores;
 pub use engine::{LEADER_TIMEOUT, voting_scheme};
 pub use fault_hook::{FaultHook, NoFaults};

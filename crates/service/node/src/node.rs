@@ -25,6 +25,7 @@ pub(crate) struct Node {
     pub worker: Arc<Worker<Context>>,
     /// Its link key, in hex.
     pub name: String,
+    pub operator_key: gridsum_protocol::keys::PublicKey,
     pub first_roster: FirstRoster,
     pub calendars: Calendars,
     pub calendar_turn: Arc<tokio::sync::Mutex<()>>,
@@ -50,10 +51,12 @@ impl Node {
             (FirstRoster::new(config, &worker.membership.committee_at(0)), config.data_dir.clone());
         let (keys, spot_prices) = (KeyFolder::around(&config.key_file), config.spot_prices.clone());
         let signer = Signer { key: keys.identity()?, keys: keys.clone(), spot_prices };
+        let operator_key = signer.key.public();
         let calendars = Calendars::open(data_dir.join("calendars"), (config.worker == 0).then_some(signer));
         Ok(Arc::new(Self {
             name: hex::encode(worker.membership.link_key().0),
             worker,
+            operator_key,
             first_roster,
             calendars: anyhow::Context::context(calendars, "cannot read the calendars in data_dir")?,
             calendar_turn: Arc::default(),

@@ -29,7 +29,7 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
         Participation::open(Participation::path(&config.key_file, &identity.first, config.worker))?;
     rejoin::discard_requests(&config.data_dir).context("cannot use data_dir")?;
     let listeners = http::Listeners::bind(config, threads)?;
-    let sockets = udp::Sockets::bind(listeners.public(), config.listen, threads)
+    let sockets = udp::Sockets::bind(&listeners.callers(), config.listen, threads)
         .context("cannot take UDP on `listen`")?;
     let runtime = runtime::Config::new()
         .with_storage_directory(config.data_dir.join("store"))

@@ -5,7 +5,7 @@ mod sending;
 use crate::runtime::Context;
 use crate::worker::{Intake, Relay, Stamp, Worker};
 use commonware_runtime::{Spawner, Supervisor};
-use gridsum_http::Server;
+use gridsum_http::Counts;
 use gridsum_udp::{Peer, Receiver, Socket};
 use sending::PacedSender;
 use std::io;
@@ -31,9 +31,9 @@ const READER_NICENESS: i32 = -10;
 pub(crate) struct Sockets(Vec<Socket>);
 
 impl Sockets {
-    /// The `server` counts what the kernel drops on them.
-    pub fn bind(server: &Server, address: std::net::SocketAddr, cores: NonZeroUsize) -> anyhow::Result<Self> {
-        server.bind_datagrams_at(address, cores.get().div_ceil(CORES_PER_SOCKET).min(SOCKETS_MAX)).map(Self)
+    /// What the kernel drops on them shows in `counts`.
+    pub fn bind(counts: &Counts, address: std::net::SocketAddr, cores: NonZeroUsize) -> anyhow::Result<Self> {
+        counts.bind_datagrams(address, cores.get().div_ceil(CORES_PER_SOCKET).min(SOCKETS_MAX)).map(Self)
     }
 
     /// Serves until a socket fails. `unread` stands for what already waits in them.

@@ -11,6 +11,7 @@ use gridsum_client::now_ms;
 use gridsum_crypto::schnorr::SigningKey;
 use gridsum_meter::{Dealer, Recipient};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::rehearsal::LAB_TOKEN;
 use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::ticket::{Ticket, TicketKey};
@@ -41,7 +42,7 @@ pub enum Junk {
     Slow,
 }
 
-/// One attacker over HTTP. Each request has a connection of its own.
+/// One gateway that attacks over HTTP, with the lab's token. Each request has a connection of its own.
 pub struct Flood {
     committee: Arc<Committee>,
     junk: Junk,
@@ -166,7 +167,7 @@ impl Flood {
             (Junk::Garbage, _) => noise(2000).into(),
             (Junk::Slow, cut) => {
                 let mut request = post(&vec![0; UPLOAD_BYTES_MAX]);
-                request.truncate([20, 200, request.len() - 1][cut]);
+                request.truncate([20, 240, request.len() - 1][cut]);
                 request.shrink_to_fit();
                 request
             }
@@ -175,7 +176,10 @@ impl Flood {
 }
 
 pub(crate) fn post(body: &[u8]) -> Vec<u8> {
-    let head = format!("POST /v1/reports HTTP/1.1\r\nhost: flood\r\ncontent-length: {}\r\n\r\n", body.len());
+    let head = format!(
+        "POST /v1/reports HTTP/1.1\r\nhost: flood\r\nauthorization: Bearer {LAB_TOKEN}\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
     [head.as_bytes(), body].concat()
 }
 

@@ -156,6 +156,13 @@ fn config(committee: &Committee, slice: Slice, addresses: &Addresses, threads: O
         forwarded = true
         peer_overrides = overrides
     };
+    let token_sha256 =
+        gridsum_http::TokenHash::of(gridsum_protocol::rehearsal::LAB_TOKEN.as_bytes()).to_string();
+    config.extend(toml::toml! {
+        [access.clients.lab]
+        token_sha256 = token_sha256
+        may_upload = true
+    });
     config.extend(threads.map(|threads| ("threads".to_owned(), (threads as i64).into())));
     config
 }

@@ -194,6 +194,8 @@ pub async fn connect(victim: SocketAddr, number: u16) -> io::Result<TcpStream> {
 #[derive(Default)]
 pub struct Http2 {
     streams: u32,
+    /// The encoded header that shows a token, if it has one.
+    authorization: Vec<u8>,
 }
 
 const DATA: u8 = 0;
@@ -205,6 +207,13 @@ const ACK: u8 = 1;
 const END_HEADERS: u8 = 4;
 
 impl Http2 {
+    /// One that shows this token, which must be shorter than 120 bytes, with each POST.
+    pub fn with_token(token: &str) -> Self {
+        let value = format!("Bearer {token}");
+        // The name is entry 23 of HPACK's static table.
+        Self { streams: 0, authorization: [&[0x0f, 0x08, value.len() as u8], value.as_bytes()].concat() }
+    }
+
     /// Opens a connection on which each response may send this many bytes of its body.
     pub fn greeting(window: u32) -> Vec<u8> {
         let settings = frame(SETTINGS, 0, 0, &[&[0, 4][..], &window.to_be_bytes()].concat());
@@ -220,8 +229,8 @@ impl Http2 {
     /// A POST of at most 16 KiB on a new stream.
     pub fn post(&mut self, path: &str, body: &[u8]) -> Vec<u8> {
         let stream = self.next_stream();
-        [frame(HEADERS, END_HEADERS, stream, &headers(0x83, path)), frame(DATA, END_STREAM, stream, body)]
-            .concat()
+        let headers = [&headers(0x83, path)[..], &self.authorization].concat();
+        [frame(HEADERS, END_HEADERS, stream, &headers), frame(DATA, END_STREAM, stream, body)].concat()
     }
 
     fn next_stream(&mut self) -> u32 {

@@ -83,8 +83,10 @@ fn statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice() {
     (1..=4).for_each(|operator| assert_eq!(hand_in(&it, operator, "weeks.toml", &[1, 2, 3]), 204));
     let (_office, url) = listening(&it, "office run --office-key office.key --call-after 0");
     eventually("the calendar", || it.run(0, "office status").contains("0 of 55"));
-    let ((_relaying, gateway), (_useless, no_office)) =
-        (listening(&it, &format!("gateway --office {url}")), listening(&it, "gateway"));
+    let ((_relaying, gateway), (_useless, no_office)) = (
+        listening(&it, &format!("gateway --tokens tokens --office {url}")),
+        listening(&it, "gateway --tokens tokens"),
+    );
 
     let ways = [
         format!("--billing --gateway {gateway} --transport udp"),

@@ -11,6 +11,7 @@ use gridsum_lab::testbed::Port;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::parcel::Parcel;
+use gridsum_protocol::rehearsal::LAB_TOKEN;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::row::utc;
 use gridsum_protocol::totals::Publication;
@@ -133,7 +134,15 @@ impl Deployment {
                 self.run(0, &format!("ceremony {step} --exchange {exchange} --dir op{operator}"));
             }
         }
-        self.committee(exchange)
+        let (committee, mut tokens) =
+            (self.committee(exchange), std::fs::read_to_string(self.path("tokens")).unwrap_or_default());
+        for key in committee.terms().members.iter().map(|member| hex::encode(member.key.0)) {
+            if !tokens.contains(&key) {
+                tokens += &format!("{key} = '{LAB_TOKEN}'\n");
+            }
+        }
+        self.write("tokens", tokens);
+        committee
     }
 
     pub fn committee(&self, exchange: &str) -> Arc<Committee> {
@@ -156,6 +165,9 @@ impl Deployment {
             false => "node".into(),
         };
         let mut node = self.command(&format!("{program} --config op{operator}/node{suffix}.toml"));
+        let hash = gridsum_http::TokenHash::of(LAB_TOKEN.as_bytes()).to_string();
+        node.env("GRIDSUM_NODE_ACCESS__CLIENTS__TEST__TOKEN_SHA256", hash);
+        node.env("GRIDSUM_NODE_ACCESS__CLIENTS__TEST__MAY_UPLOAD", "true");
         node.envs(environment.iter().cloned());
         self.nodes.insert(place, node.env("GRIDSUM_NODE_THREADS", "2").stderr(log.unwrap()).spawn().unwrap());
     }
@@ -180,7 +192,8 @@ impl Deployment {
     pub fn ask(&self, place: Place, path: &str, post: Option<Vec<u8>>) -> Option<(u16, String)> {
         let client = Access::default().client().unwrap().build().unwrap();
         let url = format!("http://{}{path}", self.ports[&place][usize::from(post.is_some())].address());
-        let request = post.map_or(client.get(&url), |body| client.post(&url).body(body));
+        let request =
+            post.map_or(client.get(&url), |body| client.post(&url).bearer_auth(LAB_TOKEN).body(body));
         self.runtime.block_on(async {
             let response = request.send().await.ok()?;
             Some((response.status().as_u16(), response.text().await.ok()?))
@@ -250,7 +263,7 @@ impl Deployment {
         let opening = committee.schedule().opening(reports[0].interval());
         std::thread::sleep(Duration::from_millis((opening + 300).saturating_sub(now_ms())));
         self.runtime.block_on(async {
-            let uploader = Uploader::new(committee.clone(), UploaderConfig::default()).unwrap();
+            let uploader = Uploader::new(committee.clone(), uploading()).unwrap();
             let pending: Vec<_> =
                 reports.into_iter().map(|r| uploader.deliver(r, SendOptions::default())).collect();
             let mut deliveries = Vec::new();
@@ -318,6 +331,14 @@ impl Drop for Deployment {
         if std::thread::panicking() {
             support::print_logs(&self.path("logs"));
         }
+    }
+}
+
+/// How the test uploads. Every node takes this token, and the file `tokens` has it for gateways.
+pub fn uploading() -> UploaderConfig {
+    UploaderConfig {
+        access: Access { token: Some(LAB_TOKEN.into()), ca_pem: None },
+        ..UploaderConfig::default()
     }
 }
 

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 /// Both meters know only the first committee. One asks the operators for the handover, and the other a gateway.
 pub fn find_the_new_committee(it: &Deployment) {
-    let mut gateway = it.command("gateway --listen 127.0.0.1:0 --admin-listen 127.0.0.1:0");
+    let mut gateway = it.command("gateway --tokens tokens --listen 127.0.0.1:0 --admin-listen 127.0.0.1:0");
     let mut gateway = Gateway(gateway.stdout(Stdio::piped()).spawn().unwrap());
     let mut lines = BufReader::new(gateway.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     let address = lines.find_map(|line| Address::from_url(line.strip_prefix("listening on ")?)).unwrap();

@@ -29,7 +29,7 @@ async fn liars_cannot_make_the_utility_give_up_halfway_through_a_change() {
     let pieces = (0..PIECES).map(|meter| RosterChange { remove: vec![meter], enrol: Vec::new() });
     let head = Place { sequence: 0, previous: Hash::default() };
     let (application, run) = Application::sign(0, head, pieces, &rehearsal.utility);
-    reader.submit(&application, &run).await.unwrap();
+    reader.submit(&application, &run, &rehearsal.utility).await.unwrap();
     assert!(held.iter().filter(|pieces| pieces.load(Relaxed) == PIECES).count() >= 3);
 }
 

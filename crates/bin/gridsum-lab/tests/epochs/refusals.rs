@@ -143,7 +143,7 @@ fn a_removed_operator_and_its_epochs_reports_are_refused() {
     let stale = it.deliver(&old, stale);
     assert_eq!(refusal(&stale[0]), Some(Notice::WrongEpoch));
     // A meter that hears so finds the new committee by itself.
-    for transport in ["auto", "udp", "http"] {
+    for transport in ["auto", "udp"] {
         let interval = it.next_interval();
         it.run(0, &format!("meter submit --dir home --wh 5 --interval {interval} --transport {transport}"));
         std::fs::remove_file(it.path("home/epochs")).unwrap();

@@ -1,7 +1,7 @@
 //! Intervals that cannot close by themselves. Of the four operators, the fourth never starts.
 
 use crate::deployment::{Deployment, METERS, eventually, own_keys, reports, row};
-use gridsum_client::{SendOptions, Uploader, UploaderConfig};
+use gridsum_client::{SendOptions, Uploader};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::status::{Phase, Status};
 use std::time::Duration;
@@ -16,7 +16,7 @@ fn totals_resume_after_one_operator_is_gone_and_another_has_lost_a_report_with_i
     let (committee, meter) = (it.committee("epoch0"), tokio::runtime::Runtime::new().unwrap());
     let report = reports(&committee, 0, own_keys([METERS])).remove(0);
     meter.spawn(async move {
-        Uploader::new(committee, UploaderConfig::default())
+        Uploader::new(committee, crate::deployment::uploading())
             .unwrap()
             .deliver(report, SendOptions::default())
             .await

@@ -3,7 +3,7 @@
 use crate::deployment::{Deployment, PATIENCE, eventually, row, secret};
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
-use gridsum_client::{SendOptions, Uploader, UploaderConfig, now_ms};
+use gridsum_client::{SendOptions, Uploader, now_ms};
 use gridsum_meter::{Dealer, Recipient};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
@@ -131,7 +131,7 @@ impl Town {
         std::thread::sleep(Duration::from_millis((opening + 300).saturating_sub(now_ms())));
         let (ids, sent_ms): (Vec<_>, _) = (reports.iter().map(Parcel::id).collect(), now_ms());
         let deliveries = self.runtime.block_on(async {
-            let uploader = Uploader::new(committee.clone(), UploaderConfig::default()).unwrap();
+            let uploader = Uploader::new(committee.clone(), crate::deployment::uploading()).unwrap();
             let pending = reports.into_iter().map(|report| uploader.deliver(report, SendOptions::default()));
             tokio::time::timeout(PATIENCE, futures::future::join_all(pending)).await.expect("final answers")
         });

@@ -4,6 +4,7 @@ use crate::support::{Running, town};
 use gridsum_lab::scenario::{Row, Scenario, Script};
 use gridsum_lab::siege::{Http2, Siege, connect};
 use gridsum_meter::Dealer;
+use gridsum_protocol::rehearsal::LAB_TOKEN;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, Operator};
@@ -53,7 +54,7 @@ fn questions_about_past_intervals_load_no_list_and_make_no_reading_late() {
 
     running.publication(3);
     let jam = async |address: SocketAddr, small: Vec<_>, large: Vec<u8>, sent: Arc<AtomicUsize>| {
-        let (mut socket, mut wire) = (connect(address, 0).await?, Http2::default());
+        let (mut socket, mut wire) = (connect(address, 0).await?, Http2::with_token(LAB_TOKEN));
         let questions =
             small.iter().cycle().take(20_000).flat_map(|body: &Vec<u8>| wire.post("/v1/reports", body));
         let volley: Vec<_> = Http2::greeting(0).into_iter().chain(questions).collect();
@@ -61,7 +62,10 @@ fn questions_about_past_intervals_load_no_list_and_make_no_reading_late() {
             let Ok(()) = socket.write_all(piece).await else { break };
             sent.fetch_add(piece.len(), Relaxed);
         }
-        let head = format!("POST /v1/reports HTTP/1.1\r\nhost: a\r\ncontent-length: {}\r\n\r\n", large.len());
+        let head = format!(
+            "POST /v1/reports HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {LAB_TOKEN}\r\ncontent-length: {}\r\n\r\n",
+            large.len()
+        );
         let mut held = vec![socket];
         for _ in 0..24 {
             let mut socket = connect(address, 0).await?;
@@ -84,7 +88,7 @@ fn questions_about_past_intervals_load_no_list_and_make_no_reading_late() {
     let (before, http) =
         (bytes_read(&running), gridsum_client::access::Access::default().client().unwrap().build().unwrap());
     for body in small.iter().cycle().take(QUESTIONS as usize) {
-        let request = http.post(format!("{}/v1/reports", url(1))).body(body.clone());
+        let request = http.post(format!("{}/v1/reports", url(1))).bearer_auth(LAB_TOKEN).body(body.clone());
         running.runtime.block_on(async { request.send().await?.error_for_status()?.bytes().await }).unwrap();
     }
     let each = (bytes_read(&running) - before) / QUESTIONS;

@@ -7,7 +7,7 @@ use gridsum_protocol::wire;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
-fn start(running: &Running, arguments: &str) -> (Daemon, String) {
+pub fn start(running: &Running, arguments: &str) -> (Daemon, String) {
     let mut command = gridsum(&format!("gateway --listen 127.0.0.1:0 {arguments} --committee"));
     command.arg(running.committee_file());
     let mut gateway = Daemon::start(command);

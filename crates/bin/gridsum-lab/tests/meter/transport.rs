@@ -1,4 +1,4 @@
-//! Datagrams by default, and HTTP where a firewall stops them.
+//! Datagrams to the operators, and HTTP through a gateway where a firewall stops them.
 
 use crate::support::{Running, expect};
 use crate::{Daemon, Home, OTHERS_WH, scenario, total};
@@ -12,12 +12,10 @@ use parking_lot::Mutex;
 use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::net::UdpSocket;
 
 /// What the firewall does to each of these meters' datagrams. It passes all others'.
 const DROPPED: MeterId = 51;
-const DROPPED_FOR_THREE: MeterId = 52;
 const ANSWERED_WITH_FORGED_HINTS: MeterId = 53;
 const DROPPED_FOR_ITS_FIRST_RELAY: MeterId = 54;
 
@@ -25,7 +23,7 @@ const DROPPED_FOR_ITS_FIRST_RELAY: MeterId = 54;
 const RELAYING_MS_MIN: u64 = 10_000;
 
 #[test]
-fn a_reading_goes_by_udp_and_by_http_only_where_that_is_blocked() {
+fn a_reading_goes_by_udp_and_through_a_gateway_where_that_is_blocked() {
     // A fault that never comes puts a TCP proxy before each node, and leaves the UDP port of its URL closed.
     let mut scenario = scenario();
     scenario
@@ -39,32 +37,31 @@ fn a_reading_goes_by_udp_and_by_http_only_where_that_is_blocked() {
     };
     let (said, _) = submit(60, 3, "--transport udp --timeout 1");
     assert!(said.contains("operator 7: over UDP: Connection refused"), "{said}");
-    submit(60, 0, "");
+    let (_gateway, gateway) = crate::gateway::start(&running, "");
+    let by_http = &*format!("--gateway {gateway} --transport http");
+    submit(60, 0, by_http);
+    assert!(submit(63, 3, "--transport http").0.contains("name a --gateway"));
 
     let firewall = Firewall::start(&running);
     let cutoff = running.testbed.committee().schedule().cutoff(0);
     std::thread::scope(|scope| {
-        for (meter, options, acks_by_http) in [
-            (61, "", 0),
-            (62, "--transport udp", 0),
-            (63, "--transport http", 5),
-            (DROPPED, "", 5),
-            (DROPPED_FOR_THREE, "", 1),
-            (DROPPED_FOR_ITS_FIRST_RELAY, "", 0),
-            (ANSWERED_WITH_FORGED_HINTS, "", 5),
-        ] {
+        for (meter, options, acks_by_http) in
+            [(61, "", 0), (62, "--transport udp", 0), (63, by_http, 5), (DROPPED_FOR_ITS_FIRST_RELAY, "", 0)]
+        {
             let firewall = &firewall;
             scope.spawn(move || {
-                // Any earlier, one of the other four would relay its report.
-                if meter == DROPPED_FOR_THREE {
-                    std::thread::sleep(Duration::from_millis(
-                        (cutoff + 1 - RELAYING_MS_MIN).saturating_sub(now_ms()),
-                    ));
-                }
                 let (receipt, seen) = (submit(meter, 0, options).1.receipt(), firewall.lock());
                 let acks = receipt.placements.iter().flat_map(|placement| &placement.verdicts);
                 let by_http = acks.filter(|ack| !seen.verdicts.contains(&(meter, ack.signature))).count();
                 assert_eq!(by_http, acks_by_http, "meter {meter}");
+            });
+        }
+        // Without a gateway these get no receipt. Forged hints must not make one of them give up on its reading.
+        for meter in [DROPPED, ANSWERED_WITH_FORGED_HINTS] {
+            let submit = &submit;
+            scope.spawn(move || {
+                assert!(submit(meter, 3, "--timeout 1").0.contains("It stays in the outbox"));
+                submit(meter, 0, by_http);
             });
         }
         scope.spawn(|| assert!(submit(999, 1, "--transport udp").0.contains("not enrolled")));
@@ -73,7 +70,7 @@ fn a_reading_goes_by_udp_and_by_http_only_where_that_is_blocked() {
     assert!(firewall.lock().first(63).is_none());
     let first = firewall.lock().first(61).unwrap();
     assert!(first.is_for_relay || first.at_ms + RELAYING_MS_MIN > cutoff);
-    assert_eq!(total(&running), (OTHERS_WH + 9 * 1000, 59));
+    assert_eq!(total(&running), (OTHERS_WH + 8 * 1000, 58));
 }
 
 fn a_run_waits_for_its_moment_in_the_window(running: &Running, firewall: &Mutex<Firewall>) {
@@ -145,7 +142,6 @@ impl Firewall {
             let is_first_asked = seen.lock().first(meter).unwrap().operator == operator;
             match meter {
                 DROPPED => {}
-                DROPPED_FOR_THREE if operator.0 <= 3 => {}
                 DROPPED_FOR_ITS_FIRST_RELAY if is_first_asked => {}
                 ANSWERED_WITH_FORGED_HINTS => {
                     let hint = caller.respond(&Response::Hint { notice: Notice::UnknownMeter, wait_ms: 0 });

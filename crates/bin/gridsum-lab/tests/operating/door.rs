@@ -21,7 +21,7 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
     let keys: Vec<_> = site.committee.terms().members.iter().map(|member| member.key).collect();
     for (node, key) in site.nodes.iter().zip(&keys) {
         let gateway = node.folder.path().join("gateway");
-        node.configure(&format!("[access]\nanonymous_uploads = false\nanonymous_reads = false\n{shared}"));
+        node.configure(&format!("[access]\nanonymous_reads = false\n{shared}"));
         node.configure(&settings("token gateway --may-upload", gateway.clone()));
         site.client.tokens.insert(*key, token(gateway));
     }
@@ -63,7 +63,8 @@ fn a_wrong_setting_is_named() {
     for (variables, named) in [
         (&[("LIMITS__IDLE_S", "0")][..], "limits.idle_s"),
         (&[("LISTEN", "nowhere")], "`listen`"),
-        (&[("ACCESS__ANONYMOUS_UPLOADS", "false")], "access.anonymous_uploads"),
+        (&[("ACCESS__ANONYMOUS_UPLOADS", "true")], "anonymous_uploads"),
+        (&[("LIMITS__UPLOAD_MEMORY_MIB", "39")], "limits.upload_memory_mib"),
         (&[("TLS__CERTIFICATE", "absent.pem"), ("TLS__KEY", "absent.pem")], "tls.certificate"),
     ] {
         let variables = variables.iter().map(|(name, value)| (format!("GRIDSUM_NODE_{name}"), value));

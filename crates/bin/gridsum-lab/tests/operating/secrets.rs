@@ -91,7 +91,6 @@ impl Search {
         let (mut authorities, mut tokens) = (Vec::new(), String::new());
         for (node, member) in self.site.nodes.iter().zip(&self.site.committee.terms().members) {
             let (tls, token) = (node.folder.path().join("tls"), node.folder.path().join("token"));
-            node.configure("[access]\nanonymous_uploads = false");
             for (command, out) in [("certificate --host 127.0.0.1", &tls), ("token a --may-upload", &token)] {
                 let output = gridsum(command).arg("--out").arg(out).output().unwrap();
                 node.configure(std::str::from_utf8(&output.stdout).unwrap());
@@ -174,8 +173,7 @@ impl Search {
     fn run_homes(&mut self) {
         let (folder, port) = (self.site.folder.path().to_owned(), Port::reserve().unwrap());
         let talkative = |arguments: String, log: &str| {
-            let mut command =
-                gridsum(&format!("{arguments} --committee committee.toml --ca ca.pem --tokens tokens"));
+            let mut command = gridsum(&format!("{arguments} --committee committee.toml --ca ca.pem"));
             let log = File::create(folder.join(log)).unwrap();
             command
                 .current_dir(&folder)
@@ -185,7 +183,9 @@ impl Search {
             command
         };
         let _gateway = Guarded(
-            talkative(format!("gateway --listen {}", port.address()), "gateway.log").spawn().unwrap(),
+            talkative(format!("gateway --tokens tokens --listen {}", port.address()), "gateway.log")
+                .spawn()
+                .unwrap(),
         );
         until("the gateway listens", || std::net::TcpStream::connect(port.address()).ok());
 

@@ -1,7 +1,9 @@
-//! What one anonymous address can make a real node or its mirror hold.
+//! What a stranger, or a gateway, can make a real node or its mirror hold.
 
 use crate::site::{Site, until};
 use gridsum_lab::siege::{Http2, connect};
+use gridsum_protocol::rehearsal::LAB_TOKEN;
+use gridsum_protocol::upload::UPLOAD_BYTES_MAX;
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -80,7 +82,7 @@ fn a_stream_of_false_amendments_stops_no_interval() {
     let pester = |number, refused: Arc<AtomicUsize>| async move {
         loop {
             let mut socket = connect(address, number).await.unwrap();
-            let head = "POST /v1/amendments HTTP/1.1\r\nhost: a\r\ncontent-length: 100000\r\n\r\n";
+            let head = head("/v1/amendments", LAB_TOKEN, 100_000);
             socket.write_all(&[head.as_bytes(), &[0; 100_000]].concat()).await.unwrap();
             let mut status = [0; 12];
             let _ = socket.read_exact(&mut status).await;
@@ -94,4 +96,34 @@ fn a_stream_of_false_amendments_stops_no_interval() {
     site.assert_served(0, &burst);
     assert!(refused.load(Relaxed) > before, "the stream stopped before the interval");
     pests.iter().for_each(|pest| pest.abort());
+}
+
+#[test]
+fn a_gateway_that_stalls_its_whole_quota_costs_another_no_reading() {
+    let mut site = Site::prepare("http");
+    let hash = gridsum_http::TokenHash::of(b"rogue");
+    site.nodes[0].configure(&format!("[access.clients.rogue]\ntoken_sha256 = '{hash}'\nmay_upload = true"));
+    site.nodes[0].configure("[limits]\nupload_memory_mib = 48");
+    site.start_all();
+    // No reading can now be saved without the first node.
+    site.nodes[1].kill();
+    let stall = async |number: u16| {
+        let mut socket = connect(site.nodes[0].upload.address(), number).await.unwrap();
+        let length = UPLOAD_BYTES_MAX >> (number / 4).min(20);
+        socket.write_all(head("/v1/reports", "rogue", length).as_bytes()).await.map(|()| socket).unwrap()
+    };
+    let _stalled: Vec<_> = (0..150).map(|number| site.runtime.block_on(stall(number))).collect();
+    let no_room = r#"gridsum_refusals_total{reason="no_room"}"#;
+    until("its memory is full", || site.metric(0, no_room).filter(|count| *count > 0.0));
+
+    let burst = site.burst();
+    site.assert_served(0, &burst);
+    let stalled = site.metric(0, "gridsum_connections").unwrap();
+    assert!(stalled > 4.0, "only {stalled} connections were still open");
+}
+
+fn head(path: &str, token: &str, length: usize) -> String {
+    format!(
+        "POST {path} HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {token}\r\ncontent-length: {length}\r\n\r\n"
+    )
 }

@@ -1,7 +1,7 @@
 //! `gridsum gateway`.
 
 use clap::value_parser;
-use gridsum_cli::{Log, Sending};
+use gridsum_cli::{Log, Sending, read_tokens};
 use gridsum_client::uplink::{OfficeLink, Transport};
 use gridsum_client::uploader::Batching;
 use gridsum_client::{HandoverFollower, Uploader, UploaderConfig};
@@ -17,6 +17,9 @@ use std::time::Duration;
 pub struct Args {
     #[command(flatten)]
     sending: Sending,
+    /// The token that each operator gave this gateway, in lines like `3 = "token"`. It is read again at each handover
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_TOKENS")]
+    tokens: Option<PathBuf>,
     /// Where meters reach the gateway, by CoAP over UDP and by HTTP
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "0.0.0.0:7300")]
     listen: SocketAddr,
@@ -45,8 +48,12 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
-    let (committee, config) = args.sending.load()?;
-    let office = args.office.as_ref().map(|url| OfficeLink::new(url, Transport::Http, &config.access));
+    let (committee, access) = args.sending.load()?;
+    anyhow::ensure!(
+        args.tokens.is_some() || committee.has_lab_keys(),
+        "operators take uploads only with a token; ask each for one, and name their file with --tokens"
+    );
+    let office = args.office.as_ref().map(|url| OfficeLink::new(url, Transport::Http, &access));
     let office = office.transpose().map_err(|error| anyhow::anyhow!("cannot use --office: {error}"))?;
     let batching = Batching { linger: Duration::from_millis(args.linger_ms.into()), ..Batching::default() };
     let (relayed_reports_max, relay_patience) =
@@ -57,11 +64,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
     let listeners = Listeners::bind(args.listen, args.admin_listen, &settings)?;
     gridsum_gateway::runtime()?.block_on(async {
-        let follower =
-            HandoverFollower::new(CommitteeChain::new(committee), &config.access, Vec::new(), true)?;
+        let follower = HandoverFollower::new(CommitteeChain::new(committee), &access, Vec::new(), true)?;
         let make = move |committee| {
-            let (_, config) = args.sending.load().map_err(|error| format!("{error:#}"))?;
-            let config = UploaderConfig { batching, relayed_reports_max, relay_patience, ..config };
+            let (first, access) = args.sending.load().map_err(|error| format!("{error:#}"))?;
+            let tokens = read_tokens(args.tokens.as_deref(), &first).map_err(|error| format!("{error:#}"))?;
+            let config = UploaderConfig {
+                batching,
+                relayed_reports_max,
+                relay_patience,
+                access,
+                tokens,
+                ..UploaderConfig::default()
+            };
             Uploader::new(committee, config).map_err(|e| e.to_string())
         };
         let uploaders = Uploaders::new(follower, Box::new(make));

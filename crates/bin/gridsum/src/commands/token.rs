@@ -10,7 +10,7 @@ pub struct Args {
     /// What to call the client in the settings
     #[arg(value_parser = bare_key)]
     name: String,
-    /// Let it send reports and amendments. Without this it may only read
+    /// Let it upload reports, as a gateway does. Without this it may only read
     #[arg(long)]
     may_upload: bool,
     /// The file for the token. Hand it to the client, and keep no copy

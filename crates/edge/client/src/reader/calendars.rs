@@ -5,6 +5,7 @@ use super::{Failure, ReadError, Reader, Unanswered, WorkerSource};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use gridsum_protocol::billing::{CALENDAR_BYTES_MAX, SignedCalendar};
+use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::{Interval, wire};
 use std::time::Duration;
 
@@ -41,10 +42,14 @@ impl Reader {
     }
 
     /// Hands a calendar to every operator, and returns why any did not take it. It is an error unless a quorum did.
-    pub async fn publish_calendar(&self, signed: &SignedCalendar) -> Result<Unanswered, Unanswered> {
+    pub async fn publish_calendar(
+        &self,
+        signed: &SignedCalendar,
+        utility: &SigningKey,
+    ) -> Result<Unanswered, Unanswered> {
         let post = |source: WorkerSource| async move {
             let post = async {
-                let request = source.request(reqwest::Method::POST, "calendars")?;
+                let request = source.post("calendars", utility)?;
                 Body::open(request.body(wire::encode_versioned(signed)), Duration::ZERO, 0).await
             };
             source.blame(post).await.err()

@@ -13,6 +13,7 @@ use gridsum_protocol::application::{Application, Objection, Opinion};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::history::History;
+use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::roster::{METERS_MAX, Roster};
 use gridsum_protocol::{Interval, Operator, wire};
 use std::fs::File;
@@ -181,12 +182,13 @@ impl Reader {
         &self,
         application: &Application,
         amendments: &[Amendment],
+        utility: &SigningKey,
     ) -> Result<(), Unanswered> {
         let run: &Vec<bytes::Bytes> =
             &amendments.iter().map(|a| wire::encode_versioned(&(application, a)).into()).collect();
         let post = |source: WorkerSource| async move {
             for amendment in run {
-                source.submit(amendment.clone()).await?;
+                source.submit(amendment.clone(), utility).await?;
             }
             Ok(())
         };
@@ -254,9 +256,9 @@ impl WorkerSource {
         Body::open(request, Duration::ZERO, (RUN_AMENDMENTS_MAX + 1) * AMENDMENT_BYTES_MAX).await
     }
 
-    async fn submit(&self, amendment: bytes::Bytes) -> Result<(), ReadError> {
+    async fn submit(&self, amendment: bytes::Bytes, utility: &SigningKey) -> Result<(), ReadError> {
         self.blame(async {
-            let request = self.request(reqwest::Method::POST, "amendments")?.body(amendment);
+            let request = self.post("amendments", utility)?.body(amendment);
             Body::open(request, Duration::from_secs(45), 0).await.map(drop)
         })
         .await

@@ -4,15 +4,17 @@ use super::body::Body;
 use super::{Failure, ReadError, Reader, Which};
 use crate::server_text::printable;
 use borsh::BorshDeserialize;
+use gridsum_protocol::committee::{Member, Worker};
 use gridsum_protocol::evidence::{Accusation, Evidence};
+use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::list::{Listed, Page, Part};
 use gridsum_protocol::report::Stub;
 use gridsum_protocol::roster::{DISTRICTS_MAX, Enrolment, Roster};
 use gridsum_protocol::slice_roster::{ScanError, check_file};
 use gridsum_protocol::status::Status;
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
+use gridsum_protocol::utility_token;
 use gridsum_protocol::{Hash, Interval, Operator, Slice, wire};
-use reqwest::Method;
 use reqwest::header::AUTHORIZATION;
 use std::fs::File;
 use std::io::{self, Seek, Write};
@@ -187,19 +189,25 @@ impl WorkerSource {
     }
 
     pub(super) fn get(&self, path: &str) -> Result<reqwest::RequestBuilder, Failure> {
-        self.request(Method::GET, path)
+        let (member, worker) = self.card()?;
+        let token = self.reader.tokens.get(&member.key).map(|token| (AUTHORIZATION, token.clone()));
+        let url = format!("{}/v1/{path}", worker.url.trim_end_matches('/'));
+        Ok(self.reader.http.get(url).headers(token.into_iter().collect()))
     }
 
-    pub(super) fn request(&self, method: Method, path: &str) -> Result<reqwest::RequestBuilder, Failure> {
-        let worker = self.reader.committee().worker(self.operator, self.slice);
-        let worker = worker.ok_or_else(|| Failure::Unreachable("the committee has no such worker".into()))?;
-        let member = self.reader.committee().member(self.operator);
-        let token = member
-            .and_then(|member| self.reader.tokens.get(&member.key))
-            .map(|token| (AUTHORIZATION, token.clone()));
-        let base = if method == Method::POST { &worker.upload_url } else { &worker.url };
-        let url = format!("{}/v1/{path}", base.trim_end_matches('/'));
-        Ok(self.reader.http.request(method, url).headers(token.into_iter().collect()))
+    /// An upload of the utility's, which goes to the node itself.
+    pub(super) fn post(&self, path: &str, utility: &SigningKey) -> Result<reqwest::RequestBuilder, Failure> {
+        let (member, worker) = self.card()?;
+        let token =
+            crate::access::bearer(&utility_token::make(utility, &member.key)).map_err(Failure::wrong)?;
+        let url = format!("{}/v1/{path}", worker.upload_url.trim_end_matches('/'));
+        Ok(self.reader.http.post(url).header(AUTHORIZATION, token))
+    }
+
+    fn card(&self) -> Result<(&Member, &Worker), Failure> {
+        let committee = self.reader.committee();
+        let card = committee.member(self.operator).zip(committee.worker(self.operator, self.slice));
+        card.ok_or_else(|| Failure::Unreachable("the committee has no such worker".into()))
     }
 
     pub(super) async fn blame<T>(

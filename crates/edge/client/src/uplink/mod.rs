@@ -1,4 +1,5 @@
-//! Carries a [`Device`]'s datagrams: over UDP, and as HTTP requests to a server that UDP does not reach.
+//! Carries a [`Device`]'s datagrams: over UDP, and as HTTP requests to a gateway or an office that UDP does not
+//! reach. Operators are sent datagrams alone, since they take no HTTP from anyone who lacks a token.
 //!
 //! The device decides what is sent to whom and when, and verifies every answer. It never learns that HTTP was used,
 //! since each HTTP response is turned into the datagram that the server would have sent. Sockets last only while the
@@ -15,12 +16,11 @@ mod server;
 pub use office::OfficeLink;
 pub use route::{Transport, coap_url};
 
-use crate::UploaderConfig;
+use crate::access::Access;
 use crate::link::LinkError;
 use futures::future::select_all;
 use gridsum_meter::{Address, Device, Error, Meter, Network, Reception, Storage, Transmit};
 use gridsum_protocol::{Interval, UnixMs};
-use query::Outlook;
 use route::Means;
 use server::{News, Server};
 use std::time::Duration;
@@ -45,14 +45,14 @@ pub struct Uplink {
 pub struct Settings {
     /// The URLs of gateways, in the order in which they are tried. With `coap://`, one is never sent HTTP.
     pub gateways: Vec<String>,
-    /// Whether the operators are tried after them.
+    /// Whether the operators are tried after them. With [`Transport::Http`] they cannot be.
     pub direct: bool,
     /// The URL of the utility's office, if statements may go straight to it.
     pub office: Option<String>,
     /// What carries the requests.
     pub transport: Transport,
-    /// Whom to trust for TLS. Its tokens are shown to operators only.
-    pub http: UploaderConfig,
+    /// Whom to trust for TLS. A meter shows no token.
+    pub access: Access,
     /// How long one sending goes on.
     pub patience: Duration,
 }
@@ -66,12 +66,12 @@ impl Uplink {
         };
         let network = Network {
             gateways: settings.gateways.iter().map(address).collect::<Result<_, _>>()?,
-            direct: settings.direct,
+            direct: settings.direct && settings.transport != Transport::Http,
             office: settings.office.as_ref().map(address).transpose()?,
             patience_ms: settings.patience.as_millis() as u64,
             handover_bytes_max: HANDOVER_BYTES_MAX,
         };
-        settings.http.access.tls()?;
+        settings.access.tls()?;
         Ok(Self { settings, network, servers: Vec::new() })
     }
 
@@ -86,14 +86,13 @@ impl Uplink {
         device: &mut Device<impl Storage>,
         now: impl Fn() -> UnixMs,
     ) -> Result<(), Error> {
-        let witnesses = device.meter().newest().threshold().witnesses();
         for index in 0..self.servers.len() {
             while let Some(news) = self.servers[index].poll_news(now()) {
                 match news {
                     News::Datagram(datagram) => drop(device.handle_datagram(now(), &datagram)?),
                     News::Answer(datagram) => {
                         if device.handle_datagram(now(), &datagram)? == Reception::Believed {
-                            self.servers[index].answered(now(), &datagram);
+                            self.servers[index].answered(&datagram);
                         }
                     }
                     News::Unreachable => device.handle_unreachable(&self.servers[index].address),
@@ -108,9 +107,8 @@ impl Uplink {
                 Err(unusable) => device.handle_unreachable(&unusable),
             }
         }
-        let queries = self.servers.iter().flat_map(Server::queries);
-        let outlook = Outlook::new(queries, now(), witnesses, self.network.patience_ms);
-        self.servers.iter_mut().try_for_each(|it| it.fall_back(outlook, device.meter(), &self.settings))
+        self.servers.iter_mut().for_each(|server| server.fall_back(&self.settings.access));
+        Ok(())
     }
 
     /// Waits until something has come. Nothing is lost if this is dropped.
@@ -146,16 +144,20 @@ impl Uplink {
             return Ok(&mut self.servers[index]);
         }
         let Settings { gateways, office, transport, .. } = &self.settings;
-        let gateways = gateways.iter().map(|url| (url, format!("gateway {url}")));
-        let office = office.iter().map(|url| (url, "the office".into()));
+        let gateways = gateways.iter().map(|url| (url, format!("gateway {url}"), *transport));
+        let office = office.iter().map(|url| (url, "the office".into(), *transport));
         let committees = [meter.newest(), meter.committee_at(0)];
         let members = committees.iter().flat_map(|it| it.threshold().operators().zip(&it.terms().members));
         let workers = members.flat_map(|(operator, member)| {
-            member.workers.iter().map(move |worker| (&worker.url, format!("operator {operator}")))
+            member
+                .workers
+                .iter()
+                .map(move |worker| (&worker.url, format!("operator {operator}"), Transport::Udp))
         });
         let mut known = gateways.chain(office).chain(workers);
-        let found = known.find(|(url, _)| Address::from_url(url).as_ref() == Some(&address));
-        let Some((Ok(means), name)) = found.map(|(url, name)| (Means::new(url, *transport), name)) else {
+        let found = known.find(|(url, ..)| Address::from_url(url).as_ref() == Some(&address));
+        let Some((Ok(means), name)) = found.map(|(url, name, transport)| (Means::new(url, transport), name))
+        else {
             return Err(address);
         };
         let index = self.servers.len();

@@ -7,12 +7,12 @@ use http::Uri;
 /// What carries a report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Transport {
-    /// CoAP over UDP, and HTTP to a server that does not answer it.
+    /// CoAP over UDP, and HTTP to a gateway or an office that does not answer it.
     #[default]
     Auto,
     /// CoAP over UDP alone.
     Udp,
-    /// HTTP alone.
+    /// HTTP alone, which only gateways and the office take.
     Http,
 }
 

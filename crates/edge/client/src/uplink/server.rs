@@ -1,12 +1,12 @@
-//! Both means of reaching one server: datagrams, and HTTP for when they fail.
+//! Both means of reaching one server: datagrams, and for a gateway or an office, HTTP when they fail.
 
-use super::Settings;
-use super::http::{self, Reply, Sender};
+use super::http::{self, Reply};
 use super::port::Port;
-use super::query::{Outlook, Query};
+use super::query::Query;
 use super::route::Means;
+use crate::access::Access;
 use futures::future::{OptionFuture, select_all};
-use gridsum_meter::{Address, Device, Error, Meter, Storage};
+use gridsum_meter::{Address, Device, Storage};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response, Wanted};
 use gridsum_protocol::{Interval, UnixMs, coap};
@@ -72,45 +72,22 @@ impl Server {
         }
     }
 
-    pub fn queries(&self) -> impl Iterator<Item = &Query> + Clone {
-        self.queries.iter()
-    }
-
-    /// Starts an HTTP call for each request that datagrams will not do for.
-    pub fn fall_back(
-        &mut self,
-        outlook: Outlook,
-        meter: &mut Meter<impl Storage>,
-        settings: &Settings,
-    ) -> Result<(), Error> {
+    /// Starts an HTTP call for each request that datagrams will not do for, if this server takes HTTP.
+    pub fn fall_back(&mut self, access: &Access) {
+        let Some(url) = &self.url else { return };
         for query in self.queries.iter_mut().filter(|query| query.is_asking && query.call.is_none()) {
-            let is_turned_away = query.is_turned_away && (outlook.is_turned_away || !query.is_for_operator());
-            let is_silent = query.is_overdue || (outlook.is_blocked && query.is_for_operator());
-            if !(self.port.is_none() || self.prefers_http || is_silent || is_turned_away) {
-                continue;
-            }
-            if self.url.is_none() && query.refusal.is_none() {
+            if !(self.port.is_none() || self.prefers_http || query.is_overdue || query.is_turned_away) {
                 continue;
             }
             query.is_asking = false;
-            let sender = Sender::of(query, meter)?;
-            query.key = sender.as_ref().map(Sender::key);
-            let at_once = match (&query.request, &self.url) {
-                (Request::Handover(wanted), _) if wanted.bytes > 0 && !self.handover.is_empty() => {
-                    Some(piece(&self.handover, *wanted))
+            match &query.request {
+                Request::Handover(wanted) if wanted.bytes > 0 && !self.handover.is_empty() => {
+                    self.news
+                        .extend(query.caller.respond(&piece(&self.handover, *wanted)).map(News::Datagram));
                 }
-                // Whoever can forge so many hints could as well drop the datagrams.
-                (_, None) => query.refusal.filter(|_| is_turned_away).map(refusal),
-                (request, Some(url)) => {
-                    query.call = Some(http::call(url, request, sender, settings));
-                    // An upload brings one operator's verdict, so the others must have theirs too.
-                    self.news.extend(query.is_for_relay().then_some(News::NoRelay));
-                    None
-                }
-            };
-            self.news.extend(at_once.and_then(|response| query.respond(response)).map(News::Datagram));
+                request => query.call = Some(http::call(url, request, access)),
+            }
         }
-        Ok(())
     }
 
     /// Waits until [`Self::poll_news`] has work. Nothing is lost if this is dropped.
@@ -141,9 +118,9 @@ impl Server {
     }
 
     /// Notes that the device has believed a [`News::Answer`], which ends the silence on its query.
-    pub fn answered(&mut self, now: UnixMs, datagram: &[u8]) {
+    pub fn answered(&mut self, datagram: &[u8]) {
         if let Some(query) = self.queries.iter_mut().find(|it| coap::token(datagram) == Some(&it.token)) {
-            query.answered(now);
+            query.answered();
             self.prefers_http = false;
         }
     }
@@ -183,7 +160,7 @@ impl Server {
             query.trouble = trouble(&response);
             match response {
                 Response::Hint { notice, .. } if !notice.is_passing() => {
-                    (query.is_turned_away, query.refusal) = (true, Some(notice));
+                    query.is_turned_away = true;
                     // It would end the route, and may be forged. The gateway can say so again by HTTP.
                     if self.url.is_some() && matches!(query.request, Request::Parcel(_)) {
                         return self.news.push_back(News::Unreachable);
@@ -204,7 +181,7 @@ impl Server {
                 query.trouble = format!("over UDP: {error}");
             }
         }
-        self.news.push_back(if self.url.is_none() { News::Unreachable } else { News::NoRelay });
+        self.news.extend(self.url.is_none().then_some(News::Unreachable));
     }
 
     fn handle_reply(&mut self, now: UnixMs, token: &[u8], reply: Result<Reply, String>) {
@@ -232,8 +209,9 @@ impl Server {
         };
         // That was a gateway's last word. If it was a good receipt, the device is no longer listening.
         let end = matches!(query.request, Request::Parcel(_)).then(|| refusal(Notice::Malformed));
-        self.news
-            .extend(response.into_iter().chain(end).filter_map(|it| query.respond(it)).map(News::Datagram));
+        self.news.extend(
+            response.into_iter().chain(end).filter_map(|it| query.caller.respond(&it)).map(News::Datagram),
+        );
     }
 }
 

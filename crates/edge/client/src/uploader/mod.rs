@@ -46,9 +46,10 @@ impl Uploader {
     pub fn new(committee: Arc<Committee>, config: UploaderConfig) -> Result<Self, LinkError> {
         let counter = Arc::<ByteCounter>::default();
         let mut routes = Vec::new();
+        let lab_token = committee.has_lab_keys().then(|| gridsum_protocol::rehearsal::LAB_TOKEN.to_owned());
         for member in &committee.terms().members {
             let mut access = config.access.clone();
-            access.token = config.tokens.get(&member.key).cloned().or(access.token);
+            access.token = config.tokens.get(&member.key).cloned().or(access.token).or(lab_token.clone());
             let links = |path, connections| {
                 let urls =
                     member.workers.iter().map(|it| format!("{}{path}", it.upload_url.trim_end_matches('/')));

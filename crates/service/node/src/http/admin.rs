@@ -17,7 +17,6 @@ use std::sync::Arc;
 
 pub(super) fn router(node: Arc<Node>) -> Router {
     Router::new()
-        .route("/healthz", get(super::alive))
         .route("/readyz", get(ready))
         .route("/v1/status", get(async |State(node): State<Arc<Node>>| Json(node.status())))
         .route("/metrics", get(metrics))

@@ -6,7 +6,7 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use gridsum_http::Caller;
+use gridsum_http::TokenHolder;
 use gridsum_protocol::billing::{CALENDAR_BYTES_MAX, SignedCalendar};
 use gridsum_protocol::wire;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ const REMINDER_PERIOD: Duration = Duration::from_secs(10);
 /// The node signs it too if its operator's standing file makes the same, and passes it to its peers.
 pub(super) async fn submit(
     State(node): State<Arc<Node>>,
-    Extension(caller): Extension<Caller>,
+    Extension(caller): Extension<TokenHolder>,
     body: Body,
 ) -> Result<StatusCode, Problem> {
     let signed: SignedCalendar =

@@ -6,7 +6,7 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use gridsum_http::Caller;
+use gridsum_http::TokenHolder;
 use gridsum_protocol::Interval;
 use gridsum_protocol::keys::Signature;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use std::sync::Arc;
 pub(super) async fn obey(
     State(node): State<Arc<Node>>,
     Path(interval): Path<Interval>,
-    Extension(caller): Extension<Caller>,
+    Extension(caller): Extension<TokenHolder>,
     body: Body,
 ) -> Result<StatusCode, (StatusCode, String)> {
     let received = caller.receive(body, size_of::<Signature>()).await.ok();

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use gridsum_http::Caller;
+use gridsum_http::TokenHolder;
 use gridsum_protocol::manifest::MANIFEST_BYTES_MAX;
 use gridsum_protocol::upload::{UPLOAD_BYTES_MAX, Upload};
 use gridsum_protocol::wire;
@@ -18,7 +18,7 @@ use std::sync::Arc;
 /// The response stays open until each report has had one frame, with a signed verdict or a notice.
 pub(super) async fn upload(
     State(node): State<Arc<Node>>,
-    Extension(caller): Extension<Caller>,
+    Extension(caller): Extension<TokenHolder>,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let received = caller.receive(body, UPLOAD_BYTES_MAX).await?;
@@ -26,8 +26,7 @@ pub(super) async fn upload(
     let upload = Upload::decode(&received.bytes);
     let upload = upload.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
     drop(received);
-    let reply = node.worker.ingress.upload(caller.party(), arrived, upload).await;
-    caller.credit(reply.firsts);
+    let reply = node.worker.ingress.upload(caller.number(), arrived, upload).await;
     let frames = futures::stream::unfold(reply, async |mut reply| {
         let mut bytes = Vec::new();
         reply.next().await?.iter().for_each(|frame| frame.write(&mut bytes));
@@ -41,7 +40,7 @@ pub(super) async fn upload(
 /// A gateway asks this to keep junk off its link. Nothing is delivered or remembered.
 pub(super) async fn vet(
     State(node): State<Arc<Node>>,
-    Extension(caller): Extension<Caller>,
+    Extension(caller): Extension<TokenHolder>,
     body: Body,
 ) -> Result<Vec<u8>, Problem> {
     let manifest = wire::decode_versioned(&caller.receive(body, MANIFEST_BYTES_MAX).await?.bytes);

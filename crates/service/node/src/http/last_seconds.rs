@@ -1,7 +1,7 @@
 //! Puts the threads that read uploads ahead of the rest of the machine, for the last seconds before each cutoff.
 //!
 //! The kernel stamps a datagram, but an upload has arrived only when it has been read. On a machine that is short of
-//! cores it could lie in its socket past the cutoff. Those threads cannot always be ahead, since strangers can keep them
+//! cores it could lie in its socket past the cutoff. Those threads cannot always be ahead, since a gateway can keep them
 //! busy, and would then starve the rounds. This way a flood costs a round these seconds at most, and none after the cutoff.
 
 use crate::runtime::Context;

@@ -15,7 +15,6 @@ mod traffic;
 pub(crate) use drops::DropReason;
 pub use inbox::Inbox;
 pub use links::Links;
-pub(crate) use screen::HANDSHAKES_MAX;
 pub(crate) use totals_piece::PIECE_STATEMENTS;
 pub use totals_piece::TotalsPiece;
 pub(crate) use traffic::Traffic;

@@ -147,7 +147,8 @@ impl Parties {
             0 => {
                 operators.start()?;
                 utility.start()?;
-                eventually(|| reader.publish_calendar(&utility.calendar)).await?;
+                let key = gridsum_protocol::rehearsal::lab_utility();
+                eventually(|| reader.publish_calendar(&utility.calendar, &key)).await?;
                 "Monday     Five operators have signed the week's calendar, and the meters begin."
             }
             1 => {

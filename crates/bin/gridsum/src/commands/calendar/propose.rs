@@ -57,7 +57,7 @@ pub async fn run(args: Args, json: bool) -> anyhow::Result<ExitCode> {
         ensure!(calendar.office.signing != utility.public(), "the office needs a key of its own");
         let proposal = SignedCalendar::propose(calendar, &utility);
         proposal.verify_proposal(committee)?;
-        if let Err(why) = publish(&reader, &proposal, Duration::from_secs(args.wait.into())).await {
+        if let Err(why) = publish(&reader, &proposal, &utility, Duration::from_secs(args.wait.into())).await {
             eprintln!("refused: {}\n{}", table::days(&proposal.calendar)?, gridsum_cli::printable(&why));
             return Ok(ExitCode::FAILURE);
         }
@@ -67,8 +67,13 @@ pub async fn run(args: Args, json: bool) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn publish(reader: &Reader, proposal: &SignedCalendar, patience: Duration) -> anyhow::Result<()> {
-    let missed = reader.publish_calendar(proposal).await.context("too few operators sign it")?;
+async fn publish(
+    reader: &Reader,
+    proposal: &SignedCalendar,
+    utility: &gridsum_protocol::keys::SigningKey,
+    patience: Duration,
+) -> anyhow::Result<()> {
+    let missed = reader.publish_calendar(proposal, utility).await.context("too few operators sign it")?;
     if !missed.0.is_empty() {
         eprintln!("Some operators have not signed: {missed}");
     }

@@ -81,7 +81,9 @@ impl Applicant<'_> {
             return refused(&AmendmentError::RunLength).map(|_| None);
         }
         let (application, run) = Application::sign(now_ms(), self.history.next_place(), pieces, &self.key);
-        let Err(errors) = self.reader.submit(&application, &run).await else { return Ok(Some(application)) };
+        let Err(errors) = self.reader.submit(&application, &run, &self.key).await else {
+            return Ok(Some(application));
+        };
         // It takes `f + 1` refusals to include an honest operator's.
         let refusals = errors.0.iter().filter(|error| matches!(error.failure, Failure::Refused(422, _)));
         if refusals.count() >= self.reader.committee().threshold().witnesses() {

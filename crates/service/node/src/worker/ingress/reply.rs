@@ -17,8 +17,6 @@ const LINGER: Duration = Duration::from_millis(60);
 
 /// The response to one upload.
 pub struct Reply<E> {
-    /// How many of the upload's reports were their meters' first on time.
-    pub(crate) firsts: usize,
     context: Arc<E>,
     /// The fingerprint of the interval's committee.
     committee: Hash,
@@ -52,7 +50,7 @@ impl<E: Runtime> Reply<E> {
         let groups = groups.map(pending).collect();
         let (sender, answers) = mpsc::unbounded_channel();
         let began = context.current();
-        (sender, Self { firsts: 0, context, committee, key, metrics, answers, groups, began, flush_at: None })
+        (sender, Self { context, committee, key, metrics, answers, groups, began, flush_at: None })
     }
 
     /// The next frames, or `None` once every report has had one.

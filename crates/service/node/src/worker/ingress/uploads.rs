@@ -24,10 +24,9 @@ impl<E: Runtime> Ingress<E> {
         let group = |reports: &[Option<Report>]| {
             Group::new(upload.interval, &Vec::from_iter(reports.iter().map(leaf)))
         };
-        let (answers, mut reply) =
-            self.reply(upload.interval, upload.reports.chunks(GROUP_REPORTS).map(group));
+        let (answers, reply) = self.reply(upload.interval, upload.reports.chunks(GROUP_REPORTS).map(group));
         match self.route(upload.interval) {
-            Ok(Route::Round(admission)) => reply.firsts = self.admit(&admission, &arrived, upload, answers),
+            Ok(Route::Round(admission)) => self.admit(&admission, &arrived, upload, answers),
             Ok(Route::List) => {
                 drop(arrived);
                 let questions = self.questions(upload, &answers);
@@ -51,18 +50,16 @@ impl<E: Runtime> Ingress<E> {
         manifest.items.iter().map(|item| check(item).err()).collect()
     }
 
-    /// Returns how many reports were their meters' first on time.
-    fn admit(&self, admission: &AdmissionQueue, arrived: &Stamp, upload: Upload, answers: Answers) -> usize {
+    /// Puts each report that has a good ticket in the round's queue, and answers the rest at once.
+    fn admit(&self, admission: &AdmissionQueue, arrived: &Stamp, upload: Upload, answers: Answers) {
         let Upload { interval, late, reports, tickets } = upload;
         let (request, on_time) = (admission.next_request(), arrived.time() <= admission.cutoff);
-        let mut firsts = 0;
-        let mut arrival = |report: Option<Report>, ticket, position| {
+        let arrival = |report: Option<Report>, ticket, position| {
             let report = report.ok_or(Notice::Malformed)?;
             let entry = Entry { slot: admission.seat.screen(interval, report.header())?, id: report.id() };
             check_ticket(&admission.seat, entry.slot, entry.id.into(), Credential { counter: 0, ticket })?;
             // Anyone who has seen a ticket can say that it is late, so that must not use up the meter's place.
             let is_first = admission.is_first(entry.slot, on_time && !late);
-            firsts += usize::from(is_first && on_time && !late);
             if !is_first && !admission.has_room_for_repeat() {
                 return Err(Notice::Busy);
             }
@@ -87,7 +84,6 @@ impl<E: Runtime> Ingress<E> {
         at_once.extend(self.services.outbox.hook.arrivals(interval, &arrivals));
         let _ = answers.send(at_once);
         admission.submit(Submission { request, arrivals, answers });
-        firsts
     }
 
     /// Keeps only what the list is to be asked, so that the upload's memory is free while it waits.

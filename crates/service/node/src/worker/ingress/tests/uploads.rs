@@ -41,18 +41,6 @@ fn readings_among_forgeries_are_all_admitted_and_nothing_else_is() {
 }
 
 #[test]
-fn only_a_meters_first_report_earns_its_bearer_credit() {
-    play(async |rig| {
-        let readings: Vec<_> = (0..4).map(|meter| rig.report(meter, OPEN)).collect();
-        let firsts = async |upload| rig.ingress.upload(0, rig.worker.ingress.stamp(), upload).await.firsts;
-        assert_eq!(firsts(Upload { tickets: vec![Ticket::default(); 4], ..rig.upload(&readings) }).await, 0);
-        assert_eq!(firsts(Upload { late: true, ..rig.upload(&readings) }).await, 0);
-        assert_eq!(firsts(rig.upload(&readings[..3])).await, 3);
-        assert_eq!(firsts(rig.upload(&readings)).await, 1);
-    });
-}
-
-#[test]
 fn a_manifest_has_its_tickets_checked_and_takes_no_place() {
     play(async |rig| {
         let report = rig.report(0, OPEN);
@@ -60,7 +48,7 @@ fn a_manifest_has_its_tickets_checked_and_takes_no_place() {
         let items = vec![good, Item { meter: 1, ..good }, Item { meter: 99, ..good }];
         let objections = rig.ingress.vet(&Manifest { interval: OPEN, items });
         assert_eq!(objections, [None, Some(Notice::BadTicket), Some(Notice::UnknownMeter)]);
-        assert_eq!(rig.ingress.upload(0, rig.worker.ingress.stamp(), rig.upload(&[report])).await.firsts, 1);
+        assert!(rig.admission.is_first(0, true));
     });
 }
 

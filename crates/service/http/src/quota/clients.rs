@@ -1,0 +1,156 @@
+//! Who may call, and each one's fixed share.
+
+use crate::{Client, Counts, Refusal, TokenHash, token};
+use anyhow::ensure;
+use axum::body::{Body, HttpBody};
+use axum::http::HeaderMap;
+use bytes::Bytes;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// The utility's share, and that of a private listener's callers. It holds 20 of the longest amendments.
+const FIXED_SHARE_BYTES: usize = 32 << 20;
+/// The least share of a gateway. It holds two of the longest uploads.
+const SHARE_BYTES_MIN: usize = 8 << 20;
+/// A client may have one connection for so much of its share, which is more than a connection's buffers take.
+const BYTES_PER_CONNECTION: usize = 128 << 10;
+/// How many refusals a client may leave untaken. They are counted apart, since a client with no room must still be told.
+const REFUSALS_MAX: usize = 4096;
+/// Until its response has been taken, a request is charged one byte for this many in its body. That is 44 bytes for each
+/// report that waits for its answer.
+const BYTES_PER_BYTE_RETAINED: usize = 16;
+
+/// One client's share.
+pub(super) struct Quota {
+    /// Counts the clients from 0.
+    pub number: u64,
+    pub connections_max: usize,
+    pub connections: Arc<Semaphore>,
+    pub refusals: Arc<Semaphore>,
+    bytes: Arc<Semaphore>,
+}
+
+pub(super) enum Clients {
+    Anyone(Arc<Quota>),
+    /// A token that may only read has no quota. Looking up a hash leaks nothing of a token through timing.
+    WithTokens {
+        by_token: BTreeMap<TokenHash, Option<Arc<Quota>>>,
+        utility: Arc<Quota>,
+    },
+}
+
+impl Clients {
+    pub fn anyone() -> Self {
+        Self::Anyone(Quota::new(0, FIXED_SHARE_BYTES))
+    }
+
+    /// Those who may upload get equal shares of what the utility leaves.
+    pub fn with_tokens(clients: &BTreeMap<String, Client>, memory_mib: NonZeroU32) -> anyhow::Result<Self> {
+        let uploaders = clients.values().filter(|client| client.may_upload).count();
+        let (memory, needed) =
+            ((memory_mib.get() as usize) << 20, FIXED_SHARE_BYTES + uploaders * SHARE_BYTES_MIN);
+        ensure!(
+            memory >= needed,
+            "limits.upload_memory_mib must be at least {} for the utility and {uploaders} clients that may upload",
+            needed >> 20
+        );
+        let (share, mut by_token) = ((memory - FIXED_SHARE_BYTES) / uploaders.max(1), BTreeMap::new());
+        for ((name, client), number) in clients.iter().zip(1..) {
+            let is_new = by_token
+                .insert(client.token_sha256, client.may_upload.then(|| Quota::new(number, share)))
+                .is_none();
+            ensure!(is_new, "access.clients.{name} has the same token as another client");
+        }
+        Ok(Self::WithTokens { by_token, utility: Quota::new(0, FIXED_SHARE_BYTES) })
+    }
+
+    /// Finds whom a request is from.
+    pub fn identify(
+        &self,
+        headers: &HeaderMap,
+        is_utility: impl Fn(&[u8]) -> bool,
+    ) -> Result<&Arc<Quota>, Refusal> {
+        let (by_token, utility) = match self {
+            Self::Anyone(quota) => return Ok(quota),
+            Self::WithTokens { by_token, utility } => (by_token, utility),
+        };
+        let token = token::shown_in(headers)?.ok_or(Refusal::NoToken)?;
+        match by_token.get(&TokenHash::of(token)) {
+            Some(quota) => quota.as_ref().ok_or(Refusal::ReadOnly),
+            None if is_utility(token) => Ok(utility),
+            None => Err(Refusal::BadToken),
+        }
+    }
+}
+
+impl Quota {
+    fn new(number: u64, bytes: usize) -> Arc<Self> {
+        let (semaphore, connections_max) =
+            (|permits| Arc::new(Semaphore::new(permits)), bytes / BYTES_PER_CONNECTION);
+        let (connections, refusals, bytes) =
+            (semaphore(connections_max), semaphore(REFUSALS_MAX), semaphore(bytes));
+        Arc::new(Self { number, connections_max, connections, refusals, bytes })
+    }
+
+    /// Takes bytes from the share, until the result is dropped. Nothing waits for room: a body that waited would fill its
+    /// connection's window, and hold up the very requests that are to free the room.
+    pub fn charge(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Refusal> {
+        let bytes = u32::try_from(bytes).or(Err(Refusal::NoRoom))?;
+        self.bytes.clone().try_acquire_many_owned(bytes).or(Err(Refusal::NoRoom))
+    }
+}
+
+/// Whoever sent a request. The server adds it to the request's extensions.
+#[derive(Clone)]
+pub struct TokenHolder {
+    pub(super) quota: Arc<Quota>,
+    /// What the request is charged until its response has left the process.
+    pub(super) charge: Arc<Mutex<OwnedSemaphorePermit>>,
+    pub(super) patience: Duration,
+    pub(super) counts: Arc<Counts>,
+}
+
+/// A body that has arrived. It counts against its sender's share until it is dropped.
+pub struct Payload {
+    /// The body.
+    pub bytes: Bytes,
+    _charge: OwnedSemaphorePermit,
+}
+
+impl TokenHolder {
+    /// A small number that is the same for all requests with one token.
+    pub fn number(&self) -> u64 {
+        self.quota.number
+    }
+
+    /// Reads a body of at most `bytes_max`.
+    pub async fn receive(&self, body: Body, bytes_max: usize) -> Result<Payload, Refusal> {
+        let received = tokio::time::timeout(self.patience, self.read(body, bytes_max)).await;
+        received.unwrap_or(Err(Refusal::TooSlow)).map_err(|refusal| self.counts.note(refusal))
+    }
+
+    /// The whole body is charged before its first byte, so that one which has begun can always finish.
+    async fn read(&self, body: Body, bytes_max: usize) -> Result<Payload, Refusal> {
+        let length = body.size_hint().exact().unwrap_or(bytes_max as u64);
+        let length =
+            usize::try_from(length).ok().filter(|length| *length <= bytes_max).ok_or(Refusal::TooLong)?;
+        let mut charge = self.quota.charge(length + length / BYTES_PER_BYTE_RETAINED)?;
+        let (mut bytes, mut body) = (Vec::with_capacity(length), body.into_data_stream());
+        while let Some(piece) = body.next().await {
+            let piece = piece.or(Err(Refusal::CutOff))?;
+            if bytes.len() + piece.len() > length {
+                return Err(Refusal::TooLong);
+            }
+            bytes.extend_from_slice(&piece);
+        }
+        if let Some(retained) = charge.split(bytes.len() / BYTES_PER_BYTE_RETAINED) {
+            self.charge.lock().merge(retained);
+        }
+        Ok(Payload { bytes: bytes.into(), _charge: charge })
+    }
+}

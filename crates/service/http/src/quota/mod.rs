@@ -1,0 +1,174 @@
+//! A server for a few known clients, which is the only kind that a node runs.
+//!
+//! Every request needs a token, and each token has a fixed share of connections and memory. A client that stalls or
+//! floods fills its own share and no other, so nothing is scheduled and nothing is taken back: this is hyper on Tokio,
+//! with a semaphore for each limit.
+//!
+//! A token shows only in a request, so a connection starts on *probation*. `screen` bounds how many are, and `stream`
+//! bounds how much of what they send is read.
+
+mod clients;
+mod connection;
+mod screen;
+mod stream;
+
+pub use clients::{Payload, TokenHolder};
+
+use crate::listener::{DRAIN, Listener, MAINTENANCE_PERIOD, raise_file_limit, subscriber};
+use crate::{Client, Counts, Enrolment, Limits, Precedence, Refusal, Tls};
+use axum::Router;
+use clients::Clients;
+use connection::Service;
+use parking_lot::Mutex;
+use screen::Screen;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{interval, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+thread_local! {
+    static ENROLMENT: RefCell<Option<Enrolment>> = const { RefCell::new(None) };
+}
+
+/// A bound socket with its clients. Whatever is wrong with the settings shows when it is made.
+pub struct QuotaServer {
+    listener: Listener,
+    clients: Clients,
+    limits: Limits,
+    threads: NonZeroUsize,
+    precedence: Precedence,
+}
+
+/// What a [`QuotaServer`] serves.
+pub struct Application {
+    /// The routes. Each request carries a [`TokenHolder`] as an extension.
+    pub router: Router,
+    /// The name that `GET /healthz` gives, which is the one request that needs no token.
+    pub name: String,
+    /// Whether a token that is not in the settings is the utility's.
+    pub is_utility: TokenCheck,
+}
+
+type TokenCheck = Box<dyn Fn(&[u8]) -> bool + Send + Sync>;
+
+impl QuotaServer {
+    /// Listens for those of these clients that may upload, and for the utility. They share `upload_memory_mib`.
+    pub fn bind(
+        address: SocketAddr,
+        tls: Option<Tls>,
+        clients: &BTreeMap<String, Client>,
+        limits: Limits,
+    ) -> anyhow::Result<Self> {
+        let clients = Clients::with_tokens(clients, limits.upload_memory_mib)?;
+        Ok(Self::new(Listener::bind(address, tls)?, clients, limits))
+    }
+
+    /// Listens without TLS or tokens, on an address that only the operator can reach. All callers share one quota.
+    pub fn bind_private(address: SocketAddr) -> anyhow::Result<Self> {
+        Ok(Self::new(Listener::bind(address, None)?, Clients::anyone(), Limits::default()))
+    }
+
+    fn new(listener: Listener, clients: Clients, limits: Limits) -> Self {
+        Self { listener, clients, limits, threads: NonZeroUsize::MIN, precedence: Precedence::default() }
+    }
+
+    /// How many threads it has. By default, one.
+    pub fn with_threads(self, threads: NonZeroUsize) -> Self {
+        Self { threads, ..self }
+    }
+
+    /// Where it listens, with its scheme.
+    pub fn url(&self) -> String {
+        self.listener.url()
+    }
+
+    /// The means to put its threads ahead of the rest of the machine.
+    pub fn precedence(&self) -> Precedence {
+        self.precedence.clone()
+    }
+
+    /// What it has done so far, now and later.
+    pub fn counts(&self) -> Arc<Counts> {
+        self.listener.counts.clone()
+    }
+
+    /// Serves HTTP/1.1 and HTTP/2 until `stop` completes, then gives the requests under way a moment to finish.
+    ///
+    /// It runs on threads of its own, so that its clients take no time from the calling runtime.
+    pub async fn serve(self, application: Application, stop: impl Future<Output = ()>) -> io::Result<()> {
+        let precedence = self.precedence();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(self.threads.get())
+            .thread_name("http")
+            .on_thread_start(move || ENROLMENT.set(Some(precedence.enrol())))
+            .enable_all()
+            .build()?;
+        let stopping = CancellationToken::new();
+        let mut accepting = runtime.spawn(self.accept(application, stopping.clone()));
+        let _threads = Threads(Some(runtime));
+        tokio::select! {
+            failed = &mut accepting => return failed?,
+            () = stop => stopping.cancel(),
+        }
+        accepting.await?
+    }
+
+    async fn accept(self, application: Application, stopping: CancellationToken) -> io::Result<()> {
+        let Self { mut listener, clients, limits, .. } = self;
+        let (socket, counts) = (listener.take_socket()?, listener.counts.clone());
+        let screen = Mutex::new(Screen::new(raise_file_limit()));
+        let service = Arc::new(Service { application, clients, limits, screen, counts, stopping });
+        let (connections, mut maintenance) = (TaskTracker::new(), interval(MAINTENANCE_PERIOD));
+        loop {
+            let accepted = tokio::select! {
+                () = service.stopping.cancelled() => break,
+                _ = maintenance.tick() => {
+                    listener.maintain();
+                    continue;
+                }
+                accepted = socket.accept() => accepted,
+            };
+            let Ok((stream, from)) =
+                accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept a connection"))
+            else {
+                sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            let address = subscriber(from.ip());
+            let admitted = service.screen.lock().admit(address, tokio::time::Instant::now());
+            match admitted {
+                Some(eviction) => {
+                    connections.spawn(connection::serve(
+                        service.clone(),
+                        stream,
+                        listener.acceptor(),
+                        address,
+                        eviction,
+                    ));
+                }
+                None => drop(service.counts.note(Refusal::Connections)),
+            }
+        }
+        drop(socket);
+        connections.close();
+        let _ = timeout(DRAIN, connections.wait()).await;
+        Ok(())
+    }
+}
+
+/// A runtime that may be dropped inside another.
+struct Threads(Option<tokio::runtime::Runtime>);
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The server that a node runs: what a stranger gets from it, and what one client can take from another.
+
+#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
+
+use axum::body::Body;
+use axum::routing::post;
+use axum::{Extension, Router};
+use gridsum_http::{Application, Client, Counts, Limits, QuotaServer, Refusal, TokenHash, TokenHolder};
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+const MIB: usize = 1 << 20;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A server on which `north` and `south` have 8 MiB and 64 connections each.
+struct Running {
+    address: String,
+    counts: Arc<Counts>,
+    handled: Arc<AtomicUsize>,
+}
+
+fn bind(memory_mib: u32) -> anyhow::Result<QuotaServer> {
+    let client = |name: &str| {
+        (
+            name.to_owned(),
+            Client { token_sha256: TokenHash::of(name.as_bytes()), may_upload: name != "reader" },
+        )
+    };
+    let limits = Limits { upload_memory_mib: NonZeroU32::new(memory_mib).unwrap(), ..Limits::default() };
+    QuotaServer::bind(
+        "127.0.0.1:0".parse()?,
+        None,
+        &BTreeMap::from(["north", "south", "reader"].map(client)),
+        limits,
+    )
+}
+
+impl Running {
+    fn start() -> Self {
+        let (server, handled) = (bind(48).unwrap(), Arc::<AtomicUsize>::default());
+        let (address, counts, count) =
+            (server.url().replace("http://", ""), server.counts(), handled.clone());
+        let take = async move |Extension(holder): Extension<TokenHolder>, body: Body| {
+            count.fetch_add(1, Relaxed);
+            holder.receive(body, 3 * MIB).await.map(|_| "taken")
+        };
+        let (router, is_utility) =
+            (Router::new().route("/", post(take)), Box::new(|token: &[u8]| token == b"utility"));
+        tokio::spawn(
+            server.serve(Application { router, name: "n".into(), is_utility }, std::future::pending()),
+        );
+        Self { address, counts, handled }
+    }
+
+    /// Sends the head of a request over HTTP/1.1, and none of its body.
+    async fn begin(&self, token: &str, length: usize) -> TcpStream {
+        let authorization =
+            if token.is_empty() { String::new() } else { format!("authorization: Bearer {token}\r\n") };
+        let mut socket = TcpStream::connect(&self.address).await.unwrap();
+        let head = format!("POST / HTTP/1.1\r\nhost: a\r\n{authorization}content-length: {length}\r\n\r\n");
+        socket.write_all(head.as_bytes()).await.map(|()| socket).unwrap()
+    }
+
+    async fn status(&self, token: &str, length: usize) -> u16 {
+        let (mut socket, mut line) = (self.begin(token, length).await, [0; 12]);
+        let _ = socket.write_all(&vec![0; length]).await;
+        socket.read_exact(&mut line).await.unwrap();
+        std::str::from_utf8(&line[9..]).unwrap().parse().unwrap()
+    }
+
+    async fn until(&self, holds: impl Fn(&Self) -> bool) {
+        let wait = async {
+            while !holds(self) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(PATIENCE, wait).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn only_a_token_that_may_upload_reaches_a_handler() {
+    let it = Running::start();
+    for (token, status) in [("", 401), ("west", 401), ("reader", 403)] {
+        assert_eq!(it.status(token, 0).await, status);
+    }
+    assert_eq!(it.handled.load(Relaxed), 0);
+    assert_eq!([it.status("north", 10).await, it.status("utility", 10).await], [200, 200]);
+}
+
+#[test]
+fn the_shares_must_fit_the_memory() {
+    assert!(bind(47).err().unwrap().to_string().contains("limits.upload_memory_mib must be at least 48"));
+}
+
+#[tokio::test]
+async fn a_client_that_stalls_all_its_memory_and_connections_takes_none_of_anothers() {
+    let (it, mut stalled) = (Running::start(), Vec::new());
+    for _ in 0..4 {
+        stalled.push(it.begin("north", 2 * MIB).await);
+    }
+    it.until(|it| it.counts.refusals(Refusal::NoRoom) > 0).await;
+    for _ in 0..70 {
+        stalled.push(it.begin("north", 1).await);
+    }
+    it.until(|it| it.counts.refusals(Refusal::Connections) > 0).await;
+    assert_eq!([it.status("south", 3 * MIB).await, it.status("utility", MIB).await], [200, 200]);
+
+    drop(stalled);
+    it.until(|it| it.counts.connections() == 0).await;
+    assert_eq!(it.status("north", 3 * MIB).await, 200);
+}
+
+/// A request on each of so many streams, on a connection that gives no window for any response.
+fn unanswerable_requests(token: Option<&str>, count: u32) -> Vec<u8> {
+    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
+        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+    };
+    // These are indices into HPACK's static table: POST, http, the path `/`, the authority, and authorization.
+    let mut headers = vec![0x83, 0x86, 0x84, 0x01, 1, b'a'];
+    if let Some(value) = token.map(|token| format!("Bearer {token}")) {
+        headers.extend([0x0f, 0x08, value.len() as u8].into_iter().chain(value.bytes()));
+    }
+    let greeting = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(4, 0, 0, &[0, 4, 0, 0, 0, 0])].concat();
+    greeting.into_iter().chain((0..count).flat_map(|n| frame(1, 5, 2 * n + 1, &headers))).collect()
+}
+
+/// Sends the requests and reads all that comes, until the server closes the connection.
+async fn press(it: &Running, requests: Vec<u8>) {
+    let (mut reader, mut writer) = TcpStream::connect(&it.address).await.unwrap().into_split();
+    let write = async {
+        let _ = writer.write_all(&requests).await;
+        std::future::pending::<()>().await;
+    };
+    let mut sink = tokio::io::sink();
+    tokio::select! {
+        () = write => {}
+        closed = timeout(PATIENCE, tokio::io::copy(&mut reader, &mut sink)) => drop(closed.unwrap()),
+    }
+}
+
+#[tokio::test]
+async fn a_stranger_has_two_kilobytes_read_and_is_then_cut_off() {
+    let it = Running::start();
+    press(&it, unanswerable_requests(None, 60_000)).await;
+    assert!((1..150).contains(&it.counts.refusals(Refusal::NoToken)));
+}
+
+#[tokio::test]
+async fn responses_that_a_client_never_takes_stay_charged_to_it() {
+    let it = Running::start();
+    press(&it, unanswerable_requests(Some("north"), 60_000)).await;
+    assert!(it.handled.load(Relaxed) <= 8 * MIB / 4096, "{} were handled", it.handled.load(Relaxed));
+    assert!(it.counts.refusals(Refusal::NoRoom) > 4096);
+}
