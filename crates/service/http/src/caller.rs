@@ -2,7 +2,6 @@
 
 use crate::memory::{Claim, Payload};
 use crate::response::PIECE_BYTES;
-use crate::session::Session;
 use crate::{Counts, Party, Refusal};
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
@@ -17,7 +16,6 @@ const BYTES_PER_BYTE_RETAINED: usize = 16;
 #[derive(Clone)]
 pub struct Caller {
     pub(crate) party: Party,
-    pub(crate) session: Arc<Session>,
     pub(crate) claim: Arc<Claim>,
     pub(crate) patience: Duration,
     pub(crate) counts: Arc<Counts>,
@@ -34,14 +32,6 @@ impl Caller {
     /// The same for all requests with one token, or else for all requests from one address.
     pub fn party(&self) -> u64 {
         self.party.id
-    }
-
-    /// Notes that it was the first to bring so many meters' reports, each with a good ticket. For an hour or two it
-    /// then gets their shares of the threads and the memory besides its own. One alone earns nothing, so single meters take no memory.
-    pub fn credit(&self, reports: usize) {
-        if reports > 1 {
-            self.session.credit(reports as u64);
-        }
     }
 
     /// Reads a body of at most `bytes_max`.

@@ -180,8 +180,7 @@ impl Connection {
             // A body that nobody reads would sit in the connection's window.
             let mut request = request.map(|body| if posts { Body::new(body) } else { Body::empty() });
             let patience = Duration::from_secs(host.limits.upload_s.get().into());
-            let (session, counts) = (self.session.clone(), host.counts.clone());
-            let caller = Caller { party, session, claim: claim.clone(), patience, counts };
+            let caller = Caller { party, claim: claim.clone(), patience, counts: host.counts.clone() };
             request.extensions_mut().insert(caller);
             request.extensions_mut().insert(party);
             host.router.clone().call(request)

@@ -3,11 +3,7 @@
 //! A first-come queue gives a thousand connections a thousand turns. Here the next turn goes to the party that has had
 //! the least of the threads' time. This is start-time fair queueing (Goyal, Vin and Cheng, 1996), with a head start
 //! for parties that have been quiet, as in Linux's CFS.
-//!
-//! Addresses are cheap, so equal shares would let a crowd starve a gateway. A party's share therefore grows with its
-//! *credit*: what it has lately brought that no stranger could have made.
 
-use crate::{Enrolment, Precedence};
 use async_task::Runnable;
 use parking_lot::{Condvar, Mutex};
 use std::cell::Cell;
@@ -26,8 +22,6 @@ const KNOWN_WEIGHT: u64 = 1000;
 /// What each further unit of weight adds to the head start, up to as much again. Otherwise a heavy party that pauses
 /// would wait behind every newcomer for each of its turns.
 const HEAD_START_PER_WEIGHT_NS: u64 = 1000;
-/// Credit lasts for one to two of these, and so from one interval to the next.
-const CREDIT_PERIOD: Duration = Duration::from_secs(3600);
 /// How many of one party's jobs may wait.
 const JOBS_MAX: usize = 1024;
 /// How long a job may take, waiting included.
@@ -52,11 +46,18 @@ pub struct Party {
     pub is_known: bool,
 }
 
+impl Party {
+    /// As how many addresses it counts.
+    fn weight(self) -> u64 {
+        if self.is_known { KNOWN_WEIGHT } else { 1 }
+    }
+}
+
 /// How a crew's threads stand against the rest of the machine.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub enum Priority {
-    /// As equals, but for the times when this puts them ahead.
-    Normal(Precedence),
+    /// As equals.
+    Normal,
     /// Below every thread that an open interval needs. On Linux each gets a third of what one that checks reports does.
     Low,
 }
@@ -72,9 +73,9 @@ impl Crew {
     pub fn start(name: &str, threads: usize, priority: Priority, runtime: &Handle) -> io::Result<Self> {
         let mut crew = Self { queue: Arc::default(), threads: Vec::new() };
         for _ in 0..threads.max(1) {
-            let (queue, runtime, priority) = (crew.queue.clone(), runtime.clone(), priority.clone());
+            let (queue, runtime) = (crew.queue.clone(), runtime.clone());
             crew.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
-                let _enrolment = priority.apply();
+                priority.apply();
                 let _inside = runtime.enter();
                 queue.work();
             })?);
@@ -117,13 +118,11 @@ impl Drop for Crew {
 
 impl Priority {
     /// Only Linux gives each thread its own priority. Where this fails, the threads compete as equals.
-    fn apply(self) -> Option<Enrolment> {
-        if let Self::Normal(precedence) = self {
-            return Some(precedence.enrol());
-        }
+    fn apply(self) {
         #[cfg(target_os = "linux")]
-        let _ = rustix::process::nice(15);
-        None
+        if let Self::Low = self {
+            let _ = rustix::process::nice(15);
+        }
     }
 }
 
@@ -145,14 +144,6 @@ impl Queue {
                 self.arrivals.notify_one();
             }
         }
-    }
-
-    pub fn credit(&self, party: Party, units: u64) {
-        self.state.lock().credit(party, units, Instant::now());
-    }
-
-    pub fn weight(&self, party: Party) -> u64 {
-        self.state.lock().weight(party)
     }
 
     fn work(&self) {
@@ -186,9 +177,6 @@ struct State<T = Runnable> {
     arrivals: u64,
     /// What a party that was always busy would have used by now.
     fair_ns: u64,
-    /// Of this period, and of the one before.
-    credits: [HashMap<Party, u64>; 2],
-    period_began: Instant,
     is_stopped: bool,
 }
 
@@ -208,29 +196,14 @@ impl<T> Default for State<T> {
             line,
             arrivals: 0,
             fair_ns: 2 * HEAD_START_NS,
-            credits: Default::default(),
-            period_began: Instant::now(),
             is_stopped: false,
         }
     }
 }
 
 impl<T> State<T> {
-    fn credit(&mut self, party: Party, units: u64, now: Instant) {
-        if now - self.period_began >= CREDIT_PERIOD {
-            (self.credits, self.period_began) = ([HashMap::new(), std::mem::take(&mut self.credits[0])], now);
-        }
-        *self.credits[0].entry(party).or_default() += units;
-    }
-
-    /// As how many addresses a party counts.
-    fn weight(&self, party: Party) -> u64 {
-        let credit: u64 = self.credits.iter().filter_map(|credits| credits.get(&party)).sum();
-        credit + if party.is_known { KNOWN_WEIGHT } else { 1 }
-    }
-
     fn push(&mut self, party: Party, task: T) {
-        let further_ns = ((self.weight(party) - 1) * HEAD_START_PER_WEIGHT_NS).min(HEAD_START_NS);
+        let further_ns = ((party.weight() - 1) * HEAD_START_PER_WEIGHT_NS).min(HEAD_START_NS);
         if self.accounts.len() >= self.accounts_max {
             self.accounts.retain(|_, account| !account.waiting.is_empty() || account.used_ns > self.fair_ns);
             self.accounts_max = ACCOUNTS_MIN.max(2 * self.accounts.len());
@@ -262,7 +235,7 @@ impl<T> State<T> {
     }
 
     fn charge(&mut self, party: Party, cost: Duration) {
-        let cost_ns = cost.as_nanos() as u64 / self.weight(party);
+        let cost_ns = cost.as_nanos() as u64 / party.weight();
         let Some(account) = self.accounts.get_mut(&party) else { return };
         // Without this, an endless stream of newcomers would all go ahead of anyone who has had a turn.
         if account.used_ns < self.fair_ns - HEAD_START_NS / 2 {
@@ -317,31 +290,6 @@ mod tests {
         assert!((9000..12_000).contains(&turns), "{turns}");
     }
 
-    /// The crowd comes just before the gateway, with its head starts unspent, and each address is used once.
-    #[test]
-    fn a_crowd_of_newcomers_does_not_starve_an_address_that_has_brought_readings() {
-        let (mut state, gateway) = (State::default(), address(0));
-        state.credit(gateway, 5000, Instant::now());
-        (1..=2000).for_each(|id| state.push(address(id), MS));
-        for id in 2001..3000 {
-            state.push(address(id), MS);
-            state.push(gateway, MS);
-            assert_eq!(turn(&mut state), gateway);
-            turn(&mut state);
-        }
-    }
-
-    #[test]
-    fn credit_outlasts_one_period_but_not_two() {
-        let (mut state, now) = (State::<()>::default(), Instant::now());
-        state.credit(address(0), 9, now);
-        let weights = [1, 2].map(|periods| {
-            state.credit(address(1), 1, now + periods * CREDIT_PERIOD);
-            state.weight(address(0))
-        });
-        assert_eq!(weights, [10, 1]);
-    }
-
     #[test]
     fn endless_newcomers_starve_nobody_and_are_forgotten() {
         let mut state = State::default();
@@ -356,7 +304,7 @@ mod tests {
 
     #[tokio::test]
     async fn one_party_may_have_only_so_many_jobs_waiting() -> io::Result<()> {
-        let crew = Crew::start("test", 1, Priority::Normal(Precedence::default()), &Handle::current())?;
+        let crew = Crew::start("test", 1, Priority::Normal, &Handle::current())?;
         let (release, released) = std::sync::mpsc::channel::<()>();
         let mut blocker = Box::pin(crew.run(address(0), move || released.recv()));
         let mut waiting: Vec<_> = (0..JOBS_MAX).map(|_| Box::pin(crew.run(address(1), || ()))).collect();

@@ -8,9 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// An address with this much credit, such as a gateway's, keeps its few connections however old they are. A tenth of
-/// two million meters earn that for 1,600 addresses at most, which is too few to fill a server.
-const ESTABLISHED_WEIGHT: u64 = 1024;
 /// One place in this many is kept free of hoarders, so that the listener need not wait for each to close.
 const SPARE_SHARES: usize = 16;
 
@@ -41,7 +38,7 @@ struct Table {
     parties: HashMap<u64, BTreeMap<u64, Arc<State>>>,
     /// Each party's number of connections, and the party.
     ranking: BTreeSet<(usize, u64)>,
-    /// The party of each connection that is not known to be established, by the order of opening.
+    /// The party of each connection, by the order of opening.
     by_age: BTreeMap<u64, u64>,
     connections: usize,
 }
@@ -107,14 +104,9 @@ impl Table {
     }
 
     fn take_oldest(&mut self, stay_min: Duration) -> Option<Arc<State>> {
-        loop {
-            let (&id, &party) = self.by_age.first_key_value()?;
-            let state = self.parties.get(&party)?.get(&id)?;
-            if state.session.address_weight() < ESTABLISHED_WEIGHT {
-                return (state.joined.elapsed() >= stay_min).then(|| self.remove(party, id))?;
-            }
-            self.by_age.remove(&id);
-        }
+        let (&id, &party) = self.by_age.first_key_value()?;
+        let has_stayed = self.parties.get(&party)?.get(&id)?.joined.elapsed() >= stay_min;
+        if has_stayed { self.remove(party, id) } else { None }
     }
 
     fn remove(&mut self, party: u64, id: u64) -> Option<Arc<State>> {

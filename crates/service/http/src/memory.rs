@@ -1,8 +1,7 @@
 //! The memory that requests hold, from their headers until the last byte of the response has left.
 //!
 //! When a pool is full, nobody waits and no newcomer is refused: either would let whoever came first keep it. Instead
-//! the connections of the most stalled requests are closed, sparing any party that holds no more than its fair share.
-//! Shares go by weight, as those of the threads do.
+//! the connections of the most stalled requests are closed, sparing any party that holds no more than an equal share.
 
 use crate::session::Session;
 use crate::{Counts, Refusal};
@@ -98,26 +97,20 @@ impl Pool {
 
     fn clear(&self, ledger: &mut Ledger) {
         let (now, target) = (Instant::now(), self.size - self.size / SPARE_SHARES);
-        let (mut by_session, mut weights) = (HashMap::<_, Vec<u64>>::new(), HashMap::new());
+        let mut by_session = HashMap::<_, Vec<u64>>::new();
         let mut ranking = Vec::with_capacity(ledger.requests.len());
         for (id, request) in &ledger.requests {
             by_session.entry(request.session.id).or_default().push(*id);
-            weights.entry(request.party).or_insert_with(|| request.session.weight());
             ranking.push((Reverse(request.staleness(now)), *id));
         }
         ranking.sort_unstable();
-        let total_weight: u64 = weights.values().sum();
-        let fair_share = |party| u128::from(weights[&party]) * target as u128 / u128::from(total_weight);
+        let fair_share = target / ledger.parties.len().max(1);
         for (_, id) in ranking {
             if ledger.used <= target {
                 return;
             }
             let Some(request) = ledger.requests.get(&id) else { continue };
-            if ledger
-                .parties
-                .get(&request.party)
-                .is_some_and(|held| *held as u128 > fair_share(request.party))
-            {
+            if ledger.parties.get(&request.party).is_some_and(|held| *held > fair_share) {
                 self.displace(&request.session);
                 let ids = by_session.remove(&request.session.id).unwrap_or_default();
                 ids.into_iter().for_each(|id| ledger.remove(id));

@@ -6,7 +6,7 @@ use crate::crowd::Crowd;
 use crate::gate::Gate;
 use crate::listener::{DRAIN, Listener, MAINTENANCE_PERIOD, raise_file_limit};
 use crate::session::{Session, Sides};
-use crate::{Counts, Crew, Precedence, Priority, Settings};
+use crate::{Counts, Crew, Priority, Settings};
 use axum::Router;
 use gridsum_udp::Socket;
 use std::io;
@@ -43,7 +43,6 @@ pub struct Server {
     /// How many connections it may have.
     places: u32,
     threads: usize,
-    precedence: Precedence,
 }
 
 impl Server {
@@ -56,8 +55,8 @@ impl Server {
         let addresses = Addresses::new(limits.connections_per_address.get() as usize);
         let listener = Listener::bind(address, tls.clone())?;
         let threads = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let (places, precedence) = (places.max(1) as u32, Precedence::default());
-        Ok(Self { listener, settings, gate, addresses, places, threads, precedence })
+        let places = places.max(1) as u32;
+        Ok(Self { listener, settings, gate, addresses, places, threads })
     }
 
     /// How many threads take uploads. By default, one for each core.
@@ -75,11 +74,6 @@ impl Server {
         Ok(self.listener.url())
     }
 
-    /// The means to put the threads that take uploads ahead of the rest of the machine.
-    pub fn precedence(&self) -> Precedence {
-        self.precedence.clone()
-    }
-
     /// What it has done so far, now and later.
     pub fn counts(&self) -> Arc<Counts> {
         self.listener.counts.clone()
@@ -89,12 +83,11 @@ impl Server {
     ///
     /// Handlers run on the server's own threads. The calling runtime only accepts, and keeps the timers and sockets.
     pub async fn serve(self, router: Router, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let Self { mut listener, settings, gate, mut addresses, places: places_max, threads, precedence } =
-            self;
+        let Self { mut listener, settings, gate, mut addresses, places: places_max, threads } = self;
         let (socket, counts) = (listener.take_socket()?, listener.counts.clone());
         let (runtime, places) = (Handle::current(), places_max as usize);
         let free_places = Arc::new(Semaphore::new(places));
-        let uploads = Crew::start("uploads", threads, Priority::Normal(precedence), &runtime)?;
+        let uploads = Crew::start("uploads", threads, Priority::Normal, &runtime)?;
         let reads = Crew::start("reads", threads / THREADS_PER_READER_THREAD, Priority::Low, &runtime)?;
         let sides = Sides { uploads: uploads.queue(), reads: reads.queue() };
         let crowd = Crowd::new(places, FEW_CONNECTIONS, STAY_MIN, counts.clone());

@@ -17,7 +17,6 @@ pub(crate) struct Sides {
 pub(crate) struct Session {
     pub id: u64,
     sides: Sides,
-    address: Party,
     /// Its address, until it shows a token.
     party: Mutex<Party>,
     is_reader: AtomicBool,
@@ -28,7 +27,7 @@ pub(crate) struct Session {
 impl Session {
     pub fn new(id: u64, party: Party, sides: Sides) -> Arc<Self> {
         let (is_reader, is_closed, closing) = Default::default();
-        Arc::new(Self { id, sides, address: party, party: Mutex::new(party), is_reader, is_closed, closing })
+        Arc::new(Self { id, sides, party: Mutex::new(party), is_reader, is_closed, closing })
     }
 
     /// Starts a task, each step of which takes its turn on the side that the connection is then on.
@@ -45,26 +44,6 @@ impl Session {
 
     pub fn charge_to(&self, party: Party) {
         *self.party.lock() = party;
-    }
-
-    /// The address gets it even if there is a token, since the next connection starts without one.
-    pub fn credit(&self, units: u64) {
-        let party = *self.party.lock();
-        self.sides.uploads.credit(self.address, units);
-        if party != self.address {
-            self.sides.uploads.credit(party, units);
-        }
-    }
-
-    /// As how many addresses its party counts, by its token and its credit.
-    pub fn weight(&self) -> u64 {
-        let party = *self.party.lock();
-        self.sides.uploads.weight(party)
-    }
-
-    /// The same without its token, which could be shown from any number of addresses.
-    pub fn address_weight(&self) -> u64 {
-        self.sides.uploads.weight(self.address)
     }
 
     pub fn is_reader(&self) -> bool {

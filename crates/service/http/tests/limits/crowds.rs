@@ -1,11 +1,11 @@
 //! A thousand addresses at once, and callers who do not take their responses.
 
 use crate::{BODY_BYTES_MAX, Stage, is_served, last_words, stall_on, until};
+use axum::Router;
 use axum::routing::{get, post};
-use axum::{Extension, Router};
 use bytes::Bytes;
 use gridsum_client::access::Access;
-use gridsum_http::{Caller, Refusal};
+use gridsum_http::Refusal;
 use parking_lot::RwLock;
 use std::future::{Ready, ready};
 use std::sync::Arc;
@@ -132,22 +132,10 @@ async fn a_full_server_closes_silent_connections_even_if_nobody_hoards() {
     assert!(is_served(&mut stage.connect_from(16).await).await);
 }
 
-/// A route that gives its caller credit, as an upload of readings does.
-fn crediting() -> Router {
-    Router::new().route("/readings", post(async |Extension(caller): Extension<Caller>| caller.credit(5000)))
-}
-
-async fn earn_credit(socket: &mut TcpStream) {
-    socket.write_all(b"POST /readings HTTP/1.1\r\nhost: a\r\ncontent-length: 0\r\n\r\n").await.unwrap();
-    assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
-}
-
 /// No address hoards, and no connection is silent.
 #[tokio::test]
 async fn a_crowd_that_keeps_every_connection_busy_shuts_nobody_out() {
-    let stage = Stage::with("[limits]\nconnections = 64", crediting());
-    let mut gateway = stage.connect_from(1000).await;
-    earn_credit(&mut gateway).await;
+    let stage = Stage::new("[limits]\nconnections = 64");
     for host in 0..100 {
         let mut socket = stage.connect_from(host).await;
         assert!(is_served(&mut socket).await);
@@ -157,7 +145,7 @@ async fn a_crowd_that_keeps_every_connection_busy_shuts_nobody_out() {
             }
         });
     }
-    assert!(is_served(&mut gateway).await, "the oldest connection of all is kept, for its credit");
+    assert!(stage.counts.refusals(Refusal::Evicted) > 0);
 }
 
 #[tokio::test]
@@ -173,22 +161,6 @@ async fn readers_with_one_connection_each_shut_no_newcomer_out() {
         assert!(newcomer.read(&mut [0; 1024]).await.is_ok_and(|length| length > 0));
         newcomer.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
     }
-}
-
-/// The gateway's upload is the most stalled, and many times an equal share.
-#[tokio::test]
-async fn a_crowd_that_fills_the_memory_does_not_displace_a_gateway() {
-    let stage = Stage::with("[limits]\nupload_memory_mib = 4\nupload_s = 600", crediting());
-    let (mut gateway, mut hoard) = (stage.connect_from(1000).await, Vec::new());
-    earn_credit(&mut gateway).await;
-    let mut gateway = stall_on(gateway, BODY_BYTES_MAX - 1).await;
-    for host in 0..400 {
-        hoard.push(stall_on(stage.connect_from(host).await, 30_000).await);
-    }
-    until(async || stage.counts.refusals(Refusal::Displaced) >= 400 - 140).await;
-    let mut status = [0; 12];
-    gateway.write_all(b"x").await.and(gateway.read_exact(&mut status).await).unwrap();
-    assert_eq!(&status, b"HTTP/1.1 200");
 }
 
 /// A response without a body ends its request, and would wait in the HTTP/2 library where no pool counts it.
