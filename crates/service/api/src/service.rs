@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use gridsum_http::{Crew, Party, Priority};
+use gridsum_http::{FairPool, Party, Priority};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -31,32 +31,32 @@ const WRITING_PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub struct Shared {
     archive: Arc<dyn Archive>,
-    crews: Arc<Crews>,
+    pools: Arc<Pools>,
 }
 
-struct Crews {
-    lookups: Crew,
-    tables: Crew,
-    downloads: Crew,
+struct Pools {
+    lookups: FairPool,
+    tables: FairPool,
+    downloads: FairPool,
 }
 
 /// One request's way to the archive.
 #[derive(Clone)]
 pub struct Service {
     pub archive: Arc<dyn Archive>,
-    crews: Arc<Crews>,
+    pools: Arc<Pools>,
     party: Party,
 }
 
 impl Shared {
     pub fn new(archive: Arc<dyn Archive>) -> io::Result<Self> {
-        let crew = |name, threads| Crew::start(name, threads, Priority::Low, &Handle::current());
-        let crews = Crews {
-            lookups: crew("lookups", 2)?,
-            tables: crew("tables", 1)?,
-            downloads: crew("downloads", 2)?,
+        let pool = |name, threads| FairPool::start(name, threads, Priority::Low, &Handle::current());
+        let pools = Pools {
+            lookups: pool("lookups", 2)?,
+            tables: pool("tables", 1)?,
+            downloads: pool("downloads", 2)?,
         };
-        Ok(Self { archive, crews: Arc::new(crews) })
+        Ok(Self { archive, pools: Arc::new(pools) })
     }
 }
 
@@ -64,8 +64,8 @@ impl FromRequestParts<Shared> for Service {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, shared: &Shared) -> Result<Self, Infallible> {
-        let Shared { archive, crews } = shared.clone();
-        Ok(Self { archive, crews, party: parts.extensions.get().copied().unwrap_or_default() })
+        let Shared { archive, pools } = shared.clone();
+        Ok(Self { archive, pools, party: parts.extensions.get().copied().unwrap_or_default() })
     }
 }
 
@@ -86,7 +86,7 @@ impl Service {
         &self,
         job: impl FnOnce(&dyn Archive) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
-        self.run(&self.crews.lookups, job).await
+        self.run(&self.pools.lookups, job).await
     }
 
     /// Does a job that reads the totals of this many intervals.
@@ -95,7 +95,7 @@ impl Service {
         intervals: u64,
         job: impl FnOnce(&dyn Archive) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
-        self.run(if intervals <= 1 { &self.crews.lookups } else { &self.crews.tables }, job).await
+        self.run(if intervals <= 1 { &self.pools.lookups } else { &self.pools.tables }, job).await
     }
 
     /// Streams the bytes that `open` returns.
@@ -111,22 +111,22 @@ impl Service {
     pub fn stream(&self, pieces: Pieces) -> Body {
         self.chunks(
             pieces,
-            |crews, sent| if sent < OPENING_CHUNKS { &crews.lookups } else { &crews.downloads },
+            |pools, sent| if sent < OPENING_CHUNKS { &pools.lookups } else { &pools.downloads },
             Duration::MAX,
         )
     }
 
     /// Streams pieces that each take an interval's totals to make, however few bytes come of it.
     pub fn stream_intervals(&self, pieces: Pieces) -> Body {
-        self.chunks(pieces, |crews, _| &crews.tables, TURN)
+        self.chunks(pieces, |pools, _| &pools.tables, TURN)
     }
 
     /// Reads no further ahead than the reader takes, and holds no place meanwhile. A body that stops early ends in an
     /// error, or the reader would take it for all there is.
-    fn chunks(&self, pieces: Pieces, crew: fn(&Crews, usize) -> &Crew, turn: Duration) -> Body {
+    fn chunks(&self, pieces: Pieces, pool: fn(&Pools, usize) -> &FairPool, turn: Duration) -> Body {
         let next = move |(service, mut pieces, sent): (Self, Pieces, usize)| async move {
             let read =
-                crew(&service.crews, sent).run(service.party, move || (gather(&mut pieces, turn), pieces));
+                pool(&service.pools, sent).run(service.party, move || (gather(&mut pieces, turn), pieces));
             let (chunk, pieces) = read.await.ok_or(io::ErrorKind::TimedOut)?;
             io::Result::Ok(chunk?.map(|chunk| (chunk, (service, pieces, sent + 1))))
         };
@@ -136,11 +136,11 @@ impl Service {
 
     async fn run<T: Send + 'static>(
         &self,
-        crew: &Crew,
+        pool: &FairPool,
         job: impl FnOnce(&dyn Archive) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
         let archive = self.archive.clone();
-        crew.run(self.party, move || job(&*archive)).await.ok_or_else(Problem::busy)?
+        pool.run(self.party, move || job(&*archive)).await.ok_or_else(Problem::busy)?
     }
 }
 

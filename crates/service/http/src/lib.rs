@@ -1,48 +1,38 @@
-//! Accepting HTTP from strangers. The node and the gateway both stand behind this.
+//! Serving HTTP: TLS, tokens, settings, and two servers.
 //!
-//! A [`Server`] bounds connections, ends TLS, and finds out who each request is from. A handler gets that
-//! [`Caller`] as an extension, and reads the body through it, so that memory is charged to whoever uses it.
+//! | server | answers | used by | bounds each caller with |
+//! |---|---|---|---|
+//! | [`QuotaServer`], in `quota` | only holders of tokens | the node | a fixed quota for each token |
+//! | [`Server`], in `fair` | anyone | the mirror, the gateway, the office and a ceremony's relay | a fair share of what there is |
 //!
-//! Uploads and reads are two sides, each with its own threads and memory, which it shares fairly among its callers.
-//! A connection is on the uploads' side until it asks for anything else. `docs/resource-bounds.md` has the bounds.
+//! The first is short, since it stands beside the keys. The second schedules threads and takes memory back, and no
+//! process that holds an operator's keys runs it. `docs/resource-bounds.md` has the bounds of both.
 //!
 //! None of this protects a reading: reports are hidden and signed before they travel. It protects a machine's
 //! time and memory, and keeps who reports when from eavesdroppers.
 
-mod addresses;
 mod authority;
-mod caller;
-mod connection;
 mod counts;
-mod crew;
-mod crowd;
 mod drops;
-mod gate;
+mod fair;
 mod listener;
-mod memory;
 mod precedence;
 mod problem;
 mod quota;
 mod refusal;
 mod request;
-mod response;
-mod server;
-mod session;
 mod settings;
 mod signal;
 mod tls;
 mod token;
-mod valve;
 
 pub use authority::{Authority, Issued};
-pub use caller::{Caller, Received};
 pub use counts::Counts;
-pub use crew::{Crew, Party, Priority};
+pub use fair::{Caller, FairPool, Party, Priority, Received, Server};
 pub use precedence::{Enrolment, Precedence};
 pub use problem::Problem;
 pub use quota::{Application, Payload, QuotaServer, TokenHolder};
 pub use refusal::Refusal;
-pub use server::Server;
 pub use settings::{Access, Client, Limits, Settings, Tls, load};
 pub use signal::stop_signal;
 pub use token::{Token, TokenHash};

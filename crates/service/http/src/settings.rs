@@ -38,7 +38,7 @@ impl Tls {
     }
 }
 
-/// Who may do what.
+/// Who may do what at a server that answers strangers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Access {
@@ -62,7 +62,7 @@ impl Default for Access {
 pub struct Client {
     /// The token itself is known only to the client.
     pub token_sha256: TokenHash,
-    /// Whether it may also send reports and amendments.
+    /// Whether it may also upload reports.
     #[serde(default)]
     pub may_upload: bool,
 }
@@ -82,8 +82,8 @@ pub struct Limits {
     pub idle_s: NonZeroU32,
     /// How long an upload may take to arrive. On a full link it waits behind all the others.
     pub upload_s: NonZeroU32,
-    /// Memory for uploads that are arriving or waiting for their answers. Strangers have this much between them, and
-    /// the holders of tokens as much again. One caller may fill a quarter.
+    /// Memory for uploads that are arriving or waiting for their answers. A node divides it among the tokens that may
+    /// upload. At a gateway, strangers have this much between them, and the holders of tokens as much again.
     pub upload_memory_mib: NonZeroU32,
     /// The same for all other requests, and the responses that their callers have not yet taken.
     pub read_memory_mib: NonZeroU32,

@@ -1,6 +1,6 @@
 //! Every error is a problem document that says what is wrong.
 
-use crate::shelf::{PRUNED, SLICE, Shelf, bytes};
+use crate::fixture::{Fixture, PRUNED, SLICE, bytes};
 use axum::http::Request;
 use axum::response::Response;
 
@@ -14,8 +14,9 @@ async fn assert_problem(response: Response, status: u16, detail: &str) {
 
 #[tokio::test]
 async fn each_bad_request_is_explained() {
-    let (shelf, client) = Shelf::new([0, PRUNED, PRUNED + 1]);
-    let meter = |here: bool| (0..).find(|&meter| (shelf.committee.slice_of(meter) == SLICE) == here).unwrap();
+    let (fixture, client) = Fixture::new([0, PRUNED, PRUNED + 1]);
+    let meter =
+        |here: bool| (0..).find(|&meter| (fixture.committee.slice_of(meter) == SLICE) == here).unwrap();
     let cases = [
         ("/v2/totals", 404, "/openapi.json"),
         ("/v1/totals?distict=Empty", 400, "unknown field `distict`"),
@@ -55,7 +56,7 @@ async fn each_bad_request_is_explained() {
 
 #[tokio::test]
 async fn wrong_method_names_the_right_ones() {
-    let response = Shelf::new([]).1.send(Request::delete("/v1/totals")).await;
+    let response = Fixture::new([]).1.send(Request::delete("/v1/totals")).await;
     assert_eq!(response.headers()["allow"], "GET,HEAD");
     assert_eq!(response.headers()["access-control-allow-origin"], "*");
     assert_problem(response, 405, "/openapi.json").await;
@@ -63,7 +64,7 @@ async fn wrong_method_names_the_right_ones() {
 
 #[tokio::test]
 async fn the_document_defines_every_schema_that_it_names() {
-    let document = Shelf::new([]).1.json("/openapi.json").await;
+    let document = Fixture::new([]).1.json("/openapi.json").await;
     for reference in document.to_string().split("#/components/schemas/").skip(1) {
         let name = reference.split('"').next().unwrap();
         assert!(document["components"]["schemas"][name].is_object(), "{name}");

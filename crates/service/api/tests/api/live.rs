@@ -1,6 +1,6 @@
 //! Waiting for totals, and the event stream.
 
-use crate::shelf::Shelf;
+use crate::fixture::Fixture;
 use axum::body::BodyDataStream;
 use axum::http::Request;
 use futures::StreamExt;
@@ -20,30 +20,30 @@ async fn next(events: &mut BodyDataStream, count: usize) -> Vec<u64> {
 
 #[tokio::test]
 async fn a_wait_ends_when_its_own_interval_is_published() {
-    let (shelf, client) = Shelf::new([]);
+    let (fixture, client) = Fixture::new([]);
     let mut waiting = pin!(client.json("/v1/intervals/4?wait_ms=30000"));
     assert!(futures::poll!(&mut waiting).is_pending());
-    shelf.publish(5);
+    fixture.publish(5);
     assert!(futures::poll!(&mut waiting).is_pending());
-    shelf.publish(4);
+    fixture.publish(4);
     assert_eq!(waiting.await["signed"]["summary"]["interval"], 4);
 }
 
 #[tokio::test]
 async fn events_start_at_the_latest_and_skip_none_that_comes_late() {
-    let (shelf, client) = Shelf::new(0..3);
+    let (fixture, client) = Fixture::new(0..3);
     let mut events = client.get("/v1/events").await.into_body().into_data_stream();
     assert_eq!(next(&mut events, 1).await, [2]);
-    shelf.publish(4);
+    fixture.publish(4);
     assert_eq!(next(&mut events, 1).await, [4]);
-    shelf.publish(3);
-    shelf.publish(5);
+    fixture.publish(3);
+    fixture.publish(5);
     assert_eq!(next(&mut events, 2).await, [3, 5]);
 }
 
 #[tokio::test]
 async fn events_resume_after_the_last_one_received() {
-    let (_, client) = Shelf::new(0..4);
+    let (_, client) = Fixture::new(0..4);
     let request = Request::get("/v1/events?district=Empty").header("Last-Event-ID", "1");
     assert_eq!(next(&mut client.send(request).await.into_body().into_data_stream(), 2).await, [2, 3]);
 }

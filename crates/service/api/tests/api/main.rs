@@ -3,7 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod errors;
+mod fixture;
 mod lists;
 mod live;
-mod shelf;
 mod tables;

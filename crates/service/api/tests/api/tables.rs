@@ -1,6 +1,6 @@
 //! Totals by district and time.
 
-use crate::shelf::{Client, NOW, ROTTEN, Shelf};
+use crate::fixture::{Client, Fixture, NOW, ROTTEN};
 use gridsum_protocol::totals::SignedTotal;
 use serde_json::{Value, json};
 
@@ -14,7 +14,7 @@ async fn intervals(client: &Client, query: &str) -> Vec<Value> {
 
 #[tokio::test]
 async fn default_is_everything_in_the_latest_interval() {
-    let page = Shelf::new(0..3).1.json("/v1/totals").await;
+    let page = Fixture::new(0..3).1.json("/v1/totals").await;
     assert_eq!(column(&page, "net_wh"), [json!(null), json!(null), json!(-2), json!(-2)]);
     let system = json!({
         "interval": 2, "start_utc": "2027-01-01T00:30:00Z", "end_utc": "2027-01-01T00:45:00Z", "district": null,
@@ -26,7 +26,7 @@ async fn default_is_everything_in_the_latest_interval() {
 
 #[tokio::test]
 async fn a_range_holds_the_intervals_that_start_in_it() {
-    let (_, client) = Shelf::new([0, 1, 2, 4, 5]);
+    let (_, client) = Fixture::new([0, 1, 2, 4, 5]);
     assert_eq!(intervals(&client, "from=2027-01-01T00:15:00Z&to=2027-01-01T01:15:00Z").await, [1, 2, 4]);
     assert_eq!(
         intervals(&client, "from=2027-01-01T00:15:00.000001Z&to=2027-01-01T01:15:00.001Z").await,
@@ -44,12 +44,12 @@ async fn a_range_holds_the_intervals_that_start_in_it() {
 
 #[tokio::test]
 async fn pages_join_without_gap_or_overlap_while_more_is_published() {
-    let (shelf, client) = Shelf::new([0, 2999, 3000, 6000]);
+    let (fixture, client) = Fixture::new([0, 2999, 3000, 6000]);
     let first = "/v1/totals?district=N%C3%B6rd&last=10000";
     let link = client.get(first).await.headers()["link"].to_str().unwrap().to_owned();
     let (mut page, mut seen) = (client.json(first).await, Vec::new());
     assert_eq!(link, format!("<{}>; rel=\"next\"", page["next"].as_str().unwrap()));
-    shelf.publish(6001);
+    fixture.publish(6001);
     loop {
         seen.extend(column(&page, "interval"));
         let Some(next) = page["next"].as_str() else { break };
@@ -60,11 +60,11 @@ async fn pages_join_without_gap_or_overlap_while_more_is_published() {
 
 #[tokio::test]
 async fn csv_names_its_units_and_quotes_its_names() {
-    let (shelf, client) = Shelf::new([]);
+    let (fixture, client) = Fixture::new([]);
     let header = "interval,start_utc,end_utc,district,net_wh,refusal,counted_meters,enrolled_meters,\
         estimate_wh,estimate_margin_wh\n";
     assert_eq!(client.text("/v1/totals.csv").await, header);
-    shelf.publish(1);
+    fixture.publish(1);
     let rows = [
         "\"A & \"\"B\"\", <C>\u{1}\",,too_few_meters,6,2000",
         "Empty,,too_few_meters,0,2000",
@@ -76,26 +76,28 @@ async fn csv_names_its_units_and_quotes_its_names() {
 
 #[tokio::test]
 async fn a_worker_that_has_fallen_behind_gives_no_short_csv() {
-    let (shelf, client) = Shelf::new(0..NOW - 1);
+    let (fixture, client) = Fixture::new(0..NOW - 1);
     let since = "/v1/totals.csv?scope=system&from=2027-01-01&tz=UTC";
     assert_eq!(client.get(since).await.status(), 404);
     assert_eq!(client.text(&format!("{since}&to=2027-01-02")).await.lines().count(), 1 + 96);
     assert_eq!(client.text(&format!("{since}&allow_gaps=true")).await.lines().count() as u64, NOW);
-    shelf.publish(NOW - 1);
+    fixture.publish(NOW - 1);
     assert_eq!(client.text(since).await.lines().count() as u64, 1 + NOW);
 }
 
 #[tokio::test]
 async fn a_csv_that_fails_on_the_way_does_not_end_well() {
-    let response = Shelf::new(ROTTEN - 3..ROTTEN + 3).1.get("/v1/totals.csv?last=6").await;
+    let response = Fixture::new(ROTTEN - 3..ROTTEN + 3).1.get("/v1/totals.csv?last=6").await;
     assert!(axum::body::to_bytes(response.into_body(), usize::MAX).await.is_err());
 }
 
 #[tokio::test]
 async fn a_day_has_a_total_only_if_it_is_whole() {
     // In Amsterdam the first day began before the committee, and the third is not over.
-    let days =
-        Shelf::new(0..NOW).1.json("/v1/energy?district=N%C3%B6rd&from=2027-01-01&tz=Europe/Amsterdam").await;
+    let days = Fixture::new(0..NOW)
+        .1
+        .json("/v1/energy?district=N%C3%B6rd&from=2027-01-01&tz=Europe/Amsterdam")
+        .await;
     let sum = |intervals: std::ops::Range<i64>| json!(-intervals.sum::<i64>());
     assert_eq!(column(&days, "period"), ["2027-01-01", "2027-01-02", "2027-01-03"]);
     assert_eq!(column(&days, "net_wh"), [json!(null), sum(92..188), json!(null)]);
@@ -105,13 +107,13 @@ async fn a_day_has_a_total_only_if_it_is_whole() {
 
 #[tokio::test]
 async fn coverage_tells_of_an_outage() {
-    let coverage = Shelf::new([0]).1.json("/v1/intervals/latest/coverage").await;
+    let coverage = Fixture::new([0]).1.json("/v1/intervals/latest/coverage").await;
     assert_eq!((&coverage["outage"], &coverage["silenced"][1]), (&json!(true), &json!("Empty")));
 }
 
 #[tokio::test]
 async fn green_button_has_net_flow_and_no_reading_for_a_refusal() {
-    let feed = Shelf::new(1..3).1.text("/v1/totals.xml?scope=districts&last=2").await;
+    let feed = Fixture::new(1..3).1.text("/v1/totals.xml?scope=districts&last=2").await;
     assert!(feed.contains("<flowDirection>4</flowDirection>"));
     assert!(feed.contains("<title>A &#38; &#34;B&#34;, &#60;C&#62;\u{fffd}</title>"));
     assert!(feed.contains("<duration>900</duration><start>1798763400</start></timePeriod><value>-2</value>"));
@@ -120,13 +122,13 @@ async fn green_button_has_net_flow_and_no_reading_for_a_refusal() {
 
 #[tokio::test]
 async fn signed_rows_verify() {
-    let (shelf, client) = Shelf::new(0..3);
+    let (fixture, client) = Fixture::new(0..3);
     for (query, district) in [("", None), ("&district=Empty", Some("Empty"))] {
         let proofs = column(&client.json(&format!("/v1/signed-totals?last=3{query}")).await, "proof");
         assert_eq!(proofs.len(), 3);
         for proof in proofs {
             let total: SignedTotal = serde_json::from_value(proof).unwrap();
-            total.verify(&shelf.committee).unwrap();
+            total.verify(&fixture.committee).unwrap();
             assert_eq!(total.statement.district.as_deref(), district);
         }
     }

@@ -1,6 +1,6 @@
 //! A response's body, counted until its bytes have left the process.
 
-use crate::memory::{Claim, Payload};
+use super::memory::{Claim, Payload};
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};

@@ -1,6 +1,6 @@
 //! Who holds the open connections, and whose to close when they run short.
 
-use crate::session::Session;
+use super::session::Session;
 use crate::{Counts, Refusal};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -8,26 +8,28 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// One place in this many is kept free of hoarders, so that the listener need not wait for each to close.
+/// Eviction starts while one place in this many is still free, so that the listener need not wait for a connection to close.
 const SPARE_SHARES: usize = 16;
 
-/// When the server is nearly full, each new connection closes the idlest of the address that has the most.
+/// The open connections, by address. When the server is nearly full, each new one evicts the idlest connection of the
+/// address that has the most.
 ///
-/// Addresses are cheap, so a crowd may fill it with a few each, and keep them busy. Then the oldest goes.
-pub(crate) struct Crowd {
+/// Addresses are cheap, so an attacker may instead fill the server from many of them, and keep every connection busy.
+/// In that case the oldest connection is evicted.
+pub(crate) struct ConnectionTable {
     crowded_from: usize,
     /// An address with no more connections than this does not hoard.
     few: usize,
     /// How long such a connection is safe. Newcomers wait meanwhile.
     stay_min: Duration,
-    born: Instant,
+    created: Instant,
     counts: Arc<Counts>,
     table: Mutex<Table>,
 }
 
-/// One connection's membership of the crowd, until it is dropped.
-pub(crate) struct Guest {
-    crowd: Arc<Crowd>,
+/// A connection's row in the table, which is removed when this is dropped.
+pub(crate) struct TableEntry {
+    connections: Arc<ConnectionTable>,
     party: u64,
     id: u64,
     state: Arc<State>,
@@ -45,29 +47,36 @@ struct Table {
 
 struct State {
     joined: Instant,
-    /// When it opened or last brought a request, in microseconds since the crowd was born.
+    /// When it opened or last brought a request, in microseconds since the table was created.
     active_us: AtomicU64,
     session: Arc<Session>,
 }
 
-impl Crowd {
+impl ConnectionTable {
     pub fn new(places: usize, few: usize, stay_min: Duration, counts: Arc<Counts>) -> Arc<Self> {
         let crowded_from = places - places / SPARE_SHARES;
-        Arc::new(Self { crowded_from, few, stay_min, born: Instant::now(), counts, table: Mutex::default() })
+        Arc::new(Self {
+            crowded_from,
+            few,
+            stay_min,
+            created: Instant::now(),
+            counts,
+            table: Mutex::default(),
+        })
     }
 
     /// Adds a connection, and makes room for the next if it has to.
-    pub fn join(self: &Arc<Self>, party: u64, session: Arc<Session>) -> Guest {
+    pub fn join(self: &Arc<Self>, party: u64, session: Arc<Session>) -> TableEntry {
         let (id, state) =
             (session.id, Arc::new(State { joined: Instant::now(), active_us: AtomicU64::new(0), session }));
-        let guest = Guest { crowd: self.clone(), party, id, state };
-        guest.note_request();
+        let entry = TableEntry { connections: self.clone(), party, id, state };
+        entry.note_request();
         let mut table = self.table.lock();
-        table.change(party, |held| held.insert(id, guest.state.clone()));
+        table.change(party, |held| held.insert(id, entry.state.clone()));
         table.by_age.insert(id, party);
         drop(table);
         self.make_room();
-        guest
+        entry
     }
 
     /// Closes connections until the server is no longer crowded, or all that are left are safe.
@@ -83,15 +92,15 @@ impl Crowd {
     }
 }
 
-impl Guest {
+impl TableEntry {
     pub fn note_request(&self) {
-        self.state.active_us.store(self.crowd.born.elapsed().as_micros() as u64, Relaxed);
+        self.state.active_us.store(self.connections.created.elapsed().as_micros() as u64, Relaxed);
     }
 }
 
-impl Drop for Guest {
+impl Drop for TableEntry {
     fn drop(&mut self) {
-        self.crowd.table.lock().remove(self.party, self.id);
+        self.connections.table.lock().remove(self.party, self.id);
     }
 }
 
@@ -132,21 +141,22 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::session::Sides;
+    use crate::fair::session::Sides;
 
     #[test]
     fn a_thousand_gateways_keep_their_connections_among_a_hundred_hoarders() {
-        let (crowd, mut ids) = (Crowd::new(19_488, 8, Duration::MAX, Arc::new(Counts::default())), 0..);
+        let (connections, mut ids) =
+            (ConnectionTable::new(19_488, 8, Duration::MAX, Arc::new(Counts::default())), 0..);
         let session = |id| Session::new(id, Default::default(), Sides::default());
-        let mut join = |party| crowd.join(party, session(ids.next().unwrap_or_default()));
+        let mut join = |party| connections.join(party, session(ids.next().unwrap_or_default()));
         let mut gateways: Vec<_> = (0..4000).map(|n| join(n % 1000)).collect();
         let hoarders: Vec<_> = (0..40_000).map(|n| join(1000 + n % 100)).collect();
         gateways.extend((0..4000).map(|n| join(n % 1000)));
 
-        let evicted = |guests: &[Guest]| guests.iter().filter(|g| g.state.session.is_closed()).count();
-        assert_eq!((evicted(&gateways), 48_000 - evicted(&hoarders)), (0, crowd.crowded_from - 1));
+        let evicted = |entries: &[TableEntry]| entries.iter().filter(|g| g.state.session.is_closed()).count();
+        assert_eq!((evicted(&gateways), 48_000 - evicted(&hoarders)), (0, connections.crowded_from - 1));
         drop((gateways, hoarders));
-        let table = crowd.table.lock();
+        let table = connections.table.lock();
         assert_eq!(
             (table.connections, table.parties.len(), table.ranking.len(), table.by_age.len()),
             (0, 0, 0, 0)

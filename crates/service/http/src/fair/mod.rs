@@ -1,14 +1,39 @@
-//! The listener.
+//! A server for anyone, which shares its threads, memory and connections fairly among whoever comes.
+//!
+//! A fixed number of places protects a machine, but hands the service to whoever takes them first. So here nothing is
+//! first come, first served:
+//!
+//! - `thread_pool` gives the next turn to the caller that has had the least time.
+//! - `memory` closes the connections of the most stalled requests when memory runs short.
+//! - `eviction` closes a connection of the address that has the most when connections run short.
+//!
+//! Uploads and reads are two *sides*, each with its own threads and memory. A connection is on the uploads' side until it
+//! asks for anything else. A handler gets its [`Caller`] as an extension, and reads the body through it, so that the
+//! memory is charged to whoever uses it.
 
-use crate::addresses::Addresses;
-use crate::connection::{Connection, Host};
-use crate::crowd::Crowd;
-use crate::gate::Gate;
+mod access;
+mod addresses;
+mod caller;
+mod connection;
+mod eviction;
+mod memory;
+mod read_limit;
+mod response;
+mod session;
+mod thread_pool;
+
+pub use caller::{Caller, Received};
+pub use thread_pool::{FairPool, Party, Priority};
+
 use crate::listener::{DRAIN, Listener, MAINTENANCE_PERIOD, raise_file_limit};
-use crate::session::{Session, Sides};
-use crate::{Counts, Crew, Priority, Settings};
+use crate::{Counts, Settings};
+use access::AccessControl;
+use addresses::Addresses;
 use axum::Router;
+use connection::{Connection, Shared};
+use eviction::ConnectionTable;
 use gridsum_udp::Socket;
+use session::{Session, Sides};
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -19,14 +44,15 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{interval, sleep, timeout};
 
-/// Open files that connections may not take, so that a crowd cannot keep the process from its disk and peers.
+/// Open files that connections may not take, so that a flood cannot keep the process from opening its own files.
 const FILES_RESERVED: u64 = 512;
-/// An address with no more connections than this does not hoard. A gateway opens five.
+/// An address with no more connections than this is not taken to be hoarding them. The second is for readers.
 const FEW_CONNECTIONS: usize = 8;
 const FEW_READING_CONNECTIONS: usize = 2;
-/// Time for a handshake and an upload. To keep a full server's queue full, a crowd must open 15,000 connections a second.
+/// How long a new connection is safe from eviction, which is time for a handshake and an upload. To keep
+/// a full server's queue full, a crowd must open 15,000 connections a second.
 const STAY_MIN: Duration = Duration::from_secs(3);
-/// Readers may have one connection in this many, up to a number whose buffers take 400 MiB at worst.
+/// Readers may have one connection in this many. There is also a cap, at a number whose buffers take 400 MiB at worst.
 const READER_SHARES: usize = 4;
 const READERS_MAX: usize = 4096;
 /// Readers get one thread for this many that uploads have.
@@ -38,7 +64,7 @@ const ROOM_PERIOD: Duration = Duration::from_millis(250);
 pub struct Server {
     listener: Listener,
     settings: Settings,
-    gate: Gate,
+    access_control: AccessControl,
     addresses: Addresses,
     /// How many connections it may have.
     places: u32,
@@ -51,12 +77,12 @@ impl Server {
         let Settings { tls, access, limits } = &settings;
         let files_max = raise_file_limit();
         let places = u64::from(limits.connections.get()).min(files_max - FILES_RESERVED.min(files_max / 2));
-        let gate = Gate::new(access)?;
+        let access_control = AccessControl::new(access)?;
         let addresses = Addresses::new(limits.connections_per_address.get() as usize);
         let listener = Listener::bind(address, tls.clone())?;
         let threads = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let places = places.max(1) as u32;
-        Ok(Self { listener, settings, gate, addresses, places, threads })
+        Ok(Self { listener, settings, access_control, addresses, places, threads })
     }
 
     /// How many threads take uploads. By default, one for each core.
@@ -83,18 +109,20 @@ impl Server {
     ///
     /// Handlers run on the server's own threads. The calling runtime only accepts, and keeps the timers and sockets.
     pub async fn serve(self, router: Router, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let Self { mut listener, settings, gate, mut addresses, places: places_max, threads } = self;
+        let Self { mut listener, settings, access_control, mut addresses, places: places_max, threads } =
+            self;
         let (socket, counts) = (listener.take_socket()?, listener.counts.clone());
         let (runtime, places) = (Handle::current(), places_max as usize);
         let free_places = Arc::new(Semaphore::new(places));
-        let uploads = Crew::start("uploads", threads, Priority::Normal, &runtime)?;
-        let reads = Crew::start("reads", threads / THREADS_PER_READER_THREAD, Priority::Low, &runtime)?;
+        let uploads = FairPool::start("uploads", threads, Priority::Normal, &runtime)?;
+        let reads = FairPool::start("reads", threads / THREADS_PER_READER_THREAD, Priority::Low, &runtime)?;
         let sides = Sides { uploads: uploads.queue(), reads: reads.queue() };
-        let crowd = Crowd::new(places, FEW_CONNECTIONS, STAY_MIN, counts.clone());
+        let connections = ConnectionTable::new(places, FEW_CONNECTIONS, STAY_MIN, counts.clone());
         // Nothing makes a reader wait for a place, so none can be promised a stay.
         let readers_max = (places / READER_SHARES).clamp(2, READERS_MAX);
-        let readers = Crowd::new(readers_max, FEW_READING_CONNECTIONS, Duration::ZERO, counts.clone());
-        let host = Arc::new(Host::new(router, gate, settings.limits, readers, counts.clone()));
+        let readers =
+            ConnectionTable::new(readers_max, FEW_READING_CONNECTIONS, Duration::ZERO, counts.clone());
+        let shared = Arc::new(Shared::new(router, access_control, settings.limits, readers, counts.clone()));
         let (mut stop, mut maintenance, mut sessions) = (pin!(stop), interval(MAINTENANCE_PERIOD), 0);
         let mut rounds = interval(ROOM_PERIOD);
         loop {
@@ -103,7 +131,7 @@ impl Server {
                 () = &mut stop => break,
                 next = accept => next,
                 _ = rounds.tick() => {
-                    crowd.make_room();
+                    connections.make_room();
                     continue;
                 }
                 _ = maintenance.tick() => {
@@ -116,8 +144,8 @@ impl Server {
                 Ok((socket, Ok((stranger, presence)))) => {
                     sessions += 1;
                     let session = Session::new(sessions, stranger, sides.clone());
-                    let guest = crowd.join(stranger.id, session.clone());
-                    let connection = Connection::new(host.clone(), stranger, session.clone(), guest);
+                    let entry = connections.join(stranger.id, session.clone());
+                    let connection = Connection::new(shared.clone(), stranger, session.clone(), entry);
                     let (tls, counted) = (listener.acceptor(), counts.open_connection());
                     session.spawn(async move {
                         connection.serve(socket, tls).await;
@@ -132,7 +160,7 @@ impl Server {
             }
         }
         drop(socket);
-        host.stopping.cancel();
+        shared.stopping.cancel();
         let _ = timeout(DRAIN, free_places.acquire_many(places_max)).await;
         Ok(())
     }

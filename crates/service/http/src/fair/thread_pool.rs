@@ -19,8 +19,8 @@ use tokio::runtime::Handle;
 const HEAD_START_NS: u64 = 20_000_000;
 /// The holder of a token gets as much time as this many addresses.
 const KNOWN_WEIGHT: u64 = 1000;
-/// What each further unit of weight adds to the head start, up to as much again. Otherwise a heavy party that pauses
-/// would wait behind every newcomer for each of its turns.
+/// A token also lengthens the head start, by this much for each address that it is worth. Otherwise its holder, whenever
+/// it paused, would wait behind every newcomer for its next turn.
 const HEAD_START_PER_WEIGHT_NS: u64 = 1000;
 /// How many of one party's jobs may wait.
 const JOBS_MAX: usize = 1024;
@@ -53,37 +53,37 @@ impl Party {
     }
 }
 
-/// How a crew's threads stand against the rest of the machine.
+/// How a pool's threads stand against the rest of the machine.
 #[derive(Clone, Copy, Debug)]
 pub enum Priority {
     /// As equals.
     Normal,
-    /// Below every thread that an open interval needs. On Linux each gets a third of what one that checks reports does.
+    /// Below every thread that an open interval needs, at niceness 15.
     Low,
 }
 
-/// Some threads, and the queue of what they are to do. They stop when this is dropped.
-pub struct Crew {
+/// A pool of threads, and the queue of what they are to do. They stop when this is dropped.
+pub struct FairPool {
     queue: Arc<Queue>,
     threads: Vec<JoinHandle<()>>,
 }
 
-impl Crew {
+impl FairPool {
     /// The threads use `runtime` for timers, sockets and files.
     pub fn start(name: &str, threads: usize, priority: Priority, runtime: &Handle) -> io::Result<Self> {
-        let mut crew = Self { queue: Arc::default(), threads: Vec::new() };
+        let mut pool = Self { queue: Arc::default(), threads: Vec::new() };
         for _ in 0..threads.max(1) {
-            let (queue, runtime) = (crew.queue.clone(), runtime.clone());
-            crew.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+            let (queue, runtime) = (pool.queue.clone(), runtime.clone());
+            pool.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
                 priority.apply();
                 let _inside = runtime.enter();
                 queue.work();
             })?);
         }
-        Ok(crew)
+        Ok(pool)
     }
 
-    /// Does a job that may block, in its party's turn. `None` means that the crew is too busy.
+    /// Does a job that may block, in its party's turn. `None` means that the pool is too busy.
     pub async fn run<T: Send + 'static>(
         &self,
         party: Party,
@@ -103,7 +103,7 @@ impl Crew {
     }
 }
 
-impl Drop for Crew {
+impl Drop for FairPool {
     fn drop(&mut self) {
         let stopped = State { is_stopped: true, ..State::default() };
         // Dropping a task may wake another, so it must happen outside the lock.
@@ -126,7 +126,7 @@ impl Priority {
     }
 }
 
-/// A task is in it once at most, so whatever bounds the tasks bounds the queue.
+/// The tasks that are ready to run. Each is in it once at most, so whatever bounds the tasks bounds the queue.
 #[derive(Default)]
 pub(crate) struct Queue {
     state: Mutex<State>,
@@ -139,7 +139,7 @@ impl Queue {
         if !state.is_stopped {
             state.push(party, task);
             drop(state);
-            // One of the crew's own threads is about to come back for it.
+            // One of the pool's own threads is about to come back for it.
             if OWN_QUEUE.get() != std::ptr::from_ref(self).addr() {
                 self.arrivals.notify_one();
             }
@@ -304,17 +304,17 @@ mod tests {
 
     #[tokio::test]
     async fn one_party_may_have_only_so_many_jobs_waiting() -> io::Result<()> {
-        let crew = Crew::start("test", 1, Priority::Normal, &Handle::current())?;
+        let pool = FairPool::start("test", 1, Priority::Normal, &Handle::current())?;
         let (release, released) = std::sync::mpsc::channel::<()>();
-        let mut blocker = Box::pin(crew.run(address(0), move || released.recv()));
-        let mut waiting: Vec<_> = (0..JOBS_MAX).map(|_| Box::pin(crew.run(address(1), || ()))).collect();
+        let mut blocker = Box::pin(pool.run(address(0), move || released.recv()));
+        let mut waiting: Vec<_> = (0..JOBS_MAX).map(|_| Box::pin(pool.run(address(1), || ()))).collect();
         assert!(futures::poll!(&mut blocker).is_pending());
         for job in &mut waiting {
             assert!(futures::poll!(job).is_pending());
         }
-        assert_eq!(crew.run(address(1), || ()).await, None);
+        assert_eq!(pool.run(address(1), || ()).await, None);
         drop(release);
-        assert_eq!(crew.run(address(2), || 7).await, Some(7));
+        assert_eq!(pool.run(address(2), || 7).await, Some(7));
         Ok(())
     }
 }

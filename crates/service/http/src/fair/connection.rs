@@ -1,12 +1,12 @@
 //! One connection, from its handshake to its end.
 
-use crate::crowd::{Crowd, Guest};
-use crate::gate::{Gate, is_upload};
-use crate::memory::Pool;
+use super::access::{AccessControl, is_upload};
+use super::eviction::{ConnectionTable, TableEntry};
+use super::memory::Pool;
+use super::read_limit::{LimitedStream, ReadBudget};
+use super::response::{Counted, OpenClaim, PIECE_BYTES};
+use super::session::{Session, Streams};
 use crate::request::{HEADER_BYTES_MAX, overhead};
-use crate::response::{Counted, OpenClaim, PIECE_BYTES};
-use crate::session::{Session, Streams};
-use crate::valve::{Allowance, Valve};
 use crate::{Caller, Counts, Limits, Party, Refusal};
 use axum::Router;
 use axum::body::Body;
@@ -36,40 +36,56 @@ const LAST_RESPONSES: Duration = Duration::from_secs(3600);
 const ANSWERS_MIB: NonZeroU32 = NonZeroU32::new(64).unwrap();
 
 /// What all of a server's connections share.
-pub(crate) struct Host {
+pub(crate) struct Shared {
     pub stopping: CancellationToken,
     router: Router,
-    gate: Gate,
+    access_control: AccessControl,
     limits: Limits,
     /// For strangers, then for the holders of tokens.
     upload_pools: [Arc<Pool>; 2],
     read_pools: [Arc<Pool>; 2],
     /// For uploads whose answers are ready and not taken. They are cheap to cause, so they get little room.
     answer_pools: [Arc<Pool>; 2],
-    readers: Arc<Crowd>,
+    readers: Arc<ConnectionTable>,
     counts: Arc<Counts>,
 }
 
 /// An accepted connection.
 pub(crate) struct Connection {
-    host: Arc<Host>,
+    shared: Arc<Shared>,
     /// Who its requests are from if they have no token.
     stranger: Party,
     session: Arc<Session>,
-    guest: Guest,
+    entry: TableEntry,
     /// Its place among the readers, once it has asked for anything but an upload.
-    reader: OnceLock<Guest>,
+    reader: OnceLock<TableEntry>,
     has_asked: AtomicBool,
     /// A flag that is looked at now and then costs a request less than a timer that is reset.
     is_active: AtomicBool,
 }
 
-impl Host {
-    pub fn new(router: Router, gate: Gate, limits: Limits, readers: Arc<Crowd>, counts: Arc<Counts>) -> Self {
+impl Shared {
+    pub fn new(
+        router: Router,
+        access_control: AccessControl,
+        limits: Limits,
+        readers: Arc<ConnectionTable>,
+        counts: Arc<Counts>,
+    ) -> Self {
         let pools = |mib| [(); 2].map(|()| Pool::new(mib, counts.clone()));
         let (upload_pools, read_pools) = (pools(limits.upload_memory_mib), pools(limits.read_memory_mib));
         let (answer_pools, stopping) = (pools(ANSWERS_MIB), CancellationToken::new());
-        Self { stopping, router, gate, limits, upload_pools, read_pools, answer_pools, readers, counts }
+        Self {
+            stopping,
+            router,
+            access_control,
+            limits,
+            upload_pools,
+            read_pools,
+            answer_pools,
+            readers,
+            counts,
+        }
     }
 
     fn idle(&self) -> Duration {
@@ -94,9 +110,9 @@ impl Host {
 }
 
 impl Connection {
-    pub fn new(host: Arc<Host>, stranger: Party, session: Arc<Session>, guest: Guest) -> Self {
+    pub fn new(shared: Arc<Shared>, stranger: Party, session: Arc<Session>, entry: TableEntry) -> Self {
         let (reader, has_asked, is_active) = Default::default();
-        Self { host, stranger, session, guest, reader, has_asked, is_active }
+        Self { shared, stranger, session, entry, reader, has_asked, is_active }
     }
 
     pub async fn serve(self, socket: TcpStream, tls: Option<TlsAcceptor>) {
@@ -115,39 +131,39 @@ impl Connection {
     async fn greet(&self, socket: TcpStream, tls: Option<TlsAcceptor>) {
         let Some(tls) = tls else { return Box::pin(self.converse(socket)).await };
         let handshake = Box::pin(tls.accept_with(socket, |tls| tls.set_buffer_limit(Some(2 * PIECE_BYTES))));
-        match timeout(HANDSHAKE.min(self.host.idle()), handshake).await {
+        match timeout(HANDSHAKE.min(self.shared.idle()), handshake).await {
             Ok(Ok(stream)) => Box::pin(self.converse(stream)).await,
-            _ => drop(self.host.counts.note(Refusal::Handshake)),
+            _ => drop(self.shared.counts.note(Refusal::Handshake)),
         }
     }
 
     async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
         let idle = async {
-            sleep(self.host.idle()).await;
+            sleep(self.shared.idle()).await;
             while self.is_active.swap(false, Relaxed) {
-                sleep(self.host.idle()).await;
+                sleep(self.shared.idle()).await;
             }
         };
         // Polling a token takes its lock, so each connection has its own.
-        let stopping = self.host.stopping.child_token();
-        let (http, allowance) = (self.host.http(self.session.clone()), Arc::<Allowance>::default());
+        let stopping = self.shared.stopping.child_token();
+        let (http, budget) = (self.shared.http(self.session.clone()), Arc::<ReadBudget>::default());
         let service = hyper::service::service_fn(|request| self.answer(request));
         let mut connection =
-            pin!(http.serve_connection(TokioIo::new(Valve::new(stream, allowance.clone())), service));
+            pin!(http.serve_connection(TokioIo::new(LimitedStream::new(stream, budget.clone())), service));
         tokio::select! {
             biased;
-            () = self.in_turns(&allowance, connection.as_mut()) => return,
+            () = self.in_turns(&budget, connection.as_mut()) => return,
             () = idle => {}
             () = stopping.cancelled() => {}
         }
         connection.as_mut().graceful_shutdown();
-        let _ = timeout(LAST_RESPONSES, self.in_turns(&allowance, connection)).await;
+        let _ = timeout(LAST_RESPONSES, self.in_turns(&budget, connection)).await;
     }
 
-    async fn in_turns(&self, allowance: &Allowance, mut connection: Pin<&mut impl Future>) {
+    async fn in_turns(&self, budget: &ReadBudget, mut connection: Pin<&mut impl Future>) {
         poll_fn(|context| {
             let is_reader = self.has_asked.load(Relaxed).then(|| self.session.is_reader());
-            allowance.turn(is_reader, context, |context| connection.as_mut().poll(context).map(drop))
+            budget.turn(is_reader, context, |context| connection.as_mut().poll(context).map(drop))
         })
         .await;
     }
@@ -156,18 +172,19 @@ impl Connection {
         &self,
         request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response<Counted>, Infallible>> + use<> {
-        let (host, admitted) = (&*self.host, self.host.gate.admit(&request, self.stranger));
+        let (shared, admitted) = (&*self.shared, self.shared.access_control.admit(&request, self.stranger));
         let (party, uploads) = (admitted.unwrap_or(self.stranger), admitted.is_ok() && is_upload(&request));
         let has_moved = !uploads && self.become_reader();
         self.has_asked.store(true, Relaxed);
         self.session.charge_to(party);
 
-        let pool = &if uploads { &host.upload_pools } else { &host.read_pools }[usize::from(party.is_known)];
+        let pool =
+            &if uploads { &shared.upload_pools } else { &shared.read_pools }[usize::from(party.is_known)];
         let bytes = overhead(&request);
         let (claim, fits) = pool.claim(party.id, self.session.clone(), bytes);
         let unsent: OpenClaim = if uploads {
             let (pool, session) =
-                (host.answer_pools[usize::from(party.is_known)].clone(), self.session.clone());
+                (shared.answer_pools[usize::from(party.is_known)].clone(), self.session.clone());
             Box::new(move || pool.claim(party.id, session.clone(), bytes).0)
         } else {
             let claim = claim.clone();
@@ -175,15 +192,15 @@ impl Connection {
         };
         let posts = request.method() == Method::POST;
         let admitted = admitted.and_then(|_| fits.then_some(()).ok_or(Refusal::NoRoom));
-        let response = admitted.map_err(|refusal| host.counts.note(refusal)).map(|()| {
+        let response = admitted.map_err(|refusal| shared.counts.note(refusal)).map(|()| {
             self.note_request();
             // A body that nobody reads would sit in the connection's window.
             let mut request = request.map(|body| if posts { Body::new(body) } else { Body::empty() });
-            let patience = Duration::from_secs(host.limits.upload_s.get().into());
-            let caller = Caller { party, claim: claim.clone(), patience, counts: host.counts.clone() };
+            let patience = Duration::from_secs(shared.limits.upload_s.get().into());
+            let caller = Caller { party, claim: claim.clone(), patience, counts: shared.counts.clone() };
             request.extensions_mut().insert(caller);
             request.extensions_mut().insert(party);
-            host.router.clone().call(request)
+            shared.router.clone().call(request)
         });
         async move {
             if has_moved {
@@ -199,12 +216,12 @@ impl Connection {
     }
 
     fn become_reader(&self) -> bool {
-        self.reader.get_or_init(|| self.host.readers.join(self.stranger.id, self.session.clone()));
+        self.reader.get_or_init(|| self.shared.readers.join(self.stranger.id, self.session.clone()));
         self.session.become_reader()
     }
 
     fn note_request(&self) {
         self.is_active.store(true, Relaxed);
-        self.reader.get().into_iter().chain([&self.guest]).for_each(Guest::note_request);
+        self.reader.get().into_iter().chain([&self.entry]).for_each(TableEntry::note_request);
     }
 }

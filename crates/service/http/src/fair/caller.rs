@@ -1,7 +1,7 @@
 //! Whoever sent a request, and what they may still use.
 
-use crate::memory::{Claim, Payload};
-use crate::response::PIECE_BYTES;
+use super::memory::{Claim, Payload};
+use super::response::PIECE_BYTES;
 use crate::{Counts, Party, Refusal};
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;

@@ -5,14 +5,15 @@ use anyhow::ensure;
 use axum::http::{Method, Request};
 use std::collections::BTreeMap;
 
-pub(crate) struct Gate {
+/// The `[access]` settings, ready for looking up.
+pub(crate) struct AccessControl {
     /// Each client, and whether it may upload. Looking up a hash leaks nothing of a token through timing.
     clients: BTreeMap<TokenHash, (Party, bool)>,
     anonymous_uploads: bool,
     anonymous_reads: bool,
 }
 
-impl Gate {
+impl AccessControl {
     pub fn new(access: &Access) -> anyhow::Result<Self> {
         let mut clients = BTreeMap::new();
         // No address has such a number, since these would be multicast in IPv6.

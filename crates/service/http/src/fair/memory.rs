@@ -3,7 +3,7 @@
 //! When a pool is full, nobody waits and no newcomer is refused: either would let whoever came first keep it. Instead
 //! the connections of the most stalled requests are closed, sparing any party that holds no more than an equal share.
 
-use crate::session::Session;
+use super::session::Session;
 use crate::{Counts, Refusal};
 use parking_lot::Mutex;
 use std::cmp::Reverse;

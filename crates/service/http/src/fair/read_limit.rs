@@ -1,4 +1,4 @@
-//! How much a connection may read in one turn.
+//! Limits how much a connection may read each time that it is polled, which is called a *turn*.
 //!
 //! The HTTP/2 library parses all that it can read before it hands over one request, and keeps taking requests while
 //! the answers cannot be written. Both take memory that no request has yet been charged for.
@@ -17,21 +17,23 @@ const UPLOADER_TURN_BYTES: usize = 32 << 10;
 /// While writes have to wait, one byte may be read for this many written: enough for acknowledgements and pings.
 const WRITTEN_PER_READ: usize = 16;
 
-/// A stream that reads no more than its [`Allowance`].
-pub(crate) struct Valve<S> {
+/// A stream that reads no more than its [`ReadBudget`].
+pub(crate) struct LimitedStream<S> {
     stream: S,
-    allowance: Arc<Allowance>,
+    budget: Arc<ReadBudget>,
 }
 
+/// What a connection may still read, shared by its stream and by the task that polls it.
 #[derive(Default)]
-pub(crate) struct Allowance {
+pub(crate) struct ReadBudget {
     bytes: AtomicUsize,
+    /// Whether writes are waiting for the other end to take what was sent.
     is_backed_up: AtomicBool,
     /// Whether a read was put off, and so nothing will wake the connection for it.
     is_wanted: AtomicBool,
 }
 
-impl Allowance {
+impl ReadBudget {
     /// Polls a connection once. `is_reader` is `None` until its first request.
     pub fn turn<T>(
         &self,
@@ -66,40 +68,40 @@ impl Allowance {
     }
 }
 
-impl<S> Valve<S> {
-    pub fn new(stream: S, allowance: Arc<Allowance>) -> Self {
-        Self { stream, allowance }
+impl<S> LimitedStream<S> {
+    pub fn new(stream: S, budget: Arc<ReadBudget>) -> Self {
+        Self { stream, budget }
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Valve<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for LimitedStream<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let allowed = self.allowance.bytes.load(Relaxed);
+        let allowed = self.budget.bytes.load(Relaxed);
         if allowed == 0 {
-            self.allowance.is_wanted.store(true, Relaxed);
+            self.budget.is_wanted.store(true, Relaxed);
             return Poll::Pending;
         }
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(allowed.min(buffer.remaining())));
         let outcome = Pin::new(&mut self.stream).poll_read(context, &mut part);
         let bytes = part.filled().len();
         buffer.advance(bytes);
-        self.allowance.bytes.store(allowed - bytes, Relaxed);
+        self.budget.bytes.store(allowed - bytes, Relaxed);
         outcome
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Valve<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for LimitedStream<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let outcome = Pin::new(&mut self.stream).poll_write(context, bytes);
-        self.allowance.note_write(outcome)
+        self.budget.note_write(outcome)
     }
 
     fn poll_write_vectored(
@@ -108,7 +110,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Valve<S> {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let outcome = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
-        self.allowance.note_write(outcome)
+        self.budget.note_write(outcome)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -118,7 +120,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Valve<S> {
     /// The library flushes only once its own buffers are empty.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let outcome = Pin::new(&mut self.stream).poll_flush(context);
-        self.allowance.is_backed_up.store(outcome.is_pending(), Relaxed);
+        self.budget.is_backed_up.store(outcome.is_pending(), Relaxed);
         outcome
     }
 

@@ -25,7 +25,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 /// Each district, and how many meters it lists in each of two slices.
 pub const DISTRICTS: [(&str, usize); 3] = [("A & \"B\", <C>\u{1}", 3), ("Empty", 0), ("Nörd", 600)];
-/// The worker that the shelf stands for.
+/// The worker that the fixture stands for.
 pub const SLICE: Slice = 1;
 /// The list of this interval is pruned, and that of the next is on a broken disk.
 pub const PRUNED: Interval = 5000;
@@ -35,7 +35,7 @@ pub const ROTTEN: Interval = 777;
 /// It is always this interval's cutoff.
 pub const NOW: Interval = 200;
 
-pub struct Shelf {
+pub struct Fixture {
     pub committee: Arc<Committee>,
     /// This slice's part of each district's list, the same in every interval.
     pub lists: Vec<Vec<Listed>>,
@@ -44,7 +44,7 @@ pub struct Shelf {
     latest: watch::Sender<Option<Interval>>,
 }
 
-impl Shelf {
+impl Fixture {
     /// Interval 0 is the first quarter hour of 2027.
     pub fn new(intervals: impl IntoIterator<Item = Interval>) -> (Arc<Self>, Client) {
         let nowhere = |_, _| (String::new(), String::new());
@@ -56,15 +56,15 @@ impl Shelf {
         let listed = |meter| Listed { meter, report: wire::digest("test", &meter).into() };
         let lists =
             DISTRICTS.iter().map(|(_, count)| meters.by_ref().take(*count).map(listed).collect()).collect();
-        let shelf = Arc::new(Self {
+        let fixture = Arc::new(Self {
             committee,
             lists,
             rehearsal,
             publications: Mutex::default(),
             latest: watch::Sender::default(),
         });
-        intervals.into_iter().for_each(|interval| shelf.publish(interval));
-        (shelf.clone(), Client(gridsum_api::router(shelf, OpenApiRouter::new()).unwrap()))
+        intervals.into_iter().for_each(|interval| fixture.publish(interval));
+        (fixture.clone(), Client(gridsum_api::router(fixture, OpenApiRouter::new()).unwrap()))
     }
 
     fn list(&self, interval: Interval) -> Result<&[Vec<Listed>], Missing> {
@@ -110,7 +110,7 @@ impl Shelf {
     }
 }
 
-impl Archive for Shelf {
+impl Archive for Fixture {
     fn committee_chain(&self) -> Arc<CommitteeChain> {
         Arc::new(CommitteeChain::new(self.committee.clone()))
     }

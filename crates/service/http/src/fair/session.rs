@@ -1,7 +1,7 @@
 //! What a connection's tasks share: which side it is on, whom its time is charged to, and how to end it.
 
+use super::thread_pool::Queue;
 use crate::Party;
-use crate::crew::Queue;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -14,6 +14,7 @@ pub(crate) struct Sides {
     pub reads: Arc<Queue>,
 }
 
+/// The state of one connection that its requests, the memory pools and the table of connections all refer to.
 pub(crate) struct Session {
     pub id: u64,
     sides: Sides,
@@ -50,12 +51,12 @@ impl Session {
         self.is_reader.load(Relaxed)
     }
 
-    /// Moves the connection to the readers' side for good. Returns whether that is news.
+    /// Moves the connection to the readers' side for good. Returns whether this call made the change.
     pub fn become_reader(&self) -> bool {
         !self.is_reader.swap(true, Relaxed)
     }
 
-    /// Has the connection dropped, with all that is under way on it. Returns whether that is news.
+    /// Has the connection dropped, with all that is under way on it. Returns whether this call made the change.
     pub fn close(&self) -> bool {
         self.closing.notify_one();
         !self.is_closed.swap(true, Relaxed)
