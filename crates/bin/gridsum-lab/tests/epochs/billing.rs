@@ -91,7 +91,7 @@ fn statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice() {
     let ways = [
         format!("--billing --gateway {gateway} --transport udp"),
         format!("--billing --gateway {gateway} --transport http"),
-        format!("--office {url} --transport http"),
+        format!("--office {url} --gateway {no_office} --transport http"),
         format!("--office {} --gateway {no_office}", url.replace("http", "coap")),
     ];
     let run = |meter, way: &str| {

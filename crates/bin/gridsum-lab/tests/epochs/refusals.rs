@@ -148,8 +148,9 @@ fn a_removed_operator_and_its_epochs_reports_are_refused() {
         it.run(0, &format!("meter submit --dir home --wh 5 --interval {interval} --transport {transport}"));
         std::fs::remove_file(it.path("home/epochs")).unwrap();
     }
-    crate::device::find_the_new_committee(&it);
+    // These meters report the interval that closed last, which must be one of the new committee's.
     let totals = it.publication(from);
+    crate::device::find_the_new_committee(&it);
     assert!(totals.verify(&new).is_ok() && totals.verify(&old).is_err());
 
     // Operator 3 comes back with an empty disk, and learns of both amendments from its peers.

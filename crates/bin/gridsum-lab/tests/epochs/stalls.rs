@@ -101,8 +101,12 @@ fn phase(it: &Deployment, operator: usize) -> Option<Phase> {
     Some(status(it, operator)?.intervals.iter().find(|open| open.interval == 0)?.phase)
 }
 
+/// It is asked of the node itself, since the mirror's copy is up to a quarter of a second old.
 fn status(it: &Deployment, operator: usize) -> Option<Status> {
-    serde_json::from_str(&it.ask((operator, 0), "/v1/status", None)?.1).ok()
+    it.ask((operator, 0), "/healthz", None)?;
+    let client = gridsum_client::access::Access::default().client().unwrap().build().unwrap();
+    let request = client.get(format!("http://{}/v1/status", admin_address(it, operator)));
+    serde_json::from_str(&it.runtime.block_on(async { request.send().await?.text().await }).ok()?).ok()
 }
 
 /// How often a node's rounds have counted this event since it started.

@@ -72,8 +72,10 @@ fn what_the_kernel_drops_while_a_node_is_stalled_shows_in_its_status_metrics_and
 
     let datagrams = until("the datagrams are counted", || drops("datagram").filter(|&count| count > 0.0));
     until("the connection is counted", || drops("connection").filter(|&count| count > 0.0));
-    let text = status_text(&mut site.status("--late-after 900"));
-    assert!(text.contains(&format!("dropped {datagrams} datagrams")), "{text}");
+    let text = until("the mirror's status shows them", || {
+        Some(status_text(&mut site.status("--late-after 900")))
+            .filter(|text| text.contains(&format!("dropped {datagrams} datagrams")))
+    });
     assert_eq!(text.matches("overloaded").count(), 1, "{text}");
     until("it is logged", || node.log().find("overloaded"));
 }
