@@ -154,7 +154,7 @@ def test_a_rolling_upgrade_under_load_keeps_every_promise(machines):
     def start(operator, index):
         operator.run(f"""
             {prepare} {index} --zero-at {zero * 1000} --dir /var/lib/gridsum/node --threads 2
-            chown -R gridsum /var/lib/gridsum && ln -sf /var/lib/gridsum/node/* /etc/gridsum/
+            chown -R gridsum: /var/lib/gridsum && ln -sf /var/lib/gridsum/node/* /etc/gridsum/
             systemctl enable --now gridsum-node && {READY}
         """)
 
