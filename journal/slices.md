@@ -54,6 +54,8 @@ Receipts and evidence must be given at the start, since each is judged while its
 
 A meter that is listed in two slices used to be found by sorting all lists together. Now it is found because it belongs to only one of them.
 
+200,000 meters in four slices took 1.1 s on four threads and 140 MiB, from a running committee. The old audit was not timed beside it, and none was run with millions.
+
 ## The lab at twenty million
 
 | step | before | after |
