@@ -65,6 +65,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 ## Running and using it
 
 - [Three programs](three-programs.md): no liars beside real keys, and no test that passes without running.
+- [The first build](first-build.md): why the count of dependencies was the wrong suspect, a demo on two cores, and tests that proved nothing.
 - [Packages](packages.md): the same bytes twice, guides that are run, and a version for peers' messages.
 - [The door](the-door.md): keeping strangers from using up a node.
 - [Strangers](strangers.md): two sides that share nothing, and no queue that is first come, first served.

@@ -1,6 +1,6 @@
 # A week in a minute
 
-**Current.**
+**Current.** The demo's week now steps by three hours, and [keeps to half of the cores](first-build.md#two-cores).
 
 Each part of billing had its tests, but no test had real totals and real statements of the same week, so nothing showed that the two reconcile.
 A meter answers only for seven whole days. With two districts of 50, that is 676 rounds and 70,000 range proofs, and the suite could spare a minute or so.

@@ -1,5 +1,7 @@
 # Junk at the cutoff
 
+**Current.**
+
 ## The problem
 
 With two million meters, a tenth of them hacked and striking in the last 2 s, and two operators down, the totals came 12.3 s after the cutoff.

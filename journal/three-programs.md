@@ -1,6 +1,6 @@
 # Three programs
 
-**Current.**
+**Current.** `scripts/test` now [asks each test program](first-build.md#tests-that-were-left-out-or-proved-nothing) which tests it ignores.
 
 One program held everything. An operator's node, with real keys, also held the liars, the simulator and the code that
 makes keys from a public seed: 29% of the source, by a review's count. A household installed all of that, and a node and
