@@ -21,7 +21,7 @@ use crate::{
 use crate::{Peer, Phase, Progress, Record, Seat, Stage, Tuning};
 use bytes::Bytes;
 use gridsum_protocol::keys::Endorsement;
-use gridsum_protocol::lane::{Body, Proposal};
+use gridsum_protocol::lane::{Body, Proposal, Slot};
 use gridsum_protocol::{Interval, Operator, OperatorSet, UnixMs};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng};
@@ -35,6 +35,8 @@ pub struct Round {
     stage: Stage,
     /// Counts calls for jobs, up to [`JOBS_PER_SERVICE`]. Whenever it is zero, work for peers goes first.
     turn: u8,
+    /// The meters whose reports have been certified since [`Self::take_certified`] was last called.
+    newly_certified: Vec<Slot>,
 
     admission: Admission,
     table: Table,
@@ -67,6 +69,7 @@ impl Round {
             rng: ChaCha20Rng::from_rng(rng),
             stage: if restarted { Stage::Recovering } else { Stage::Saving },
             turn: 0,
+            newly_certified: Vec::new(),
             admission: Admission::default(),
             table: Table::new(meters),
             log: ReportIndex::default(),
@@ -167,6 +170,11 @@ impl Round {
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.cx.poll_action()
+    }
+
+    /// The meters whose reports have been certified since the last call. Every operator can soon ack those.
+    pub fn take_certified(&mut self) -> Vec<Slot> {
+        std::mem::take(&mut self.newly_certified)
     }
 
     /// The most useful work for a free core. Ask only when one is free: reports wait here, in the right order.
@@ -472,6 +480,7 @@ impl Round {
                     }
                     if usize::from(passes) == self.cx.threshold.quorum() {
                         self.cx.counters.certified += 1;
+                        self.newly_certified.push(self.table[key].slot);
                         self.totals.draft.mark_stale(self.table[key].slot);
                         self.review(key);
                     }

@@ -23,6 +23,9 @@ pub(super) const REPEATS_QUEUED_MAX: usize = 65_536;
 /// Of one meter's polls, one in each stretch this long is fresh. No honest meter's are closer together.
 const POLL_SPACING_MS: u64 = 250;
 
+/// A round with this much to verify is behind. Without a backlog, about a second's reports are on their way to an ack.
+const BEHIND_MS: u64 = 2_000;
+
 /// Carries at most two answers for each report of one submission, which is its bound.
 pub(crate) type Answers = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
 
@@ -153,6 +156,11 @@ impl AdmissionQueue {
     /// About how long it will take to answer all who wait.
     pub fn backlog_ms(&self) -> u64 {
         self.backlog_ms.load(Relaxed)
+    }
+
+    /// Whether a meter's report is waiting in a backlog, so that no operator could answer a question about it yet.
+    pub fn is_in_backlog(&self, slot: Slot) -> bool {
+        self.backlog_ms() >= BEHIND_MS && !self.has_list() && !self.relayed.is_certified(slot)
     }
 
     /// How many arrivals have come after the cutoff so far.

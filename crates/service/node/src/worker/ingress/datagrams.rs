@@ -247,7 +247,10 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
                 relaying: Some(Relaying::Begun),
             });
         }
-        if !admission.relayed.may_relay(entry.slot, credential.counter, now) && !is_new {
+        // In a backlog, meters tire of one relay after another. To put each of their questions to all operators would take
+        // the cores from the verifying that they wait for, and so bring still more questions.
+        let is_futile = !is_new && admission.is_in_backlog(entry.slot);
+        if is_futile || (!admission.relayed.may_relay(entry.slot, credential.counter, now) && !is_new) {
             return self.sort_question(from, caller, incoming, now);
         }
         let kind = Kind { is_new, line: (entry.slot as usize % admission.seat.threshold().size()) as u8 };

@@ -31,6 +31,11 @@ impl ChunkCache {
         }
     }
 
+    pub fn clear(&mut self) {
+        self.chunks.clear();
+        self.bytes = 0;
+    }
+
     /// Returns those of the chunks that are here, and the ids of the rest.
     pub fn find(&self, ids: impl IntoIterator<Item = ChunkId>) -> (BTreeMap<ChunkId, Chunk>, Vec<ChunkId>) {
         let (mut found, mut missing) = (BTreeMap::new(), Vec::new());

@@ -210,6 +210,10 @@ impl<E: Runtime> Driver<E> {
 
     fn report_progress(&mut self) {
         let progress = self.round.progress();
+        self.round.take_certified().into_iter().for_each(|slot| self.admission.relayed.note_certified(slot));
+        if progress.backlog == 0 {
+            self.jobs.clear_cache();
+        }
         self.admission.note_progress(&progress, self.services.monotonic_ms(), self.services.cores.count());
         let (phase, counters) = (progress.phase, progress.counters);
         let before = self.progress.send_replace(Some(progress));

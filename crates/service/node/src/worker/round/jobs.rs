@@ -36,6 +36,11 @@ impl<E: Runtime> Jobs<E> {
         self.cache.insert(id, chunk.clone());
     }
 
+    /// Frees the memory of the chunks that were kept for jobs, when no report waits for one.
+    pub fn clear_cache(&mut self) {
+        self.cache.clear();
+    }
+
     /// Starts as many as there is room for.
     pub fn start(&mut self, mut next: impl FnMut() -> Option<Job>) {
         while self.out < self.finish.max_capacity()

@@ -13,6 +13,8 @@ const RELAY_SPACING_S: u32 = FOLLOW_UP.as_secs() as u32;
 const RELAY_BURST: u32 = 1;
 /// The bit of a mark which says that a peer has forwarded the meter's report. Bit `i` stands for operator `i`.
 const FORWARDED: u16 = 1;
+/// The bit which says that a report of the meter is certified. No committee has an operator with its number.
+const CERTIFIED: u16 = 1 << 15;
 
 pub(crate) struct RelayMarks {
     /// By slot: which relays have asked about the meter.
@@ -58,6 +60,14 @@ impl RelayMarks {
 
     pub fn was_forwarded(&self, slot: Slot) -> bool {
         self.marks[slot as usize].load(Relaxed) & FORWARDED != 0
+    }
+
+    pub fn note_certified(&self, slot: Slot) {
+        self.marks[slot as usize].fetch_or(CERTIFIED, Relaxed);
+    }
+
+    pub fn is_certified(&self, slot: Slot) -> bool {
+        self.marks[slot as usize].load(Relaxed) & CERTIFIED != 0
     }
 }
 

@@ -3,7 +3,7 @@
 use super::{OPEN, PAST, Rig, play};
 use crate::net::Envelope;
 use crate::net::relay::{Forward, Forwarded, ForwardedGroup, RelayMessage};
-use gridsum_aggregator::Relaying;
+use gridsum_aggregator::{Phase, Progress, Relaying};
 use gridsum_meter::exchange::Relayed;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject};
@@ -63,6 +63,35 @@ fn replays_are_not_relayed_and_use_up_nothing_of_their_meters() {
         rig.wait(200).await;
         assert_eq!(rig.forwarded(), 1);
         rig.send(METER, &rig.relay(OPEN, 2), 1);
+        rig.wait(200).await;
+        assert_eq!(rig.forwarded(), 1);
+    });
+}
+
+#[test]
+fn in_a_backlog_a_repeated_request_is_relayed_only_once_its_report_is_certified() {
+    play(async |mut rig| {
+        let progress = Progress {
+            phase: Phase::Collecting,
+            waiting_for: Default::default(),
+            may_force: false,
+            is_forced: false,
+            backlog: 1_000_000,
+            unanswered: 1_000_000,
+            lane_entries: Vec::new(),
+            counters: Default::default(),
+        };
+        rig.admission.note_progress(&progress, 0, 8);
+        rig.send(METER, &rig.relay(OPEN, 1), 1);
+        rig.wait(200).await;
+        assert_eq!(rig.forwarded(), 1, "a new report is always relayed");
+        rig.send(STRANGER, &rig.relay(OPEN, 2), 1);
+        rig.wait(HOLD_MS).await;
+        assert_eq!(rig.forwarded(), 0);
+        assert!(matches!(rig.responses(STRANGER)[..], [Response::Notice { notice: Notice::Pending, .. }]));
+
+        rig.admission.relayed.note_certified(0);
+        rig.send(METER, &rig.relay(OPEN, 3), 1);
         rig.wait(200).await;
         assert_eq!(rig.forwarded(), 1);
     });
