@@ -111,4 +111,4 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Attacking the estimate, the series and the export](attacking-the-series.md): a rival's statement on an invoice, and wrong figures that came with no warning.
 - [Secrets in logs](secrets-in-logs.md): a search, and eight planted leaks.
 - Reviews by others than the authors: [cryptography](cryptography-review.md), [amendments and late changes](second-review.md),
-  [a second implementation](second-implementation.md), and [a newcomer](newcomer.md).
+  [a second implementation](second-implementation.md), [a newcomer](newcomer.md), and [outside readers of the code](outside-readers.md).

@@ -1,0 +1,122 @@
+# Outside readers
+
+Those who wrote the code cannot tell whether it can be read. So an engineer who knows distributed systems and applied cryptography, and had never seen gridsum,
+read ten source files drawn at random and noted all that they could not follow. This page has the method, so that the test can be repeated, and the results.
+
+## How to repeat it
+
+1. Read `README.md`, `docs/protocol.md`, `docs/architecture.md` and `docs/glossary.md`, and nothing else.
+2. Draw ten files. Tests, files under 40 lines and the node's `http` module are left out. Use a seed of your own, and record it.
+
+       git ls-files crates/core/aggregator crates/service/node crates/edge/client crates/edge/meter | grep '\.rs$' |
+           grep -v -E 'tests?(/|\.rs$)|node/src/http' | xargs wc -l | awk '$1 >= 40 && $2 != "total" {print $2}' | sort |
+           shuf -n 10 --random-source=<(openssl enc -aes-256-ctr -pass pass:$SEED -nosalt </dev/zero 2>/dev/null)
+
+3. Read each once, carefully, from top to bottom and with its unit tests, and open no other file.
+4. Count one *obstacle* for each name, comment or expression of which you cannot then say what it means or does. A word counts once in a file, however often it is used.
+   An imported name does not count if its purpose is plain from its use, nor does a word of the glossary in the glossary's sense. Nor does a missing reason, if the code is plain.
+5. Rate the file: 5 if it was clear at once, 4 if it was clear but for details, 3 if its purpose was clear and some of its logic was guessed, 2 if much of it was guessed, and 1 if its purpose was not clear.
+
+## The first reading
+
+The commit was `001b5a6`, the seed 20270102, and the draw was from 212 files. This was written before anything was changed.
+
+| file | lines | obstacles | rating |
+|---|--:|--:|--:|
+| `node/src/worker/router.rs` | 164 | 9 | 3 |
+| `client/src/follower.rs` | 109 | 2 | 4 |
+| `node/src/force_seal.rs` | 43 | 0 | 5 |
+| `client/src/uplink/query.rs` | 129 | 10 | 2 |
+| `aggregator/src/agreement.rs` | 314 | 7 | 4 |
+| `node/src/worker/ingress/relay/window.rs` | 168 | 6 | 3 |
+| `node/src/store/report_log.rs` | 133 | 4 | 4 |
+| `node/src/worker/round/requests.rs` | 52 | 2 | 4 |
+| `node/src/worker/ingress/reply.rs` | 152 | 6 | 3 |
+| `meter/src/exchange/via_gateway.rs` | 82 | 4 | 4 |
+| all | 1,346 | 50 | 3.6 on average |
+
+That is 3.7 obstacles in a hundred lines.
+
+**`router.rs`** hands each peer's message to the round, the engine or the task that it is for. It answers requests for old totals, lists and amendments itself, and returns a count of bytes.
+
+1. "since its queue waits for the reply": which queue?
+2. `Unintelligible`, from `contacts`.
+3. "billed": by whom, and to what end? Nothing says what the count of bytes is for.
+4. "Waits for room. Peers wait in turn, so none can fill a queue against the others."
+5. `outbox.hook.inbound`, and what its result means.
+6. "a slow file of prices".
+7. "Any piece takes reading and hashing them all, so a short last one is billed for the lists of a full one."
+8. "or a run of tiny ones would keep a voter fetching until long after the cutoff".
+9. `CatchUp(u64::from_le_bytes(*to.0.first_chunk()?))`.
+
+**`follower.rs`** asks gateways, and then operators, for the handover to the next epoch, and extends the chain of committees with any that verifies. It stops when a quorum says that there is none.
+
+1. "Keeps a gateway's list of committees", by asking gateways: who runs it?
+2. The `Duration::ZERO` in `Body::open`.
+
+**`force_seal.rs`** signs an interval's number with the worker's key, and posts that to the admin listener. Nothing was unclear.
+
+**`query.rs`** is the state of a meter's exchange with one server. It decides when datagrams have gone unanswered for so long that HTTP should be tried. That much came from the tests' names.
+
+1. "when datagrams will no longer do for them".
+2. `caller`: "That of the last datagram."
+3. "The last, but for a poll of a gateway, which names no parcel."
+4. "An operator's hint is none."
+5. `Call`, and "Calls therefore keep to the device's timers."
+6. `ask` and `is_asking`: who asks whom?
+7. The parameters `is_sending` and `patience_ms`.
+8. "One liar's hint makes a device ask everyone for a handover".
+9. "When it comes back, datagrams should find it first."
+10. A test says that HTTP gets half of the time, and the code divides by three.
+
+**`agreement.rs`** is the round's side of consensus. It checks, makes and stores proposals, approves one once all its batches are at hand, and records the decision.
+
+1. "Any so many include one of".
+2. "The proposal that matters now".
+3. `adopt` and `keep`: the glossary has *adopt* for amendments, and neither name says how the two differ.
+4. A *frozen* lane.
+5. "One whose own signatures show that it cheats need not."
+6. `reaches_unfollowed`.
+7. The prefix `decision_has_a_quorum:` in an assertion.
+
+**`window.rs`** is a congestion window for what a relay forwards to one peer, with retransmission.
+
+1. *Take*, which means acknowledge, and in one place regard as.
+2. "The window holds what the peer has lately taken in two round trips and a little more".
+3. "the relay's own period".
+4. *Serials* and *numbers*, which are two different counters.
+5. The formula by which `earned_bytes` fades.
+6. "or a liar could draw each many times over by saying so".
+
+**`report_log.rs`** appends an interval's reports to a file, and reads them back by id, from memory if they are not yet written.
+
+1. A *chunk* is never defined.
+2. `Glob` and `SECTION`.
+3. Why the file is taken out of its slot for each write, and put back.
+4. `codec_config: (..=1 << 20)`.
+
+**`requests.rs`** maps each open request to the channel for its answers, and drops the channels whose receivers have gone.
+
+1. `Answers`, which is a channel, beside `answers`, which is once a channel and once a list.
+2. The `u16` beside each answer.
+
+**`reply.rs`** gathers the answers to an upload in groups, and signs each verdict once for a group, after a short wait for the rest of it.
+
+1. A *frame* and a *group* are never defined.
+2. `open` and `members` are `u32`s, which turn out to be bit masks.
+3. `Pending` is a group, and also a notice.
+4. `LINGER`: "The least that answers wait for the rest of their group".
+5. `(self.context.current() < deadline).then(Vec::new)`.
+6. "a fifth more waiting saves most signatures".
+
+**`via_gateway.rs`** sends a parcel to a gateway, and then polls, until it has a receipt that verifies or is refused.
+
+1. `Notice::is_passing`, where the glossary's *pass* is an attestation.
+2. `coap::observe`, for a request.
+3. The 0 in `jitter_seed(.., 0)`.
+4. `self.timer.request(id)`, as a condition.
+
+## What the obstacles have in common
+
+The structure was never the trouble: each file has one job, and its first line says which. Of the 50 obstacles, about half are comments that give a reason without the fact that it is a reason for,
+or that lean on a pronoun. Most of the rest are everyday words in a private sense, and bare numbers or tuples.
