@@ -20,7 +20,7 @@ pub(crate) struct Agreement {
     /// When it stops doing so.
     amendments_until: UnixMs,
     /// The leaders that the engine has been told to refuse.
-    deposed: OperatorSet,
+    refused_leaders: OperatorSet,
     /// Proposals on disk, each with the heads of its seals.
     proposals: BTreeMap<ProposalDigest, (Proposal, Vec<Head>)>,
     /// The proposal on which the engine awaits an opinion. It asks about one at a time.
@@ -83,7 +83,7 @@ impl Agreement {
 
     /// Starts the engine once there is something to propose, and answers it once there is something to approve.
     pub fn advance(&mut self, backfill: &Backfill, lanes: &Lanes, cx: &mut Context) {
-        self.depose_cheats(lanes, cx);
+        self.refuse_proven_cheats(lanes, cx);
         if !self.started && choose_seals(backfill, lanes, cx).is_some() {
             self.started = true;
             cx.act(Action::StartEngine);
@@ -100,7 +100,7 @@ impl Agreement {
     }
 
     /// Takes the changes that may be adopted with this interval, and the time until which they may.
-    pub fn consider(&mut self, certified: Vec<Hash>, until: UnixMs) {
+    pub fn set_amendments(&mut self, certified: Vec<Hash>, until: UnixMs) {
         (self.amendments, self.amendments_until) = (certified, until);
     }
 
@@ -118,7 +118,7 @@ impl Agreement {
         let amendment = self.amendments.first().copied().filter(|_| cx.scope.slice == 0);
         let proposal = Proposal { seals, amendment };
         let digest = proposal.digest(&cx.scope);
-        self.adopt(proposal.clone(), backfill, lanes, cx);
+        self.record_proposal(proposal.clone(), backfill, lanes, cx);
         cx.broadcast(Message::Proposal(proposal));
         cx.act(Action::Propose(digest));
     }
@@ -158,18 +158,30 @@ impl Agreement {
 
     /// Writes down a proposal. This is done only for those that the engine names, so liars cannot fill the disk with
     /// them.
-    pub fn adopt(&mut self, proposal: Proposal, backfill: &mut Backfill, lanes: &Lanes, cx: &mut Context) {
+    pub fn record_proposal(
+        &mut self,
+        proposal: Proposal,
+        backfill: &mut Backfill,
+        lanes: &Lanes,
+        cx: &mut Context,
+    ) {
         assert_eq!(
             proposal.seals.len(),
             cx.threshold.quorum(),
             "decision_has_a_quorum: a vote is for `2f + 1` seals"
         );
         cx.record(Record::Proposed(proposal.clone()));
-        self.keep(proposal, backfill, lanes, cx);
+        self.restore_proposal(proposal, backfill, lanes, cx);
     }
 
     /// Takes a proposal that is on disk, and has what its seals reach backfilled.
-    pub fn keep(&mut self, proposal: Proposal, backfill: &mut Backfill, lanes: &Lanes, cx: &Context) {
+    pub fn restore_proposal(
+        &mut self,
+        proposal: Proposal,
+        backfill: &mut Backfill,
+        lanes: &Lanes,
+        cx: &Context,
+    ) {
         let heads: Vec<_> = proposal.seals.iter().map(|seal| seal.head(&cx.scope)).collect();
         heads.iter().zip(&proposal.seals).for_each(|(head, seal)| backfill.add(*head, seal, lanes));
         self.proposals.insert(proposal.digest(&cx.scope), (proposal, heads));
@@ -186,11 +198,11 @@ impl Agreement {
     /// A leader gets a whole timeout because it may be honest and slow. One whose own signatures show that it cheats
     /// need not. To refuse a proposal is always safe, and only liars and operators that lost their disks can have
     /// frozen lanes.
-    fn depose_cheats(&mut self, lanes: &Lanes, cx: &mut Context) {
+    fn refuse_proven_cheats(&mut self, lanes: &Lanes, cx: &mut Context) {
         for operator in cx.others().filter(|&operator| lanes.lane(operator).frozen) {
-            if !self.deposed.contains(operator) {
-                self.deposed.insert(operator);
-                cx.act(Action::Depose(cx.peer(operator)));
+            if !self.refused_leaders.contains(operator) {
+                self.refused_leaders.insert(operator);
+                cx.act(Action::RefuseLeader(cx.peer(operator)));
             }
         }
     }
@@ -226,10 +238,10 @@ mod tests {
     fn is_approved(proposal: Proposal, amendments: Vec<Hash>, now: UnixMs) -> bool {
         let (mut agreement, mut cx) = (Agreement::default(), context());
         let (mut backfill, lanes) = (Backfill::new(cx.threshold), Lanes::new(&cx));
-        agreement.consider(amendments, 10);
+        agreement.set_amendments(amendments, 10);
         agreement.drop_lapsed_changes(now);
         agreement.examine(proposal.digest(&cx.scope));
-        agreement.adopt(proposal, &mut backfill, &lanes, &mut cx);
+        agreement.record_proposal(proposal, &mut backfill, &lanes, &mut cx);
         agreement.advance(&backfill, &lanes, &mut cx);
         let actions = actions(&mut cx);
         assert!(matches!(actions[0], Action::Record(Record::Proposed(_))), "it is on disk before any vote");
@@ -279,8 +291,13 @@ mod tests {
             let (mut agreement, mut cx) = (Agreement::default(), context());
             cx.scope.slice = slice;
             let (mut backfill, lanes) = (Backfill::new(cx.threshold), Lanes::new(&cx));
-            agreement.keep(proposal(&[1, 2, 3, 4, 5], Head::default(), None), &mut backfill, &lanes, &cx);
-            agreement.consider(vec![Hash([1; 32]), Hash([2; 32])], UnixMs::MAX);
+            agreement.restore_proposal(
+                proposal(&[1, 2, 3, 4, 5], Head::default(), None),
+                &mut backfill,
+                &lanes,
+                &cx,
+            );
+            agreement.set_amendments(vec![Hash([1; 32]), Hash([2; 32])], UnixMs::MAX);
             agreement.lead(&mut backfill, &lanes, &mut cx);
             let Action::Record(Record::Proposed(proposal)) = &actions(&mut cx)[0] else {
                 panic!("it did not propose")
@@ -295,7 +312,12 @@ mod tests {
         let (mut agreement, mut cx) = (Agreement::default(), context());
         let (mut backfill, lanes) = (Backfill::new(cx.threshold), Lanes::new(&cx));
         for author in 1..=7 {
-            agreement.keep(proposal(&[author], Head::default(), None), &mut backfill, &lanes, &cx);
+            agreement.restore_proposal(
+                proposal(&[author], Head::default(), None),
+                &mut backfill,
+                &lanes,
+                &cx,
+            );
             agreement.advance(&backfill, &lanes, &mut cx);
             assert_eq!(matches!(actions(&mut cx)[..], [Action::StartEngine]), author == 5);
             assert_eq!(agreement.has_started(), author >= 5);

@@ -118,7 +118,7 @@ pub enum Action {
     /// Reply to [`Event::Examine`].
     Approve(ProposalDigest),
     /// This peer has been caught cheating, so the engine is to refuse its proposals unseen.
-    Depose(Peer),
+    RefuseLeader(Peer),
     /// Have the engine check a peer's certificate, and report [`Event::Decided`] if it holds.
     CheckCertificate(Bytes),
     /// The decision is on disk, so the engine can stop.

@@ -1,7 +1,7 @@
 //! The heavy arithmetic, packed so that it can run on any thread.
 
 use crate::totals::{Accumulator, Sum};
-use crate::verify::checks::{Checks, Finding, Loaded, authenticate, weigh};
+use crate::verify::checks::{Checks, Finding, Loaded, authenticate, extract_sums};
 use crate::{Chunk, ChunkId, Key, Located, Seat};
 use bytes::Bytes;
 use gridsum_protocol::evidence::Evidence;
@@ -27,11 +27,11 @@ pub(crate) enum Task {
     /// Check shares, and perhaps signatures and proofs, and add the good reports to the accumulator.
     Verify(Checks, Accumulator),
     /// Extract shares and commitments from reports that the sums should, or should not, have.
-    Weigh(Vec<Located>),
+    Extract(Vec<Located>),
     /// Add reports that an earlier run has passed to the accumulator, unchecked.
     Recount(Vec<Located>, Accumulator),
     /// Turn one meter's reports into evidence.
-    Expose(Vec<Located>),
+    ProveConflict(Vec<Located>),
     /// Read reports for a peer.
     Serve { to: Operator, request: u32, reports: Vec<Located> },
 }
@@ -48,9 +48,9 @@ pub struct Done {
 pub(crate) enum Outcome {
     Received { from: Operator, request: u32, reports: Vec<(Slot, Report)>, signed: Vec<bool> },
     Verified { findings: Vec<(Key, Finding)>, accumulator: Accumulator },
-    Weighed(Vec<(Key, Option<Sum>)>),
+    Extracted(Vec<(Key, Option<Sum>)>),
     Recounted { summed: Vec<Key>, accumulator: Accumulator },
-    Exposed(Option<Evidence>),
+    ConflictProved(Option<Evidence>),
     Served { to: Operator, request: u32, reports: Vec<Bytes> },
 }
 
@@ -79,18 +79,18 @@ impl Job {
                 findings.extend(checks.run(loaded, &mut accumulator, &seat, &mut rng));
                 Outcome::Verified { findings, accumulator }
             }
-            Task::Weigh(_) => Outcome::Weighed(weigh(&seat, &loaded)),
+            Task::Extract(_) => Outcome::Extracted(extract_sums(&seat, &loaded)),
             Task::Recount(_, mut accumulator) => {
                 let add = |((key, sum), (located, _)): ((Key, Option<Sum>), &Loaded)| {
                     accumulator[seat.roster.district_of(located.entry.slot)] += &sum?;
                     Some(key)
                 };
-                let summed = weigh(&seat, &loaded).into_iter().zip(&loaded).filter_map(add).collect();
+                let summed = extract_sums(&seat, &loaded).into_iter().zip(&loaded).filter_map(add).collect();
                 Outcome::Recounted { summed, accumulator }
             }
-            Task::Expose(_) => {
+            Task::ProveConflict(_) => {
                 let stubs = loaded.first_chunk().map(|pair| pair.each_ref().map(|(_, report)| report.stub()));
-                Outcome::Exposed(stubs.map(|stubs| Evidence::TwoReadings(Box::new(stubs))))
+                Outcome::ConflictProved(stubs.map(|stubs| Evidence::TwoReadings(Box::new(stubs))))
             }
             Task::Serve { to, request, .. } => {
                 let reports = loaded.iter().map(|(_, report)| report.bytes().clone()).collect();
@@ -105,9 +105,9 @@ impl Task {
     fn located(&self) -> &[Located] {
         match self {
             Self::Verify(Checks { reports, .. }, _)
-            | Self::Weigh(reports)
+            | Self::Extract(reports)
             | Self::Recount(reports, _)
-            | Self::Expose(reports)
+            | Self::ProveConflict(reports)
             | Self::Serve { reports, .. } => reports,
             Self::Receive { .. } => &[],
         }

@@ -108,7 +108,12 @@ impl Round {
                 self.lanes.keep(batch.head(&self.cx.scope), &batch);
             }
             Record::Proposed(proposal) if self.check_proposal(&proposal).is_ok() => {
-                self.agreement.keep(proposal, &mut self.sync.lanes.backfill, &self.lanes, &self.cx);
+                self.agreement.restore_proposal(
+                    proposal,
+                    &mut self.sync.lanes.backfill,
+                    &self.lanes,
+                    &self.cx,
+                );
             }
             Record::Decided(decision) => self.agreement.restore(decision),
             Record::Followed(_) | Record::Backfilled(_) | Record::Proposed(_) => {}
@@ -143,7 +148,7 @@ impl Round {
             Event::Decided(decision) => self.agreement.decide(decision, &mut self.cx),
             Event::ForceSeal => self.force_seal(),
             Event::Amendments { certified, until } if now < until => {
-                self.agreement.consider(certified, until)
+                self.agreement.set_amendments(certified, until)
             }
             Event::Amendments { .. } => {}
         }
@@ -181,7 +186,7 @@ impl Round {
     pub fn poll_job(&mut self, now: UnixMs) -> Option<Job> {
         self.cx.clock.set(now);
         self.turn = (self.turn + 1) % JOBS_PER_SERVICE;
-        let task = (self.verifier.next_exposure())
+        let task = (self.verifier.next_conflict_proof())
             .or_else(|| self.totals.next_task(&self.table))
             .or_else(|| if self.turn == 0 { self.sync.next_task() } else { None })
             .or_else(|| self.next_verification())
@@ -356,9 +361,9 @@ impl Round {
             Outcome::Recounted { summed, accumulator } => {
                 self.totals.take_recount(summed, accumulator, &mut self.table)
             }
-            Outcome::Weighed(weights) => self.totals.correct(weights, &mut self.table, &mut self.cx),
-            Outcome::Exposed(Some(evidence)) => self.cx.act(Action::Accuse(evidence)),
-            Outcome::Exposed(None) => {}
+            Outcome::Extracted(weights) => self.totals.correct(weights, &mut self.table, &mut self.cx),
+            Outcome::ConflictProved(Some(evidence)) => self.cx.act(Action::Accuse(evidence)),
+            Outcome::ConflictProved(None) => {}
             Outcome::Served { to, request, reports } => {
                 self.with_sync(|sync, local| sync.send_reports(to, request, reports, local))
             }
@@ -397,10 +402,10 @@ impl Round {
         let due = self.admission.is_open();
         // Reports for which this operator has the same standing are verified at the same time. If they lie together,
         // each chunk is read back about once.
-        reports.sort_by_cached_key(|(key, _)| self.verifier.standing(self.table[*key].slot));
+        reports.sort_by_cached_key(|(key, _)| self.verifier.rank(self.table[*key].slot));
         for (key, location) in self.log.append(&reports, origin, due, &self.table, &mut self.cx) {
             self.note_stored(key, location, origin, due);
-            self.verifier.expose_conflict(key, &self.table, &mut self.cx);
+            self.verifier.note_conflict(key, &self.table, &mut self.cx);
         }
     }
 
@@ -430,7 +435,7 @@ impl Round {
         }
         self.losses.postpone();
         self.cx.counters.unreadable += 1;
-        self.verifier.excuse(key, &mut self.table);
+        self.verifier.clear_due(key, &mut self.table);
         self.sync.fetcher.want(self.table[key].attesters(), key, &self.table, &self.cx);
         self.totals.restart_if_uncorrectable(key, &mut self.table);
     }
@@ -618,7 +623,12 @@ impl Round {
         if let Some(proposal) =
             wanted.and_then(|digest| self.sync.proposals.take_or_request(digest, &mut self.cx))
         {
-            self.agreement.adopt(proposal, &mut self.sync.lanes.backfill, &self.lanes, &mut self.cx);
+            self.agreement.record_proposal(
+                proposal,
+                &mut self.sync.lanes.backfill,
+                &self.lanes,
+                &mut self.cx,
+            );
         }
         self.sync.lanes.backfill.need(self.agreement.needed_seals());
         if self.stage.takes_part() {

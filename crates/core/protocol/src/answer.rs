@@ -97,7 +97,7 @@ pub enum Notice {
 
 impl Notice {
     /// Whether sending the same report to the same place again may give a verdict.
-    pub fn is_passing(self) -> bool {
+    pub fn is_transient(self) -> bool {
         matches!(self, Self::Pending | Self::Busy | Self::Future | Self::Missing)
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 /// Ten operators with 64 workers each take under a quarter of this.
 const HANDOVER_BYTES_MAX: usize = 1 << 20;
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Keeps a gateway's list of committees up to date, by asking for handovers.
 pub struct HandoverFollower {
@@ -69,7 +69,7 @@ pub(crate) async fn follow(
     loop {
         let mut denials = 0;
         match tokio::time::timeout(
-            PATIENCE,
+            TIMEOUT,
             next(http, &committee_chain, urls(committee_chain.newest()), &mut denials),
         )
         .await

@@ -59,7 +59,7 @@ impl Notices {
 
     /// The notices that asking again would not change. A redirection to another worker is not among them.
     pub fn refusals(&self) -> impl Iterator<Item = Notice> {
-        let lasting = |notice: &Notice| !notice.is_passing() && !matches!(notice, Notice::WrongWorker(_));
+        let lasting = |notice: &Notice| !notice.is_transient() && !matches!(notice, Notice::WrongWorker(_));
         self.0.into_iter().flatten().filter(lasting)
     }
 

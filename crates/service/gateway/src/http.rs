@@ -85,7 +85,7 @@ fn problem(notice: Notice) -> Problem {
         Notice::Pending | Notice::Missing => {
             Problem::new(StatusCode::GATEWAY_TIMEOUT, "the operators have no final answer yet; ask again")
         }
-        _ if notice.is_passing() => Problem::new(StatusCode::TOO_EARLY, notice.to_string()),
+        _ if notice.is_transient() => Problem::new(StatusCode::TOO_EARLY, notice.to_string()),
         _ => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, notice.to_string()),
     }
 }

@@ -14,7 +14,7 @@ const KINDS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 /// A queue has this many places. Each caller has the use of one, chosen by its number.
 const PLACES: usize = 64;
 /// Work that has not had its turn by then is given up.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A pool of threads for late meters' questions, peers that catch up, and the utility's amendments.
 pub struct BackgroundPool(Option<Threads>);
@@ -73,7 +73,7 @@ impl BackgroundPool {
         };
         let place = queue.places[caller as usize % PLACES].clone();
         let turn = async { (place.lock_owned().await, queue.thread.clone().lock_owned().await) };
-        let turn = tokio::time::timeout(PATIENCE, turn).await.ok()?;
+        let turn = tokio::time::timeout(TIMEOUT, turn).await.ok()?;
         let ((sender, receiver), runtime) = (oneshot::channel(), runtime.clone());
         // The turn goes with the work, so that a caller who hangs up does not free the thread's place early.
         pool.spawn(move || {

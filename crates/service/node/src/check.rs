@@ -21,7 +21,7 @@ use tokio::net::{TcpListener, UdpSocket};
 
 /// One thing that was checked.
 #[derive(Debug)]
-pub struct Finding {
+pub struct CheckResult {
     /// What should hold.
     pub claim: String,
     /// If it does not, why.
@@ -29,8 +29,8 @@ pub struct Finding {
 }
 
 /// Checks the files, and then calls the card's addresses. It writes nothing, and may be run beside the node.
-pub fn check(config: &Config) -> anyhow::Result<Vec<Finding>> {
-    let mut findings = Findings::default();
+pub fn check(config: &Config) -> anyhow::Result<Vec<CheckResult>> {
+    let mut findings = CheckResults::default();
     findings.note("the data folder can be used", data_dir::inspect(&config.data_dir));
     if let Some(tls) = &config.tls
         && let Some(expiry) = findings.note("the certificate and its key can be used", tls.expiry())
@@ -52,19 +52,19 @@ pub fn check(config: &Config) -> anyhow::Result<Vec<Finding>> {
         let claim = "its addresses are free, or its own";
         let Some(_peers) = findings.note(claim, stand_in(config, &card).await) else { return };
         for Probe { description, outcome, .. } in endpoint.probe(&card).await {
-            findings.0.push(Finding { claim: format!("it can be reached {description}"), outcome });
+            findings.0.push(CheckResult { claim: format!("it can be reached {description}"), outcome });
         }
     });
     Ok(findings.0)
 }
 
 #[derive(Default)]
-struct Findings(Vec<Finding>);
+struct CheckResults(Vec<CheckResult>);
 
-impl Findings {
+impl CheckResults {
     fn note<T>(&mut self, claim: &str, result: anyhow::Result<T>) -> Option<T> {
         let outcome = result.as_ref().map(drop).map_err(|error| format!("{error:#}"));
-        self.0.push(Finding { claim: claim.into(), outcome });
+        self.0.push(CheckResult { claim: claim.into(), outcome });
         result.ok()
     }
 }

@@ -9,7 +9,7 @@ pub struct Cores(Option<rayon::ThreadPool>);
 impl Cores {
     /// Starts this many threads. They yield to the rest of the machine, so a backlog never keeps a socket from being read.
     pub fn threads(count: NonZeroUsize) -> Result<Self, rayon::ThreadPoolBuildError> {
-        Ok(Self(Some(pool("judge", count, 10)?)))
+        Ok(Self(Some(pool("verify", count, 10)?)))
     }
 
     /// Runs work on the caller's thread, as a deterministic simulation needs.

@@ -9,7 +9,7 @@ use crate::pads::{self, Derivers, PadCache};
 use crate::preparer::{self, ComingChange, Preparer};
 use crate::runtime::Context;
 use crate::slice_file::{self, SliceFile};
-use crate::worker::{Membership, Preparation, Seating, Worker, WorkerIdentity};
+use crate::worker::{Membership, MembershipWriter, Preparation, Worker, WorkerIdentity};
 use anyhow::{Context as _, ensure};
 use gridsum_aggregator::Seat;
 use gridsum_ceremony::KeyFolder;
@@ -112,15 +112,15 @@ impl Epochs {
     pub fn start(
         mut self,
         worker: &Arc<Worker<Context>>,
-        seating: Seating,
+        membership_writer: MembershipWriter,
     ) -> std::io::Result<oneshot::Receiver<()>> {
-        self.step(worker, &seating);
+        self.step(worker, &membership_writer);
         let worker = Arc::downgrade(worker);
         let (running, stopped) = oneshot::channel();
         let work = move || {
             let _running = running;
             while let Some(worker) = worker.upgrade() {
-                self.step(&worker, &seating);
+                self.step(&worker, &membership_writer);
                 drop(worker);
                 std::thread::sleep(PERIOD);
             }
@@ -128,7 +128,7 @@ impl Epochs {
         std::thread::Builder::new().name("epochs".into()).spawn(work).map(|_| stopped)
     }
 
-    fn step(&mut self, worker: &Worker<Context>, seating: &Seating) {
+    fn step(&mut self, worker: &Worker<Context>, membership_writer: &MembershipWriter) {
         // This is read first, so that an epoch that it shows to be over has no seat left when it is swept.
         let oldest_live = worker.membership.oldest_live();
         // Pads pass from a change that waits to one that is adopted, and on to its seat. If an adoption fell between
@@ -142,7 +142,7 @@ impl Epochs {
             self.next_look = Instant::now() + KEYS_PERIOD;
             let approved = self.keys.approved(history.committee_chain().newest().terms().epoch + 1);
             self.approved = approved.into_iter().map(Arc::new).collect();
-            seating.approve(self.approved.clone());
+            membership_writer.approve(self.approved.clone());
         }
         // New seats take their pads from the old seats and from the preparer, so they come before either lets any go.
         let mut changes = ComingChange::runs(history, oldest_live, waiting.as_deref());
@@ -150,16 +150,16 @@ impl Epochs {
         let mut outcome = self.begin(&changes, &worker.membership, history);
         for &term in &needed {
             if !self.seats.contains_key(&term) {
-                outcome = outcome.and(self.seat(seating, worker.membership.slice(), history, term));
+                outcome = outcome.and(self.seat(membership_writer, worker.membership.slice(), history, term));
             }
         }
         for (term, prepared) in self.seats.extract_if(.., |term, _| !needed.contains(term)) {
-            seating.leave_seat(term);
+            membership_writer.leave_seat(term);
             self.leaving.extend(prepared.deriving);
             self.unswept = true;
         }
         outcome = outcome.and(self.preparer.retain(&changes));
-        seating.prepare(self.preparations(&changes, &worker.membership, history));
+        membership_writer.prepare(self.preparations(&changes, &worker.membership, history));
         let deriving = self.seats.values().next().and_then(|prepared| prepared.deriving.as_ref());
         self.pads_ready.store(deriving.is_none_or(JoinHandle::is_finished), Ordering::Relaxed);
 
@@ -182,7 +182,7 @@ impl Epochs {
 
     fn seat(
         &mut self,
-        seating: &Seating,
+        membership_writer: &MembershipWriter,
         slice: Slice,
         history: &History,
         term: Interval,
@@ -203,7 +203,7 @@ impl Epochs {
         let carry_over = || from_seats().unwrap_or(0).max(self.preparer.carry_over(&seat));
         let carried = if cache.path(&self.data_dir).exists() { 0 } else { carry_over() };
         // A round replays its log without pads, so after a restart the two are read side by side.
-        seating.take_seat(term, seat.clone());
+        membership_writer.take_seat(term, seat.clone());
         let is_cached = cache.load(&self.data_dir, &seat);
         // Until that is done reports are judged all the same, only more slowly.
         let derive = || {

@@ -12,7 +12,7 @@ use gridsum_protocol::{Hash, Interval, wire};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Commands the running worker that has these settings to force its seal, and waits until it has obeyed.
 ///
@@ -25,7 +25,7 @@ pub fn force_seal(config: &Config, admin: Option<SocketAddr>, interval: Interval
         address.set_ip(Ipv4Addr::LOCALHOST.into());
     }
     tokio::runtime::Runtime::new()?.block_on(async {
-        let client = Access::default().client()?.timeout(PATIENCE).build()?;
+        let client = Access::default().client()?.timeout(TIMEOUT).build()?;
         let request = client.post(format!("http://{address}/intervals/{interval}/force-seal"));
         let response = request.body(signature.0.to_vec()).send().await.with_context(|| {
             format!("no node answers at {address}; if its log names another `admin` address, give that with --admin")

@@ -47,7 +47,7 @@ mod udp;
 pub mod worker;
 
 pub use background::BackgroundPool;
-pub use check::{Finding, check};
+pub use check::{CheckResult, check};
 pub use config::{Access, Config, Retention};
 pub use cores::Cores;
 pub use engine::{LEADER_TIMEOUT, voting_scheme};

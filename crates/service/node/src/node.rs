@@ -87,7 +87,7 @@ impl Node {
     /// Where the committee that it serves in, or will, tells others to find it.
     pub fn card(&self) -> Option<Card> {
         let next = self.worker.archive().held().borrow().below;
-        let (committee, me) = self.worker.membership.engagement(next)?;
+        let (committee, me) = self.worker.membership.current_or_next_committee(next)?;
         committee.worker(me.operator, me.slice).cloned()
     }
 

@@ -22,13 +22,13 @@ use std::sync::Arc;
 pub struct Participation {
     file: Option<PathBuf>,
     /// What the file holds.
-    saved: Arc<Mutex<Record>>,
+    saved: Arc<Mutex<RecordContents>>,
     /// Held from reading `saved` until the file is replaced, so that no round's note overwrites another's.
     writing: Arc<Mutex<()>>,
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Record {
+struct RecordContents {
     /// The worker has seen the totals of every interval before this one, and never takes part in one again.
     floor: Interval,
     /// How many entries each later interval's log had. An interval that the operator has it rejoin starts again at 0.
@@ -54,8 +54,8 @@ impl Participation {
             )
         })?;
         let record = match std::fs::read(&file) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Record::default(),
-            read => Record::decode(&read.with_context(|| format!("cannot read {}", file.display()))?)
+            Err(error) if error.kind() == ErrorKind::NotFound => RecordContents::default(),
+            read => RecordContents::decode(&read.with_context(|| format!("cannot read {}", file.display()))?)
                 .with_context(|| {
                     format!(
                         "{} is damaged, or from a newer program. If it is damaged, wait until every interval \
@@ -113,7 +113,10 @@ impl Participation {
             .await
     }
 
-    async fn change(&self, change: impl FnOnce(&mut Record) + Send + 'static) -> Result<(), StoreError> {
+    async fn change(
+        &self,
+        change: impl FnOnce(&mut RecordContents) + Send + 'static,
+    ) -> Result<(), StoreError> {
         let (Some(file), this) = (self.file.clone(), self.clone()) else {
             change(&mut self.saved.lock());
             return Ok(());
@@ -131,7 +134,7 @@ impl Participation {
     }
 }
 
-impl Record {
+impl RecordContents {
     /// The hash of the rest comes first.
     fn encode(&self) -> Vec<u8> {
         let bytes = wire::encode_versioned(self);

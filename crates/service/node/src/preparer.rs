@@ -46,23 +46,23 @@ pub(crate) struct Preparer {
     data_dir: PathBuf,
     derivers: Derivers,
     /// By the change's digest.
-    jobs: BTreeMap<Hash, Job>,
+    jobs: BTreeMap<Hash, PadJob>,
     /// The caches of jobs that were given up, each with the thread that may still be writing it.
     dropped: Vec<(PadCache, Option<JoinHandle<bool>>)>,
 }
 
 /// The pads for one change. They are in a seat that no round uses, from which the real one takes them.
-struct Job {
+struct PadJob {
     seat: Arc<Seat>,
     cache: PadCache,
     is_committee: bool,
     began: Instant,
     /// Until when others are waited for, from when the pads were first on disk.
     patient_until: Option<Instant>,
-    state: State,
+    state: PadJobState,
 }
 
-enum State {
+enum PadJobState {
     Deriving(JoinHandle<bool>),
     /// They could not be written then.
     Failed(Instant),
@@ -133,19 +133,19 @@ impl Preparer {
         let whole = PadCache::of(&seat);
         let cache = change.run.as_ref().map_or(whole, |run| PadCache { roster: run_digest(run), ..whole });
         let state = if cache.load(&self.data_dir, &seat) {
-            State::OnDisk
+            PadJobState::OnDisk
         } else {
             seats.for_each(|old| _ = pads::carry_over(old, &seat));
             self.carry_over(&seat);
             let (epoch, meters) = (change.committee.terms().epoch, seat.roster.meters().len());
             tracing::info!(epoch, meters, "deriving the pads for a change, which waits for them");
-            State::Deriving(self.derivers.start(cache, &seat)?)
+            PadJobState::Deriving(self.derivers.start(cache, &seat)?)
         };
         // Rows that are adopted first give a handover another digest. They must not start its waiting afresh.
-        let is_earlier = |job: &&Job| is_committee && job.is_committee && job.cache.keyset == cache.keyset;
+        let is_earlier = |job: &&PadJob| is_committee && job.is_committee && job.cache.keyset == cache.keyset;
         let earlier = self.jobs.values().find(is_earlier);
         let (began, patient_until) = earlier.map_or((began, None), |job| (job.began, job.patient_until));
-        self.jobs.insert(change.digest, Job { seat, cache, is_committee, began, patient_until, state });
+        self.jobs.insert(change.digest, PadJob { seat, cache, is_committee, began, patient_until, state });
         Ok(())
     }
 
@@ -157,7 +157,7 @@ impl Preparer {
     /// Gives up the jobs for all other changes, and notes which have finished.
     pub fn retain(&mut self, changes: &[ComingChange]) -> anyhow::Result<()> {
         for (_, job) in self.jobs.extract_if(.., |digest, _| changes.iter().all(|it| it.digest != *digest)) {
-            let thread = if let State::Deriving(thread) = job.state { Some(thread) } else { None };
+            let thread = if let PadJobState::Deriving(thread) = job.state { Some(thread) } else { None };
             self.dropped.push((job.cache, thread));
         }
         let (disk, derivers) = (FolderGauge(self.data_dir.clone()), &self.derivers);
@@ -166,7 +166,7 @@ impl Preparer {
 
     /// What the worker can say of a change, if its pads are on disk.
     pub fn preparation(&self, change: &ComingChange) -> Option<Preparation> {
-        let job = self.jobs.get(&change.digest).filter(|job| matches!(job.state, State::OnDisk))?;
+        let job = self.jobs.get(&change.digest).filter(|job| matches!(job.state, PadJobState::OnDisk))?;
         let is_patient = job.patient_until.is_none_or(|until| Instant::now() < until);
         Some(Preparation { change: change.digest, committee: change.committee.clone(), is_patient })
     }
@@ -199,26 +199,26 @@ pub(crate) fn run_digest(run: &[Arc<Amendment>]) -> Hash {
     wire::digest("gridsum/1 run", &Vec::from_iter(run.iter().map(|amendment| amendment.digest())))
 }
 
-impl Job {
+impl PadJob {
     fn advance(&mut self, disk: &FolderGauge, derivers: &Derivers) -> anyhow::Result<()> {
         let now = Instant::now();
         // Writing to a disk that is nearly full would take, each time, the room that open intervals need.
         let has_room = || room::suffices(disk, &[(Interval::MAX, self.seat.roster.meters().len())]);
-        self.state = match std::mem::replace(&mut self.state, State::Failed(now)) {
-            State::Deriving(thread) if thread.is_finished() => match thread.join() {
-                Ok(true) => State::OnDisk,
-                _ => State::Failed(now),
+        self.state = match std::mem::replace(&mut self.state, PadJobState::Failed(now)) {
+            PadJobState::Deriving(thread) if thread.is_finished() => match thread.join() {
+                Ok(true) => PadJobState::OnDisk,
+                _ => PadJobState::Failed(now),
             },
-            State::Failed(when) if now >= when + RETRY && has_room() => {
-                State::Deriving(derivers.start(self.cache, &self.seat).context("cannot derive pads")?)
+            PadJobState::Failed(when) if now >= when + RETRY && has_room() => {
+                PadJobState::Deriving(derivers.start(self.cache, &self.seat).context("cannot derive pads")?)
             }
             unchanged => unchanged,
         };
-        if let State::OnDisk = self.state {
+        if let PadJobState::OnDisk = self.state {
             self.patient_until.get_or_insert(now + (now - self.began));
         }
         anyhow::ensure!(
-            !matches!(self.state, State::Failed(_)),
+            !matches!(self.state, PadJobState::Failed(_)),
             "cannot write the pads for a change, and will not sign for it until it can; check the room in data_dir"
         );
         Ok(())
@@ -261,7 +261,7 @@ mod tests {
         }
 
         /// Gives up every job, and then prepares the run without so many of its first amendments.
-        fn prepare(&mut self, skipped: usize) -> &Job {
+        fn prepare(&mut self, skipped: usize) -> &PadJob {
             let committee = self.history.committee_chain().newest().clone();
             let settings = "committee = ''\nroster = ''\nkey_file = ''\ndata_dir = ''\n\
                             listen = '[::]:1'\npeer_listen = '[::]:2'";
@@ -284,7 +284,7 @@ mod tests {
     /// Once the first amendment is adopted alone, the second is a run by itself, with the same last digest as before.
     #[test]
     fn the_end_of_a_run_does_not_take_the_pads_of_its_beginning() {
-        let pads = |job: &Job, meter: MeterId| {
+        let pads = |job: &PadJob, meter: MeterId| {
             job.seat.keyring.get(job.seat.roster.slot(meter).unwrap()).unwrap().to_vec()
         };
         let mut bench = Bench::new();

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Where a worker does listen.
 pub(crate) struct Endpoint {
@@ -102,7 +102,7 @@ impl Endpoint {
 }
 
 async fn connect(address: &str) -> Result<(), String> {
-    let connection = timeout(PATIENCE, TcpStream::connect(address)).await;
-    let connection = connection.map_err(|_| format!("no answer within {} s", PATIENCE.as_secs()))?;
+    let connection = timeout(TIMEOUT, TcpStream::connect(address)).await;
+    let connection = connection.map_err(|_| format!("no answer within {} s", TIMEOUT.as_secs()))?;
     connection.map(drop).map_err(|error| error.to_string())
 }

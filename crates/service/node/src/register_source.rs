@@ -9,7 +9,7 @@ use std::time::Duration;
 
 /// Enough for some six million meters. A server that sends without end must not take the node's memory.
 const DOWNLOAD_BYTES_MAX: usize = 1 << 30;
-const DOWNLOAD_PATIENCE: Duration = Duration::from_secs(300);
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(crate) enum RegisterSource {
     File(PathBuf),
@@ -52,7 +52,7 @@ pub(crate) fn is_url(register: &str) -> bool {
 }
 
 async fn download(url: &str) -> anyhow::Result<Vec<u8>> {
-    let client = Access::default().client()?.timeout(DOWNLOAD_PATIENCE).build()?;
+    let client = Access::default().client()?.timeout(DOWNLOAD_TIMEOUT).build()?;
     let mut response = client.get(url).send().await.map_err(|error| error.without_url())?;
     ensure!(response.status() == 200, "its server answered {}", response.status());
     let mut csv = Vec::new();

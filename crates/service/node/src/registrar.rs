@@ -6,7 +6,7 @@ use crate::Config;
 use crate::first_roster::FirstRoster;
 use crate::register_source::RegisterSource;
 use crate::runtime::Context;
-use crate::worker::{Applied, Confirmation, Seating, Worker};
+use crate::worker::{Applied, Confirmation, MembershipWriter, Worker};
 use bytes::Bytes;
 use gridsum_protocol::amendment::Change;
 use gridsum_protocol::application::Opinion;
@@ -83,7 +83,7 @@ impl Registrar {
     pub fn start(
         mut self,
         worker: &Arc<Worker<Context>>,
-        seating: Seating,
+        membership_writer: MembershipWriter,
     ) -> std::io::Result<oneshot::Receiver<()>> {
         let (worker, (running, stopped)) = (Arc::downgrade(worker), oneshot::channel());
         let work = move || {
@@ -97,7 +97,7 @@ impl Registrar {
             while let Some((slice, applied, history, interval)) = worker.upgrade().map(look) {
                 if slice == 0 {
                     self.read_register(interval, applied.is_some());
-                    self.step(applied.as_deref(), &history, interval, &seating);
+                    self.step(applied.as_deref(), &history, interval, &membership_writer);
                 }
                 std::thread::sleep(PERIOD);
             }
@@ -127,7 +127,7 @@ impl Registrar {
         applied: Option<&Applied>,
         history: &History,
         interval: Option<Interval>,
-        seating: &Seating,
+        membership_writer: &MembershipWriter,
     ) {
         let inputs = Some(Inputs {
             application: applied.map(|applied| applied.application.digest()),
@@ -155,7 +155,7 @@ impl Registrar {
         let confirmation = |(application, judgement): &(Hash, Judgement)| {
             Some(Confirmation { application: *application, ground: judgement.ground? })
         };
-        seating.confirm(current.as_ref().and_then(confirmation));
+        membership_writer.confirm(current.as_ref().and_then(confirmation));
         let opinion =
             current.map(|(application, Judgement { objections, .. })| Opinion { application, objections });
         self.findings.send_modify(|findings| {

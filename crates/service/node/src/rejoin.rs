@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 const FOLDER: &str = "rejoin";
 const PERIOD: Duration = Duration::from_millis(250);
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Asks the worker that runs on this data folder to rejoin an interval, and waits until it has.
 pub fn rejoin(data_dir: &Path, interval: Interval) -> anyhow::Result<()> {
@@ -25,7 +25,7 @@ pub fn rejoin(data_dir: &Path, interval: Interval) -> anyhow::Result<()> {
         .and_then(|()| fs::write(&request, ""))
         .with_context(|| format!("cannot write {}", request.display()))?;
     while request.try_exists()? {
-        if start.elapsed() > PATIENCE && fs::remove_file(&request).is_ok() {
+        if start.elapsed() > TIMEOUT && fs::remove_file(&request).is_ok() {
             bail!("nothing was changed: the node is not running, or does not sit out interval {interval}");
         }
         std::thread::sleep(PERIOD / 5);

@@ -6,7 +6,7 @@
 
 #![allow(clippy::disallowed_types, reason = "this is where that runtime gets another clock")]
 
-use crate::net::screen::{Familiar, Screen};
+use crate::net::screen::{KnownAddresses, Screen};
 use commonware_runtime::telemetry::metrics::{Metric, Registered};
 use commonware_runtime::tokio::Context as Inner;
 use commonware_runtime::{
@@ -43,21 +43,21 @@ pub(crate) type Unscreened = <Inner as Network>::Listener;
 /// The real runtime.
 pub(crate) struct Context {
     inner: Inner,
-    familiar: Familiar,
+    known_addresses: KnownAddresses,
 }
 
 impl Context {
     pub fn new(inner: Inner) -> Self {
-        Self { inner, familiar: Familiar::default() }
+        Self { inner, known_addresses: KnownAddresses::default() }
     }
 
     /// The addresses that its listeners let through ahead of strangers.
-    pub fn familiar(&self) -> Familiar {
-        self.familiar.clone()
+    pub fn known_addresses(&self) -> KnownAddresses {
+        self.known_addresses.clone()
     }
 
     fn map(self, change: impl FnOnce(Inner) -> Inner) -> Self {
-        Self { inner: change(self.inner), familiar: self.familiar }
+        Self { inner: change(self.inner), known_addresses: self.known_addresses }
     }
 }
 
@@ -95,7 +95,7 @@ impl Network for Context {
     type Listener = Screen;
 
     async fn bind(&self, address: SocketAddr) -> Result<Screen, Error> {
-        Ok(Screen::new(self.inner.bind(address).await?, self.familiar()))
+        Ok(Screen::new(self.inner.bind(address).await?, self.known_addresses()))
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Inner>, StreamOf<Inner>), Error> {
@@ -129,7 +129,7 @@ impl Storage for Context {
 impl Resolver for Context {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
         let addresses = self.inner.resolve(host).await?;
-        self.familiar.set(host, &addresses);
+        self.known_addresses.set(host, &addresses);
         Ok(addresses)
     }
 }
@@ -140,7 +140,7 @@ impl Supervisor for Context {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), familiar: self.familiar.clone() }
+        Self { inner: self.inner.child(label), known_addresses: self.known_addresses.clone() }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -163,7 +163,7 @@ impl Spawner for Context {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        self.inner.spawn(|inner| task(Self { inner, familiar: self.familiar }))
+        self.inner.spawn(|inner| task(Self { inner, known_addresses: self.known_addresses }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

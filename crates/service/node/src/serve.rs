@@ -48,12 +48,12 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
         let (background, tuning) = (BackgroundPool::threads()?, Tuning::default());
         let disk = Arc::new(FolderGauge(config.data_dir.join("store")));
         let parts = Parts { identity, transport, cores, background, tuning, retention: config.retention, participation, disk, hook };
-        let (worker, seating, tasks) = Worker::start(context.child("worker"), parts).await?;
+        let (worker, membership_writer, tasks) = Worker::start(context.child("worker"), parts).await?;
         let node = Node::new(worker.clone(), config, epochs.pads_ready.clone(), registrar.findings(), &listeners)?;
         // What reaches the sockets while the pads are read is on time, though its round may open before it is read.
         let unread = worker.ingress.stamp();
-        let seated = epochs.start(&worker, seating.clone())?;
-        let judging = registrar.start(&worker, seating)?;
+        let seated = epochs.start(&worker, membership_writer.clone())?;
+        let judging = registrar.start(&worker, membership_writer)?;
         let publishing = publisher::start(context.child("publisher"), node.clone());
         let engine = gridsum_crypto::Engine::fastest().name();
         tracing::info!(worker = config.worker, listen = %config.listen, engine, "serving");

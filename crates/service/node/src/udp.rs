@@ -3,7 +3,7 @@
 mod sending;
 
 use crate::runtime::Context;
-use crate::worker::{Intake, Relay, Stamp, Worker};
+use crate::worker::{DatagramIntake, Relay, Stamp, Worker};
 use commonware_runtime::{Spawner, Supervisor};
 use gridsum_http::Counts;
 use gridsum_udp::{Peer, Receiver, Socket};
@@ -46,7 +46,7 @@ impl Sockets {
         let (failed, mut failures) = tokio::sync::mpsc::channel(1);
         let (relay, outbox) = (Relay::new(worker.ingress.clone()), PacedSender::start(&self.0)?);
         for socket in &self.0 {
-            let ((intake, responder), outbox) = (Intake::new(&relay), outbox.clone());
+            let ((intake, responder), outbox) = (DatagramIntake::new(&relay), outbox.clone());
             let respond = |_| responder.run(move |responses| outbox.send(responses));
             context.child("responder").dedicated().spawn(respond);
             let (socket, worker, stamp, failed) =
@@ -68,7 +68,7 @@ impl Sockets {
 fn read(
     socket: &Socket,
     worker: &Worker<Context>,
-    mut intake: Intake<Context, Peer>,
+    mut intake: DatagramIntake<Context, Peer>,
     mut stamp: Stamp,
     is_stopped: impl Fn() -> bool,
 ) -> io::Result<()> {

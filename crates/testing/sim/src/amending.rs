@@ -9,7 +9,7 @@ use crate::stock::{SCHEDULE, Stock};
 use crate::succession::ADOPTION;
 use crate::town::Term;
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use gridsum_node::worker::{Confirmation, Preparation, Seating, Worker};
+use gridsum_node::worker::{Confirmation, MembershipWriter, Preparation, Worker};
 use gridsum_protocol::Interval;
 use gridsum_protocol::amendment::{Amendment, Change};
 use gridsum_protocol::application::Application;
@@ -27,21 +27,26 @@ const APPROVING_MS: u64 = 2_500;
 
 /// Keeps a worker in its seats, and gives it its operator's grounds. If it is the one that the utility talks to, also
 /// applies for each change of the roster in turn.
-pub(crate) fn start(machine: &Machine, host: &Arc<Host>, worker: &Arc<Worker<Machine>>, seating: Seating) {
+pub(crate) fn start(
+    machine: &Machine,
+    host: &Arc<Host>,
+    worker: &Arc<Worker<Machine>>,
+    membership_writer: MembershipWriter,
+) {
     let (host, worker) = (host.clone(), worker.clone());
     machine.child("epochs").spawn(async move |machine| {
         let mut seated = BTreeSet::from_iter(host.has_first_secrets().then_some(0));
-        prepare(&worker, &seating, approve(&host, &worker, &seating));
+        prepare(&worker, &membership_writer, approve(&host, &worker, &membership_writer));
         loop {
             machine.sleep(PERIOD).await;
-            reseat(&host, &worker, &seating, &mut seated);
-            prepare(&worker, &seating, approve(&host, &worker, &seating));
+            reseat(&host, &worker, &membership_writer, &mut seated);
+            prepare(&worker, &membership_writer, approve(&host, &worker, &membership_writer));
             if is_late_and_needed(&host) {
                 rejoin(&worker).await;
             }
             let applied = worker.amendments.applied();
             let confirmed = applied.map(|applied| applied.application.digest());
-            seating
+            membership_writer
                 .confirm(confirmed.map(|application| Confirmation { application, ground: Ground::Register }));
             if host.plan.amendment_to == Some(host.index) {
                 apply(&host.stock, &worker).await;
@@ -55,7 +60,7 @@ pub(crate) fn start(machine: &Machine, host: &Arc<Host>, worker: &Arc<Worker<Mac
 fn approve(
     Host { plan, stock, index, .. }: &Host,
     worker: &Worker<Machine>,
-    seating: &Seating,
+    membership_writer: &MembershipWriter,
 ) -> Vec<Arc<Committee>> {
     let Some(handover) = plan.handover else { return Vec::new() };
     let adopted = worker.membership.configuration().history.adoptions().len();
@@ -69,12 +74,12 @@ fn approve(
         && worker.now() + APPROVING_MS >= ORIGIN_MS + SCHEDULE.close(ADOPTION);
     let approved = rivals.into_iter().chain((is_due || plan.is_newcomer(*index)).then_some(next));
     let approved: Vec<_> = approved.cloned().collect();
-    seating.approve(approved.clone());
+    membership_writer.approve(approved.clone());
     approved
 }
 
 /// The stock's seats come with their pads, so a worker is prepared at once for every change that it knows of.
-fn prepare(worker: &Worker<Machine>, seating: &Seating, approved: Vec<Arc<Committee>>) {
+fn prepare(worker: &Worker<Machine>, membership_writer: &MembershipWriter, approved: Vec<Arc<Committee>>) {
     let history = worker.membership.configuration().history;
     let handover = |next: Arc<Committee>| {
         (Amendment::handing_over(history.next_place(), next.file().clone()).digest(), next)
@@ -84,7 +89,7 @@ fn prepare(worker: &Worker<Machine>, seating: &Seating, approved: Vec<Arc<Commit
         .into_iter()
         .map(handover)
         .chain(applied.map(|last| (last, history.committee_chain().newest().clone())));
-    seating.prepare(
+    membership_writer.prepare(
         changes.map(|(change, committee)| Preparation { change, committee, is_patient: false }).collect(),
     );
 }
@@ -121,17 +126,22 @@ async fn apply(stock: &Stock, worker: &Worker<Machine>) {
     }
 }
 
-fn reseat(host: &Host, worker: &Worker<Machine>, seating: &Seating, seated: &mut BTreeSet<Interval>) {
+fn reseat(
+    host: &Host,
+    worker: &Worker<Machine>,
+    membership_writer: &MembershipWriter,
+    seated: &mut BTreeSet<Interval>,
+) {
     let (membership, peer) = (&worker.membership, host.plan.hosts[host.index]);
     let (needed, history) = (membership.terms_needed(worker.now()), membership.configuration().history);
     for &from in &needed {
         let holding = history.adoptions().iter().filter(|adoption| history.holds_from(adoption) <= from);
         let term = Term::after(holding.count());
         if (term == Term::HandedOver || host.has_first_secrets()) && seated.insert(from) {
-            seating.take_seat(from, host.stock.seat(peer, term));
+            membership_writer.take_seat(from, host.stock.seat(peer, term));
         }
     }
-    seated.extract_if(.., |from| !needed.contains(from)).for_each(|from| seating.leave_seat(from));
+    seated.extract_if(.., |from| !needed.contains(from)).for_each(|from| membership_writer.leave_seat(from));
     if host.has_first_secrets() && membership.committee_at(membership.oldest_live()).terms().epoch > 0 {
         log::count("epochs.secrets_erased", 1);
         log::trace(format_args!("the first epoch's secrets are erased"));

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use gridsum_aggregator::{Counters, Phase, Progress};
 use gridsum_node::net::{Inbox, Links};
-use gridsum_node::worker::{Parts, Seating, Worker, WorkerIdentity};
+use gridsum_node::worker::{MembershipWriter, Parts, Worker, WorkerIdentity};
 use gridsum_node::{BackgroundPool, Cores, Participation, Retention};
 use gridsum_protocol::Interval;
 use parking_lot::Mutex;
@@ -304,11 +304,11 @@ impl Host {
         let host = self.clone();
         let task = machine.spawn(async move |machine| {
             let failure = match Worker::start(machine.child("worker"), parts).await {
-                Ok((worker, seating, tasks)) => tokio::select! {
+                Ok((worker, membership_writer, tasks)) => tokio::select! {
                     biased;
                     _ = tasks => "a task of its worker ended".into(),
                     failure = host.receive_over(links, worker.clone()) => failure,
-                    never = host.serve(&machine, worker, seating) => never,
+                    never = host.serve(&machine, worker, membership_writer) => never,
                 },
                 Err(error) => error.to_string(),
             };
@@ -372,7 +372,7 @@ impl Host {
         self: &Arc<Self>,
         machine: &Machine,
         worker: Arc<Worker<Machine>>,
-        seating: Seating,
+        membership_writer: MembershipWriter,
     ) -> String {
         self.state.lock().serving = Some(Serving {
             machine: machine.child("serving"),
@@ -383,7 +383,7 @@ impl Host {
             counters: BTreeMap::new(),
         });
         if self.plan.amendment_to.is_some() {
-            amending::start(machine, self, &worker, seating);
+            amending::start(machine, self, &worker, membership_writer);
         }
         // As a real node does, in the background. Until then it cannot check tickets.
         let deriver = worker.clone();

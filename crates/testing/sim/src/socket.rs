@@ -10,7 +10,7 @@ use crate::meters::{Datagram, Origin};
 use crate::network::Event;
 use crate::stock::Pick;
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use gridsum_node::worker::{Intake, Relay, Stamp, Worker};
+use gridsum_node::worker::{DatagramIntake, Relay, Stamp, Worker};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -23,7 +23,7 @@ pub(crate) type Socket = mpsc::UnboundedSender<(Datagram, Stamp, Arrived)>;
 pub(crate) fn open(machine: &Machine, host: &Arc<Host>, worker: &Arc<Worker<Machine>>) -> Socket {
     let (socket, mut unread) = mpsc::unbounded_channel();
     let relay = Relay::new(worker.ingress.clone());
-    let (mut intake, responder) = Intake::new(&relay);
+    let (mut intake, responder) = DatagramIntake::new(&relay);
     let sender = host.clone();
     let send =
         move |responses: Vec<_>| responses.into_iter().for_each(|(to, bytes)| send(&sender, to, bytes));

@@ -2,7 +2,7 @@
 
 use anstream::println;
 use gridsum_cli::Log;
-use gridsum_node::{Config, Finding, NoFaults};
+use gridsum_node::{CheckResult, Config, NoFaults};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -32,7 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn check(config: &Config) -> anyhow::Result<ExitCode> {
     crate::files::refuse_root_in(&config.key_file)?;
     let findings = gridsum_node::check(config)?;
-    for Finding { claim, outcome } in &findings {
+    for CheckResult { claim, outcome } in &findings {
         match outcome {
             Ok(()) => println!("ok      {claim}"),
             Err(why) => println!("FAILED  {claim}\n        {why}"),

@@ -43,7 +43,7 @@ impl Reconciliation {
 
     pub fn next_task(&mut self, table: &Table) -> Option<Task> {
         let keys = self.queue.split_off(self.queue.len().saturating_sub(JOB_REPORTS));
-        (!keys.is_empty()).then(|| Task::Weigh(table.locate(keys)))
+        (!keys.is_empty()).then(|| Task::Extract(table.locate(keys)))
     }
 
     /// Adds reports to the sums or takes them out, and returns how many.

@@ -30,7 +30,7 @@ fn reconciled_sum(lost: Option<Key>) -> [[u8; 32]; 2] {
     let mut reconciliation = Reconciliation::new(list, shifts, vec![sum(11), sum(0)], &mut table);
     assert!(!reconciliation.is_complete());
     assert_eq!(reconciliation.list().districts()[0].0.count, 2);
-    while let Some(Task::Weigh(reports)) = reconciliation.next_task(&table) {
+    while let Some(Task::Extract(reports)) = reconciliation.next_task(&table) {
         let weights: Vec<_> = reports.iter().map(|it| (it.key, Some(sum(10u64.pow(it.key.0))))).collect();
         // A report that was fetched again can be weighed twice.
         reconciliation.correct([weights.clone(), weights].concat(), &roster, &mut table);

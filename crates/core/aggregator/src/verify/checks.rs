@@ -44,7 +44,7 @@ impl Checks {
         seat: &Seat,
         rng: &mut ChaCha20Rng,
     ) -> Vec<(Key, Finding)> {
-        let (signed, forged) = sift(seat, loaded, rng);
+        let (signed, forged) = partition_signed(seat, loaded, rng);
         let mut findings: Vec<_> = forged.iter().map(|(located, _)| (located.key, Finding::Forged)).collect();
         for ((key, sum), (located, _)) in self.good_sums(seat, &signed, rng).iter().zip(&signed) {
             findings.push((*key, if sum.is_some() { Finding::Good } else { Finding::Bad }));
@@ -55,7 +55,7 @@ impl Checks {
 
     /// What each report adds to the sums, if it is good.
     fn good_sums(&self, seat: &Seat, reports: &[Loaded], rng: &mut ChaCha20Rng) -> Vec<(Key, Option<Sum>)> {
-        let mut sums = weigh(seat, reports);
+        let mut sums = extract_sums(seat, reports);
         let keyset = seat.committee.keyset();
         let items = sums.iter().zip(reports).filter_map(|((_, sum), (_, report))| {
             let Sum { share, commitments } = sum.as_ref()?;
@@ -71,7 +71,7 @@ impl Checks {
 }
 
 /// Parts the reports that their meters signed from the rest. Only those not known to be signed are checked.
-fn sift(seat: &Seat, reports: Vec<Loaded>, rng: &mut ChaCha20Rng) -> (Vec<Loaded>, Vec<Loaded>) {
+fn partition_signed(seat: &Seat, reports: Vec<Loaded>, rng: &mut ChaCha20Rng) -> (Vec<Loaded>, Vec<Loaded>) {
     let doubtful = reports.iter().filter(|(located, _)| !located.signed);
     let doubtful = doubtful.map(|(located, report)| (located.entry.slot, report));
     let mut signed = authenticate(seat, doubtful, rng).into_iter();
@@ -90,7 +90,7 @@ pub(crate) fn authenticate<'a>(
 }
 
 /// This operator's share of each report and its commitments, unchecked. `None` for one that is malformed.
-pub(crate) fn weigh(seat: &Seat, reports: &[Loaded]) -> Vec<(Key, Option<Sum>)> {
+pub(crate) fn extract_sums(seat: &Seat, reports: &[Loaded]) -> Vec<(Key, Option<Sum>)> {
     let points: Vec<_> = reports.iter().map(|(_, report)| &report.header().commitments[..]).collect();
     let sum = |((located, report), commitments): (&Loaded, _)| {
         let parts = seat.extract(located.entry.slot, report.header()).zip(commitments);

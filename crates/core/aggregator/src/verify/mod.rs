@@ -1,7 +1,7 @@
 //! Verifying stored reports, and choosing what this operator attests: at most one pass and one fail for each meter.
 
 pub(crate) mod checks;
-mod line;
+mod order;
 mod queue;
 
 use crate::params::CONFLICTS_EXPOSED_MAX;
@@ -10,8 +10,8 @@ use checks::{Checks, Finding};
 use gridsum_crypto::check::Outlook;
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Slot};
-use line::Standing;
-use queue::{Echo, VerificationQueue};
+use order::Rank;
+use queue::{LaneProgress, VerificationQueue};
 use std::collections::VecDeque;
 
 /// Lets this module, and no other, write how far a report has been verified in the [`Table`].
@@ -32,7 +32,7 @@ pub(crate) struct Verifier {
     proofs: u64,
     bad: u64,
     /// Pairs of reports that one meter signed, to be turned into evidence, and how many there have been.
-    exposures: VecDeque<Vec<Located>>,
+    conflicts_to_prove: VecDeque<Vec<Located>>,
     exposed: usize,
 }
 
@@ -46,7 +46,7 @@ impl Verifier {
             fails: Vec::new(),
             proofs: 0,
             bad: 0,
-            exposures: VecDeque::new(),
+            conflicts_to_prove: VecDeque::new(),
             exposed: 0,
         }
     }
@@ -62,8 +62,8 @@ impl Verifier {
     }
 
     /// Where this operator stands in the line for a meter.
-    pub fn standing(&self, slot: Slot) -> Standing {
-        self.queue.standing(slot)
+    pub fn rank(&self, slot: Slot) -> Rank {
+        self.queue.rank(slot)
     }
 
     /// Takes a report that is on disk. If it is `due`, the lane may not end before it is verified.
@@ -97,19 +97,19 @@ impl Verifier {
     }
 
     /// The lane need no longer wait for this report to be verified.
-    pub fn excuse(&mut self, key: Key, table: &mut Table) {
+    pub fn clear_due(&mut self, key: Key, table: &mut Table) {
         self.backlog -= usize::from(table.set_due(OWNER, key, false));
     }
 
     /// Hears how many entries this operator's lane has, and how many of them `f + 1` peers have followed.
     pub fn note_lane(&mut self, written: u32, followed: Option<u32>) {
         let unwritten = (self.passes.len() + self.fails.len()) as u32;
-        self.queue.echo = Echo { attested: written.saturating_add(unwritten), followed };
+        self.queue.lane_progress = LaneProgress { attested: written.saturating_add(unwritten), followed };
     }
 
-    /// The checks for one job, if any are due. Unless it is `patient`, no proof waits for peers to check it.
-    pub fn next_checks(&mut self, patient: bool, table: &mut Table, cx: &mut Context) -> Option<Checks> {
-        let (keys, proofs) = self.queue.take(cx.now(), patient, table, &cx.tuning)?;
+    /// The checks for one job, if any are due. Unless it is `may_wait`, no proof waits for peers to check it.
+    pub fn next_checks(&mut self, may_wait: bool, table: &mut Table, cx: &mut Context) -> Option<Checks> {
+        let (keys, proofs) = self.queue.take(cx.now(), may_wait, table, &cx.tuning)?;
         assert!(
             proofs || keys.iter().all(|&key| table[key].passes.len() >= cx.threshold.witnesses()),
             "chosen_is_sound: a proof is skipped only if an honest operator has passed the report"
@@ -143,7 +143,7 @@ impl Verifier {
             Finding::Forged => {
                 cx.counters.forged += 1;
                 table.set_verification(OWNER, key, Verification::Forged);
-                self.excuse(key, table);
+                self.clear_due(key, table);
             }
             Finding::Good if table.has_passed(table[key].slot) => {}
             Finding::Good => {
@@ -154,7 +154,7 @@ impl Verifier {
                 self.bad += 1;
                 cx.counters.invalid += 1;
                 table.set_verification(OWNER, key, Verification::Bad);
-                self.excuse(key, table);
+                self.clear_due(key, table);
                 self.fail_if_passed(key, table, cx.me);
             }
         }
@@ -186,19 +186,19 @@ impl Verifier {
     }
 
     /// If a report has just come to be held, and is its meter's second, has the pair turned into evidence.
-    pub fn expose_conflict(&mut self, key: Key, table: &Table, cx: &mut Context) {
+    pub fn note_conflict(&mut self, key: Key, table: &Table, cx: &mut Context) {
         let held = table.keys_of(table[key].slot).filter(|&key| table[key].is_held());
         if table[key].is_held() && held.clone().count() == 2 {
             cx.counters.conflicts += 1;
             if self.exposed < CONFLICTS_EXPOSED_MAX {
                 self.exposed += 1;
-                self.exposures.push_back(table.locate(held));
+                self.conflicts_to_prove.push_back(table.locate(held));
             }
         }
     }
 
-    pub fn next_exposure(&mut self) -> Option<Task> {
-        self.exposures.pop_front().map(Task::Expose)
+    pub fn next_conflict_proof(&mut self) -> Option<Task> {
+        self.conflicts_to_prove.pop_front().map(Task::ProveConflict)
     }
 
     /// Ends the deferring of one report. Returns whether it was deferred until now, and so is to be enqueued.
@@ -213,7 +213,7 @@ impl Verifier {
     fn note_signed(&mut self, key: Key, table: &mut Table, cx: &mut Context) {
         // What the log replays was exposed the first time.
         if !table.set_signed(OWNER, key) && cx.clock.is_running() {
-            self.expose_conflict(key, table, cx);
+            self.note_conflict(key, table, cx);
         }
     }
 
@@ -225,7 +225,7 @@ impl Verifier {
             "one_choice_a_meter: an operator passes one report of a meter"
         );
         table.set_verification(OWNER, key, Verification::Passed);
-        table.update(table[key].slot, |table, key| self.excuse(key, table));
+        table.update(table[key].slot, |table, key| self.clear_due(key, table));
     }
 
     /// Up to `f` shares can fit a bad report, and their holders need to hear from the others that it is bad.

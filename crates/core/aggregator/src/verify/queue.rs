@@ -11,7 +11,7 @@
 //! Waiting saves work, and after the cutoff the totals are waiting. From then on the line only orders the work.
 
 use super::OWNER;
-use super::line::{Lines, Standing};
+use super::order::{ProofOrder, Rank};
 use crate::params::{ECHO_MS_MAX, JOB_REPORTS, SLACK_MS_MAX, SLACK_PARTS};
 use crate::{Key, Table, Tuning, Uptime, Verification};
 use gridsum_protocol::lane::Slot;
@@ -20,12 +20,12 @@ use std::collections::VecDeque;
 
 pub(super) struct VerificationQueue {
     threshold: Threshold,
-    lines: Lines,
+    order: ProofOrder,
     /// Reports whose proofs others have attested. They have one turn, which comes at once.
-    attested: Turns,
+    attested: TieredQueue,
     /// Reports whose proofs may need checking, by how many others go first. The first are this operator's duty.
-    unattested: Turns,
-    pub echo: Echo,
+    unattested: TieredQueue,
+    pub lane_progress: LaneProgress,
 }
 
 /// How far this operator's lane has got, in entries.
@@ -33,7 +33,7 @@ pub(super) struct VerificationQueue {
 /// While its own passes are held up by a full link or a slow disk, its peers' probably are too. To step in for them
 /// would then be work for nothing, just when there is least to spare.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Echo {
+pub(super) struct LaneProgress {
     /// With those that are still to be written.
     pub attested: u32,
     /// What `f + 1` peers say that they have followed. If fewer have ever been heard, there is nobody to wait for.
@@ -44,36 +44,36 @@ impl VerificationQueue {
     pub fn new(threshold: Threshold, me: Operator, interval: Interval) -> Self {
         Self {
             threshold,
-            lines: Lines::new(threshold, me, interval),
-            attested: Turns::new(1),
-            unattested: Turns::new(threshold.size() - threshold.faults()),
-            echo: Echo::default(),
+            order: ProofOrder::new(threshold, me, interval),
+            attested: TieredQueue::new(1),
+            unattested: TieredQueue::new(threshold.size() - threshold.faults()),
+            lane_progress: LaneProgress::default(),
         }
     }
 
-    pub fn standing(&self, slot: Slot) -> Standing {
-        self.lines.standing(slot)
+    pub fn rank(&self, slot: Slot) -> Rank {
+        self.order.rank(slot)
     }
 
     /// Adds a report that was just stored, or that `f + 1` have just passed.
     pub fn push(&mut self, now: Uptime, key: Key, table: &Table) {
-        let turn = if table[key].passes.len() >= self.threshold.witnesses() {
-            &mut self.attested.turns[0]
+        let tier = if table[key].passes.len() >= self.threshold.witnesses() {
+            &mut self.attested.tiers[0]
         } else {
-            let position = usize::from(self.standing(table[key].slot).position);
-            &mut self.unattested.turns[position.saturating_sub(self.threshold.faults())]
+            let position = usize::from(self.rank(table[key].slot).position);
+            &mut self.unattested.tiers[position.saturating_sub(self.threshold.faults())]
         };
-        turn.waiting.push_back((key, now));
+        tier.waiting.push_back((key, now));
         // A meter's second report makes passes of its first unlikely, and more are fetched until one is passed here.
         let rivals = table.keys_of(table[key].slot).filter(|&it| it != key && table.needs_verifying(it));
-        self.unattested.turns[0].waiting.extend(rivals.map(|rival| (rival, now)));
+        self.unattested.tiers[0].waiting.extend(rivals.map(|rival| (rival, now)));
     }
 
     /// Picks the reports for one job, and says whether their proofs are to be checked.
     pub fn take(
         &mut self,
         now: Uptime,
-        patient: bool,
+        may_wait: bool,
         table: &mut Table,
         tuning: &Tuning,
     ) -> Option<(Vec<Key>, bool)> {
@@ -83,25 +83,25 @@ impl VerificationQueue {
                 table.needs_verifying(key) && (table[key].passes.len() < witnesses) == proofs
             }
         };
-        self.attested.advance(now, self.echo, table, wanted(false), tuning);
-        self.unattested.advance(now, self.echo, table, wanted(true), tuning);
+        self.attested.advance(now, self.lane_progress, table, wanted(false), tuning);
+        self.unattested.advance(now, self.lane_progress, table, wanted(true), tuning);
         // Attested reports go first: they are cheap, and two passes from an ack.
         let kinds = [(&mut self.attested, false), (&mut self.unattested, true)];
-        let (turns, proofs) = kinds.into_iter().find(|(turns, _)| turns.has_job(now, patient, tuning))?;
-        Some((turns.take(now, patient, table, wanted(proofs)), proofs))
+        let (tiers, proofs) = kinds.into_iter().find(|(tiers, _)| tiers.has_job(now, may_wait, tuning))?;
+        Some((tiers.take(now, may_wait, table, wanted(proofs)), proofs))
     }
 }
 
 /// Reports that need the same checks, and so can share a job.
-struct Turns {
-    turns: Vec<Turn>,
+struct TieredQueue {
+    tiers: Vec<Tier>,
     /// When the last job started that was not full.
     last_small_job: Option<Uptime>,
 }
 
-impl Turns {
+impl TieredQueue {
     fn new(count: usize) -> Self {
-        Self { turns: (0..count).map(|_| Turn::default()).collect(), last_small_job: None }
+        Self { tiers: (0..count).map(|_| Tier::default()).collect(), last_small_job: None }
     }
 
     /// Works out which reports' turns have come.
@@ -112,55 +112,56 @@ impl Turns {
     fn advance(
         &mut self,
         now: Uptime,
-        echo: Echo,
+        lane_progress: LaneProgress,
         table: &Table,
         wanted: impl Fn(&Table, Key) -> bool,
         tuning: &Tuning,
     ) {
         let mut earlier_done_before = None;
-        for turn in &mut self.turns {
+        for tier in &mut self.tiers {
             match earlier_done_before {
-                Some(before) => turn.follow(before, now, echo, tuning),
-                None => turn.due_before = now + 1,
+                Some(before) => tier.follow(before, now, lane_progress, tuning),
+                None => tier.due_before = now + 1,
             }
-            while turn.waiting.pop_front_if(|(key, _)| !wanted(table, *key)).is_some() {}
-            while turn
-                .in_hand
+            while tier.waiting.pop_front_if(|(key, _)| !wanted(table, *key)).is_some() {}
+            while tier
+                .in_progress
                 .pop_front_if(|(key, _)| table[*key].verification != Verification::Pending)
                 .is_some()
             {}
-            let unfinished = turn.in_hand.front().into_iter().chain(turn.waiting.front());
+            let unfinished = tier.in_progress.front().into_iter().chain(tier.waiting.front());
             earlier_done_before =
-                Some(unfinished.fold(turn.due_before.min(now), |it, &(_, since)| it.min(since)));
+                Some(unfinished.fold(tier.due_before.min(now), |it, &(_, since)| it.min(since)));
         }
     }
 
     /// Whether enough is due for a full job, or it is time for a smaller one.
     ///
     /// Time is cut into periods with one smaller job each, so that both kinds of job share a batch of the lane.
-    fn has_job(&self, now: Uptime, patient: bool, tuning: &Tuning) -> bool {
+    fn has_job(&self, now: Uptime, may_wait: bool, tuning: &Tuning) -> bool {
         let period = |time: Uptime| time.0 / tuning.job_spacing_ms.max(1);
-        let is_spaced = !patient || self.last_small_job.is_none_or(|last| period(last) < period(now));
-        let has_lingered = |turn: &Turn| turn.due(patient) > 0 && turn.waiting[0].1 + tuning.tick_ms <= now;
-        self.turns.iter().map(|turn| turn.due(patient)).sum::<usize>() >= JOB_REPORTS
-            || (is_spaced && self.turns.iter().any(has_lingered))
+        let is_spaced = !may_wait || self.last_small_job.is_none_or(|last| period(last) < period(now));
+        let has_waited_a_tick =
+            |tier: &Tier| tier.due(may_wait) > 0 && tier.waiting[0].1 + tuning.tick_ms <= now;
+        self.tiers.iter().map(|tier| tier.due(may_wait)).sum::<usize>() >= JOB_REPORTS
+            || (is_spaced && self.tiers.iter().any(has_waited_a_tick))
     }
 
     /// Takes a job's reports, earlier turns first.
     fn take(
         &mut self,
         now: Uptime,
-        patient: bool,
+        may_wait: bool,
         table: &mut Table,
         wanted: impl Fn(&Table, Key) -> bool,
     ) -> Vec<Key> {
         let mut keys = Vec::new();
-        for turn in &mut self.turns {
-            let (count, room) = (turn.due(patient), JOB_REPORTS - keys.len());
-            table.prefetch(turn.waiting.iter().take(count.min(room)).map(|(key, _)| key.0));
-            turn.in_hand.extend(turn.waiting.front().filter(|_| count.min(room) > 0));
+        for tier in &mut self.tiers {
+            let (count, room) = (tier.due(may_wait), JOB_REPORTS - keys.len());
+            table.prefetch(tier.waiting.iter().take(count.min(room)).map(|(key, _)| key.0));
+            tier.in_progress.extend(tier.waiting.front().filter(|_| count.min(room) > 0));
             for _ in 0..count {
-                let Some((key, _)) = turn.waiting.pop_front_if(|_| keys.len() < JOB_REPORTS) else { break };
+                let Some((key, _)) = tier.waiting.pop_front_if(|_| keys.len() < JOB_REPORTS) else { break };
                 if wanted(table, key) {
                     table.set_verification(OWNER, key, Verification::Pending);
                     keys.push(key);
@@ -176,11 +177,11 @@ impl Turns {
 
 /// The reports for which the same number of operators are to step in before this one.
 #[derive(Default)]
-struct Turn {
+struct Tier {
     /// Each with when it joined.
     waiting: VecDeque<(Key, Uptime)>,
     /// The first that each job has taken, while that job is out.
-    in_hand: VecDeque<(Key, Uptime)>,
+    in_progress: VecDeque<(Key, Uptime)>,
     /// The turn has come for those that joined before this.
     due_before: Uptime,
     /// The coming values of `due_before`. None stays longer than the patience, the most slack and the wait for an echo.
@@ -195,10 +196,10 @@ struct Step {
     entries: u32,
 }
 
-impl Turn {
+impl Tier {
     /// For how many of the waiting reports the turn has come.
-    fn due(&self, patient: bool) -> usize {
-        if patient {
+    fn due(&self, may_wait: bool) -> usize {
+        if may_wait {
             self.waiting.partition_point(|&(_, since)| since < self.due_before)
         } else {
             self.waiting.len()
@@ -206,15 +207,19 @@ impl Turn {
     }
 
     /// Hears that the turn before has done all that joined before this time.
-    fn follow(&mut self, before: Uptime, now: Uptime, echo: Echo, tuning: &Tuning) {
+    fn follow(&mut self, before: Uptime, now: Uptime, lane_progress: LaneProgress, tuning: &Tuning) {
         let known = self.coming.back().map_or(self.due_before, |step| step.due_before);
         if known < before {
             let at = now + ((now - known) / SLACK_PARTS).min(SLACK_MS_MAX) + tuning.patience_ms;
-            self.coming.push_back(Step { due_before: before, at, entries: echo.attested });
+            self.coming.push_back(Step { due_before: before, at, entries: lane_progress.attested });
         }
         let has_come = |step: &mut Step| {
             step.at
-                + if echo.followed.is_some_and(|followed| followed < step.entries) { ECHO_MS_MAX } else { 0 }
+                + if lane_progress.followed.is_some_and(|followed| followed < step.entries) {
+                    ECHO_MS_MAX
+                } else {
+                    0
+                }
                 <= now
         };
         while let Some(step) = self.coming.pop_front_if(has_come) {
@@ -258,13 +263,13 @@ mod tests {
     fn full_jobs_start_at_once_and_smaller_ones_are_spaced_out_until_the_cutoff() {
         let (mut queue, mut table) = queue_of(0..1, 3);
         let (tuning, mut next_slot) = (Tuning::default(), 1..);
-        let mut job_after = |now, arrivals, patient| {
+        let mut job_after = |now, arrivals, may_wait| {
             for slot in next_slot.by_ref().take(arrivals) {
                 let key = store(&mut table, entry(slot, 1), Origin::Meter);
                 table[key].passes = operators(3);
                 queue.push(Uptime(now), key, &table);
             }
-            queue.take(Uptime(now), patient, &mut table, &tuning).map(|(keys, _)| keys.len())
+            queue.take(Uptime(now), may_wait, &mut table, &tuning).map(|(keys, _)| keys.len())
         };
         assert_eq!([0, 20].map(|now| job_after(now, 0, true)), [None, Some(1)]);
         assert_eq!(job_after(20, JOB_REPORTS - 1, true), None);
@@ -280,7 +285,7 @@ mod tests {
         let (mut queue, mut table) = queue_of([0, 3, 4].into_iter(), 0);
         // The patience is 250 ms, and the slack is an eighth of 820 ms and then of 1,980 ms. Jobs start on a tick.
         assert_eq!(run(&mut queue, &mut table, 800), [(20, vec![0]), (1_180, vec![3]), (2_480, vec![4])]);
-        let coming = queue.unattested.turns.iter().map(|turn| turn.coming.len()).max();
+        let coming = queue.unattested.tiers.iter().map(|tier| tier.coming.len()).max();
         assert!(coming < Some(40), "times that have come are dropped");
     }
 
@@ -288,7 +293,7 @@ mod tests {
     fn patience_lasts_a_while_longer_if_this_operators_own_passes_are_not_getting_through() {
         let [heard, unheard] = [5, 4].map(|followed| {
             let (mut queue, mut table) = queue_of([0, 3].into_iter(), 0);
-            queue.echo = Echo { attested: 5, followed: Some(followed) };
+            queue.lane_progress = LaneProgress { attested: 5, followed: Some(followed) };
             run(&mut queue, &mut table, 100)[1].0
         });
         assert_eq!((heard, unheard), (400, 400 + ECHO_MS_MAX));

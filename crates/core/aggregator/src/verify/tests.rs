@@ -67,7 +67,7 @@ fn of_two_good_reports_from_one_meter_one_is_passed_and_the_pair_is_exposed() {
     rig.run();
     let attested = Body::Attested { passes: vec![entry(0, 1)], fails: Vec::new() };
     assert_eq!([(); 2].map(|()| rig.verifier.next_attestations()), [Some(attested), None]);
-    assert!(matches!(rig.verifier.next_exposure(), Some(Task::Expose(pair)) if pair.len() == 2));
+    assert!(matches!(rig.verifier.next_conflict_proof(), Some(Task::ProveConflict(pair)) if pair.len() == 2));
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn every_conflict_is_counted_once_and_only_the_first_few_become_evidence() {
     rig.run();
     rig.hear_passes(entry(0, 1), 3);
     assert_eq!(rig.cx.counters.conflicts, METERS as u64);
-    assert_eq!(std::iter::from_fn(|| rig.verifier.next_exposure()).count(), CONFLICTS_EXPOSED_MAX);
+    assert_eq!(std::iter::from_fn(|| rig.verifier.next_conflict_proof()).count(), CONFLICTS_EXPOSED_MAX);
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn each_meters_line_has_every_operator_once_and_moves_on_with_the_interval() {
     let position = |operator, interval, slot| {
         let mut cx = context();
         (cx.me, cx.scope.interval) = (Operator(operator), interval);
-        Verifier::new(&cx).standing(slot).position
+        Verifier::new(&cx).rank(slot).position
     };
     assert_eq!([1, 2, 3, 4, 5, 6, 7].map(|operator| position(operator, 0, 2)), [2, 3, 4, 5, 6, 0, 1]);
     assert_eq!([1, 6, 8].map(|interval| position(2, interval, 0)), [2, 0, 2]);

@@ -47,7 +47,7 @@ pub struct Node {
     pub answers: BTreeMap<ReportId, Answer>,
     pub totals: Option<Publication>,
     pub evidence: Vec<Evidence>,
-    pub deposed: Vec<u8>,
+    pub refused_leaders: Vec<u8>,
     /// How far its clock is behind.
     pub slow_ms: u64,
     /// How long reports lie in its sockets.
@@ -98,7 +98,7 @@ impl Bench {
                 spool,
                 answers,
                 evidence,
-                deposed: Vec::new(),
+                refused_leaders: Vec::new(),
                 slow_ms: 0,
                 unread_ms: 0,
                 totals: None,
@@ -283,7 +283,7 @@ impl Bench {
                     Action::StartEngine => node.voting = true,
                     Action::Propose(digest) => self.proposal = Some(digest),
                     Action::Approve(_) => node.approved = true,
-                    Action::Depose(peer) => node.deposed.push(peer.operator.0),
+                    Action::RefuseLeader(peer) => node.refused_leaders.push(peer.operator.0),
                     Action::Publish(totals) => node.totals = Some(totals),
                     Action::Accuse(evidence) => node.evidence.push(evidence),
                     Action::Announce(..) => unreachable!("it was worded above"),

@@ -165,12 +165,12 @@ fn a_lane_that_was_cut_off_for_another_offence_is_still_convicted_of_its_fork() 
 fn only_an_operator_that_is_caught_cheating_is_deposed() {
     let mut silent = bench(50);
     silent.finish();
-    assert!(silent.nodes.iter().all(|node| node.deposed.is_empty()));
+    assert!(silent.nodes.iter().all(|node| node.refused_leaders.is_empty()));
 
     let mut forked = bench(50);
     (1..=2).for_each(|to| hand(&mut forked, to, [phantoms(&[0], to)]));
     forked.finish();
-    assert!((1..=6).all(|operator| forked.node(operator).deposed == [LIAR]));
+    assert!((1..=6).all(|operator| forked.node(operator).refused_leaders == [LIAR]));
 }
 
 #[test]

@@ -45,7 +45,7 @@ fn an_operator_that_lost_the_only_copy_of_a_report_says_so_and_the_interval_clos
     assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
     assert_eq!(bench.counters(1).declared_lost, 1, "the other 50 were fetched again");
     assert_eq!(bench.poll(&sole, 2), Answer::Verdict(Verdict::Late));
-    assert!(bench.nodes.iter().all(|node| node.evidence.is_empty() && node.deposed.is_empty()));
+    assert!(bench.nodes.iter().all(|node| node.evidence.is_empty() && node.refused_leaders.is_empty()));
 }
 
 #[test]

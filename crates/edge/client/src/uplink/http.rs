@@ -18,9 +18,9 @@ use std::time::Duration;
 const RESPONSE_BYTES_MAX: usize = 8192;
 
 /// A request on its way. The error says why it brought no reply.
-pub(super) type Call = BoxFuture<'static, Result<Reply, String>>;
+pub(super) type HttpCall = BoxFuture<'static, Result<HttpReply, String>>;
 
-pub(super) enum Reply {
+pub(super) enum HttpReply {
     Response(Response),
     /// All of it, encoded. It is empty if the server knows of none.
     Handover(Vec<u8>),
@@ -29,7 +29,7 @@ pub(super) enum Reply {
 }
 
 /// Asks the gateway or the office at `url` what the request asks.
-pub(super) fn call(url: &str, request: &Request, access: &Access) -> Call {
+pub(super) fn call(url: &str, request: &Request, access: &Access) -> HttpCall {
     let (url, request, access) = (url.to_owned(), request.clone(), access.anonymous());
     Box::pin(async move {
         match request {
@@ -37,23 +37,23 @@ pub(super) fn call(url: &str, request: &Request, access: &Access) -> Call {
             Request::Handover(wanted) => handover(&url, &access, wanted.epoch).await,
             Request::Billing(request) => {
                 let response = OfficeLink::new(&url, Transport::Http, &access)?.ask(&request).await?;
-                Ok(Reply::Response(Response::Billing(response)))
+                Ok(HttpReply::Response(Response::Billing(response)))
             }
             _ => Err("it does not answer datagrams".into()),
         }
     })
 }
 
-async fn relay(url: &str, access: &Access, parcel: Bytes) -> Result<Reply, String> {
+async fn relay(url: &str, access: &Access, parcel: Bytes) -> Result<HttpReply, String> {
     match post(&format!("{url}{RELAY_PATH}"), access, parcel).await.map(|it| wire::decode_versioned(&it)) {
-        Ok(Ok(receipt)) => Ok(Reply::Response(Response::Receipt(receipt))),
-        Ok(Err(error)) => Ok(Reply::Refused(format!("its receipt is {error}"))),
-        Err(LinkError::Status(StatusCode::UNPROCESSABLE_ENTITY, reason)) => Ok(Reply::Refused(reason)),
+        Ok(Ok(receipt)) => Ok(HttpReply::Response(Response::Receipt(receipt))),
+        Ok(Err(error)) => Ok(HttpReply::Refused(format!("its receipt is {error}"))),
+        Err(LinkError::Status(StatusCode::UNPROCESSABLE_ENTITY, reason)) => Ok(HttpReply::Refused(reason)),
         Err(error) => Err(error.to_string()),
     }
 }
 
-async fn handover(url: &str, access: &Access, epoch: u32) -> Result<Reply, String> {
+async fn handover(url: &str, access: &Access, epoch: u32) -> Result<HttpReply, String> {
     let client = access.client().map_err(|error| error.to_string())?;
     let fetch = async {
         let request = client.build()?.get(format!("{url}/v1/epochs/{epoch}"));
@@ -61,8 +61,8 @@ async fn handover(url: &str, access: &Access, epoch: u32) -> Result<Reply, Strin
         Body::open(request, Duration::ZERO, 4 * HANDOVER_BYTES_MAX).await?.json::<Handover>().await
     };
     match fetch.await {
-        Ok(handover) => Ok(Reply::Handover(wire::encode(&handover))),
-        Err(Failure::Absent(_)) => Ok(Reply::Handover(Vec::new())),
+        Ok(handover) => Ok(HttpReply::Handover(wire::encode(&handover))),
+        Err(Failure::Absent(_)) => Ok(HttpReply::Handover(Vec::new())),
         Err(failure) => Err(failure.to_string()),
     }
 }

@@ -21,8 +21,8 @@ use crate::link::LinkError;
 use futures::future::select_all;
 use gridsum_meter::{Address, Device, Error, Meter, Network, Reception, Storage, Transmit};
 use gridsum_protocol::{Interval, UnixMs};
-use route::Means;
-use server::{News, Server};
+use route::Endpoints;
+use server::{DeviceEvent, Server};
 use std::time::Duration;
 
 /// Where a gateway takes a parcel over HTTP.
@@ -61,7 +61,7 @@ impl Uplink {
     /// Checks the URLs. Nothing is opened yet.
     pub fn new(settings: Settings) -> Result<Self, LinkError> {
         let address = |url: &String| {
-            Means::new(url, settings.transport)?;
+            Endpoints::new(url, settings.transport)?;
             Address::from_url(url).ok_or_else(|| LinkError::Url(url.clone()))
         };
         let network = Network {
@@ -87,16 +87,16 @@ impl Uplink {
         now: impl Fn() -> UnixMs,
     ) -> Result<(), Error> {
         for index in 0..self.servers.len() {
-            while let Some(news) = self.servers[index].poll_news(now()) {
-                match news {
-                    News::Datagram(datagram) => drop(device.handle_datagram(now(), &datagram)?),
-                    News::Answer(datagram) => {
+            while let Some(event) = self.servers[index].poll_event(now()) {
+                match event {
+                    DeviceEvent::Datagram(datagram) => drop(device.handle_datagram(now(), &datagram)?),
+                    DeviceEvent::Answer(datagram) => {
                         if device.handle_datagram(now(), &datagram)? == Reception::Believed {
                             self.servers[index].answered(&datagram);
                         }
                     }
-                    News::Unreachable => device.handle_unreachable(&self.servers[index].address),
-                    News::NoRelay => device.pass_over_relay(&self.servers[index].address),
+                    DeviceEvent::Unreachable => device.handle_unreachable(&self.servers[index].address),
+                    DeviceEvent::NoRelay => device.pass_over_relay(&self.servers[index].address),
                 }
             }
         }
@@ -156,12 +156,13 @@ impl Uplink {
         });
         let mut known = gateways.chain(office).chain(workers);
         let found = known.find(|(url, ..)| Address::from_url(url).as_ref() == Some(&address));
-        let Some((Ok(means), name)) = found.map(|(url, name, transport)| (Means::new(url, transport), name))
+        let Some((Ok(endpoints), name)) =
+            found.map(|(url, name, transport)| (Endpoints::new(url, transport), name))
         else {
             return Err(address);
         };
         let index = self.servers.len();
-        self.servers.push(Server::open(address, name, means));
+        self.servers.push(Server::open(address, name, endpoints));
         Ok(&mut self.servers[index])
     }
 }

@@ -1,7 +1,7 @@
 //! A link to the utility's office, for one request at a time or for a gateway's batches.
 
-use super::port::Port;
-use super::route::{Means, Transport};
+use super::port::UdpPort;
+use super::route::{Endpoints, Transport};
 use crate::access::Access;
 use crate::reader::body::Body;
 use gridsum_protocol::billing::{Request, Response, batch};
@@ -23,7 +23,7 @@ pub struct OfficeLink {
 impl OfficeLink {
     /// Checks the URL. No token is shown.
     pub fn new(url: &str, transport: Transport, access: &Access) -> Result<Self, String> {
-        let Means { udp, http } = Means::new(url, transport).map_err(|error| error.to_string())?;
+        let Endpoints { udp, http } = Endpoints::new(url, transport).map_err(|error| error.to_string())?;
         let client = access.anonymous().client().map_err(|error| error.to_string())?;
         let client = client.build().map_err(|error| error.to_string())?;
         Ok(Self { url: url.into(), udp, http: http.map(|base| (client, base + batch::PATH)) })
@@ -57,7 +57,7 @@ impl OfficeLink {
 }
 
 async fn ask_by_datagram(authority: &str, request: &Request) -> Result<Response, String> {
-    let (mut port, token) = (Port::open(authority.into()), rand::random::<[u8; 8]>());
+    let (mut port, token) = (UdpPort::open(authority.into()), rand::random::<[u8; 8]>());
     let datagram = coap::request(rand::random(), &token, datagram::Request::billing(request));
     for seconds in TIMEOUTS_S {
         port.send(datagram.clone());

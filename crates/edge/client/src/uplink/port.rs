@@ -16,18 +16,18 @@ const ADDRESSES_MAX: usize = 4;
 const QUEUE_DATAGRAMS: usize = 2;
 
 /// It has a task of its own, so that a name that is slow to resolve holds up no other server.
-pub(super) struct Port {
+pub(super) struct UdpPort {
     outgoing: mpsc::Sender<Vec<u8>>,
     incoming: mpsc::Receiver<io::Result<Vec<u8>>>,
     _task: AbortOnDropHandle<()>,
 }
 
-impl Port {
+impl UdpPort {
     pub fn open(authority: String) -> Self {
         let (outgoing, mut to_send) = mpsc::channel(QUEUE_DATAGRAMS);
         let (received, incoming) = mpsc::channel(QUEUE_DATAGRAMS);
         let task = tokio::spawn(async move {
-            let mut sockets = Sockets { authority, ..Sockets::default() };
+            let mut sockets = ServerSockets { authority, ..ServerSockets::default() };
             loop {
                 let event = tokio::select! {
                     Some(datagram) = to_send.recv() => sockets.send(datagram).await.err().map(Err),
@@ -54,7 +54,7 @@ impl Port {
 
 /// A socket for each address of the server. They take turns until one gets an answer.
 #[derive(Default)]
-struct Sockets {
+struct ServerSockets {
     authority: String,
     sockets: Vec<UdpSocket>,
     turn: usize,
@@ -62,7 +62,7 @@ struct Sockets {
     unanswered: Option<(Vec<u8>, usize)>,
 }
 
-impl Sockets {
+impl ServerSockets {
     async fn send(&mut self, datagram: Vec<u8>) -> io::Result<()> {
         if self.sockets.is_empty() {
             self.sockets = connect_all(&self.authority).await?;
@@ -131,11 +131,11 @@ mod tests {
         let (closed, silent, live) = (bind().await, bind().await, bind().await);
         // A connected socket takes nothing from anyone else, and keeps its port from other tests.
         closed.connect(silent.local_addr().unwrap()).await.unwrap();
-        let mut it = Sockets::default();
+        let mut it = ServerSockets::default();
         for server in [&closed, &silent, &live] {
             it.sockets.push(connect(server.local_addr().unwrap()).await.unwrap());
         }
-        let step = async |it: &mut Sockets| {
+        let step = async |it: &mut ServerSockets| {
             let (index, result) = it.receive().await;
             it.take(index, result).await.map(Result::unwrap)
         };

@@ -1,6 +1,6 @@
 //! Whether a worker can be reached at its URL, by each of the ways that a meter would try.
 
-use super::port::Port;
+use super::port::UdpPort;
 use super::route::split;
 use crate::access::Access;
 use crate::reader::Failure;
@@ -13,26 +13,26 @@ use tokio::time::timeout;
 /// What a probe asks for. Every worker and gateway answers it, to anyone, and no meter ever asks it.
 pub const QUESTION: Wanted = Wanted { epoch: u32::MAX, offset: 0, bytes: 0 };
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const DATAGRAMS: u32 = 5;
 
 /// Sends datagrams to the URL's host and port until one is answered.
 pub async fn by_datagram(url: &str) -> Result<(), String> {
     let (_, authority) = split(url).map_err(|error| error.to_string())?;
-    let (mut port, token) = (Port::open(authority), rand::random::<[u8; 8]>());
+    let (mut port, token) = (UdpPort::open(authority), rand::random::<[u8; 8]>());
     for _ in 0..DATAGRAMS {
         port.send(coap::request(rand::random(), &token, Request::handover(QUESTION)));
-        if let Ok(Some(answer)) = timeout(PATIENCE / DATAGRAMS, port.receive()).await {
+        if let Ok(Some(answer)) = timeout(TIMEOUT / DATAGRAMS, port.receive()).await {
             let answer = coap::read_response(&answer.map_err(|error| error.to_string())?);
             return answer.map(drop).ok_or_else(|| "another program answers there".into());
         }
     }
-    Err(format!("no answer within {} s", PATIENCE.as_secs()))
+    Err(format!("no answer within {} s", TIMEOUT.as_secs()))
 }
 
 /// Asks for `/healthz` on a new connection, so that the certificate is checked afresh. Returns the answer's headers.
 pub async fn by_http(url: &str, access: &Access) -> Result<HeaderMap, String> {
-    let client = access.client().map_err(|error| error.to_string())?.timeout(PATIENCE);
+    let client = access.client().map_err(|error| error.to_string())?.timeout(TIMEOUT);
     let ask = async {
         let response = client.build()?.get(format!("{}/healthz", url.trim_end_matches('/'))).send().await?;
         Ok::<_, reqwest::Error>(response.error_for_status()?.headers().clone())

@@ -3,7 +3,7 @@
 //! Every wait is a share of the time left to the cutoff. A fixed short one would turn a whole fleet to TCP in each busy
 //! burst: just when a connection, which costs a server ten datagrams' work, is least welcome.
 
-use super::http::Call;
+use super::http::HttpCall;
 use gridsum_protocol::coap::Caller;
 use gridsum_protocol::datagram::{HOLD_MS, Request, Subject};
 use gridsum_protocol::{Interval, UnixMs};
@@ -22,12 +22,12 @@ pub(super) struct Query {
     /// Since when datagrams have had no answer. An operator's hint is none.
     pub silent_since: Option<UnixMs>,
     /// Whether the port is closed, or somebody has hinted at a refusal.
-    pub is_turned_away: bool,
+    pub is_refused: bool,
     /// Whether the device has asked again after a silence that was too long.
     pub is_overdue: bool,
     /// Whether the device has asked since the last call began. Calls therefore keep to the device's timers.
-    pub is_asking: bool,
-    pub call: Option<Call>,
+    pub has_new_request: bool,
+    pub call: Option<HttpCall>,
     /// What to tell the user if the report gets no receipt.
     pub trouble: String,
 }
@@ -39,9 +39,9 @@ impl Query {
             caller,
             request,
             silent_since: None,
-            is_turned_away: false,
+            is_refused: false,
             is_overdue: false,
-            is_asking: true,
+            has_new_request: true,
             call: None,
             trouble: "no answer".into(),
         }
@@ -74,7 +74,7 @@ impl Query {
     }
 
     /// Notes that the device has asked. `cutoff` is that of the report, if there is one.
-    pub fn ask(&mut self, now: UnixMs, cutoff: Option<UnixMs>, is_sending: bool, patience_ms: u64) {
+    pub fn note_sent(&mut self, now: UnixMs, cutoff: Option<UnixMs>, is_sending: bool, patience_ms: u64) {
         let since = *self.silent_since.get_or_insert(now);
         let wait_ms = match cutoff {
             Some(cutoff) => silence_ms(cutoff.checked_sub(since)),
@@ -83,7 +83,7 @@ impl Query {
             None => SILENCE_MS_MIN,
         };
         self.is_overdue |= now >= since.saturating_add(wait_ms.min(patience_ms / 2));
-        self.is_asking = true;
+        self.has_new_request = true;
     }
 
     /// Notes that the server answers neither datagrams nor HTTP. When it comes back, datagrams should find it first.
@@ -94,7 +94,7 @@ impl Query {
 
     /// Notes that a datagram has been answered.
     pub fn answered(&mut self) {
-        (self.silent_since, self.is_turned_away, self.is_overdue, self.is_asking) =
+        (self.silent_since, self.is_refused, self.is_overdue, self.has_new_request) =
             (None, false, false, false);
     }
 }
@@ -121,7 +121,7 @@ mod tests {
         let (caller, request) = coap::read_request(&datagram).unwrap();
         let mut query = Query::new(Vec::new(), caller, request);
         let is_overdue = [0, 4_999, 5_000].map(|now| {
-            query.ask(now, Some(60_000), true, 10_000);
+            query.note_sent(now, Some(60_000), true, 10_000);
             query.is_overdue
         });
         assert_eq!(is_overdue, [false, false, true]);

@@ -23,14 +23,14 @@ pub fn coap_url(url: &str) -> Result<String, LinkError> {
 
 /// The means by which one server may be reached. There is at least one.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct Means {
+pub(super) struct Endpoints {
     /// As `host:port`.
     pub udp: Option<String>,
     /// With no slash at its end.
     pub http: Option<String>,
 }
 
-impl Means {
+impl Endpoints {
     pub fn new(url: &str, transport: Transport) -> Result<Self, LinkError> {
         let (is_coap, authority) = split(url)?;
         if is_coap && transport == Transport::Http {
@@ -62,7 +62,7 @@ mod tests {
 
     #[test]
     fn datagrams_go_to_the_host_and_port_of_the_url() {
-        let means = |udp: Option<&str>, http: Option<&str>| Means {
+        let endpoints = |udp: Option<&str>, http: Option<&str>| Endpoints {
             udp: udp.map(Into::into),
             http: http.map(Into::into),
         };
@@ -70,15 +70,17 @@ mod tests {
             (
                 "https://a.example/x/",
                 Transport::Auto,
-                means(Some("a.example:443"), Some("https://a.example/x")),
+                endpoints(Some("a.example:443"), Some("https://a.example/x")),
             ),
-            ("http://[::1]:7300", Transport::Udp, means(Some("[::1]:7300"), None)),
-            ("http://gw", Transport::Http, means(None, Some("http://gw"))),
-            ("coap://gw", Transport::Auto, means(Some("gw:5683"), None)),
+            ("http://[::1]:7300", Transport::Udp, endpoints(Some("[::1]:7300"), None)),
+            ("http://gw", Transport::Http, endpoints(None, Some("http://gw"))),
+            ("coap://gw", Transport::Auto, endpoints(Some("gw:5683"), None)),
         ] {
-            assert_eq!(Means::new(url, transport).unwrap(), expected);
+            assert_eq!(Endpoints::new(url, transport).unwrap(), expected);
         }
-        assert!(Means::new("coap://gw", Transport::Http).is_err());
-        assert!(["gw:7300", "coaps://gw", ""].iter().all(|url| Means::new(url, Transport::Auto).is_err()));
+        assert!(Endpoints::new("coap://gw", Transport::Http).is_err());
+        assert!(
+            ["gw:7300", "coaps://gw", ""].iter().all(|url| Endpoints::new(url, Transport::Auto).is_err())
+        );
     }
 }

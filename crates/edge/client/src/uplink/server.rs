@@ -1,9 +1,9 @@
 //! Both means of reaching one server: datagrams, and for a gateway or an office, HTTP when they fail.
 
-use super::http::{self, Reply};
-use super::port::Port;
+use super::http::{self, HttpReply};
+use super::port::UdpPort;
 use super::query::Query;
-use super::route::Means;
+use super::route::Endpoints;
 use crate::access::Access;
 use futures::future::{OptionFuture, select_all};
 use gridsum_meter::{Address, Device, Storage};
@@ -21,19 +21,19 @@ pub(super) struct Server {
     pub address: Address,
     /// What the user knows it as.
     pub name: String,
-    port: Option<Port>,
+    port: Option<UdpPort>,
     url: Option<String>,
     queries: VecDeque<Query>,
     /// Whether HTTP has worked since a datagram was last answered.
     prefers_http: bool,
     /// What HTTP brought whole, for the device to fetch in pieces.
     handover: Vec<u8>,
-    arrival: Option<Arrival>,
-    news: VecDeque<News>,
+    received: Option<Received>,
+    events: VecDeque<DeviceEvent>,
 }
 
 /// What the device is to be told.
-pub(super) enum News {
+pub(super) enum DeviceEvent {
     Datagram(Vec<u8>),
     /// A datagram that shows that UDP gets through, but only if the device believes it. Anyone on the path can forge one.
     Answer(Vec<u8>),
@@ -42,17 +42,17 @@ pub(super) enum News {
     NoRelay,
 }
 
-enum Arrival {
+enum Received {
     Datagram(io::Result<Vec<u8>>),
     /// With the token of its query.
-    Reply(Vec<u8>, Result<Reply, String>),
+    HttpReply(Vec<u8>, Result<HttpReply, String>),
 }
 
 impl Server {
-    pub fn open(address: Address, name: String, Means { udp, http }: Means) -> Self {
-        let (queries, prefers_http, handover, arrival, news) = Default::default();
-        let port = udp.map(Port::open);
-        Self { address, name, port, url: http, queries, prefers_http, handover, arrival, news }
+    pub fn open(address: Address, name: String, Endpoints { udp, http }: Endpoints) -> Self {
+        let (queries, prefers_http, handover, received, events) = Default::default();
+        let port = udp.map(UdpPort::open);
+        Self { address, name, port, url: http, queries, prefers_http, handover, received, events }
     }
 
     /// Sends a datagram, if UDP is used. [`Self::fall_back`] decides whether it goes by HTTP too.
@@ -65,7 +65,7 @@ impl Server {
     ) {
         if let Some(query) = self.query(&datagram) {
             let cutoff = query.interval().map(|it| device.meter().committee_at(it).schedule().cutoff(it));
-            query.ask(now, cutoff, device.is_sending(), patience_ms);
+            query.note_sent(now, cutoff, device.is_sending(), patience_ms);
         }
         if let Some(port) = &self.port {
             port.send(datagram);
@@ -75,49 +75,50 @@ impl Server {
     /// Starts an HTTP call for each request that datagrams will not do for, if this server takes HTTP.
     pub fn fall_back(&mut self, access: &Access) {
         let Some(url) = &self.url else { return };
-        for query in self.queries.iter_mut().filter(|query| query.is_asking && query.call.is_none()) {
-            if !(self.port.is_none() || self.prefers_http || query.is_overdue || query.is_turned_away) {
+        for query in self.queries.iter_mut().filter(|query| query.has_new_request && query.call.is_none()) {
+            if !(self.port.is_none() || self.prefers_http || query.is_overdue || query.is_refused) {
                 continue;
             }
-            query.is_asking = false;
+            query.has_new_request = false;
             match &query.request {
                 Request::Handover(wanted) if wanted.bytes > 0 && !self.handover.is_empty() => {
-                    self.news
-                        .extend(query.caller.respond(&piece(&self.handover, *wanted)).map(News::Datagram));
+                    self.events.extend(
+                        query.caller.respond(&piece(&self.handover, *wanted)).map(DeviceEvent::Datagram),
+                    );
                 }
                 request => query.call = Some(http::call(url, request, access)),
             }
         }
     }
 
-    /// Waits until [`Self::poll_news`] has work. Nothing is lost if this is dropped.
+    /// Waits until [`Self::poll_event`] has work. Nothing is lost if this is dropped.
     pub async fn ready(&mut self) {
-        if self.arrival.is_some() || !self.news.is_empty() {
+        if self.received.is_some() || !self.events.is_empty() {
             return;
         }
         let calls = self.queries.iter_mut().filter_map(|Query { token, call, .. }| {
             let call = call.as_mut()?;
-            Some(Box::pin(async move { Arrival::Reply(token.clone(), call.await) }))
+            Some(Box::pin(async move { Received::HttpReply(token.clone(), call.await) }))
         });
         let calls = Some(Vec::from_iter(calls)).filter(|calls| !calls.is_empty()).map(select_all);
-        self.arrival = Some(tokio::select! {
-            Some(Some(received)) = OptionFuture::from(self.port.as_mut().map(Port::receive)) => Arrival::Datagram(received),
+        self.received = Some(tokio::select! {
+            Some(Some(received)) = OptionFuture::from(self.port.as_mut().map(UdpPort::receive)) => Received::Datagram(received),
             Some((reply, ..)) = OptionFuture::from(calls) => reply,
             else => std::future::pending().await,
         });
     }
 
-    pub fn poll_news(&mut self, now: UnixMs) -> Option<News> {
-        match self.arrival.take() {
-            Some(Arrival::Datagram(Ok(datagram))) => self.handle_datagram(datagram),
-            Some(Arrival::Datagram(Err(error))) => self.handle_closed_port(&error),
-            Some(Arrival::Reply(token, reply)) => self.handle_reply(now, &token, reply),
+    pub fn poll_event(&mut self, now: UnixMs) -> Option<DeviceEvent> {
+        match self.received.take() {
+            Some(Received::Datagram(Ok(datagram))) => self.handle_datagram(datagram),
+            Some(Received::Datagram(Err(error))) => self.handle_closed_port(&error),
+            Some(Received::HttpReply(token, reply)) => self.handle_reply(now, &token, reply),
             None => {}
         }
-        self.news.pop_front()
+        self.events.pop_front()
     }
 
-    /// Notes that the device has believed a [`News::Answer`], which ends the silence on its query.
+    /// Notes that the device has believed a [`DeviceEvent::Answer`], which ends the silence on its query.
     pub fn answered(&mut self, datagram: &[u8]) {
         if let Some(query) = self.queries.iter_mut().find(|it| coap::token(datagram) == Some(&it.token)) {
             query.answered();
@@ -159,58 +160,62 @@ impl Server {
         {
             query.trouble = trouble(&response);
             match response {
-                Response::Hint { notice, .. } if !notice.is_passing() => {
-                    query.is_turned_away = true;
+                Response::Hint { notice, .. } if !notice.is_transient() => {
+                    query.is_refused = true;
                     // It would end the route, and may be forged. The gateway can say so again by HTTP.
                     if self.url.is_some() && matches!(query.request, Request::Parcel(_)) {
-                        return self.news.push_back(News::Unreachable);
+                        return self.events.push_back(DeviceEvent::Unreachable);
                     }
-                    self.news.extend(query.is_for_relay().then_some(News::NoRelay));
+                    self.events.extend(query.is_for_relay().then_some(DeviceEvent::NoRelay));
                 }
                 Response::Hint { .. } if query.is_for_operator() => {}
-                _ => return self.news.push_back(News::Answer(datagram)),
+                _ => return self.events.push_back(DeviceEvent::Answer(datagram)),
             }
         }
-        self.news.push_back(News::Datagram(datagram));
+        self.events.push_back(DeviceEvent::Datagram(datagram));
     }
 
     fn handle_closed_port(&mut self, error: &io::Error) {
         for query in self.queries.iter_mut().filter(|query| query.silent_since.is_some()) {
-            query.is_turned_away = true;
+            query.is_refused = true;
             if query.trouble == "no answer" {
                 query.trouble = format!("over UDP: {error}");
             }
         }
-        self.news.extend(self.url.is_none().then_some(News::Unreachable));
+        self.events.extend(self.url.is_none().then_some(DeviceEvent::Unreachable));
     }
 
-    fn handle_reply(&mut self, now: UnixMs, token: &[u8], reply: Result<Reply, String>) {
+    fn handle_reply(&mut self, now: UnixMs, token: &[u8], reply: Result<HttpReply, String>) {
         let Some(query) = self.queries.iter_mut().find(|query| query.token == token) else { return };
-        (query.call, query.is_asking, self.prefers_http) = (None, false, reply.is_ok());
+        (query.call, query.has_new_request, self.prefers_http) = (None, false, reply.is_ok());
         let response = match (reply, &query.request) {
-            (Ok(Reply::Handover(whole)), Request::Handover(wanted)) => {
+            (Ok(HttpReply::Handover(whole)), Request::Handover(wanted)) => {
                 self.handover = whole;
                 Some(piece(&self.handover, *wanted))
             }
-            (Ok(Reply::Handover(_)), _) => None,
-            (Ok(Reply::Response(response)), _) => {
+            (Ok(HttpReply::Handover(_)), _) => None,
+            (Ok(HttpReply::Response(response)), _) => {
                 let is_receipt = matches!(response, Response::Receipt(_));
                 query.trouble = if is_receipt { UNVERIFIED.into() } else { trouble(&response) };
                 Some(response)
             }
-            (Ok(Reply::Refused(reason)), _) => {
+            (Ok(HttpReply::Refused(reason)), _) => {
                 query.trouble = reason;
                 None
             }
             (Err(reason), _) => {
                 query.failed(now, reason);
-                return self.news.push_back(News::Unreachable);
+                return self.events.push_back(DeviceEvent::Unreachable);
             }
         };
         // That was a gateway's last word. If it was a good receipt, the device is no longer listening.
         let end = matches!(query.request, Request::Parcel(_)).then(|| refusal(Notice::Malformed));
-        self.news.extend(
-            response.into_iter().chain(end).filter_map(|it| query.caller.respond(&it)).map(News::Datagram),
+        self.events.extend(
+            response
+                .into_iter()
+                .chain(end)
+                .filter_map(|it| query.caller.respond(&it))
+                .map(DeviceEvent::Datagram),
         );
     }
 }

@@ -94,7 +94,7 @@ impl Transmission {
         let is_refused = self
             .via_gateway
             .iter()
-            .any(|(_, it)| it.notice().is_some_and(|it| !it.is_passing()))
+            .any(|(_, it)| it.notice().is_some_and(|it| !it.is_transient()))
             || self.relayed.as_ref().is_some_and(|(_, it)| it.direct().notices().refusals().next().is_some());
         is_refused && !core::mem::replace(&mut self.has_doubted, true)
     }

@@ -312,7 +312,7 @@ impl Direct {
                 // If an honest operator says that there is still time, the meter's clock is ahead.
                 self.is_late &= self.lacking.len() < self.committee.threshold().witnesses();
             }
-            _ if notice.is_passing() => {}
+            _ if notice.is_transient() => {}
             _ => {
                 self.refusers.insert(operator);
                 self.dismiss(operator);

@@ -41,7 +41,7 @@ impl ViaGateway {
 
     /// When the next datagram is due, or `None` if there is an outcome or the gateway has refused the report.
     pub fn poll_timeout(&self) -> Option<UnixMs> {
-        (self.outcome.is_none() && self.notice.is_none_or(Notice::is_passing)).then_some(self.timer.due)
+        (self.outcome.is_none() && self.notice.is_none_or(Notice::is_transient)).then_some(self.timer.due)
     }
 
     /// Takes a datagram from anywhere. Returns whether it was a receipt that verifies, or a hint in answer to a request.

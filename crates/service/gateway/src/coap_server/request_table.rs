@@ -97,7 +97,7 @@ impl RequestTable {
     /// response. Otherwise it will learn from its next poll.
     pub fn handle_notice(&mut self, now: Instant, digest: Hash, notice: Notice) -> Option<Requester> {
         let Waiter { requester, told_to_wait, .. } = self.waiting.remove(&digest)?;
-        if told_to_wait && !notice.is_passing() {
+        if told_to_wait && !notice.is_transient() {
             self.refusals.insert(now, digest, &hint(notice));
         }
         requester.caller.is_owed_response().then_some(requester)

@@ -30,7 +30,7 @@ pub(crate) struct Calendars {
 
 /// What came of a calendar that was taken in.
 #[derive(Debug)]
-pub(crate) struct Taken {
+pub(crate) struct CalendarOutcome {
     pub is_published: bool,
     /// What peers should be told.
     pub news: Option<SignedCalendar>,
@@ -57,11 +57,11 @@ impl Calendars {
         mut signed: SignedCalendar,
         committee: &Committee,
         now: Interval,
-    ) -> Result<Taken, Refusal> {
+    ) -> Result<CalendarOutcome, Refusal> {
         signed.verify_proposal(committee)?;
         let (mut gathering, first) = (self.gathering.lock(), signed.calendar.first);
         if !self.published.lacks(&signed.calendar, committee)? {
-            return Ok(Taken { is_published: true, news: None });
+            return Ok(CalendarOutcome { is_published: true, news: None });
         }
         let earlier = gathering.get(&first).filter(|earlier| earlier.calendar == signed.calendar);
         let is_new = earlier.is_none_or(|earlier| earlier.utility != signed.utility);
@@ -77,13 +77,13 @@ impl Calendars {
         }
         if signed.approvals.len() < quorum {
             gathering.insert(first, signed.clone());
-            return Ok(Taken { is_published: false, news: is_new.then_some(signed) });
+            return Ok(CalendarOutcome { is_published: false, news: is_new.then_some(signed) });
         }
         self.published.keep(signed.clone())?;
         gathering
             .retain(|_, other| other.calendar != signed.calendar && !other.calendar.rivals(&signed.calendar));
         tracing::info!(first_interval = first, "published a calendar");
-        Ok(Taken { is_published: true, news: Some(signed) })
+        Ok(CalendarOutcome { is_published: true, news: Some(signed) })
     }
 
     /// What to tell peers again in one turn: one calendar that lacks signatures, and one that is published.

@@ -140,7 +140,7 @@ impl Town {
         SignedCalendar::propose(compiled.unwrap().calendar, &self.rehearsal.utility)
     }
 
-    fn take(&self, node: &Calendars, signed: &SignedCalendar) -> Result<Taken, Refusal> {
+    fn take(&self, node: &Calendars, signed: &SignedCalendar) -> Result<CalendarOutcome, Refusal> {
         node.take(signed.clone(), &self.committee, 0)
     }
 

@@ -28,9 +28,9 @@ pub(super) struct Examination {
 }
 
 #[derive(Clone)]
-pub(super) struct Application(mpsc::Sender<Signal>);
+pub(super) struct SimplexHooks(mpsc::Sender<Signal>);
 
-impl Application {
+impl SimplexHooks {
     pub fn new() -> (Self, mpsc::Receiver<Signal>) {
         let (sender, receiver) = mpsc::channel(256);
         (Self(sender), receiver)
@@ -43,7 +43,7 @@ fn inherited(context: &Context<Digest, PublicKey>) -> Option<Digest> {
     (!view.is_zero()).then_some(digest)
 }
 
-impl Automaton for Application {
+impl Automaton for SimplexHooks {
     type Context = Context<Digest, PublicKey>;
     type Digest = Digest;
 
@@ -70,10 +70,10 @@ impl Automaton for Application {
     }
 }
 
-impl CertifiableAutomaton for Application {}
+impl CertifiableAutomaton for SimplexHooks {}
 
 /// Rounds pass proposals around themselves.
-impl Relay for Application {
+impl Relay for SimplexHooks {
     type Digest = Digest;
     type PublicKey = PublicKey;
     type Plan = Plan<PublicKey>;
@@ -83,7 +83,7 @@ impl Relay for Application {
     }
 }
 
-impl Reporter for Application {
+impl Reporter for SimplexHooks {
     type Activity = Activity<Scheme, Digest>;
 
     /// A signal that finds no room is no loss, since the next view brings another.

@@ -91,9 +91,9 @@ impl commonware_p2p::Receiver for ChannelReceiver {
 /// Blocks nobody. A peer that lost its disk may vote twice once, and is needed again in the next interval;
 /// what a liar can cost is already bounded by its budget in the inbox.
 #[derive(Clone, Default)]
-pub(super) struct Forgiving(Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>);
+pub(super) struct NeverBlock(Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>);
 
-impl Blocker for Forgiving {
+impl Blocker for NeverBlock {
     type PublicKey = PublicKey;
 
     fn block(&mut self, _: PublicKey) -> Feedback {

@@ -16,9 +16,9 @@ use crate::Runtime;
 use crate::net::links::{link_key, private_key, public_key};
 use crate::net::{DropReason, EngineChannel, Envelope, Outbox};
 use crate::store::{RoundFolder, StoreError, votes};
-use application::{Application, Examination, Signal};
+use application::{Examination, Signal, SimplexHooks};
 use bytes::Bytes;
-use channels::{ChannelSender, Forgiving};
+use channels::{ChannelSender, NeverBlock};
 use clock::ManualClock;
 use commonware_codec::{Decode, Encode};
 use commonware_consensus::Viewable;
@@ -63,7 +63,7 @@ pub(crate) enum EngineCommand {
     Start,
     Propose(ProposalDigest),
     Approve(ProposalDigest),
-    Depose(PublicKey),
+    RefuseLeader(PublicKey),
     CheckCertificate(Bytes),
     Stop,
     Message(PublicKey, EngineChannel, Bytes),
@@ -90,7 +90,7 @@ pub(crate) struct ConsensusEngine<E> {
     early: BTreeMap<PublicKey, VecDeque<(EngineChannel, Bytes)>>,
     proposing: Option<oneshot::Sender<Digest>>,
     examining: Option<Examination>,
-    deposed: BTreeSet<PublicKey>,
+    refused_leaders: BTreeSet<PublicKey>,
 }
 
 struct Instance {
@@ -132,7 +132,7 @@ impl<E: Runtime> ConsensusEngine<E> {
             early,
             proposing: None,
             examining: None,
-            deposed: BTreeSet::new(),
+            refused_leaders: BTreeSet::new(),
         }
     }
 
@@ -199,9 +199,9 @@ impl<E: Runtime> ConsensusEngine<E> {
             EngineCommand::Approve(digest) => {
                 self.examining.take_if(|asked| asked.proposal == digest)?.reply.send(true).ok()?
             }
-            EngineCommand::Depose(leader) => {
-                self.deposed.insert(leader);
-                self.refuse_if_deposed();
+            EngineCommand::RefuseLeader(leader) => {
+                self.refused_leaders.insert(leader);
+                self.reject_if_leader_is_refused();
             }
             EngineCommand::CheckCertificate(certificate) => match self.check(certificate) {
                 None => self.outbox.metrics.note_drop(DropReason::ForgedCertificate),
@@ -224,7 +224,7 @@ impl<E: Runtime> ConsensusEngine<E> {
             }
             Signal::Examine(examination) => {
                 self.examining = Some(examination);
-                self.refuse_if_deposed();
+                self.reject_if_leader_is_refused();
                 self.examining.as_ref().map(|asked| Event::Examine(asked.proposal))
             }
             Signal::Finalized(finalization) => Some(decided(&finalization)),
@@ -247,8 +247,8 @@ impl<E: Runtime> ConsensusEngine<E> {
     }
 
     /// Simplex answers a refusal by voting to end the view at once.
-    fn refuse_if_deposed(&mut self) {
-        if let Some(asked) = self.examining.take_if(|asked| self.deposed.contains(&asked.leader)) {
+    fn reject_if_leader_is_refused(&mut self) {
+        if let Some(asked) = self.examining.take_if(|asked| self.refused_leaders.contains(&asked.leader)) {
             let _ = asked.reply.send(false);
         }
     }
@@ -300,14 +300,14 @@ impl<E: Runtime> ConsensusEngine<E> {
     }
 
     fn start(&mut self) {
-        let (application, signals) = Application::new();
+        let (application, signals) = SimplexHooks::new();
         let config = simplex::Config {
             scheme: self.scheme.clone(),
             // The epoch shifts the order, so each interval has another first leader.
             epoch: Epoch::new(self.scope.interval),
             elector: RoundRobin::<Sha256>::default(),
             floor: Floor::Genesis(Digest(namespace(&self.scope).0)),
-            blocker: Forgiving::default(),
+            blocker: NeverBlock::default(),
             automaton: application.clone(),
             relay: application.clone(),
             reporter: application,

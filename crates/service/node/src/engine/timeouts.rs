@@ -33,11 +33,11 @@ const ABSENCE_GROWTH: u32 = 4;
 /// The timeout of one engine. Its times count from that engine's start.
 pub(super) struct Timeouts {
     faults: usize,
-    peers: BTreeMap<PublicKey, Peer>,
+    peers: BTreeMap<PublicKey, PeerLag>,
 }
 
 #[derive(Default)]
-struct Peer {
+struct PeerLag {
     /// When the newest ping that it has answered was sent. The time since then is its lag: a round trip if it is well,
     /// and growing if it is away.
     answered: Duration,
@@ -50,7 +50,7 @@ struct Peer {
 
 impl Timeouts {
     pub fn new(faults: usize, peers: impl Iterator<Item = PublicKey>) -> Self {
-        let peer = || Peer { absence_needed: FIRST_ABSENCE, ..Peer::default() };
+        let peer = || PeerLag { absence_needed: FIRST_ABSENCE, ..PeerLag::default() };
         Self { faults, peers: peers.map(|key| (key, peer())).collect() }
     }
 

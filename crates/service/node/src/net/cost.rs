@@ -35,7 +35,7 @@ fn relay_cost_us(message: &RelayMessage) -> u64 {
         RelayMessage::Forward(forward) => {
             forward.groups.iter().map(|group| 20 + 2 * group.members.len()).sum()
         }
-        RelayMessage::Taken(_) => 0,
+        RelayMessage::Received(_) => 0,
         RelayMessage::Verdicts(signatures) => 40 * signatures.len(),
     };
     10 + cost as u64

@@ -61,7 +61,7 @@ fn largest_of_relay(kind: RelayMessage) -> Vec<RelayMessage> {
         RelayMessage::Verdicts(_) => {
             RelayMessage::Verdicts(vec![wire::take(&mut &[0; 256][..]).unwrap(); SIGNATURES_MAX])
         }
-        fixed @ RelayMessage::Taken(_) => fixed,
+        fixed @ RelayMessage::Received(_) => fixed,
     }]
 }
 

@@ -5,7 +5,7 @@
 //! moved or cannot be reached at its address.
 
 use super::Transport;
-use super::screen::{Familiar, HANDSHAKES_MAX};
+use super::screen::{HANDSHAKES_MAX, KnownAddresses};
 use crate::Runtime;
 use crate::runtime::Context;
 use anyhow::Context as _;
@@ -51,7 +51,7 @@ pub struct Links<E> {
     /// Counts the sets of peers that the directory has been given.
     editions: u64,
     me: ed25519::PublicKey,
-    familiar: Familiar,
+    known_addresses: KnownAddresses,
     peers: Vec<(ed25519::PublicKey, Address)>,
     /// Whether peers with lower keys are being dialled too, and when that changes.
     dialling_all: bool,
@@ -66,7 +66,7 @@ impl Links<Context> {
             std::net::TcpListener::bind(listen)
                 .with_context(|| format!("cannot listen for peers on {listen}; change peer_listen"))?,
         );
-        Ok(Self { familiar: context.familiar(), ..Self::new(context, key, listen) })
+        Ok(Self { known_addresses: context.known_addresses(), ..Self::new(context, key, listen) })
     }
 }
 
@@ -112,7 +112,7 @@ impl<E: Runtime + Network + Resolver> Links<E> {
             directory,
             editions: 0,
             me,
-            familiar: Familiar::default(),
+            known_addresses: KnownAddresses::default(),
             peers: Vec::new(),
             dialling_all: false,
             next_turn: Box::pin(clock.sleep(ONE_DIALS)),
@@ -124,7 +124,7 @@ impl<E: Runtime + Network + Resolver> Links<E> {
     pub fn admit<'a>(&mut self, peers: impl Iterator<Item = (&'a PublicKey, &'a String)>) {
         let entry = |(key, address): (_, &String)| {
             if let Ok(socket) = address.parse::<SocketAddr>() {
-                self.familiar.set(address, &[socket.ip()]);
+                self.known_addresses.set(address, &[socket.ip()]);
             }
             let parsed = parse_address(address).or_else(|| {
                 tracing::error!(address, "a peer's address is not host:port, so it will have to dial us");

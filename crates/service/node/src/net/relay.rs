@@ -18,7 +18,7 @@ pub enum RelayMessage {
     /// From the relay.
     Forward(Forward),
     /// Says that the forward with this number has been read, which makes room in the relay's window.
-    Taken(u64),
+    Received(u64),
     /// Verdicts on groups that the relay has forwarded.
     Verdicts(Vec<GroupSignature>),
 }
@@ -26,7 +26,7 @@ pub enum RelayMessage {
 /// Reports of one interval, and questions about them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Forward {
-    /// Comes back in [`RelayMessage::Taken`]. It rises with each forward to one peer.
+    /// Comes back in [`RelayMessage::Received`]. It rises with each forward to one peer.
     pub number: u64,
     /// The interval.
     pub interval: Interval,

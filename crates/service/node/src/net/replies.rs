@@ -34,11 +34,11 @@ const BURST_TICKS: usize = TICKS_PER_S / 2;
 pub(crate) struct ReplyPacer {
     transport: Arc<dyn Transport>,
     metrics: Arc<Metrics>,
-    state: Mutex<State>,
+    state: Mutex<PacerState>,
     has_accounts: Notify,
 }
 
-struct State {
+struct PacerState {
     share_bytes_per_s: usize,
     /// By peer and urgency. One that has paid for all that it was sent has none.
     accounts: BTreeMap<(PublicKey, bool), Account>,
@@ -54,7 +54,7 @@ struct Account {
 
 impl ReplyPacer {
     pub fn new(transport: Arc<dyn Transport>, metrics: Arc<Metrics>) -> Self {
-        let state = State { share_bytes_per_s: SHARE_BYTES_PER_S_MIN, accounts: BTreeMap::new() };
+        let state = PacerState { share_bytes_per_s: SHARE_BYTES_PER_S_MIN, accounts: BTreeMap::new() };
         Self { transport, metrics, state: Mutex::new(state), has_accounts: Notify::new() }
     }
 
@@ -95,7 +95,7 @@ impl ReplyPacer {
     }
 
     fn tick(&self) {
-        let State { share_bytes_per_s, accounts } = &mut *self.state.lock();
+        let PacerState { share_bytes_per_s, accounts } = &mut *self.state.lock();
         accounts.retain(|&(to, urgent), account| {
             let tick_bytes = tick_bytes(*share_bytes_per_s, urgent);
             account.debt_bytes = account.debt_bytes.saturating_sub(tick_bytes);

@@ -16,33 +16,33 @@ use std::time::{Duration, Instant};
 /// How many handshakes may be under way. Each is an open file, for 5 s at most.
 pub(crate) const HANDSHAKES_MAX: u32 = 2048;
 /// So unfamiliar addresses hold a quarter of those places at most.
-const UNFAMILIAR_PER_S: u32 = HANDSHAKES_MAX / 4 / 6;
+const STRANGER_CALLS_PER_S: u32 = HANDSHAKES_MAX / 4 / 6;
 /// So three liars hold little more than a third.
-const FAMILIAR_PER_S: u32 = 40;
+const PEER_CALLS_PER_S: u32 = 40;
 /// How many of a name's addresses are remembered.
 const ADDRESSES_PER_PEER_MAX: usize = 16;
 
 /// The addresses of peers, by what their committee file says: a name, or the address itself.
 #[derive(Clone, Default)]
-pub(crate) struct Familiar(Arc<Mutex<BTreeMap<String, Peer>>>);
+pub(crate) struct KnownAddresses(Arc<Mutex<BTreeMap<String, KnownPeer>>>);
 
 #[derive(Default)]
-struct Peer {
+struct KnownPeer {
     addresses: Vec<IpAddr>,
-    calls: Calls,
+    calls: CallCounter,
 }
 
 /// When the current second began, and how many callers it has let through.
 #[derive(Default)]
-struct Calls(Option<(Instant, u32)>);
+struct CallCounter(Option<(Instant, u32)>);
 
 pub(crate) struct Screen {
     inner: Unscreened,
-    familiar: Familiar,
-    unfamiliar: Calls,
+    known_addresses: KnownAddresses,
+    stranger_calls: CallCounter,
 }
 
-impl Familiar {
+impl KnownAddresses {
     /// Replaces what was known of this peer, and of no other.
     pub fn set(&self, peer: &str, addresses: &[IpAddr]) {
         let addresses = addresses.iter().take(ADDRESSES_PER_PEER_MAX).map(IpAddr::to_canonical).collect();
@@ -50,14 +50,14 @@ impl Familiar {
     }
 
     fn admit(&self, now: Instant, caller: IpAddr) -> bool {
-        let admits = |peer: &mut Peer| {
-            peer.addresses.contains(&caller.to_canonical()) && peer.calls.admit(now, FAMILIAR_PER_S)
+        let admits = |peer: &mut KnownPeer| {
+            peer.addresses.contains(&caller.to_canonical()) && peer.calls.admit(now, PEER_CALLS_PER_S)
         };
         self.0.lock().values_mut().any(admits)
     }
 }
 
-impl Calls {
+impl CallCounter {
     fn admit(&mut self, now: Instant, per_s: u32) -> bool {
         self.0.take_if(|(began, _)| now.duration_since(*began) >= Duration::from_secs(1));
         let (_, calls) = self.0.get_or_insert((now, 0));
@@ -67,8 +67,8 @@ impl Calls {
 }
 
 impl Screen {
-    pub fn new(inner: Unscreened, familiar: Familiar) -> Self {
-        Self { inner, familiar, unfamiliar: Calls::default() }
+    pub fn new(inner: Unscreened, known_addresses: KnownAddresses) -> Self {
+        Self { inner, known_addresses, stranger_calls: CallCounter::default() }
     }
 }
 
@@ -79,7 +79,9 @@ impl Listener for Screen {
     async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, Self::Stream), Error> {
         loop {
             let (connection, now) = (self.inner.accept().await?, Instant::now());
-            if self.familiar.admit(now, connection.0.ip()) || self.unfamiliar.admit(now, UNFAMILIAR_PER_S) {
+            if self.known_addresses.admit(now, connection.0.ip())
+                || self.stranger_calls.admit(now, STRANGER_CALLS_PER_S)
+            {
                 return Ok(connection);
             }
         }
@@ -98,15 +100,16 @@ mod tests {
 
     #[test]
     fn a_liar_whose_name_has_many_addresses_gets_one_peers_calls_and_pushes_nobody_out() {
-        let (familiar, now, honest) = (Familiar::default(), Instant::now(), IpAddr::from([10, 0, 0, 1]));
-        familiar.set("honest.example", &[honest]);
+        let (known_addresses, now, honest) =
+            (KnownAddresses::default(), Instant::now(), IpAddr::from([10, 0, 0, 1]));
+        known_addresses.set("honest.example", &[honest]);
         let is_admitted = |host: &u32| {
             let address = IpAddr::from(host.to_be_bytes());
-            familiar.set("liar.example", &[address, honest]);
-            familiar.admit(now, address)
+            known_addresses.set("liar.example", &[address, honest]);
+            known_addresses.admit(now, address)
         };
-        assert_eq!((0..2_000).filter(is_admitted).count(), FAMILIAR_PER_S as usize);
-        assert!(familiar.admit(now, honest));
+        assert_eq!((0..2_000).filter(is_admitted).count(), PEER_CALLS_PER_S as usize);
+        assert!(known_addresses.admit(now, honest));
     }
 
     #[test]
@@ -138,7 +141,9 @@ mod tests {
                     }
                 };
                 let (_, (strangers, _)) = tokio::join!(call, answer);
-                assert!((1..=UNFAMILIAR_PER_S * (began.elapsed().as_secs() as u32 + 2)).contains(&strangers));
+                assert!(
+                    (1..=STRANGER_CALLS_PER_S * (began.elapsed().as_secs() as u32 + 2)).contains(&strangers)
+                );
             },
         );
     }

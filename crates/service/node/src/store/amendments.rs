@@ -17,7 +17,7 @@ pub(crate) struct AmendmentStore<E> {
     adoptions: IntervalStore<E>,
     /// In order of arrival.
     waiting: IntervalStore<E>,
-    /// By [`Kept::name`].
+    /// By [`PendingRecord::name`].
     files: BTreeMap<Hash, u64>,
     /// One file, which spares a start from reading all totals since the last adoption.
     bookmark: IntervalStore<E>,
@@ -49,10 +49,10 @@ impl<E: Runtime> AmendmentStore<E> {
     }
 
     /// What was waiting, oldest first.
-    pub async fn waiting(&mut self) -> Result<Vec<Kept>, StoreError> {
+    pub async fn waiting(&mut self) -> Result<Vec<PendingRecord>, StoreError> {
         let mut waiting = Vec::new();
         for file in self.waiting.index(Clone::clone) {
-            if let Some(kept) = self.waiting.get::<Kept>(file).await? {
+            if let Some(kept) = self.waiting.get::<PendingRecord>(file).await? {
                 self.files.insert(kept.name(), file);
                 waiting.push(kept);
             }
@@ -60,7 +60,7 @@ impl<E: Runtime> AmendmentStore<E> {
         Ok(waiting)
     }
 
-    pub async fn add(&mut self, kept: &Kept) -> Result<(), StoreError> {
+    pub async fn add(&mut self, kept: &PendingRecord) -> Result<(), StoreError> {
         if !self.files.contains_key(&kept.name()) {
             let file = self.waiting.index(|files| files.last().map_or(0, |last| last + 1));
             self.waiting.put(file, kept).await?;
@@ -89,13 +89,13 @@ impl<E: Runtime> AmendmentStore<E> {
 
 /// One thing that waits. Each has a file of its own, so that no write can tear what a signature or a vote rests on.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Kept {
+pub(crate) enum PendingRecord {
     Amendment(Arc<Amendment>),
     Application(Application),
     Certificate(Certificate),
 }
 
-impl Kept {
+impl PendingRecord {
     pub fn name_of_certificate(certificate: &Certificate) -> Hash {
         wire::digest("gridsum/1 kept certificate", &certificate.motion)
     }

@@ -17,7 +17,7 @@ mod reports;
 pub(crate) mod votes;
 mod wal;
 
-pub(crate) use amendments::{AmendmentStore, Kept};
+pub(crate) use amendments::{AmendmentStore, PendingRecord};
 pub use archive::Archive;
 pub use gridsum_public::Held;
 pub(crate) use lists::list_path;

@@ -18,11 +18,11 @@ const READS_AT_ONCE: usize = 24;
 pub(crate) struct ReportLog<E: Runtime> {
     /// `None` once a write has failed.
     glob: RwLock<Option<Glob<E, Bytes>>>,
-    chunks: Mutex<BTreeMap<ChunkId, Whereabouts>>,
+    chunks: Mutex<BTreeMap<ChunkId, ChunkPlace>>,
 }
 
 #[derive(Clone)]
-enum Whereabouts {
+enum ChunkPlace {
     /// On its way to the disk.
     Memory(Chunk),
     Disk(Extent),
@@ -57,7 +57,7 @@ impl<E: Runtime> ReportLog<E> {
 
     /// Lets jobs read a chunk before it is written.
     pub fn stage(&self, id: ChunkId, chunk: Chunk) {
-        self.chunks.lock().insert(id, Whereabouts::Memory(chunk));
+        self.chunks.lock().insert(id, ChunkPlace::Memory(chunk));
     }
 
     /// Whether a write has failed, after which nothing can be read.
@@ -67,13 +67,13 @@ impl<E: Runtime> ReportLog<E> {
 
     /// Notes where a chunk is on disk.
     pub fn locate(&self, id: ChunkId, extent: Extent) {
-        self.chunks.lock().insert(id, Whereabouts::Disk(extent));
+        self.chunks.lock().insert(id, ChunkPlace::Disk(extent));
     }
 
     pub fn extent(&self, id: ChunkId) -> Option<Extent> {
         match self.chunks.lock().get(&id)? {
-            Whereabouts::Disk(extent) => Some(*extent),
-            Whereabouts::Memory(_) => None,
+            ChunkPlace::Disk(extent) => Some(*extent),
+            ChunkPlace::Memory(_) => None,
         }
     }
 
@@ -119,11 +119,11 @@ impl<E: Runtime> ReportLog<E> {
     }
 
     async fn read_one(&self, id: ChunkId) -> Result<Option<Chunk>, StoreError> {
-        let whereabouts = self.chunks.lock().get(&id).cloned();
-        match whereabouts {
+        let place = self.chunks.lock().get(&id).cloned();
+        match place {
             None => Ok(None),
-            Some(Whereabouts::Memory(chunk)) => Ok(Some(chunk)),
-            Some(Whereabouts::Disk(extent)) => self.read_extent(extent).await,
+            Some(ChunkPlace::Memory(chunk)) => Ok(Some(chunk)),
+            Some(ChunkPlace::Disk(extent)) => self.read_extent(extent).await,
         }
     }
 }

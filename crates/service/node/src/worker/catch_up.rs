@@ -4,9 +4,9 @@
 //! missed an interval never needs its shares.
 
 use super::clock::{MonotonicMs, PeerClock};
-use super::contacts::Contact;
+use super::heartbeats::Heartbeat;
 use super::partial_totals::{PartialTotals, TOTALS_WINDOW};
-use super::{Contacts, Membership, Services};
+use super::{Heartbeats, Membership, Services};
 use crate::Runtime;
 use crate::net::{ArchiveMessage, DropReason, Envelope, HOLDINGS_MAX, PIECE_ENTRIES, TotalsPiece};
 use crate::store::Held;
@@ -33,14 +33,14 @@ const COMPLAINT_MS: u64 = 60_000;
 pub(super) struct CatchUp<E: Runtime> {
     services: Arc<Services<E>>,
     membership: Membership,
-    contacts: Contacts,
-    /// What `contacts` shows.
-    heard: watch::Sender<BTreeMap<PublicKey, Contact>>,
+    heartbeats: Heartbeats,
+    /// What `heartbeats` shows.
+    heard: watch::Sender<BTreeMap<PublicKey, Heartbeat>>,
     /// Who has been asked for which totals: when, and for which piece.
     asked: BTreeMap<(Interval, PublicKey), (MonotonicMs, u32)>,
     partial: PartialTotals,
     /// Published intervals without a list, and when to ask for it next.
-    listless: BTreeMap<Interval, MonotonicMs>,
+    missing_lists: BTreeMap<Interval, MonotonicMs>,
     download: Option<ListDownload>,
     /// Counts downloads, so that each tries another peer.
     attempts: usize,
@@ -59,18 +59,18 @@ impl<E: Runtime> CatchUp<E> {
     pub fn new(
         services: Arc<Services<E>>,
         membership: Membership,
-        contacts: Contacts,
-        heard: watch::Sender<BTreeMap<PublicKey, Contact>>,
+        heartbeats: Heartbeats,
+        heard: watch::Sender<BTreeMap<PublicKey, Heartbeat>>,
     ) -> Self {
-        let (asked, partial, listless, download, attempts, complained_ms) = Default::default();
+        let (asked, partial, missing_lists, download, attempts, complained_ms) = Default::default();
         Self {
             services,
             membership,
-            contacts,
+            heartbeats,
             heard,
             asked,
             partial,
-            listless,
+            missing_lists,
             download,
             attempts,
             complained_ms,
@@ -117,7 +117,7 @@ impl<E: Runtime> CatchUp<E> {
         if self.complained_ms.is_some_and(|last| now.abs_diff(last) < COMPLAINT_MS) {
             return;
         }
-        for mismatch in self.contacts.mismatches(below, now) {
+        for mismatch in self.heartbeats.mismatches(below, now) {
             self.complained_ms = Some(now);
             tracing::error!("{mismatch}");
         }
@@ -129,8 +129,8 @@ impl<E: Runtime> CatchUp<E> {
                 let held = Held { below, others: others.into_iter().take(HOLDINGS_MAX).collect() };
                 self.ask_for_totals(from, &held);
                 let clock = PeerClock { wall_ms: now_ms, trusted_ms };
-                let contact = Contact { heard_ms: self.services.monotonic_ms(), clock, held, committee };
-                self.heard.send_modify(|heard| drop(heard.insert(from, contact)));
+                let heartbeat = Heartbeat { heard_ms: self.services.monotonic_ms(), clock, held, committee };
+                self.heard.send_modify(|heard| drop(heard.insert(from, heartbeat)));
             }
             // The router serves requests itself.
             ArchiveMessage::WantTotals { .. } | ArchiveMessage::WantList { .. } => {
@@ -218,24 +218,26 @@ impl<E: Runtime> CatchUp<E> {
         let held = services.archive.held().borrow().clone();
         let kept = (services.archive.lists_floor(&services.retention)..held.below).chain(held.others);
         let served = |interval| membership.place_in(&membership.committee_at(interval)).is_some();
-        let due = |interval| (interval, self.listless.get(&interval).copied().unwrap_or(now + OWN_LIST_MS));
-        self.listless = kept
+        let due =
+            |interval| (interval, self.missing_lists.get(&interval).copied().unwrap_or(now + OWN_LIST_MS));
+        self.missing_lists = kept
             .filter(|interval| !services.archive.has_list(*interval) && served(*interval))
             .map(due)
             .collect();
         // A list that cannot be written stays in memory.
         let can_store = services.archive_alarm.failure().is_none();
         let next = self
-            .listless
+            .missing_lists
             .iter_mut()
             .filter(|(_, due)| **due <= now)
             .min_by_key(|(interval, due)| (**due, !**interval));
         let Some((&interval, due)) = next.filter(|_| self.download.is_none() && can_store) else { return };
         *due = now + RETRY_MS;
 
-        let mut holders = self.contacts.recent(interval, now);
-        holders
-            .retain(|(peer, _, contact)| peer.slice == membership.slice() && contact.held.contains(interval));
+        let mut holders = self.heartbeats.recent(interval, now);
+        holders.retain(|(peer, _, heartbeat)| {
+            peer.slice == membership.slice() && heartbeat.held.contains(interval)
+        });
         self.attempts += 1;
         let holder = self.attempts.checked_rem(holders.len()).map(|index| holders[index].1);
         if let (Some(from), Some(totals)) = (holder, services.archive.totals(interval).await) {

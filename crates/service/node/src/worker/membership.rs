@@ -22,7 +22,7 @@ pub struct WorkerIdentity {
     pub key: SigningKey,
     /// Its number among its operator's workers.
     pub slice: Slice,
-    /// Its seat under the first roster. Other seats come through [`super::Seating::take_seat`].
+    /// Its seat under the first roster. Other seats come through [`super::MembershipWriter::take_seat`].
     pub seat: Option<Arc<Seat>>,
 }
 
@@ -78,24 +78,26 @@ pub(super) struct Grounds {
 pub(super) type Peers = BTreeMap<PublicKey, String>;
 
 /// The means to change a [`Membership`], to be shared out.
-pub(super) struct Owners {
+pub(super) struct MembershipSenders {
     /// These two are for `reconfiguration`.
     pub configuration: watch::Sender<Configuration>,
     pub peers: watch::Sender<Peers>,
     /// For the `supervisor`.
     pub oldest_live: watch::Sender<Interval>,
-    /// These three are for [`super::Seating`].
+    /// These three are for [`super::MembershipWriter`].
     pub seats: watch::Sender<BTreeMap<Interval, Arc<Seat>>>,
     pub approved: watch::Sender<Vec<Arc<Committee>>>,
     pub grounds: watch::Sender<Grounds>,
 }
 
 impl Membership {
-    pub(super) fn new(WorkerIdentity { first, outgoing, key, slice, .. }: &WorkerIdentity) -> (Self, Owners) {
+    pub(super) fn new(
+        WorkerIdentity { first, outgoing, key, slice, .. }: &WorkerIdentity,
+    ) -> (Self, MembershipSenders) {
         let history = Arc::new(History::new(first.clone()));
         let configuration = watch::Sender::new(Configuration { history, settled: 0 });
         let (peers, oldest_live, seats, approved, grounds) = Default::default();
-        let owners = Owners { configuration, peers, oldest_live, seats, approved, grounds };
+        let owners = MembershipSenders { configuration, peers, oldest_live, seats, approved, grounds };
         let membership = Self {
             key: Arc::new(key.clone()),
             slice: *slice,
@@ -236,7 +238,7 @@ impl Membership {
     }
 
     /// The committee that this worker serves in at an interval, or else the next that it will.
-    pub(crate) fn engagement(&self, interval: Interval) -> Option<(Arc<Committee>, Peer)> {
+    pub(crate) fn current_or_next_committee(&self, interval: Interval) -> Option<(Arc<Committee>, Peer)> {
         self.committees_from(interval).into_iter().find_map(|c| self.place_in(&c).map(|me| (c, me)))
     }
 

@@ -9,9 +9,9 @@
 //! | `round` | runs one interval's state machine, its logs and its engine | its progress |
 //! | [`Ingress`] | finds each datagram and upload its round, relays, and signs the answers | the watermark of arrivals |
 //! | [`Router`] | finds each peer's message its part, and serves what a peer missed | |
-//! | `catch_up` | fetches what was published while this worker was away | `contacts` |
+//! | `catch_up` | fetches what was published while this worker was away | `heartbeats` |
 //! | `reconfiguration` | signs for changes, spreads them, and follows those that are adopted | the [`Configuration`] and the peers |
-//! | [`Seating`] | takes what comes from the operator's own files | seats and approvals |
+//! | [`MembershipWriter`] | takes what comes from the operator's own files | seats and approvals |
 //! | `clock` | holds the wall clock against the disk and the peers' clocks | the time that is trusted |
 //! | `archive_writer` | writes and prunes the archive | |
 
@@ -19,16 +19,16 @@ mod archive_writer;
 mod calendar_link;
 mod catch_up;
 mod clock;
-mod contacts;
 mod force_seal;
+mod heartbeats;
 mod ingress;
-mod linger;
 mod membership;
+mod membership_writer;
 mod partial_totals;
 mod reconfiguration;
+mod retirement;
 mod round;
 mod router;
-mod seating;
 mod services;
 mod sitting_out;
 mod status;
@@ -39,11 +39,11 @@ mod tests;
 pub(crate) use calendar_link::CalendarLink;
 pub use clock::CLOCK_STEP_MS_MAX;
 pub use force_seal::ForceRefusal;
-pub use ingress::{Ingress, Intake, Relay, Reply, Responder, Stamp};
+pub use ingress::{DatagramIntake, Ingress, Relay, Reply, Responder, Stamp};
 pub use membership::{Configuration, Membership, WorkerIdentity, neighbours};
-pub use reconfiguration::{AmendmentDesk, Applied, Confirmation, Preparation, SubmitError};
+pub use membership_writer::MembershipWriter;
+pub use reconfiguration::{AmendmentSubmitter, Applied, Confirmation, Preparation, SubmitError};
 pub use router::Router;
-pub use seating::Seating;
 
 use crate::metrics::Metrics;
 use crate::net::{Outbox, Transport};
@@ -52,9 +52,9 @@ use crate::{BackgroundPool, Cores, DiskGauge, FaultHook, Participation, Retentio
 use catch_up::CatchUp;
 use clock::{Timekeeper, WorkerClock};
 use commonware_runtime::Handle;
-use contacts::Contacts;
 use gridsum_aggregator::{Progress, Tuning};
 use gridsum_protocol::{Interval, UnixMs};
+use heartbeats::Heartbeats;
 use reconfiguration::Reconfiguration;
 use round::Rounds;
 use services::{DiskAlarm, Services};
@@ -92,32 +92,35 @@ pub struct Worker<E: Runtime> {
     /// The way in for peers.
     pub router: Arc<Router<E>>,
     /// The way in for amendments.
-    pub amendments: AmendmentDesk<E>,
+    pub amendments: AmendmentSubmitter<E>,
     /// The way to and from peers for billing calendars.
     pub(crate) calendars: CalendarLink,
     /// Its committees and seats.
     pub membership: Membership,
     services: Arc<Services<E>>,
     rounds: Rounds,
-    contacts: Contacts,
+    heartbeats: Heartbeats,
     withheld: watch::Receiver<Withheld>,
 }
 
 impl<E: Runtime> Worker<E> {
     /// Opens the disk and starts the worker's tasks. The handle ends only if one of them fails.
-    pub async fn start(context: E, parts: Parts) -> Result<(Arc<Self>, Seating, Handle<()>), StoreError> {
+    pub async fn start(
+        context: E,
+        parts: Parts,
+    ) -> Result<(Arc<Self>, MembershipWriter, Handle<()>), StoreError> {
         let Parts { identity, transport, cores, background, tuning, retention, participation, disk, hook } =
             parts;
         let outbox = Outbox::new(transport, hook, Arc::new(Metrics::new()));
         let replies = outbox.replies.clone();
         let (membership, owners) = Membership::new(&identity);
-        let seating = Seating {
+        let membership_writer = MembershipWriter {
             grounds: owners.grounds,
             seats: owners.seats,
             approved: owners.approved,
             outbox: outbox.clone(),
         };
-        identity.seat.into_iter().for_each(|seat| seating.take_seat(0, seat));
+        identity.seat.into_iter().for_each(|seat| membership_writer.take_seat(0, seat));
         let services = Arc::new(Services {
             archive: Archive::open(context.child("archive")).await?,
             context: Arc::new(context.child("shared")),
@@ -134,29 +137,29 @@ impl<E: Runtime> Worker<E> {
         });
         let ((to_catch_up, archive_messages), (to_reconfiguration, amendment_messages)) =
             (mpsc::channel(catch_up::QUEUE_MAX), mpsc::channel(reconfiguration::QUEUE_MAX));
-        let (amendments, requests) = AmendmentDesk::new(services.clone());
+        let (amendments, requests) = AmendmentSubmitter::new(services.clone());
         let (open_rounds, heard) = (watch::Sender::default(), watch::Sender::default());
         let rounds = Rounds(open_rounds.subscribe());
-        let unintelligible = watch::Sender::default();
-        let contacts = Contacts {
+        let version_mismatches = watch::Sender::default();
+        let heartbeats = Heartbeats {
             latest: heard.subscribe(),
-            unintelligible: unintelligible.subscribe(),
+            version_mismatches: version_mismatches.subscribe(),
             membership: membership.clone(),
         };
         let ingress = Arc::new(Ingress::new(services.clone(), membership.clone(), rounds.clone()));
 
-        let views = (membership.clone(), rounds.clone(), contacts.clone());
+        let views = (membership.clone(), rounds.clone(), heartbeats.clone());
         let owned = (owners.configuration, owners.peers);
         let reconfiguration =
             Reconfiguration::open(context.child("amendments"), services.clone(), views, owned, &requests)
                 .await?;
-        let timekeeper = Timekeeper::open(services.clone(), membership.clone(), contacts.clone()).await?;
-        let (views, owned) = ((membership.clone(), contacts.clone()), (open_rounds, owners.oldest_live));
+        let timekeeper = Timekeeper::open(services.clone(), membership.clone(), heartbeats.clone()).await?;
+        let (views, owned) = ((membership.clone(), heartbeats.clone()), (open_rounds, owners.oldest_live));
         let supervisor = RoundSupervisor::open(services.clone(), ingress.watermark(), views, owned).await?;
         let withheld = supervisor.withheld();
         reconfiguration.relink();
         let on_offer = reconfiguration.on_offer();
-        let catch_up = CatchUp::new(services.clone(), membership.clone(), contacts.clone(), heard);
+        let catch_up = CatchUp::new(services.clone(), membership.clone(), heartbeats.clone(), heard);
         let for_archive = (services.clone(), membership.clone());
         let tasks = context.spawn(async move |context| {
             let thread = |name| context.child(name).dedicated();
@@ -182,7 +185,7 @@ impl<E: Runtime> Worker<E> {
             to_reconfiguration,
             to_calendars,
             on_offer,
-            unintelligible,
+            version_mismatches,
         });
         Ok((
             Arc::new(Self {
@@ -193,10 +196,10 @@ impl<E: Runtime> Worker<E> {
                 membership,
                 services,
                 rounds,
-                contacts,
+                heartbeats,
                 withheld,
             }),
-            seating,
+            membership_writer,
             tasks,
         ))
     }

@@ -3,7 +3,7 @@
 //! Each peer has one request under way at most, since its queue waits for the reply. Serving touches none of the tasks
 //! that fetch for this worker, so a liar's requests cannot hold up this worker's own catching up.
 
-use super::contacts::Unintelligible;
+use super::heartbeats::VersionMismatch;
 use super::reconfiguration::Amendments;
 use super::round::RoundHandle;
 use super::{Ingress, Membership, Rounds, Services, neighbours};
@@ -34,7 +34,7 @@ pub struct Router<E: Runtime> {
     pub(super) to_calendars: mpsc::Sender<Bytes>,
     /// The amendments that wait to be adopted.
     pub(super) on_offer: watch::Receiver<Amendments>,
-    pub(super) unintelligible: watch::Sender<BTreeMap<PublicKey, Unintelligible>>,
+    pub(super) version_mismatches: watch::Sender<BTreeMap<PublicKey, VersionMismatch>>,
 }
 
 /// How many bytes were sent in reply, to help the peer catch up.
@@ -91,9 +91,9 @@ impl<E: Runtime> Router<E> {
             return DropReason::Misdirected;
         }
         let heard_ms = self.services.monotonic_ms();
-        self.unintelligible.send_modify(|peers| {
+        self.version_mismatches.send_modify(|peers| {
             peers.retain(|_, peer| peer.is_recent(heard_ms));
-            peers.insert(from, Unintelligible { protocol, heard_ms });
+            peers.insert(from, VersionMismatch { protocol, heard_ms });
         });
         DropReason::OtherProtocol
     }

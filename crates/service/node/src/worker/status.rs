@@ -1,6 +1,6 @@
 //! A worker's account of itself.
 
-use super::contacts::SILENCE_MS;
+use super::heartbeats::SILENCE_MS;
 use super::{Worker, neighbours};
 use crate::Runtime;
 use gridsum_aggregator::{Peer, Progress};
@@ -12,9 +12,9 @@ impl<E: Runtime> Worker<E> {
     /// What anyone may know of this worker's state. The owner of the sockets adds what concerns them.
     pub fn status(&self) -> Status {
         let next = self.archive().held().borrow().below;
-        let engagement = self.membership.engagement(next);
+        let serving = self.membership.current_or_next_committee(next);
         Status {
-            operator: engagement.as_ref().map_or(Operator(0), |(_, me)| me.operator),
+            operator: serving.as_ref().map_or(Operator(0), |(_, me)| me.operator),
             worker: self.membership.slice(),
             version: env!("CARGO_PKG_VERSION").into(),
             now_ms: self.now(),
@@ -28,7 +28,7 @@ impl<E: Runtime> Worker<E> {
                 .map(|(interval, round)| self.describe(*interval, round))
                 .collect(),
             sitting_out: self.sitting_out(),
-            peers: engagement
+            peers: serving
                 .iter()
                 .flat_map(|(committee, me)| neighbours(committee, *me))
                 .map(|(peer, worker)| self.describe_peer(peer, &worker.link_key))
@@ -44,20 +44,21 @@ impl<E: Runtime> Worker<E> {
             return Err(trouble);
         }
         let below = self.membership.configuration().settled.min(self.archive().held().borrow().below);
-        let Some((committee, _)) = self.membership.engagement(below) else {
+        let Some((committee, _)) = self.membership.current_or_next_committee(below) else {
             return Err(
                 "retired: the committee no longer has this worker, which now only serves its archive".into(),
             );
         };
         let threshold = committee.threshold();
-        let mut contacts = self.contacts.recent(below, self.services.monotonic_ms());
-        contacts.retain(|(peer, _, contact)| {
-            peer.slice == self.membership.slice() && contact.committee == self.membership.first_fingerprint()
+        let mut heartbeats = self.heartbeats.recent(below, self.services.monotonic_ms());
+        heartbeats.retain(|(peer, _, heartbeat)| {
+            peer.slice == self.membership.slice()
+                && heartbeat.committee == self.membership.first_fingerprint()
         });
-        if contacts.len() + 1 < threshold.quorum() {
-            let (linked, needed) = (contacts.len(), threshold.quorum() - 1);
+        if heartbeats.len() + 1 < threshold.quorum() {
+            let (linked, needed) = (heartbeats.len(), threshold.quorum() - 1);
             let mut reasons = vec![format!("linked to {linked} of the {needed} peers that are needed")];
-            reasons.extend(self.contacts.mismatches(below, self.services.monotonic_ms()));
+            reasons.extend(self.heartbeats.mismatches(below, self.services.monotonic_ms()));
             return Err(reasons.join("; "));
         }
         if self.services.clock.trusted_ms().is_none() {
@@ -68,7 +69,7 @@ impl<E: Runtime> Worker<E> {
             );
         }
         // One interval's lag is only the moment between two workers learning of the same totals.
-        if contacts.iter().filter(|(.., contact)| contact.held.below > below + 1).count()
+        if heartbeats.iter().filter(|(.., heartbeat)| heartbeat.held.below > below + 1).count()
             >= threshold.witnesses()
         {
             return Err(format!("catching up from interval {below}"));
@@ -121,20 +122,21 @@ impl<E: Runtime> Worker<E> {
     }
 
     fn describe_peer(&self, peer: Peer, key: &PublicKey) -> PeerStatus {
-        let contact = self.contacts.get(key);
+        let heartbeat = self.heartbeats.get(key);
         let now = self.services.clock.read();
-        let silent_ms = contact.as_ref().map(|contact| now.monotonic_ms.saturating_sub(contact.heard_ms));
+        let silent_ms =
+            heartbeat.as_ref().map(|heartbeat| now.monotonic_ms.saturating_sub(heartbeat.heard_ms));
         let heard_wall_ms = now.wall_ms.saturating_sub(silent_ms.unwrap_or(0));
         PeerStatus {
             operator: peer.operator,
             worker: peer.slice,
             up: silent_ms.is_some_and(|silent| silent < SILENCE_MS),
             silent_ms,
-            clock_offset_ms: contact
+            clock_offset_ms: heartbeat
                 .as_ref()
                 .map(|last| last.clock.wall_ms.wrapping_sub(heard_wall_ms) as i64),
-            next: contact.map(|contact| contact.held.below),
-            other_protocol: self.contacts.other_protocol(key, now.monotonic_ms),
+            next: heartbeat.map(|heartbeat| heartbeat.held.below),
+            other_protocol: self.heartbeats.other_protocol(key, now.monotonic_ms),
         }
     }
 }

@@ -2,10 +2,10 @@
 
 use super::clock::MonotonicMs;
 use super::ingress::Watermark;
-use super::linger::Linger;
+use super::retirement::RetirementTimer;
 use super::round::{self, RoundHandle};
 use super::sitting_out::{ShortLog, SittingOut};
-use super::{Contacts, Membership, Services};
+use super::{Heartbeats, Membership, Services};
 use crate::store::StoreError;
 use crate::{Runtime, room};
 use commonware_runtime::Handle;
@@ -26,12 +26,12 @@ const RESUME_MS: u64 = 30_000;
 pub(super) struct RoundSupervisor<E: Runtime> {
     services: Arc<Services<E>>,
     membership: Membership,
-    contacts: Contacts,
+    heartbeats: Heartbeats,
     watermark: Watermark,
     rounds: watch::Sender<BTreeMap<Interval, Arc<RoundHandle>>>,
     oldest_live: watch::Sender<Interval>,
     /// An earlier run, or an earlier round, may have taken part in any interval up to this one.
-    doubtful: Option<Interval>,
+    maybe_joined_through: Option<Interval>,
     started_ms: MonotonicMs,
     /// When the wall clock was first believed, so that rounds could open.
     resumed_ms: Option<MonotonicMs>,
@@ -56,7 +56,7 @@ pub(super) struct Withheld {
 struct OpenRound {
     task: Handle<anyhow::Result<()>>,
     /// From when its totals are published.
-    linger: Option<Linger>,
+    retirement: Option<RetirementTimer>,
 }
 
 impl<E: Runtime> RoundSupervisor<E> {
@@ -64,23 +64,23 @@ impl<E: Runtime> RoundSupervisor<E> {
     pub async fn open(
         services: Arc<Services<E>>,
         watermark: Watermark,
-        (membership, contacts): (Membership, Contacts),
+        (membership, heartbeats): (Membership, Heartbeats),
         (rounds, oldest_live): (watch::Sender<BTreeMap<Interval, Arc<RoundHandle>>>, watch::Sender<Interval>),
     ) -> Result<Self, StoreError> {
         let unfinished =
             services.archive.unfinished().await?.into_iter().map(|interval| (interval, 0)).collect();
         let started_ms = services.monotonic_ms();
-        let (doubtful, open) = (None, BTreeMap::new());
+        let (maybe_joined_through, open) = (None, BTreeMap::new());
         let supervisor = Self {
             sitting_out: SittingOut::new(services.participation.clone(), services.archive.is_empty()),
             withheld: watch::Sender::default(),
             services,
             membership,
-            contacts,
+            heartbeats,
             watermark,
             rounds,
             oldest_live,
-            doubtful,
+            maybe_joined_through,
             started_ms,
             resumed_ms: None,
             open,
@@ -157,15 +157,15 @@ impl<E: Runtime> RoundSupervisor<E> {
         // The start is dated anew each time, since the wall clock may have been behind then.
         let time_of_day = services.now();
         let start = time_of_day.saturating_sub(now.saturating_sub(self.started_ms));
-        self.doubtful = self.doubtful.max(membership.last_opened(start));
+        self.maybe_joined_through = self.maybe_joined_through.max(membership.last_opened(start));
         let held = services.archive.held().borrow().clone();
         // What an honest peer has published needs no round, only fetching.
         let is_over = |interval| {
             let claims = self
-                .contacts
+                .heartbeats
                 .recent(interval, now)
                 .iter()
-                .filter(|(.., contact)| contact.held.contains(interval))
+                .filter(|(.., heartbeat)| heartbeat.held.contains(interval))
                 .count();
             held.contains(interval) || claims >= membership.committee_at(interval).threshold().witnesses()
         };
@@ -185,7 +185,7 @@ impl<E: Runtime> RoundSupervisor<E> {
         {
             let Some(seat) = membership.seat(interval) else { continue };
             let (has_log, was_open) =
-                (self.unfinished.contains_key(&interval), Some(interval) <= self.doubtful);
+                (self.unfinished.contains_key(&interval), Some(interval) <= self.maybe_joined_through);
             if self.sitting_out.applies(interval, has_log, was_open) {
                 let can_rejoin = interval >= services.participation.floor() && !is_over(interval);
                 withheld.sitting_out.extend(can_rejoin.then_some(interval));
@@ -201,10 +201,10 @@ impl<E: Runtime> RoundSupervisor<E> {
             let context = context.child("round").with_attribute("interval", interval);
             let (round, task) = round::spawn(context, services.clone(), views, seat, interval, restarted);
             self.rounds.send_modify(|rounds| drop(rounds.insert(interval, round)));
-            self.open.insert(interval, OpenRound { task, linger: None });
+            self.open.insert(interval, OpenRound { task, retirement: None });
         }
         // One that cannot have a round yet is named too, or the worker would seem ready until it could.
-        let ahead = self.doubtful.filter(|last| *last >= configuration.horizon());
+        let ahead = self.maybe_joined_through.filter(|last| *last >= configuration.horizon());
         withheld
             .sitting_out
             .extend(ahead.filter(|last| self.sitting_out.applies(*last, false, true) && !is_over(*last)));
@@ -253,17 +253,17 @@ impl<E: Runtime> RoundSupervisor<E> {
         let finished = self.open.extract_if(.., |&interval, open| {
             let arrivals =
                 self.rounds.borrow().get(&interval).map_or(0, |round| round.admission.late_arrivals());
-            let lingered = services.archive.is_published(interval)
-                && open.linger.get_or_insert(Linger::new(now)).is_over(now, arrivals);
+            let has_stayed = services.archive.is_published(interval)
+                && open.retirement.get_or_insert(RetirementTimer::new(now)).is_over(now, arrivals);
             // A list that is slow to come does not keep an old epoch's secrets alive.
             let needless =
                 services.archive.is_saved(interval) || is_of_ended_epoch(&self.membership, interval);
-            services.is_pruned(interval) || (lingered && needless)
+            services.is_pruned(interval) || (has_stayed && needless)
         });
         for (interval, open) in finished.collect::<Vec<_>>() {
             self.rounds.send_modify(|rounds| drop(rounds.remove(&interval)));
             // Should its totals rot on disk, a second round for it must not take itself for the first.
-            self.doubtful = self.doubtful.max(Some(interval));
+            self.maybe_joined_through = self.maybe_joined_through.max(Some(interval));
             open.task.abort();
             let _ = open.task.await;
             if let Err(error) = services.archive.finish(interval).await {

@@ -2,7 +2,7 @@
 
 mod disk;
 
-use super::{Parts, Seating, Worker, neighbours};
+use super::{MembershipWriter, Parts, Worker, neighbours};
 use crate::net::relay::{Forward, ForwardedGroup, GroupSignature, RelayMessage};
 use crate::net::{
     AmendmentMessage, ArchiveMessage, DropReason, EngineChannel, Envelope, Inbox, PEER_PROTOCOL, TotalsPiece,
@@ -36,7 +36,7 @@ pub(super) async fn start_with(
     context: &Context,
     seat: Arc<Seat>,
     transport: Arc<dyn Transport>,
-) -> (Arc<Worker<Context>>, Seating, Handle<()>) {
+) -> (Arc<Worker<Context>>, MembershipWriter, Handle<()>) {
     start_on(context, seat, transport, Arc::new(Unmeasured)).await
 }
 
@@ -45,7 +45,7 @@ async fn start_on(
     seat: Arc<Seat>,
     transport: Arc<dyn Transport>,
     disk: Arc<dyn DiskGauge>,
-) -> (Arc<Worker<Context>>, Seating, Handle<()>) {
+) -> (Arc<Worker<Context>>, MembershipWriter, Handle<()>) {
     let parts = Parts {
         disk,
         identity: seat.into(),

@@ -142,7 +142,7 @@ impl ActiveUpload {
                 let mut reply = worker.ingress.upload(0, stamp, upload).await;
                 while let Some(frames) = reply.next().await {
                     let put_off =
-                        |frame: &Frame| matches!(frame.body, FrameBody::Notice(n) if n.is_passing());
+                        |frame: &Frame| matches!(frame.body, FrameBody::Notice(n) if n.is_transient());
                     *taken.lock() &= !frames.iter().any(put_off);
                     let _ = sender.send(frames);
                 }

@@ -23,7 +23,7 @@ impl Patience {
         let attempts = async {
             loop {
                 let latest = match attempt().await {
-                    Err(error) if is_passing(&error) => format!("{error:#}"),
+                    Err(error) if is_transient(&error) => format!("{error:#}"),
                     outcome => return outcome,
                 };
                 if latest != reason {
@@ -45,7 +45,7 @@ impl Patience {
 #[error("{0:#}")]
 pub struct Passing(pub anyhow::Error);
 
-fn is_passing(error: &anyhow::Error) -> bool {
+fn is_transient(error: &anyhow::Error) -> bool {
     error.is::<Passing>()
         || matches!(error.downcast_ref(), Some(CeremonyError::Waiting(..)))
         || matches!(error.downcast_ref(), Some(RelayError::Unreachable(_)))

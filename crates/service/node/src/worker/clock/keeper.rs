@@ -1,9 +1,9 @@
 //! The task that holds the wall clock against the disk and the peers' clocks.
 
-use super::trust::Evidence;
+use super::trust::ClockEvidence;
 use crate::Runtime;
 use crate::store::StoreError;
-use crate::worker::{Contacts, Membership, Services};
+use crate::worker::{Heartbeats, Membership, Services};
 use gridsum_protocol::{Interval, UnixMs};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ const PERIOD: Duration = Duration::from_millis(100);
 pub(in crate::worker) struct Timekeeper<E: Runtime> {
     services: Arc<Services<E>>,
     membership: Membership,
-    contacts: Contacts,
+    heartbeats: Heartbeats,
     /// The newest interval that an earlier run had opened and not finished.
     unfinished: Option<Interval>,
     believed: bool,
@@ -24,10 +24,10 @@ impl<E: Runtime> Timekeeper<E> {
     pub async fn open(
         services: Arc<Services<E>>,
         membership: Membership,
-        contacts: Contacts,
+        heartbeats: Heartbeats,
     ) -> Result<Self, StoreError> {
         let unfinished = services.archive.unfinished().await?.into_iter().max();
-        let mut keeper = Self { services, membership, contacts, unfinished, believed: true };
+        let mut keeper = Self { services, membership, heartbeats, unfinished, believed: true };
         keeper.review();
         Ok(keeper)
     }
@@ -42,13 +42,13 @@ impl<E: Runtime> Timekeeper<E> {
     fn review(&mut self) {
         let now = self.services.clock.read();
         let held = self.services.archive.held().borrow().clone();
-        let committee = self.membership.engagement(held.below).map(|(committee, _)| committee);
+        let committee = self.membership.current_or_next_committee(held.below).map(|(committee, _)| committee);
         let committee = committee.unwrap_or_else(|| self.membership.committee_at(held.below));
         // An operator has one say, however many workers it runs.
-        let mut contacts = self.contacts.recent(held.below, now.monotonic_ms);
-        contacts.retain(|(peer, ..)| peer.slice == self.membership.slice());
-        let evidence = Evidence {
-            peers: contacts.iter().map(|(.., contact)| (contact.clock, contact.heard_ms)).collect(),
+        let mut heartbeats = self.heartbeats.recent(held.below, now.monotonic_ms);
+        heartbeats.retain(|(peer, ..)| peer.slice == self.membership.slice());
+        let evidence = ClockEvidence {
+            peers: heartbeats.iter().map(|(.., heartbeat)| (heartbeat.clock, heartbeat.heard_ms)).collect(),
             witnesses: committee.threshold().witnesses(),
             outage_ms: self.outage_ms(now.wall_ms, held.latest().max(self.unfinished)),
             first_opening_ms: self.membership.opening(0),

@@ -9,7 +9,7 @@ mod trust;
 
 pub(super) use keeper::Timekeeper;
 pub use trust::CLOCK_STEP_MS_MAX;
-pub(super) use trust::{PeerClock, Reading};
+pub(super) use trust::{ClockReading, PeerClock};
 
 use crate::{FaultHook, Runtime};
 use gridsum_protocol::UnixMs;
@@ -38,7 +38,7 @@ impl<E: Runtime> WorkerClock<E> {
     }
 
     /// The time of day at a reading that has just been made.
-    pub fn time_of(&self, reading: Reading) -> UnixMs {
+    pub fn time_of(&self, reading: ClockReading) -> UnixMs {
         self.trust.read().time(reading)
     }
 
@@ -52,12 +52,12 @@ impl<E: Runtime> WorkerClock<E> {
     }
 
     /// Reads both clocks. A pause between the two would look like a jump, so then it reads them again.
-    pub fn read(&self) -> Reading {
+    pub fn read(&self) -> ClockReading {
         loop {
             let (monotonic_ms, offset_ms) = (self.monotonic_ms(), self.hook.clock_offset_ms());
             let wall_ms = self.context.wall_ms().saturating_add_signed(offset_ms + self.hook.skipped_ms());
             if self.monotonic_ms().abs_diff(monotonic_ms) <= 1 {
-                return Reading { wall_ms, monotonic_ms };
+                return ClockReading { wall_ms, monotonic_ms };
             }
         }
     }

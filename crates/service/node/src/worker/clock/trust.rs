@@ -27,7 +27,7 @@ const OUTAGE_PER_HOLD: u64 = 30;
 
 /// Both clocks at one moment.
 #[derive(Clone, Copy, Debug)]
-pub(in crate::worker) struct Reading {
+pub(in crate::worker) struct ClockReading {
     pub wall_ms: UnixMs,
     pub monotonic_ms: MonotonicMs,
 }
@@ -40,7 +40,7 @@ pub(in crate::worker) struct PeerClock {
 }
 
 /// All that can confirm or contradict the wall clock.
-pub(super) struct Evidence {
+pub(super) struct ClockEvidence {
     /// For each other operator that has spoken lately: what it said, and when by this worker's monotonic clock.
     pub peers: Vec<(PeerClock, MonotonicMs)>,
     /// `f + 1`.
@@ -54,14 +54,14 @@ pub(super) struct Evidence {
 #[derive(Default)]
 pub(super) struct Trust {
     /// The last reading that was believed.
-    trusted: Option<Reading>,
+    trusted: Option<ClockReading>,
     /// The first reading since the wall clock last moved.
-    holding: Option<Reading>,
+    holding: Option<ClockReading>,
 }
 
 impl Trust {
     /// The time of day: the wall clock, unless it has jumped.
-    pub fn time(&self, now: Reading) -> UnixMs {
+    pub fn time(&self, now: ClockReading) -> UnixMs {
         let trusted_ms = self.trusted_ms(now.monotonic_ms);
         trusted_ms
             .filter(|trusted_ms| trusted_ms.abs_diff(now.wall_ms) > CLOCK_STEP_MS_MAX)
@@ -73,14 +73,14 @@ impl Trust {
     }
 
     /// Whether the wall clock is being followed.
-    pub fn believes(&self, now: Reading) -> bool {
+    pub fn believes(&self, now: ClockReading) -> bool {
         self.trusted.is_some() && self.time(now) == now.wall_ms
     }
 
     /// Believes the wall clock, if it has been confirmed. This must be called often, to see whether it holds.
     ///
     /// A small step too becomes the trusted time only by holding. Otherwise many of them would add up to a jump.
-    pub fn review(&mut self, now: Reading, evidence: &Evidence) {
+    pub fn review(&mut self, now: ClockReading, evidence: &ClockEvidence) {
         self.holding.take_if(|first| !now.agrees_with(*first));
         let held_ms = now.monotonic_ms.saturating_sub(self.holding.get_or_insert(now).monotonic_ms);
         let hold_ms = match self.trusted {
@@ -89,7 +89,7 @@ impl Trust {
         };
         let (mut confirming, mut contradicting) = (0, 0);
         for &(peer, monotonic_ms) in &evidence.peers {
-            let agrees = |wall_ms| now.agrees_with(Reading { wall_ms, monotonic_ms });
+            let agrees = |wall_ms| now.agrees_with(ClockReading { wall_ms, monotonic_ms });
             confirming += usize::from(peer.trusted_ms.is_some_and(agrees));
             contradicting += usize::from(!agrees(peer.wall_ms));
         }
@@ -106,7 +106,7 @@ impl Trust {
     }
 }
 
-impl Reading {
+impl ClockReading {
     /// What the wall clock would show at another moment, if nothing had stepped it.
     fn carried_to(self, monotonic_ms: MonotonicMs) -> UnixMs {
         self.wall_ms.saturating_add_signed(monotonic_ms.wrapping_sub(self.monotonic_ms).cast_signed())

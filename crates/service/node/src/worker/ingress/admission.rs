@@ -27,7 +27,7 @@ const POLL_SPACING_MS: u64 = 250;
 const BEHIND_MS: u64 = 2_000;
 
 /// Carries at most two answers for each report of one submission, which is its bound.
-pub(crate) type Answers = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
+pub(crate) type AnswerSender = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
 
 pub(crate) struct AdmissionQueue {
     pub seat: Arc<Seat>,
@@ -50,7 +50,7 @@ pub(crate) struct AdmissionQueue {
 pub(crate) struct Submission {
     pub request: RequestId,
     pub arrivals: Vec<Arrival>,
-    pub answers: Answers,
+    pub answers: AnswerSender,
 }
 
 /// The request of arrivals that nobody waits for. No submission that is answered has this number.

@@ -5,9 +5,9 @@
 
 use super::Ingress;
 use super::admission::{Novelty, UNANSWERED};
-use super::allowance::{Allowance, Ration};
-use super::relay::{Job, Kind, Relay};
-use super::responder::{Mail, Question, Questions, Responder};
+use super::rate_limit::{PerMeterRateLimit, RateLimit};
+use super::relay::{GroupingKey, Relay, RelayRequest};
+use super::responder::{Question, Questions, Responder, ResponderMessage};
 use super::{AdmissionQueue, Route, Submission, check_ticket};
 use crate::Runtime;
 use crate::metrics::DatagramFate;
@@ -35,18 +35,18 @@ pub(super) const HINTS_PER_S: u32 = 1_000;
 const PIECES_PER_S: u32 = 5_000;
 
 /// Takes the datagrams of one socket. `A` is an address.
-pub struct Intake<E: Runtime, A> {
+pub struct DatagramIntake<E: Runtime, A> {
     ingress: Arc<Ingress<E>>,
-    responder: mpsc::Sender<Mail<A>>,
-    relay: mpsc::Sender<Vec<Job<A>>>,
+    responder: mpsc::Sender<ResponderMessage<A>>,
+    relay: mpsc::Sender<Vec<RelayRequest<A>>>,
     /// What has been taken since the last flush.
     batches: BTreeMap<Interval, QuestionBatch<A>>,
     hints: Vec<(A, Vec<u8>)>,
-    jobs: Vec<Job<A>>,
-    replays: Allowance,
-    lookups: Ration,
-    strangers: Allowance,
-    pieces: Allowance,
+    requests: Vec<RelayRequest<A>>,
+    replays: RateLimit,
+    lookups: PerMeterRateLimit,
+    strangers: RateLimit,
+    pieces: RateLimit,
 }
 
 /// Requests about one interval.
@@ -76,22 +76,22 @@ struct Incoming {
     ticketed: Hash,
 }
 
-impl<E: Runtime, A: Copy> Intake<E, A> {
+impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
     /// Makes both halves of a socket's work. The responder must be run, and is best given a thread of its own.
     pub fn new(relay: &Relay<E, A>) -> (Self, Responder<E, A>) {
-        let (ingress, relay) = relay.ways_in();
-        let (mailbox, responder) = Responder::new(ingress.clone());
+        let (ingress, relay) = relay.handles();
+        let (messages, responder) = Responder::new(ingress.clone());
         let intake = Self {
             ingress,
-            responder: mailbox,
+            responder: messages,
             relay,
-            jobs: Vec::new(),
+            requests: Vec::new(),
             batches: BTreeMap::new(),
             hints: Vec::new(),
-            replays: Allowance::new(REPLAYS_PER_S),
-            lookups: Ration::new(LOOKUPS_PER_S),
-            strangers: Allowance::new(HINTS_PER_S),
-            pieces: Allowance::new(PIECES_PER_S),
+            replays: RateLimit::new(REPLAYS_PER_S),
+            lookups: PerMeterRateLimit::new(LOOKUPS_PER_S),
+            strangers: RateLimit::new(HINTS_PER_S),
+            pieces: RateLimit::new(PIECES_PER_S),
         };
         (intake, responder)
     }
@@ -117,12 +117,12 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
             self.hand_over(interval, batch);
         }
         // If the relay is too far behind, these meters go on to the next. Their reports are admitted all the same.
-        if !self.jobs.is_empty() {
-            let _ = self.relay.try_send(std::mem::take(&mut self.jobs));
+        if !self.requests.is_empty() {
+            let _ = self.relay.try_send(std::mem::take(&mut self.requests));
         }
         if !self.hints.is_empty() {
             let hints = std::mem::take(&mut self.hints);
-            self.post(Mail::Hints(hints));
+            self.send_to_responder(ResponderMessage::Hints(hints));
         }
     }
 
@@ -192,8 +192,8 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
             }
             Target::List { seat } => {
                 let key = incoming.check_past(&self.ingress, seat.as_deref())?;
-                let is_rationed = key.is_some() && self.lookups.take(subject.meter, now);
-                if !is_rationed && !self.strangers.take(now) {
+                let is_within_limit = key.is_some() && self.lookups.take(subject.meter, now);
+                if !is_within_limit && !self.strangers.take(now) {
                     return Ok(DatagramFate::PastShed);
                 }
                 (key, DatagramFate::Past)
@@ -253,11 +253,12 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
         if is_futile || (!admission.relayed.may_relay(entry.slot, credential.counter, now) && !is_new) {
             return self.sort_question(from, caller, incoming, now);
         }
-        let kind = Kind { is_new, line: (entry.slot as usize % admission.seat.threshold().size()) as u8 };
+        let kind =
+            GroupingKey { is_new, line: (entry.slot as usize % admission.seat.threshold().size()) as u8 };
         let report = report.filter(|_| is_new && on_time).map(|report| (entry.slot, report));
         let Subject { interval, meter, id } = subject;
         let question = Question { from, caller, meter, id, key: Some(key), counter: credential.counter };
-        self.jobs.push(Job { interval, kind, question, tickets, report });
+        self.requests.push(RelayRequest { interval, kind, question, tickets, report });
         Ok(DatagramFate::Relayed)
     }
 
@@ -271,20 +272,22 @@ impl<E: Runtime, A: Copy> Intake<E, A> {
         }
         let (answers, answered) = mpsc::unbounded_channel();
         let questions = Questions::new(interval, questions, answered);
-        self.post(match target {
+        self.send_to_responder(match target {
             Target::Round { admission, request, arrivals, .. } => {
                 let _ = answers.send(self.ingress.services.outbox.hook.arrivals(interval, &arrivals));
                 admission.submit(Submission { request, arrivals, answers });
-                Mail::Open(questions, admission)
+                ResponderMessage::Open(questions, admission)
             }
-            Target::List { .. } => Mail::Past(questions, answers),
+            Target::List { .. } => ResponderMessage::Past(questions, answers),
         });
     }
 
     /// Half of the mailbox is kept for open intervals.
-    fn post(&self, mail: Mail<A>) {
-        if matches!(mail, Mail::Open(..)) || self.responder.capacity() > self.responder.max_capacity() / 2 {
-            let _ = self.responder.try_send(mail);
+    fn send_to_responder(&self, message: ResponderMessage<A>) {
+        if matches!(message, ResponderMessage::Open(..))
+            || self.responder.capacity() > self.responder.max_capacity() / 2
+        {
+            let _ = self.responder.try_send(message);
         }
     }
 

@@ -6,9 +6,9 @@
 //! `relay` its report to the other operators, and to bring back the receipt.
 
 mod admission;
-mod allowance;
 mod datagrams;
 mod pace;
+mod rate_limit;
 mod relay;
 mod reply;
 mod responder;
@@ -18,8 +18,8 @@ mod uploads;
 mod watermark;
 
 use admission::check_ticket;
-pub(super) use admission::{AdmissionQueue, Answers, Submission};
-pub use datagrams::Intake;
+pub(super) use admission::{AdmissionQueue, AnswerSender, Submission};
+pub use datagrams::DatagramIntake;
 pub use relay::Relay;
 pub use reply::Reply;
 pub use responder::Responder;
@@ -49,7 +49,7 @@ pub struct Ingress<E: Runtime> {
 }
 
 /// Questions about a past interval, each with its position, and where the answers go.
-type Lookup = (Vec<(u16, Subject)>, Answers);
+type Lookup = (Vec<(u16, Subject)>, AnswerSender);
 
 /// Who can answer for an interval.
 enum Route {
@@ -72,7 +72,7 @@ impl<E: Runtime> Ingress<E> {
     }
 
     /// What signs the answers to these groups, and the way to give it those answers.
-    fn reply(&self, interval: Interval, groups: impl Iterator<Item = Group>) -> (Answers, Reply<E>) {
+    fn reply(&self, interval: Interval, groups: impl Iterator<Item = Group>) -> (AnswerSender, Reply<E>) {
         let (committee, key) =
             (self.membership.committee_at(interval).fingerprint(), self.membership.key().clone());
         Reply::new(
@@ -90,7 +90,7 @@ impl<E: Runtime> Ingress<E> {
         match admission {
             Some(admission) if admission.has_list() => Ok(Route::Round(admission)),
             None if self.services.archive.has_list(interval) => Ok(Route::List),
-            None => Err(self.excuse(interval)),
+            None => Err(self.notice_without_round(interval)),
             Some(_)
                 if self.services.archive.is_published(interval)
                     && self.services.archive.has_list(interval) =>
@@ -113,7 +113,7 @@ impl<E: Runtime> Ingress<E> {
         self: &Arc<Self>,
         kind: BackgroundWork,
         questions: Vec<(u16, Subject)>,
-        answers: &Answers,
+        answers: &AnswerSender,
     ) {
         let mut is_busy = false;
         for turn in questions.chunks(TURN_REPORTS).take_while(|_| !answers.is_closed()) {
@@ -149,7 +149,7 @@ impl<E: Runtime> Ingress<E> {
     }
 
     /// Why there is neither a round nor a list for an interval.
-    fn excuse(&self, interval: Interval) -> Notice {
+    fn notice_without_round(&self, interval: Interval) -> Notice {
         if self.membership.opening(interval) > self.services.now() {
             Notice::Future
         } else if self.services.is_pruned(interval) {

@@ -1,6 +1,6 @@
 //! Turning the answers to one upload, or to one forward of a relay, into signed frames.
 
-use super::Answers;
+use super::AnswerSender;
 use crate::Runtime;
 use crate::metrics::Metrics;
 use gridsum_protocol::Hash;
@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 /// After this long, whatever is undecided is answered `pending`, and the sender asks again.
 const HOLD: Duration = Duration::from_secs(60);
 /// The least that answers wait for the rest of their group, so that one signature can cover them all.
-const LINGER: Duration = Duration::from_millis(60);
+const GROUP_WAIT_MIN: Duration = Duration::from_millis(60);
 
 /// The response to one upload.
 pub struct Reply<E> {
@@ -23,13 +23,13 @@ pub struct Reply<E> {
     key: Arc<SigningKey>,
     metrics: Arc<Metrics>,
     answers: mpsc::UnboundedReceiver<Vec<(u16, Answer)>>,
-    groups: Vec<Pending>,
+    groups: Vec<PendingGroup>,
     began: SystemTime,
     /// When the answers at hand go out, whole groups or not.
     flush_at: Option<SystemTime>,
 }
 
-struct Pending {
+struct PendingGroup {
     group: Group,
     /// The members that have no answer yet.
     open: u32,
@@ -44,9 +44,9 @@ impl<E: Runtime> Reply<E> {
         key: Arc<SigningKey>,
         metrics: Arc<Metrics>,
         groups: impl Iterator<Item = Group>,
-    ) -> (Answers, Self) {
+    ) -> (AnswerSender, Self) {
         let pending =
-            |group: Group| Pending { group, open: Group::everyone(group.count), unsent: Vec::new() };
+            |group: Group| PendingGroup { group, open: Group::everyone(group.count), unsent: Vec::new() };
         let groups = groups.map(pending).collect();
         let (sender, answers) = mpsc::unbounded_channel();
         let began = context.current();
@@ -131,14 +131,14 @@ impl<E: Runtime> Reply<E> {
             }
         }
         // In a backlog a group's answers come far apart, and a fifth more waiting saves most signatures.
-        let linger = LINGER.max(now.duration_since(self.began).unwrap_or_default() / 5);
+        let group_wait = GROUP_WAIT_MIN.max(now.duration_since(self.began).unwrap_or_default() / 5);
         let waiting = self.groups.iter().any(|group| !group.unsent.is_empty());
-        self.flush_at = waiting.then(|| self.flush_at.unwrap_or(now + linger));
+        self.flush_at = waiting.then(|| self.flush_at.unwrap_or(now + group_wait));
         frames
     }
 }
 
-impl Pending {
+impl PendingGroup {
     /// Only a member's first answer counts.
     fn note(&mut self, members: u32, answer: Answer) {
         let members = members & self.open;

@@ -4,7 +4,7 @@
 //! whose verdict is not ready in time is told so, and the verdict follows unasked. It polls only if that is lost:
 //! a poll from every meter would double what comes in, just when the link is fullest.
 
-use super::{AdmissionQueue, Answers, Ingress, Lookup};
+use super::{AdmissionQueue, AnswerSender, Ingress, Lookup};
 use crate::Runtime;
 use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice, Verdict};
 use gridsum_protocol::coap::Caller;
@@ -23,24 +23,24 @@ pub(super) const FOLLOW_UP: Duration = Duration::from_secs(30);
 /// The least time that a meter is told to give it.
 const FOLLOW_UP_MS_MIN: u16 = 3_000;
 /// A second of batches.
-const MAIL_MAX: usize = 1024;
+const QUEUE_MAX: usize = 1024;
 /// Batches of questions about past intervals that may wait for the disk. The rest are told that the worker is busy.
 const LOOKUPS_MAX: usize = 64;
 /// About the time from a report to its ack, when there is no backlog.
 const WAIT_MS_MIN: u64 = 500;
 
-/// Answers what one [`super::Intake`] takes.
+/// Answers what one [`super::DatagramIntake`] takes.
 pub struct Responder<E: Runtime, A> {
     ingress: Arc<Ingress<E>>,
-    mailbox: mpsc::Receiver<Mail<A>>,
+    messages: mpsc::Receiver<ResponderMessage<A>>,
     held: Vec<Outstanding<A>>,
 }
 
-pub(super) enum Mail<A> {
+pub(super) enum ResponderMessage<A> {
     /// Their round has been asked.
     Open(Questions<A>, Arc<AdmissionQueue>),
     /// The list is to be asked.
-    Past(Questions<A>, Answers),
+    Past(Questions<A>, AnswerSender),
     Hints(Vec<(A, Vec<u8>)>),
 }
 
@@ -70,9 +70,9 @@ struct Outstanding<A> {
 }
 
 impl<E: Runtime, A: Copy> Responder<E, A> {
-    pub(super) fn new(ingress: Arc<Ingress<E>>) -> (mpsc::Sender<Mail<A>>, Self) {
-        let (sender, mailbox) = mpsc::channel(MAIL_MAX);
-        (sender, Self { ingress, mailbox, held: Vec::new() })
+    pub(super) fn new(ingress: Arc<Ingress<E>>) -> (mpsc::Sender<ResponderMessage<A>>, Self) {
+        let (sender, messages) = mpsc::channel(QUEUE_MAX);
+        (sender, Self { ingress, messages, held: Vec::new() })
     }
 
     /// Gives `send` the responses as they come, until the intake is dropped.
@@ -82,13 +82,13 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
             loop {
                 let mut responses = Vec::new();
                 if self.held.is_empty() {
-                    let Some(mail) = self.mailbox.recv().await else { return };
-                    self.receive(mail, &lookups, &mut responses);
+                    let Some(message) = self.messages.recv().await else { return };
+                    self.receive(message, &lookups, &mut responses);
                 }
                 self.ingress.services.context.sleep(PERIOD).await;
-                for _ in 0..self.mailbox.len() {
-                    let Ok(mail) = self.mailbox.try_recv() else { break };
-                    self.receive(mail, &lookups, &mut responses);
+                for _ in 0..self.messages.len() {
+                    let Ok(message) = self.messages.try_recv() else { break };
+                    self.receive(message, &lookups, &mut responses);
                 }
                 self.answer(&mut responses);
                 send(responses);
@@ -97,11 +97,16 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
         futures::join!(respond, ingress.look_up(wanted));
     }
 
-    fn receive(&mut self, mail: Mail<A>, lookups: &mpsc::Sender<Lookup>, responses: &mut Vec<(A, Vec<u8>)>) {
-        let (questions, admission) = match mail {
-            Mail::Hints(hints) => return responses.extend(hints),
-            Mail::Open(questions, admission) => (questions, Some(admission)),
-            Mail::Past(questions, answers) => {
+    fn receive(
+        &mut self,
+        message: ResponderMessage<A>,
+        lookups: &mpsc::Sender<Lookup>,
+        responses: &mut Vec<(A, Vec<u8>)>,
+    ) {
+        let (questions, admission) = match message {
+            ResponderMessage::Hints(hints) => return responses.extend(hints),
+            ResponderMessage::Open(questions, admission) => (questions, Some(admission)),
+            ResponderMessage::Past(questions, answers) => {
                 let _ = lookups.try_send((questions.subjects().collect(), answers));
                 (questions, None)
             }
@@ -212,12 +217,12 @@ impl<A: Copy> Question<A> {
 
     /// A notice that nothing will follow.
     pub fn notice(&self, notice: Notice, wait_ms: u16) -> Option<(A, Vec<u8>)> {
-        self.respond(self.word(notice, wait_ms))
+        self.respond(self.notice_response(notice, wait_ms))
     }
 
     /// A notice that the answer may follow.
     pub fn notice_for_now(&mut self, notice: Notice, wait_ms: u16) -> Option<(A, Vec<u8>)> {
-        Some((self.from, self.caller.respond_for_now(&self.word(notice, wait_ms))?))
+        Some((self.from, self.caller.respond_for_now(&self.notice_response(notice, wait_ms))?))
     }
 
     /// Ends the wait of a caller that has had no notice, when its question is forgotten without an answer.
@@ -227,7 +232,7 @@ impl<A: Copy> Question<A> {
             .then(|| self.notice(Notice::Pending, wait_ms(Notice::Pending, backlog_ms)))?
     }
 
-    fn word(&self, notice: Notice, wait_ms: u16) -> Response {
+    fn notice_response(&self, notice: Notice, wait_ms: u16) -> Response {
         match self.key {
             Some(key) => Response::Notice {
                 notice,

@@ -1,6 +1,6 @@
 //! Where an upload goes: to its interval's round, to the list if that is drawn up, or back with a notice.
 
-use super::{AdmissionQueue, Answers, Ingress, Reply, Route, Stamp, Submission, check_ticket};
+use super::{AdmissionQueue, AnswerSender, Ingress, Reply, Route, Stamp, Submission, check_ticket};
 use crate::Runtime;
 use crate::background::BackgroundWork;
 use bytes::Bytes;
@@ -51,7 +51,7 @@ impl<E: Runtime> Ingress<E> {
     }
 
     /// Puts each report that has a good ticket in the round's queue, and answers the rest at once.
-    fn admit(&self, admission: &AdmissionQueue, arrived: &Stamp, upload: Upload, answers: Answers) {
+    fn admit(&self, admission: &AdmissionQueue, arrived: &Stamp, upload: Upload, answers: AnswerSender) {
         let Upload { interval, late, reports, tickets } = upload;
         let (request, on_time) = (admission.next_request(), arrived.time() <= admission.cutoff);
         let arrival = |report: Option<Report>, ticket, position| {
@@ -87,7 +87,7 @@ impl<E: Runtime> Ingress<E> {
     }
 
     /// Keeps only what the list is to be asked, so that the upload's memory is free while it waits.
-    fn questions(&self, upload: Upload, answers: &Answers) -> Vec<(u16, Subject)> {
+    fn questions(&self, upload: Upload, answers: &AnswerSender) -> Vec<(u16, Subject)> {
         let (mut questions, mut at_once) = (Vec::new(), Vec::new());
         for (position, report) in (0..=u16::MAX).zip(upload.reports) {
             match self.past_subject(upload.interval, report) {

@@ -4,7 +4,7 @@ use super::{Configuration, Reconfiguration};
 use crate::Runtime;
 use crate::net::{AmendmentMessage, DropReason, Waiting};
 use crate::worker::clock::MonotonicMs;
-use crate::worker::contacts::SILENCE_MS;
+use crate::worker::heartbeats::SILENCE_MS;
 use gridsum_protocol::Hash;
 use gridsum_protocol::amendment::{Amendment, Change};
 use gridsum_protocol::certificate::Motion;
@@ -15,15 +15,15 @@ const RETRY_MS: u64 = 2_000;
 
 /// One thing to ask a peer for.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lack {
+pub(super) enum MissingItem {
     Amendment(Hash),
     Certificate(Motion),
 }
 
 /// What a peer has been asked for.
 #[derive(Clone, Copy)]
-pub(super) struct Request {
-    lack: Lack,
+pub(super) struct OpenRequest {
+    item: MissingItem,
     sent_ms: MonotonicMs,
     /// Only the first answer is checked, since a long amendment takes a fifth of a second and may be refused at its end.
     is_answered: bool,
@@ -38,23 +38,24 @@ impl<E: Runtime> Reconfiguration<E> {
             return;
         }
         let (mut asked, wanted) = (self.asked.clone(), self.wanted_motions());
-        asked.retain(|_, it| now.abs_diff(it.sent_ms) < RETRY_MS && self.reply_to(it.lack).is_none());
+        asked.retain(|_, it| now.abs_diff(it.sent_ms) < RETRY_MS && self.reply_to(it.item).is_none());
         let mut peers = self.membership.peer_keys();
         let turn = (now / RETRY_MS).checked_rem(peers.len() as u64).unwrap_or(0);
         peers.rotate_left(turn as usize);
         for peer in peers {
-            let has_totals = self.contacts.get(&peer).is_some_and(|c| c.held.contains(settled));
-            let adopted = self.missing.filter(|_| has_totals).and_then(|motion| self.lack_of(&motion));
+            let has_totals = self.heartbeats.get(&peer).is_some_and(|c| c.held.contains(settled));
+            let adopted =
+                self.missing.filter(|_| has_totals).and_then(|motion| self.next_missing_for(&motion));
             let offered = || self.heard.get(&peer).and_then(|(_, waiting)| self.offered(waiting, &wanted));
-            let Some(lack) = adopted.or_else(offered) else { continue };
-            let askees = asked.values().filter(|request| request.lack == lack).count();
+            let Some(item) = adopted.or_else(offered) else { continue };
+            let askees = asked.values().filter(|request| request.item == item).count();
             if !asked.contains_key(&peer)
                 && askees < self.membership.committee_at(settled).threshold().witnesses()
             {
-                asked.insert(peer, Request { lack, sent_ms: now, is_answered: false });
-                let request = match lack {
-                    Lack::Amendment(digest) => AmendmentMessage::Want(digest),
-                    Lack::Certificate(motion) => AmendmentMessage::WantCertificate(motion),
+                asked.insert(peer, OpenRequest { item, sent_ms: now, is_answered: false });
+                let request = match item {
+                    MissingItem::Amendment(digest) => AmendmentMessage::Want(digest),
+                    MissingItem::Certificate(motion) => AmendmentMessage::WantCertificate(motion),
                 };
                 self.send([peer], request);
             }
@@ -62,8 +63,8 @@ impl<E: Runtime> Reconfiguration<E> {
         self.asked = asked;
     }
 
-    pub(super) fn serve(&self, to: PublicKey, lack: Lack) -> Result<(), DropReason> {
-        self.send([to], self.reply_to(lack).ok_or(DropReason::Unanswerable)?);
+    pub(super) fn serve(&self, to: PublicKey, item: MissingItem) -> Result<(), DropReason> {
+        self.send([to], self.reply_to(item).ok_or(DropReason::Unanswerable)?);
         Ok(())
     }
 
@@ -72,9 +73,9 @@ impl<E: Runtime> Reconfiguration<E> {
         from: PublicKey,
         amendment: Arc<Amendment>,
     ) -> Result<(), DropReason> {
-        let lack = Some(Lack::Amendment(amendment.digest()));
+        let item = Some(MissingItem::Amendment(amendment.digest()));
         // A quorum has checked the rows that it adopted, and a worker that catches up has many to read.
-        if self.missing.and_then(|motion| self.lack_of(&motion)) == lack {
+        if self.missing.and_then(|motion| self.next_missing_for(&motion)) == item {
             let history = self.membership.configuration().history;
             let newest = history.committee_chain().newest();
             let checked = match amendment.change() {
@@ -83,7 +84,7 @@ impl<E: Runtime> Reconfiguration<E> {
             };
             return checked.map(|()| self.pending.insert(amendment)).or(Err(DropReason::RefusedAmendment));
         }
-        let request = self.asked.get_mut(&from).filter(|it| Some(it.lack) == lack && !it.is_answered);
+        let request = self.asked.get_mut(&from).filter(|it| Some(it.item) == item && !it.is_answered);
         request.ok_or(DropReason::Unneeded)?.is_answered = true;
         self.admit_amendment(amendment).await.map_err(|error| {
             tracing::debug!(%error, "a peer sent an amendment that cannot be taken");
@@ -92,13 +93,13 @@ impl<E: Runtime> Reconfiguration<E> {
     }
 
     /// The next thing that this worker needs before it can adopt a motion.
-    fn lack_of(&self, motion: &Motion) -> Option<Lack> {
-        let amendment = self.pending.run(motion.head, motion.last).err().map(Lack::Amendment);
-        amendment.or(self.pending.certificate(motion).is_none().then_some(Lack::Certificate(*motion)))
+    fn next_missing_for(&self, motion: &Motion) -> Option<MissingItem> {
+        let amendment = self.pending.run(motion.head, motion.last).err().map(MissingItem::Amendment);
+        amendment.or(self.pending.certificate(motion).is_none().then_some(MissingItem::Certificate(*motion)))
     }
 
     /// An amendment that this worker lacks and a peer says that it has. What may be voted on comes first.
-    fn offered(&self, waiting: &Waiting, wanted: &[Motion]) -> Option<Lack> {
+    fn offered(&self, waiting: &Waiting, wanted: &[Motion]) -> Option<MissingItem> {
         let certified = waiting.certificates.iter().map(|certificate| &certificate.motion);
         let motions = certified.chain(waiting.backings.iter().map(|(motion, _)| motion));
         let named = motions.filter(|motion| wanted.contains(motion));
@@ -106,17 +107,17 @@ impl<E: Runtime> Reconfiguration<E> {
         let application =
             waiting.application.iter().filter(|_| waiting.application == self.pending.application);
         let applied = application.flat_map(|application| application.run.iter().copied());
-        gaps.chain(applied).find(|digest| self.pending.get(digest).is_none()).map(Lack::Amendment)
+        gaps.chain(applied).find(|digest| self.pending.get(digest).is_none()).map(MissingItem::Amendment)
     }
 
-    fn reply_to(&self, lack: Lack) -> Option<AmendmentMessage> {
+    fn reply_to(&self, item: MissingItem) -> Option<AmendmentMessage> {
         let Configuration { history, .. } = self.membership.configuration();
-        match lack {
-            Lack::Amendment(digest) => {
+        match item {
+            MissingItem::Amendment(digest) => {
                 let adopted = || history.amendments().rfind(|amendment| amendment.digest() == digest);
                 self.pending.get(&digest).or_else(adopted).cloned().map(AmendmentMessage::Amendment)
             }
-            Lack::Certificate(motion) => {
+            MissingItem::Certificate(motion) => {
                 let mut certificates = history.adoptions().iter().map(|adoption| &adoption.certificate);
                 let adopted = || certificates.rfind(|certificate| certificate.motion == motion);
                 self.pending.certificate(&motion).or_else(adopted).cloned().map(AmendmentMessage::Certificate)

@@ -3,7 +3,7 @@
 use super::{Configuration, Reconfiguration, SubmitError};
 use crate::Runtime;
 use crate::net::{AmendmentMessage, DropReason, MOTIONS_MAX, Waiting};
-use crate::store::Kept;
+use crate::store::PendingRecord;
 use gridsum_protocol::Operator;
 use gridsum_protocol::certificate::{Backing, Certificate, Motion};
 use gridsum_protocol::keys::PublicKey;
@@ -64,7 +64,7 @@ impl<E: Runtime> Reconfiguration<E> {
         certificate
             .verify(&self.membership.committee_at(motion.interval))
             .or(Err(DropReason::RefusedAmendment))?;
-        match self.store.add(&Kept::Certificate(certificate.clone())).await {
+        match self.store.add(&PendingRecord::Certificate(certificate.clone())).await {
             // One that is adopted already is needed for no vote, and a full disk must not stop the history.
             Err(error) if self.missing != Some(motion) => self.raise(&error),
             _ => self.pending.certificates.push(certificate),

@@ -2,7 +2,7 @@
 //!
 //! | step | file |
 //! |---|---|
-//! | The utility hands in an application, and its amendments. | `desk` |
+//! | The utility hands in an application, and its amendments. | `submission` |
 //! | Workers derive the pads that a change needs, and say when they have them. | `readiness` |
 //! | A lead worker signs for each change that its operator has grounds for. | `signing` |
 //! | Workers tell each other what waits, and five signatures make a certificate. | `gossip` |
@@ -12,26 +12,25 @@
 //! Only the round of the first unsettled interval ever hears of a change. That is the rule that makes one
 //! summary proof of an adoption (see [`gridsum_protocol::history`]).
 
-mod desk;
 mod fetching;
 mod gossip;
 mod pending;
 mod readiness;
 mod signing;
+mod submission;
 
-pub use desk::{AmendmentDesk, Applied, SubmitError};
 pub(super) use pending::Amendments;
 pub use readiness::Preparation;
 pub use signing::Confirmation;
+pub use submission::{AmendmentSubmitter, Applied, SubmitError};
 
 use super::clock::MonotonicMs;
 use super::membership::Peers;
-use super::{Configuration, Contacts, Membership, Rounds, Services};
+use super::{Configuration, Heartbeats, Membership, Rounds, Services};
 use crate::Runtime;
 use crate::net::{AmendmentMessage, DropReason, Envelope, Waiting};
-use crate::store::{AmendmentStore, Kept, StoreError};
-use desk::{AmendmentRequest, DeskEnds};
-use fetching::{Lack, Request};
+use crate::store::{AmendmentStore, PendingRecord, StoreError};
+use fetching::{MissingItem, OpenRequest};
 use gridsum_aggregator::Event;
 use gridsum_protocol::amendment::{Amendment, AmendmentError, Change};
 use gridsum_protocol::application::{Application, POSTDATING_MS_MAX};
@@ -44,6 +43,7 @@ use pending::PendingChanges;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use submission::{AmendmentRequest, SubmitterChannels};
 use tokio::sync::{mpsc, watch};
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -56,7 +56,7 @@ pub(super) struct Reconfiguration<E: Runtime> {
     services: Arc<Services<E>>,
     membership: Membership,
     rounds: Rounds,
-    contacts: Contacts,
+    heartbeats: Heartbeats,
     configuration: watch::Sender<Configuration>,
     peers: watch::Sender<Peers>,
     /// The application, once all its amendments are at hand.
@@ -76,7 +76,7 @@ pub(super) struct Reconfiguration<E: Runtime> {
     /// What each peer last said, and when. Only signatures that hold are kept.
     heard: BTreeMap<PublicKey, (MonotonicMs, Waiting)>,
     /// The one request that is out with each peer.
-    asked: BTreeMap<PublicKey, Request>,
+    asked: BTreeMap<PublicKey, OpenRequest>,
 }
 
 impl<E: Runtime> Reconfiguration<E> {
@@ -84,9 +84,9 @@ impl<E: Runtime> Reconfiguration<E> {
     pub async fn open(
         context: E,
         services: Arc<Services<E>>,
-        (membership, rounds, contacts): (Membership, Rounds, Contacts),
+        (membership, rounds, heartbeats): (Membership, Rounds, Heartbeats),
         (configuration, peers): (watch::Sender<Configuration>, watch::Sender<Peers>),
-        desk: &DeskEnds,
+        submitter: &SubmitterChannels,
     ) -> Result<Self, StoreError> {
         let mut store = AmendmentStore::open(context).await?;
         let mut history = History::clone(&membership.configuration().history);
@@ -94,9 +94,9 @@ impl<E: Runtime> Reconfiguration<E> {
         let mut pending = PendingChanges::default();
         for kept in store.waiting().await? {
             match kept {
-                Kept::Amendment(amendment) => pending.insert(amendment),
-                Kept::Application(application) => pending.application = Some(application),
-                Kept::Certificate(certificate) => pending.certificates.push(certificate),
+                PendingRecord::Amendment(amendment) => pending.insert(amendment),
+                PendingRecord::Application(application) => pending.application = Some(application),
+                PendingRecord::Certificate(certificate) => pending.certificates.push(certificate),
             }
         }
         configuration.send_replace(Configuration { history: Arc::new(history), settled });
@@ -105,12 +105,12 @@ impl<E: Runtime> Reconfiguration<E> {
             services,
             membership,
             rounds,
-            contacts,
+            heartbeats,
             configuration,
             peers,
-            applied: desk.applied.clone(),
+            applied: submitter.applied.clone(),
             applied_since: 0,
-            confirmed: desk.confirmed.clone(),
+            confirmed: submitter.confirmed.clone(),
             store,
             pending,
             on_offer: watch::Sender::default(),
@@ -128,7 +128,7 @@ impl<E: Runtime> Reconfiguration<E> {
         mut self,
         context: E,
         mut messages: mpsc::Receiver<(PublicKey, AmendmentMessage)>,
-        DeskEnds { requests: mut submissions, .. }: DeskEnds,
+        SubmitterChannels { requests: mut submissions, .. }: SubmitterChannels,
     ) {
         let (mut held, mut approved) = (self.services.archive.held(), self.membership.approved());
         let mut tick = Box::pin(context.sleep(Duration::ZERO));
@@ -233,7 +233,8 @@ impl<E: Runtime> Reconfiguration<E> {
         }
         let PendingChanges { application, certificates, .. } = &self.pending;
         let others = application.iter().map(Application::digest);
-        let others: Vec<_> = others.chain(certificates.iter().map(Kept::name_of_certificate)).collect();
+        let others: Vec<_> =
+            others.chain(certificates.iter().map(PendingRecord::name_of_certificate)).collect();
         let waits = |name: &Hash| self.pending.get(name).is_some() || others.contains(name);
         self.store.retain(waits).await.unwrap_or_else(|error| self.raise(&error));
     }
@@ -269,7 +270,7 @@ impl<E: Runtime> Reconfiguration<E> {
         if self.pending.application.as_ref().is_some_and(|kept| !application.replaces(kept)) {
             return Err(AmendmentError::Replaced.into());
         }
-        self.store.add(&Kept::Application(application.clone())).await?;
+        self.store.add(&PendingRecord::Application(application.clone())).await?;
         tracing::info!(amendments = application.run.len(), "the utility has applied to change the roster");
         self.pending.application = Some(application);
         Ok(())
@@ -282,7 +283,7 @@ impl<E: Runtime> Reconfiguration<E> {
         }
         amendment.check(self.membership.configuration().history.committee_chain().newest())?;
         if self.pending.get(&amendment.digest()).is_none() {
-            self.store.add(&Kept::Amendment(amendment.clone())).await?;
+            self.store.add(&PendingRecord::Amendment(amendment.clone())).await?;
             self.pending.insert(amendment);
         }
         Ok(())
@@ -293,7 +294,7 @@ impl<E: Runtime> Reconfiguration<E> {
             AmendmentMessage::Waiting(waiting) => self.hear(from, *waiting).await,
             // The router answers these.
             AmendmentMessage::Want(_) => Err(DropReason::Misdirected),
-            AmendmentMessage::WantCertificate(motion) => self.serve(from, Lack::Certificate(motion)),
+            AmendmentMessage::WantCertificate(motion) => self.serve(from, MissingItem::Certificate(motion)),
             AmendmentMessage::Amendment(amendment) => self.take_amendment(from, amendment).await,
             AmendmentMessage::Certificate(certificate) => self.take_certificate(certificate).await,
         };

@@ -1,7 +1,7 @@
 //! When a lead worker signs for a change.
 //!
 //! It signs anew for each interval, and only for what it has on disk, pads included. Its grounds come from its
-//! operator's own files, through [`crate::worker::Seating`].
+//! operator's own files, through [`crate::worker::MembershipWriter`].
 
 use super::{Configuration, Reconfiguration};
 use crate::Runtime;

@@ -1,6 +1,6 @@
 //! Where a round's answers go.
 
-use crate::worker::ingress::Answers;
+use crate::worker::ingress::AnswerSender;
 use gridsum_aggregator::RequestId;
 use gridsum_protocol::answer::Answer;
 use std::collections::BTreeMap;
@@ -11,13 +11,13 @@ use std::collections::BTreeMap;
 /// So those are swept out whenever the count has doubled.
 #[derive(Default)]
 pub(super) struct Requests {
-    open: BTreeMap<RequestId, (Answers, usize)>,
+    open: BTreeMap<RequestId, (AnswerSender, usize)>,
     /// How many the last sweep left.
     swept: usize,
 }
 
 impl Requests {
-    pub fn expect(&mut self, request: RequestId, answers: Answers, reports: usize) {
+    pub fn expect(&mut self, request: RequestId, answers: AnswerSender, reports: usize) {
         self.open.insert(request, (answers, reports));
         if self.open.len() > 2 * self.swept {
             self.open.retain(|_, (answers, _)| !answers.is_closed());

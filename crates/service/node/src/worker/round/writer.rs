@@ -5,7 +5,7 @@ use crate::Runtime;
 use crate::engine::EngineCommand;
 use crate::net::Envelope;
 use crate::store::{ReportLog, StoreError, WalEntry, WriteAheadLog};
-use crate::worker::ingress::Answers;
+use crate::worker::ingress::AnswerSender;
 use crate::worker::{Membership, Services};
 use gridsum_aggregator::{Action, Peer, Record, RequestId, Seat};
 use gridsum_protocol::Interval;
@@ -19,7 +19,7 @@ pub(super) enum WriterStep {
     /// A request has been handed to the round.
     Expect {
         request: RequestId,
-        answers: Answers,
+        answers: AnswerSender,
         reports: usize,
     },
     Act(Action),
@@ -111,9 +111,9 @@ impl<E: Runtime> ActionWriter<E> {
             Action::StartEngine => self.command(EngineCommand::Start).await,
             Action::Propose(digest) => self.command(EngineCommand::Propose(digest)).await,
             Action::Approve(digest) => self.command(EngineCommand::Approve(digest)).await,
-            Action::Depose(peer) => {
+            Action::RefuseLeader(peer) => {
                 if let Some(key) = self.key(peer) {
-                    self.command(EngineCommand::Depose(key)).await
+                    self.command(EngineCommand::RefuseLeader(key)).await
                 }
             }
             Action::CheckCertificate(certificate) => {

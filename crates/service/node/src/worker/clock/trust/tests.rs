@@ -28,13 +28,13 @@ impl Worker {
         for _ in 0..seconds {
             self.elapsed_ms += 1000;
             let time = |ahead_ms| (TRUE_MS + self.elapsed_ms).saturating_add_signed(ahead_ms);
-            let now = Reading { wall_ms: time(ahead_ms), monotonic_ms: self.elapsed_ms };
+            let now = ClockReading { wall_ms: time(ahead_ms), monotonic_ms: self.elapsed_ms };
             let heard = |&(wall, trusted): &(i64, Option<i64>)| {
                 (PeerClock { wall_ms: time(wall), trusted_ms: trusted.map(time) }, self.elapsed_ms)
             };
             let peers = self.peers.iter().map(heard).collect();
             let Self { outage_ms, first_opening_ms, .. } = *self;
-            self.trust.review(now, &Evidence { peers, witnesses: 3, outage_ms, first_opening_ms });
+            self.trust.review(now, &ClockEvidence { peers, witnesses: 3, outage_ms, first_opening_ms });
             result = self.trust.trusted.map(|_| self.trust.time(now) as i64 - time(0) as i64);
         }
         result

@@ -1,6 +1,6 @@
 //! Signing this worker's verdicts for the relays that wait for them, its own among them.
 
-use super::receiving::Asked;
+use super::receiving::AdmittedForward;
 use crate::Runtime;
 use crate::net::relay::GroupSignature;
 use crate::worker::ingress::Reply;
@@ -13,22 +13,27 @@ use std::collections::{BTreeMap, VecDeque};
 const FORWARDS_WAITING_MAX: usize = 16_384;
 
 /// By relay, the oldest first.
-pub(super) struct Answering<E>(BTreeMap<PublicKey, VecDeque<Waiting<E>>>);
+pub(super) struct OpenForwards<E>(BTreeMap<PublicKey, VecDeque<OpenForward<E>>>);
 
-struct Waiting<E> {
+struct OpenForward<E> {
     serials: Vec<u64>,
     reply: Reply<E>,
     since_ms: u64,
 }
 
-impl<E: Runtime> Answering<E> {
+impl<E: Runtime> OpenForwards<E> {
     pub fn new() -> Self {
         Self(BTreeMap::new())
     }
 
-    pub fn add(&mut self, relay: PublicKey, Asked { serials, reply }: Asked<E>, now_ms: u64) {
+    pub fn add(
+        &mut self,
+        relay: PublicKey,
+        AdmittedForward { serials, reply }: AdmittedForward<E>,
+        now_ms: u64,
+    ) {
         let waiting = self.0.entry(relay).or_default();
-        waiting.push_back(Waiting { serials, reply, since_ms: now_ms });
+        waiting.push_back(OpenForward { serials, reply, since_ms: now_ms });
         if waiting.len() > FORWARDS_WAITING_MAX {
             waiting.pop_front();
         }
@@ -59,7 +64,7 @@ impl<E: Runtime> Answering<E> {
     }
 }
 
-impl<E: Runtime> Waiting<E> {
+impl<E: Runtime> OpenForward<E> {
     /// A relay has no use for notices. Its meter asks again in any case.
     fn signature(&self, frame: &Frame) -> Option<GroupSignature> {
         let FrameBody::Verdict(verdict, signature) = frame.body else { return None };

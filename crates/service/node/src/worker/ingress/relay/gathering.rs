@@ -4,7 +4,7 @@
 //! verified in an order that depends on their meters' slots, so a group of just any 32 meters took several signatures
 //! from each operator. Meters that are alike in this wait for each other, and are mixed only when there are too few.
 
-use super::Job;
+use super::RelayRequest;
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::GROUP_REPORTS;
 use std::collections::BTreeMap;
@@ -17,14 +17,14 @@ const FULL_GROUPS_MIN: usize = 8;
 
 /// Jobs that are in no group yet, by interval and kind.
 pub(super) struct Gathering<A> {
-    jobs: BTreeMap<(Interval, Kind), Vec<Job<A>>>,
+    requests: BTreeMap<(Interval, GroupingKey), Vec<RelayRequest<A>>>,
     /// The monotonic time of the last call to [`Self::take_due`], divided by [`GATHER_MS`].
     period: u64,
 }
 
 /// What the jobs whose verdicts will be ready together have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::worker::ingress) struct Kind {
+pub(in crate::worker::ingress) struct GroupingKey {
     /// Whether the report is new here. If not, it is further on in every operator's queue.
     pub is_new: bool,
     /// The meter's slot modulo the size of the committee, which says who checks its proof.
@@ -33,29 +33,29 @@ pub(in crate::worker::ingress) struct Kind {
 
 impl<A> Gathering<A> {
     pub fn new() -> Self {
-        Self { jobs: BTreeMap::new(), period: 0 }
+        Self { requests: BTreeMap::new(), period: 0 }
     }
 
-    pub fn add(&mut self, job: Job<A>) {
-        self.jobs.entry((job.interval, job.kind)).or_default().push(job);
+    pub fn add(&mut self, request: RelayRequest<A>) {
+        self.requests.entry((request.interval, request.kind)).or_default().push(request);
     }
 
     /// The jobs that are to be forwarded now, by interval. Every 32 in turn are to be one group.
     ///
     /// All that wait go once in every [`GATHER_MS`]. Those that fill no group of their own kind are then mixed.
-    pub fn take_due(&mut self, now_ms: u64) -> BTreeMap<Interval, Vec<Job<A>>> {
+    pub fn take_due(&mut self, now_ms: u64) -> BTreeMap<Interval, Vec<RelayRequest<A>>> {
         let is_new_period = std::mem::replace(&mut self.period, now_ms / GATHER_MS) != self.period;
-        let full_groups: usize = self.jobs.values().map(|jobs| jobs.len() / GROUP_REPORTS).sum();
+        let full_groups: usize = self.requests.values().map(|requests| requests.len() / GROUP_REPORTS).sum();
         let mut due = BTreeMap::<_, Vec<_>>::new();
         if is_new_period || full_groups >= FULL_GROUPS_MIN {
-            for ((interval, _), jobs) in &mut self.jobs {
-                let in_full_groups = jobs.len() / GROUP_REPORTS * GROUP_REPORTS;
-                due.entry(*interval).or_default().extend(jobs.drain(..in_full_groups));
+            for ((interval, _), requests) in &mut self.requests {
+                let in_full_groups = requests.len() / GROUP_REPORTS * GROUP_REPORTS;
+                due.entry(*interval).or_default().extend(requests.drain(..in_full_groups));
             }
         }
         if is_new_period {
-            for ((interval, _), jobs) in std::mem::take(&mut self.jobs) {
-                due.entry(interval).or_default().extend(jobs);
+            for ((interval, _), requests) in std::mem::take(&mut self.requests) {
+                due.entry(interval).or_default().extend(requests);
             }
         }
         due

@@ -1,6 +1,6 @@
 //! Up to 32 meters that came to a relay together, from their requests to their receipts.
 
-use super::{Job, RelayMarks};
+use super::{RelayMarks, RelayRequest};
 use crate::net::relay::{Forwarded, ForwardedGroup, GroupSignature};
 use crate::worker::ingress::responder::{Question, follow_up_ms};
 use bytes::Bytes;
@@ -20,7 +20,7 @@ pub(super) struct RelayedGroup<A> {
     /// When its meters' requests were taken.
     pub since_ms: u64,
     /// The operators that have not taken it yet.
-    pub untaken: OperatorSet,
+    pub unreceived: OperatorSet,
     /// Whether it is too late to send it to those.
     pub is_stale: bool,
     members: Vec<Member<A>>,
@@ -46,10 +46,10 @@ impl<A: Copy> RelayedGroup<A> {
     pub fn new(
         committee: Arc<Committee>,
         interval: Interval,
-        jobs: impl Iterator<Item = Job<A>>,
+        requests: impl Iterator<Item = RelayRequest<A>>,
         now_ms: u64,
     ) -> Self {
-        let member = |Job { question, tickets, report, .. }: Job<A>| Member {
+        let member = |RelayRequest { question, tickets, report, .. }: RelayRequest<A>| Member {
             meter: question.meter,
             id: question.id,
             tickets,
@@ -57,10 +57,10 @@ impl<A: Copy> RelayedGroup<A> {
             question: Some(question),
             votes: Votes::default(),
         };
-        let members: Vec<_> = jobs.map(member).collect();
+        let members: Vec<_> = requests.map(member).collect();
         let leaves: Vec<_> = members.iter().map(|it| Group::leaf(it.meter, &it.id)).collect();
         Self {
-            untaken: committee.threshold().operators().collect(),
+            unreceived: committee.threshold().operators().collect(),
             committee,
             interval,
             since_ms: now_ms,

@@ -12,7 +12,7 @@ mod marks;
 mod receiving;
 mod window;
 
-pub(super) use gathering::Kind;
+pub(super) use gathering::GroupingKey;
 pub(crate) use marks::RelayMarks;
 
 use super::Ingress;
@@ -20,7 +20,7 @@ use super::responder::{FOLLOW_UP, Question};
 use crate::Runtime;
 use crate::net::Envelope;
 use crate::net::relay::{FORWARD_GROUPS_MAX, Forward, GroupSignature, RelayMessage, SIGNATURES_MAX};
-use answering::Answering;
+use answering::OpenForwards;
 use bytes::Bytes;
 use gathering::{GATHER_MS, Gathering};
 use gridsum_protocol::answer::GROUP_REPORTS;
@@ -30,7 +30,7 @@ use gridsum_protocol::lane::Slot;
 use gridsum_protocol::parcel::Tickets;
 use gridsum_protocol::{Interval, Operator};
 use group::RelayedGroup;
-use receiving::Asked;
+use receiving::AdmittedForward;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,15 +50,15 @@ const FORWARD_BYTES: usize = 40 << 10;
 const FORWARDS_PER_PERIOD_MAX: usize = 16;
 /// Beyond this many requests, some 200 MB, the oldest are given up early. Their meters have gone on to other relays, and
 /// the newest must have their notices, or they would ask again all the sooner. Reports stay, as the roster bounds those.
-const JOBS_MAX: usize = 1 << 20;
+const REQUESTS_MAX: usize = 1 << 20;
 /// A second of batches from each of a few sockets, and as many messages from peers.
-const MAIL_MAX: usize = 4096;
+const QUEUE_MAX: usize = 4096;
 
 /// A worker's relay, which all its sockets share. `A` is an address.
 pub struct Relay<E: Runtime, A> {
     ingress: Arc<Ingress<E>>,
-    to_self: mpsc::Sender<Vec<Job<A>>>,
-    from_meters: mpsc::Receiver<Vec<Job<A>>>,
+    to_self: mpsc::Sender<Vec<RelayRequest<A>>>,
+    from_meters: mpsc::Receiver<Vec<RelayRequest<A>>>,
     from_peers: mpsc::Receiver<FromPeer<E>>,
     gathering: Gathering<A>,
     /// By serial number, and so in order of age.
@@ -67,16 +67,16 @@ pub struct Relay<E: Runtime, A> {
     /// The meters of every group before this one have had their notice.
     next_notice: u64,
     /// How many meters are in all groups together.
-    jobs: usize,
+    requests: usize,
     windows: BTreeMap<PublicKey, Window>,
-    answering: Answering<E>,
+    answering: OpenForwards<E>,
     responses: Vec<(A, Vec<u8>)>,
 }
 
 /// One meter's request, whose credential has been checked.
-pub(super) struct Job<A> {
+pub(super) struct RelayRequest<A> {
     pub interval: Interval,
-    pub kind: Kind,
+    pub kind: GroupingKey,
     pub question: Question<A>,
     pub tickets: Tickets,
     /// The report and its meter's slot, if this worker is the first to have it.
@@ -86,8 +86,8 @@ pub(super) struct Job<A> {
 /// A peer's message, once it has been checked.
 pub(super) enum FromPeer<E> {
     /// A forward with this number has been admitted. It may have groups that are to be answered.
-    Forward(PublicKey, u64, Option<Asked<E>>),
-    Taken(PublicKey, u64),
+    Forward(PublicKey, u64, Option<AdmittedForward<E>>),
+    Received(PublicKey, u64),
     Verdicts(Vec<(Operator, GroupSignature)>),
 }
 
@@ -95,7 +95,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
     /// A worker has one. It must be run, and is best given a thread of its own.
     pub fn new(ingress: Arc<Ingress<E>>) -> Self {
         let ((to_self, from_meters), (for_peers, from_peers)) =
-            (mpsc::channel(MAIL_MAX), mpsc::channel(MAIL_MAX));
+            (mpsc::channel(QUEUE_MAX), mpsc::channel(QUEUE_MAX));
         assert!(ingress.relay.set(for_peers).is_ok(), "a worker has one relay");
         Self {
             ingress,
@@ -106,14 +106,14 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
             groups: BTreeMap::new(),
             next_serial: 0,
             next_notice: 0,
-            jobs: 0,
+            requests: 0,
             windows: BTreeMap::new(),
-            answering: Answering::new(),
+            answering: OpenForwards::new(),
             responses: Vec::new(),
         }
     }
 
-    pub(super) fn ways_in(&self) -> (Arc<Ingress<E>>, mpsc::Sender<Vec<Job<A>>>) {
+    pub(super) fn handles(&self) -> (Arc<Ingress<E>>, mpsc::Sender<Vec<RelayRequest<A>>>) {
         (self.ingress.clone(), self.to_self.clone())
     }
 
@@ -124,7 +124,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
             if self.is_idle() {
                 tokio::select! {
                     biased;
-                    Some(jobs) = self.from_meters.recv() => self.gather(jobs),
+                    Some(requests) = self.from_meters.recv() => self.gather(requests),
                     Some(news) = self.from_peers.recv() => self.receive(news),
                 }
             }
@@ -137,7 +137,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
 
     fn turn(&mut self, last_ms: u64, now_ms: u64) {
         for _ in 0..self.from_meters.len() {
-            self.from_meters.try_recv().into_iter().for_each(|jobs| self.gather(jobs));
+            self.from_meters.try_recv().into_iter().for_each(|requests| self.gather(requests));
         }
         for _ in 0..self.from_peers.len() {
             self.from_peers.try_recv().into_iter().for_each(|news| self.receive(news));
@@ -153,9 +153,9 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
         }
     }
 
-    fn gather(&mut self, jobs: Vec<Job<A>>) {
-        self.jobs += jobs.len();
-        jobs.into_iter().for_each(|job| self.gathering.add(job));
+    fn gather(&mut self, requests: Vec<RelayRequest<A>>) {
+        self.requests += requests.len();
+        requests.into_iter().for_each(|request| self.gathering.add(request));
     }
 
     fn receive(&mut self, news: FromPeer<E>) {
@@ -163,12 +163,12 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
         match news {
             // Acknowledged here and not on arrival, so that all of one turn's messages to a peer share a write.
             FromPeer::Forward(relay, number, asked) => {
-                self.ingress.services.outbox.send([relay], &Envelope::Relay(RelayMessage::Taken(number)));
+                self.ingress.services.outbox.send([relay], &Envelope::Relay(RelayMessage::Received(number)));
                 asked.into_iter().for_each(|asked| self.answering.add(relay, asked, now_ms));
             }
-            FromPeer::Taken(peer, number) => {
-                let serials = self.windows.get_mut(&peer).map(|window| window.take(number, now_ms));
-                serials.into_iter().flatten().for_each(|serial| self.note_taken(serial, peer));
+            FromPeer::Received(peer, number) => {
+                let serials = self.windows.get_mut(&peer).map(|window| window.note_received(number, now_ms));
+                serials.into_iter().flatten().for_each(|serial| self.note_received(serial, peer));
             }
             FromPeer::Verdicts(verdicts) => {
                 verdicts.iter().for_each(|(operator, signed)| self.take_verdict(*operator, signed))
@@ -178,12 +178,16 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
 
     /// Makes groups of the meters that fill one or have waited long enough, and asks this worker about them.
     fn form_groups(&mut self, now_ms: u64) {
-        for (interval, jobs) in self.gathering.take_due(now_ms) {
+        for (interval, requests) in self.gathering.take_due(now_ms) {
             let (committee, first) = (self.ingress.membership.committee_at(interval), self.next_serial);
-            let mut jobs = jobs.into_iter();
-            while jobs.len() > 0 {
-                let group =
-                    RelayedGroup::new(committee.clone(), interval, jobs.by_ref().take(GROUP_REPORTS), now_ms);
+            let mut requests = requests.into_iter();
+            while requests.len() > 0 {
+                let group = RelayedGroup::new(
+                    committee.clone(),
+                    interval,
+                    requests.by_ref().take(GROUP_REPORTS),
+                    now_ms,
+                );
                 self.groups.insert(self.next_serial, group);
                 self.next_serial += 1;
             }
@@ -202,7 +206,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
     fn ask_self(&mut self, me: Operator, key: PublicKey, interval: Interval, first: u64) {
         let groups: Vec<_> = (self.groups.range_mut(first..))
             .map(|(serial, group)| {
-                group.untaken.remove(me);
+                group.unreceived.remove(me);
                 group.forward(*serial, me, None)
             })
             .collect();
@@ -251,10 +255,13 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
         }
     }
 
-    fn note_taken(&mut self, serial: u64, peer: PublicKey) {
+    fn note_received(&mut self, serial: u64, peer: PublicKey) {
         let Some(group) = self.groups.get_mut(&serial) else { return };
-        self.ingress.counterpart(&group.committee, peer).into_iter().for_each(|it| group.untaken.remove(it));
-        if group.untaken.is_empty() {
+        self.ingress
+            .counterpart(&group.committee, peer)
+            .into_iter()
+            .for_each(|it| group.unreceived.remove(it));
+        if group.unreceived.is_empty() {
             group.drop_reports();
         }
     }
@@ -303,7 +310,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
     fn sweep(&mut self, now_ms: u64) {
         let time_of_day = self.ingress.services.now();
         self.groups.retain(|serial, group| {
-            let is_in_the_way = self.jobs > JOBS_MAX && *serial < self.next_notice;
+            let is_in_the_way = self.requests > REQUESTS_MAX && *serial < self.next_notice;
             if is_in_the_way || now_ms.saturating_sub(group.since_ms) >= FOLLOW_UP.as_millis() as u64 {
                 group.give_up(&mut self.responses);
             }
@@ -312,7 +319,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
                 group.is_stale = now_ms.saturating_sub(group.since_ms) >= STALE_MS;
             }
             let is_finished = group.is_finished();
-            self.jobs -= if is_finished { group.len() } else { 0 };
+            self.requests -= if is_finished { group.len() } else { 0 };
             !is_finished
         });
         if self.groups.is_empty() {
@@ -321,7 +328,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
     }
 
     fn is_idle(&self) -> bool {
-        self.jobs == 0 && self.windows.is_empty() && self.answering.is_idle()
+        self.requests == 0 && self.windows.is_empty() && self.answering.is_idle()
     }
 
     fn now_ms(&self) -> u64 {

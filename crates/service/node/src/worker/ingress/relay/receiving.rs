@@ -19,14 +19,14 @@ use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::{Interval, Operator};
 
 /// A forward that has been admitted, and whose relay waits for verdicts.
-pub(in crate::worker::ingress) struct Asked<E> {
+pub(in crate::worker::ingress) struct AdmittedForward<E> {
     /// For each of the reply's groups, the relay's number.
     pub serials: Vec<u64>,
     pub reply: Reply<E>,
 }
 
 /// One member of a forwarded group.
-struct Item {
+struct ForwardedMember {
     /// Where its answer goes in the reply, if it is to have one.
     position: Option<u16>,
     subject: Subject,
@@ -50,7 +50,7 @@ impl<E: Runtime> Ingress<E> {
                     self.take_forward(self.counterpart(&committee, from)?, forward)?,
                 )
             }
-            RelayMessage::Taken(number) => FromPeer::Taken(from, number),
+            RelayMessage::Received(number) => FromPeer::Received(from, number),
             RelayMessage::Verdicts(signatures) if signatures.len() > SIGNATURES_MAX => {
                 return Err(DropReason::MalformedRelay);
             }
@@ -70,7 +70,7 @@ impl<E: Runtime> Ingress<E> {
         &self,
         relay: Operator,
         forward: Forward,
-    ) -> Result<Option<Asked<E>>, DropReason> {
+    ) -> Result<Option<AdmittedForward<E>>, DropReason> {
         let (arrived, interval) = (self.stamp(), forward.interval);
         let (items, serials, groups) = unpack(forward).ok_or(DropReason::MalformedRelay)?;
         let Ok(Route::Round(admission)) = self.route(interval) else { return Ok(None) };
@@ -91,7 +91,7 @@ impl<E: Runtime> Ingress<E> {
         let _ = answers.send(at_once);
         admission.submit(Submission { request, arrivals, answers });
         admission.submit(Submission::unanswered(unanswered));
-        Ok((!serials.is_empty()).then_some(Asked { serials, reply }))
+        Ok((!serials.is_empty()).then_some(AdmittedForward { serials, reply }))
     }
 
     fn verify(
@@ -118,7 +118,7 @@ impl<E: Runtime> Ingress<E> {
     }
 }
 
-impl Item {
+impl ForwardedMember {
     fn new(interval: Interval, position: Option<u16>, forwarded: Forwarded, ticket: Ticket) -> Option<Self> {
         let (subject, report) = match forwarded {
             Forwarded::Report(bytes) => {
@@ -161,7 +161,7 @@ impl Item {
 }
 
 /// The members of a forward, and for each group that wants verdicts its serial number and what is to be signed.
-fn unpack(Forward { interval, groups, .. }: Forward) -> Option<(Vec<Item>, Vec<u64>, Vec<Group>)> {
+fn unpack(Forward { interval, groups, .. }: Forward) -> Option<(Vec<ForwardedMember>, Vec<u64>, Vec<Group>)> {
     if groups.len() > FORWARD_GROUPS_MAX
         || groups.iter().any(|it| !(1..=GROUP_REPORTS).contains(&it.members.len()))
     {
@@ -171,7 +171,7 @@ fn unpack(Forward { interval, groups, .. }: Forward) -> Option<(Vec<Item>, Vec<u
     for group in groups {
         let (first, first_position) = (items.len(), (serials.len() * GROUP_REPORTS) as u16);
         for ((forwarded, ticket), position) in group.members.into_iter().zip(first_position..) {
-            items.push(Item::new(interval, group.serial.and(Some(position)), forwarded, ticket)?);
+            items.push(ForwardedMember::new(interval, group.serial.and(Some(position)), forwarded, ticket)?);
         }
         if let Some(serial) = group.serial {
             let leaves: Vec<_> =

@@ -20,10 +20,10 @@ const SILENCE_DOUBLINGS_MAX: u32 = 2;
 pub(super) struct Window {
     /// The serial numbers of the groups that the peer has still to be sent, oldest first.
     pub unsent: VecDeque<u64>,
-    on_the_way: VecDeque<Sent>,
-    bytes_on_the_way: usize,
+    in_flight: VecDeque<SentForward>,
+    bytes_in_flight: usize,
     /// The bytes that the peer has taken, fading with time.
-    earned_bytes: usize,
+    delivered_bytes: usize,
     /// The round trip of the last forward that had the link to itself, or of any quicker one since.
     round_trip_ms: u64,
     /// When the peer last took a forward, or else was sent the oldest that it has not taken.
@@ -32,7 +32,7 @@ pub(super) struct Window {
     last_number: u64,
 }
 
-struct Sent {
+struct SentForward {
     number: u64,
     serials: Vec<u64>,
     bytes: usize,
@@ -43,18 +43,18 @@ struct Sent {
 
 impl Window {
     pub fn has_room(&self) -> bool {
-        self.on_the_way.len() < FORWARDS_MAX && self.bytes_on_the_way < FLOOR_BYTES + self.earned_bytes
+        self.in_flight.len() < FORWARDS_MAX && self.bytes_in_flight < FLOOR_BYTES + self.delivered_bytes
     }
 
     /// Notes a forward of these groups, and returns its number.
     pub fn send(&mut self, serials: Vec<u64>, bytes: usize, now_ms: u64) -> u64 {
-        let was_alone = self.on_the_way.is_empty();
+        let was_alone = self.in_flight.is_empty();
         if was_alone {
             self.heard_ms = now_ms;
         }
         self.last_number += 1;
-        self.bytes_on_the_way += bytes;
-        self.on_the_way.push_back(Sent {
+        self.bytes_in_flight += bytes;
+        self.in_flight.push_back(SentForward {
             number: self.last_number,
             serials,
             bytes,
@@ -66,18 +66,18 @@ impl Window {
 
     /// Notes that the peer has taken a forward, and returns its groups. A link keeps its order, so any earlier forward
     /// was lost, and is sent again.
-    pub fn take(&mut self, number: u64, now_ms: u64) -> Vec<u64> {
-        let Some(position) = self.on_the_way.iter().position(|sent| sent.number == number) else {
+    pub fn note_received(&mut self, number: u64, now_ms: u64) -> Vec<u64> {
+        let Some(position) = self.in_flight.iter().position(|sent| sent.number == number) else {
             return Vec::new();
         };
         self.send_again(position);
-        let Some(Sent { serials, bytes, at_ms, was_alone, .. }) = self.on_the_way.pop_front() else {
+        let Some(SentForward { serials, bytes, at_ms, was_alone, .. }) = self.in_flight.pop_front() else {
             return Vec::new();
         };
         let took_ms = now_ms.saturating_sub(at_ms);
         self.round_trip_ms = if was_alone { took_ms } else { self.round_trip_ms.min(took_ms) };
-        self.bytes_on_the_way -= bytes;
-        self.earned_bytes += bytes;
+        self.bytes_in_flight -= bytes;
+        self.delivered_bytes += bytes;
         (self.heard_ms, self.silences) = (now_ms, 0);
         serials
     }
@@ -85,23 +85,23 @@ impl Window {
     /// Lets this much time pass.
     pub fn tick(&mut self, passed_ms: u64, now_ms: u64) {
         let horizon_ms = 2 * self.round_trip_ms + SLACK_MS;
-        self.earned_bytes = (self.earned_bytes as u64 * horizon_ms / (horizon_ms + passed_ms)) as usize;
-        let patience_ms = (SILENCE_MS << self.silences).max(horizon_ms);
-        if !self.on_the_way.is_empty() && now_ms.saturating_sub(self.heard_ms) >= patience_ms {
-            self.send_again(self.on_the_way.len());
+        self.delivered_bytes = (self.delivered_bytes as u64 * horizon_ms / (horizon_ms + passed_ms)) as usize;
+        let timeout_ms = (SILENCE_MS << self.silences).max(horizon_ms);
+        if !self.in_flight.is_empty() && now_ms.saturating_sub(self.heard_ms) >= timeout_ms {
+            self.send_again(self.in_flight.len());
             self.silences = (self.silences + 1).min(SILENCE_DOUBLINGS_MAX);
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.unsent.is_empty() && self.on_the_way.is_empty()
+        self.unsent.is_empty() && self.in_flight.is_empty()
     }
 
     /// Takes the oldest forwards for lost. That shrinks the window, or a liar could draw each many times over by saying so.
     fn send_again(&mut self, count: usize) {
-        for sent in self.on_the_way.drain(..count).rev() {
-            self.bytes_on_the_way -= sent.bytes;
-            self.earned_bytes = self.earned_bytes.saturating_sub(sent.bytes);
+        for sent in self.in_flight.drain(..count).rev() {
+            self.bytes_in_flight -= sent.bytes;
+            self.delivered_bytes = self.delivered_bytes.saturating_sub(sent.bytes);
             sent.serials.into_iter().rev().for_each(|serial| self.unsent.push_front(serial));
         }
     }
@@ -119,8 +119,9 @@ mod tests {
         let (mut link_free_ms, mut queue_ms_max, mut taken_bytes) = (0, 0, 0);
         for now_ms in (0..20_000).step_by(20) {
             while let Some((_, number)) = acks.pop_front_if(|(at_ms, _)| *at_ms <= now_ms) {
-                taken_bytes +=
-                    window.take(number, now_ms).len() * FORWARD_BYTES * usize::from(now_ms >= 10_000);
+                taken_bytes += window.note_received(number, now_ms).len()
+                    * FORWARD_BYTES
+                    * usize::from(now_ms >= 10_000);
             }
             window.tick(20, now_ms);
             while window.has_room() {
@@ -149,7 +150,7 @@ mod tests {
             while window.has_room() {
                 sent = window.send(vec![0], FORWARD_BYTES, now_ms);
             }
-            taken += window.take(sent, now_ms).len() as u64;
+            taken += window.note_received(sent, now_ms).len() as u64;
         }
         assert!(taken > 50 && sent <= 3 * taken, "{sent} sent for {taken} taken");
     }
@@ -158,11 +159,14 @@ mod tests {
     fn what_is_overtaken_or_never_taken_is_sent_again_in_order() {
         let mut window = Window::default();
         let numbers = [vec![1, 2], vec![3], vec![4], vec![5]].map(|serials| window.send(serials, 1, 0));
-        assert_eq!((window.take(numbers[2], 10), window.take(numbers[2], 10)), (vec![4], vec![]));
+        assert_eq!(
+            (window.note_received(numbers[2], 10), window.note_received(numbers[2], 10)),
+            (vec![4], vec![])
+        );
         assert_eq!(window.unsent.drain(..).collect::<Vec<_>>(), [1, 2, 3]);
         window.tick(20, 2_009);
         assert!(window.unsent.is_empty());
         window.tick(20, 2_010);
-        assert_eq!((window.unsent.clone(), window.bytes_on_the_way), ([5].into(), 0));
+        assert_eq!((window.unsent.clone(), window.bytes_in_flight), ([5].into(), 0));
     }
 }

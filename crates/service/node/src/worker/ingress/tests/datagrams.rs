@@ -157,7 +157,7 @@ fn a_past_interval_is_answered_from_its_list_with_and_without_keys() {
             assert_eq!(verdicts(rig.responses(0)), [Verdict::Saved, Verdict::Late, Verdict::Conflict]);
             let for_strangers = if has_keys { 0 } else { HINTS - reports.len() };
             assert_eq!(verdicts(rig.responses(ATTACKER)).len(), for_strangers);
-            rig.seating.leave_seat(0);
+            rig.membership_writer.leave_seat(0);
         }
     });
 }

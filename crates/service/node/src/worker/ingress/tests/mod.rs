@@ -4,10 +4,10 @@ mod datagrams;
 mod relay;
 mod uploads;
 
-use super::{AdmissionQueue, Intake, Relay};
+use super::{AdmissionQueue, DatagramIntake, Relay};
 use crate::net::{Envelope, Transport};
 use crate::worker::round::{RoundHandle, Rounds};
-use crate::worker::{Ingress, Seating, Worker, tests::start_with};
+use crate::worker::{Ingress, MembershipWriter, Worker, tests::start_with};
 use bytes::Bytes;
 use commonware_runtime::deterministic::{Config, Context, Runner};
 use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor};
@@ -34,11 +34,11 @@ const OPEN: Interval = 1;
 struct Rig {
     context: Context,
     worker: Arc<Worker<Context>>,
-    seating: Seating,
+    membership_writer: MembershipWriter,
     ingress: Arc<Ingress<Context>>,
     admission: Arc<AdmissionQueue>,
     /// An address is the number that the test gives a datagram.
-    intake: Intake<Context, usize>,
+    intake: DatagramIntake<Context, usize>,
     responses: Arc<Mutex<Vec<Sent>>>,
     links: Arc<Links>,
     meters: Vec<Dealer>,
@@ -76,7 +76,7 @@ impl Rig {
         (0..METERS as u32 - 1).for_each(|slot| seat.warm(slot));
 
         let links = Arc::<Links>::default();
-        let (worker, seating, tasks) = start_with(&context, seat.clone(), links.clone()).await;
+        let (worker, membership_writer, tasks) = start_with(&context, seat.clone(), links.clone()).await;
         tasks.abort();
         context.sleep(Duration::from_millis(seat.committee.schedule().close(OPEN))).await;
         let mut list = List::default();
@@ -90,12 +90,12 @@ impl Rig {
         let ingress = Arc::new(Ingress::new(worker.services.clone(), worker.membership.clone(), rounds));
 
         let relay = Relay::new(ingress.clone());
-        let ((intake, responder), responses) = (Intake::new(&relay), Arc::<Mutex<Vec<_>>>::default());
+        let ((intake, responder), responses) = (DatagramIntake::new(&relay), Arc::<Mutex<Vec<_>>>::default());
         let sent = responses.clone();
         context.child("responder").spawn(|_| responder.run(move |responses| sent.lock().extend(responses)));
         let sent = responses.clone();
         context.child("relay").spawn(|_| relay.run(move |responses| sent.lock().extend(responses)));
-        Self { context, worker, seating, ingress, admission, intake, responses, links, meters }
+        Self { context, worker, membership_writer, ingress, admission, intake, responses, links, meters }
     }
 
     fn report(&self, meter: usize, interval: Interval) -> Report {

@@ -153,7 +153,7 @@ fn a_peer_cannot_make_a_worker_read_its_lists_and_a_late_meter_still_gets_a_verd
         }
         rig.wait(HOLD_MS).await;
         let messages = rig.relay_messages();
-        assert!(messages.len() == 2_000 && messages.iter().all(|it| matches!(it, RelayMessage::Taken(_))));
+        assert!(messages.len() == 2_000 && messages.iter().all(|it| matches!(it, RelayMessage::Received(_))));
         assert!(matches!(&rig.responses(METER)[..], [Response::Verdict(it)] if it.verdict == Verdict::Saved));
     });
 }

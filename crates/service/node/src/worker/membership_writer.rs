@@ -13,7 +13,7 @@ use tokio::sync::watch;
 /// Whoever starts a worker gets this, and keeps it supplied with a seat for each of
 /// [`super::Membership::terms_needed`].
 #[derive(Clone)]
-pub struct Seating {
+pub struct MembershipWriter {
     /// By term.
     pub(super) seats: watch::Sender<BTreeMap<Interval, Arc<Seat>>>,
     pub(super) approved: watch::Sender<Vec<Arc<Committee>>>,
@@ -21,7 +21,7 @@ pub struct Seating {
     pub(super) outbox: Outbox,
 }
 
-impl Seating {
+impl MembershipWriter {
     /// Supplies the seat for a term.
     pub fn take_seat(&self, term: Interval, seat: Arc<Seat>) {
         self.outbox.hook.attach(term, &seat, self.outbox.transport.clone());

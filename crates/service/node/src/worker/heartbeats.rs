@@ -14,14 +14,14 @@ use tokio::sync::watch;
 pub(super) const SILENCE_MS: u64 = 3_000;
 
 #[derive(Clone)]
-pub(super) struct Contacts {
-    pub latest: watch::Receiver<BTreeMap<PublicKey, Contact>>,
-    pub unintelligible: watch::Receiver<BTreeMap<PublicKey, Unintelligible>>,
+pub(super) struct Heartbeats {
+    pub latest: watch::Receiver<BTreeMap<PublicKey, Heartbeat>>,
+    pub version_mismatches: watch::Receiver<BTreeMap<PublicKey, VersionMismatch>>,
     pub membership: Membership,
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Contact {
+pub(super) struct Heartbeat {
     /// When it spoke, by this worker's monotonic clock.
     pub heard_ms: MonotonicMs,
     /// When, by its own.
@@ -33,26 +33,28 @@ pub(super) struct Contact {
 }
 
 /// A peer's last message in another protocol, of which only the first byte can be read.
-pub(super) struct Unintelligible {
+pub(super) struct VersionMismatch {
     pub protocol: u8,
     pub heard_ms: MonotonicMs,
 }
 
-impl Unintelligible {
+impl VersionMismatch {
     pub fn is_recent(&self, now: MonotonicMs) -> bool {
         self.heard_ms.abs_diff(now) < SILENCE_MS
     }
 }
 
-impl Contacts {
-    pub fn get(&self, peer: &PublicKey) -> Option<Contact> {
+impl Heartbeats {
+    pub fn get(&self, peer: &PublicKey) -> Option<Heartbeat> {
         self.latest.borrow().get(peer).cloned()
     }
 
     /// The neighbours that have spoken lately, in an interval's committee or the next that this worker is in.
-    pub fn recent(&self, interval: Interval, now: MonotonicMs) -> Vec<(Peer, PublicKey, Contact)> {
-        let Some((committee, me)) = self.membership.engagement(interval) else { return Vec::new() };
-        let recent = |key| self.get(&key).filter(|contact| contact.heard_ms.abs_diff(now) < SILENCE_MS);
+    pub fn recent(&self, interval: Interval, now: MonotonicMs) -> Vec<(Peer, PublicKey, Heartbeat)> {
+        let Some((committee, me)) = self.membership.current_or_next_committee(interval) else {
+            return Vec::new();
+        };
+        let recent = |key| self.get(&key).filter(|heartbeat| heartbeat.heard_ms.abs_diff(now) < SILENCE_MS);
         neighbours(&committee, me)
             .filter_map(|(peer, worker)| Some((peer, worker.link_key, recent(worker.link_key)?)))
             .collect()
@@ -60,7 +62,11 @@ impl Contacts {
 
     /// The protocol that a peer has lately spoken, if it is not this worker's.
     pub fn other_protocol(&self, peer: &PublicKey, now: MonotonicMs) -> Option<u8> {
-        self.unintelligible.borrow().get(peer).filter(|last| last.is_recent(now)).map(|last| last.protocol)
+        self.version_mismatches
+            .borrow()
+            .get(peer)
+            .filter(|last| last.is_recent(now))
+            .map(|last| last.protocol)
     }
 
     /// Names the neighbours whose links work, but with whom nothing can be done, and says why.
@@ -72,7 +78,7 @@ impl Contacts {
     }
 
     fn protocol_mismatch(&self, interval: Interval, now: MonotonicMs) -> Option<String> {
-        let (committee, me) = self.membership.engagement(interval)?;
+        let (committee, me) = self.membership.current_or_next_committee(interval)?;
         let others: BTreeMap<_, _> = neighbours(&committee, me)
             .filter_map(|(peer, worker)| Some((peer.operator, self.other_protocol(&worker.link_key, now)?)))
             .collect();
@@ -94,8 +100,8 @@ impl Contacts {
 
     /// Names the neighbours that say they started from another committee file. Nothing that they sign verifies here.
     fn committee_mismatch(&self, interval: Interval, now: MonotonicMs) -> Option<String> {
-        let (mine, contacts) = (self.membership.first_fingerprint(), self.recent(interval, now));
-        let others = contacts.iter().filter(|(.., contact)| contact.committee != mine);
+        let (mine, heartbeats) = (self.membership.first_fingerprint(), self.recent(interval, now));
+        let others = heartbeats.iter().filter(|(.., heartbeat)| heartbeat.committee != mine);
         let others: OperatorSet = others.map(|(peer, ..)| peer.operator).collect();
         let others: Vec<_> = others.iter().map(|operator| format!("operator {operator}")).collect();
         (!others.is_empty()).then(|| {

@@ -13,17 +13,18 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot, watch};
 
 /// A worker's way in for amendments.
-pub struct AmendmentDesk<E: Runtime> {
+pub struct AmendmentSubmitter<E: Runtime> {
     services: Arc<Services<E>>,
     requests: mpsc::Sender<AmendmentRequest>,
     applied: watch::Receiver<Option<Arc<Applied>>>,
     confirmed: watch::Receiver<Option<Arc<Applied>>>,
 }
 
-impl<E: Runtime> AmendmentDesk<E> {
-    pub(in crate::worker) fn new(services: Arc<Services<E>>) -> (Self, DeskEnds) {
+impl<E: Runtime> AmendmentSubmitter<E> {
+    pub(in crate::worker) fn new(services: Arc<Services<E>>) -> (Self, SubmitterChannels) {
         let ((requests, receiver), (sender, applied)) = (mpsc::channel(QUEUE_MAX), watch::channel(None));
-        let ends = DeskEnds { requests: receiver, applied: sender, confirmed: watch::Sender::default() };
+        let ends =
+            SubmitterChannels { requests: receiver, applied: sender, confirmed: watch::Sender::default() };
         (Self { services, requests, applied, confirmed: ends.confirmed.subscribe() }, ends)
     }
 
@@ -45,11 +46,11 @@ impl<E: Runtime> AmendmentDesk<E> {
         bytes: Bytes,
     ) -> Result<Result<(), SubmitError>, DecodeError> {
         let (services, requests) = (self.services.clone(), self.requests.clone());
-        let desk =
+        let submitter =
             Self { services, requests, applied: self.applied.clone(), confirmed: self.confirmed.clone() };
         let submit = async move {
             let (application, amendment) = wire::decode_versioned(&bytes)?;
-            Ok(desk.submit(application, amendment).await)
+            Ok(submitter.submit(application, amendment).await)
         };
         self.services
             .background
@@ -77,7 +78,7 @@ pub struct Applied {
 }
 
 /// The other ends of a desk's channels.
-pub(in crate::worker) struct DeskEnds {
+pub(in crate::worker) struct SubmitterChannels {
     pub(super) requests: mpsc::Receiver<AmendmentRequest>,
     pub(super) applied: watch::Sender<Option<Arc<Applied>>>,
     pub(super) confirmed: watch::Sender<Option<Arc<Applied>>>,

@@ -6,33 +6,33 @@
 use super::clock::MonotonicMs;
 
 /// The least, so that slower peers can finish counting and keep the reports.
-const LINGER_MS: u64 = 10_000;
+const STAY_MS_MIN: u64 = 10_000;
 /// How long it stays after a crowd has asked. Meters that have no answer are back within this time.
-const AFTER_CROWD_MS: u64 = 35_000;
+const STAY_AFTER_BURST_MS: u64 = 35_000;
 /// The most, so that hacked meters cannot keep a round in memory, or an old epoch's secrets alive.
-const LINGER_MS_MAX: u64 = 90_000;
+const STAY_MS_MAX: u64 = 90_000;
 /// This many questions after the cutoff are a crowd. The list could answer fewer just as well.
-const CROWD: u64 = 20_000;
+const BURST_QUESTIONS: u64 = 20_000;
 
 /// The time since an interval was published.
-pub(super) struct Linger {
+pub(super) struct RetirementTimer {
     published_ms: MonotonicMs,
     until_ms: MonotonicMs,
     /// How many questions had come when the last crowd was noted.
     questions: u64,
 }
 
-impl Linger {
+impl RetirementTimer {
     pub fn new(now: MonotonicMs) -> Self {
-        Self { published_ms: now, until_ms: now + LINGER_MS, questions: 0 }
+        Self { published_ms: now, until_ms: now + STAY_MS_MIN, questions: 0 }
     }
 
     /// Takes the number of questions that the round has had since the cutoff.
     pub fn is_over(&mut self, now: MonotonicMs, questions: u64) -> bool {
-        if questions >= self.questions + CROWD {
-            (self.until_ms, self.questions) = (now + AFTER_CROWD_MS, questions);
+        if questions >= self.questions + BURST_QUESTIONS {
+            (self.until_ms, self.questions) = (now + STAY_AFTER_BURST_MS, questions);
         }
-        now >= self.until_ms.min(self.published_ms + LINGER_MS_MAX)
+        now >= self.until_ms.min(self.published_ms + STAY_MS_MAX)
     }
 }
 
@@ -43,10 +43,10 @@ mod tests {
     #[test]
     fn a_round_stays_while_a_crowd_asks_but_not_for_ever() {
         let stays_s = |before: u64, per_s: u64, for_s: u64| {
-            let mut linger = Linger::new(0);
-            (0..).find(|&second| linger.is_over(second * 1000, before + per_s * for_s.min(second)))
+            let mut retirement = RetirementTimer::new(0);
+            (0..).find(|&second| retirement.is_over(second * 1000, before + per_s * for_s.min(second)))
         };
-        assert_eq!([stays_s(0, 1_000, 999), stays_s(CROWD, 0, 0)], [Some(10), Some(35)]);
+        assert_eq!([stays_s(0, 1_000, 999), stays_s(BURST_QUESTIONS, 0, 0)], [Some(10), Some(35)]);
         assert_eq!([stays_s(0, 50_000, 30), stays_s(0, 50_000, 999)], [Some(65), Some(90)]);
     }
 }
