@@ -17,7 +17,7 @@ pub(crate) struct Agreement {
     decision: Option<Decision>,
     /// The certified changes that this operator would vote for. As a leader it proposes the first.
     amendments: Vec<Hash>,
-    /// When it stops doing so.
+    /// The time at which `amendments` lapse, after which it neither proposes nor approves them.
     amendments_until: UnixMs,
     /// The leaders that the engine has been told to refuse.
     refused_leaders: OperatorSet,
@@ -30,8 +30,8 @@ pub(crate) struct Agreement {
 impl Agreement {
     /// Checks that a proposal consists of the signed seals of `2f + 1` different operators.
     ///
-    /// Any so many include one of the `f + 1` honest operators that acked a saved report, so the list will have that
-    /// report.
+    /// A saved report was acked by `f + 1` honest operators before they sealed. Any `2f + 1` seals include one of
+    /// theirs, so the list will have that report.
     pub fn check(
         proposal: &Proposal,
         meters: usize,
@@ -69,19 +69,22 @@ impl Agreement {
         self.resolved(&self.decision.as_ref()?.proposal, backfill)
     }
 
-    /// The proposal that matters now, if it is not at hand.
+    /// The digest of the proposal that must be fetched from peers, if any. That is the decided proposal, or before the
+    /// decision the one that the engine has asked about.
     pub fn wanted(&self) -> Option<ProposalDigest> {
         let digest = self.decision.as_ref().map(|decision| decision.proposal).or(self.examining);
         digest.filter(|digest| !self.proposals.contains_key(digest))
     }
 
-    /// The heads of that proposal's seals, if it is at hand.
+    /// The heads of the seals that must be backfilled: those of the decided proposal, or before the decision of the one
+    /// that the engine has asked about. There are none until that proposal is at hand.
     pub fn needed_seals(&self) -> &[Head] {
         let digest = self.decision.as_ref().map(|decision| decision.proposal).or(self.examining);
         digest.and_then(|digest| self.proposals.get(&digest)).map_or(&[], |(_, seals)| seals)
     }
 
-    /// Starts the engine once there is something to propose, and answers it once there is something to approve.
+    /// Starts the engine once there are enough seals to propose. Approves the proposal that the engine has asked about,
+    /// once it is *resolved*: it and every batch that its seals reach are at hand.
     pub fn advance(&mut self, backfill: &Backfill, lanes: &Lanes, cx: &mut Context) {
         self.refuse_proven_cheats(lanes, cx);
         if !self.started && choose_seals(backfill, lanes, cx).is_some() {
@@ -156,8 +159,8 @@ impl Agreement {
         Ok(())
     }
 
-    /// Writes down a proposal. This is done only for those that the engine names, so liars cannot fill the disk with
-    /// them.
+    /// Writes a proposal to the log, and starts to backfill it. This is done only for proposals that the engine names,
+    /// so liars cannot fill the disk with them.
     pub fn record_proposal(
         &mut self,
         proposal: Proposal,
@@ -174,7 +177,7 @@ impl Agreement {
         self.restore_proposal(proposal, backfill, lanes, cx);
     }
 
-    /// Takes a proposal that is on disk, and has what its seals reach backfilled.
+    /// Keeps a proposal that is already in the log, and starts to backfill the batches that its seals reach.
     pub fn restore_proposal(
         &mut self,
         proposal: Proposal,
@@ -193,11 +196,11 @@ impl Agreement {
         seals.iter().all(|seal| backfill.is_resolved(seal)).then_some(proposal)
     }
 
-    /// Tells the engine to refuse the proposals of operators whose lanes are frozen.
+    /// Tells the engine to refuse the proposals of operators whose lanes are *frozen*: no longer followed, because
+    /// their own signatures prove that they forked or broke the rules.
     ///
-    /// A leader gets a whole timeout because it may be honest and slow. One whose own signatures show that it cheats
-    /// need not. To refuse a proposal is always safe, and only liars and operators that lost their disks can have
-    /// frozen lanes.
+    /// A leader gets a whole timeout because it may be honest and slow, but a proven cheat need not be waited for. To
+    /// refuse a proposal is always safe, and only liars and operators that lost their disks can have frozen lanes.
     fn refuse_proven_cheats(&mut self, lanes: &Lanes, cx: &mut Context) {
         for operator in cx.others().filter(|&operator| lanes.lane(operator).frozen) {
             if !self.refused_leaders.contains(operator) {
@@ -208,7 +211,8 @@ impl Agreement {
     }
 }
 
-/// A quorum of resolved seals, preferring those that will cost the voters no backfill.
+/// Chooses a quorum of resolved seals to propose, if there are so many. Seals from frozen lanes come last. Before them
+/// come seals that reach batches which this operator does not follow, since voters would probably have to fetch those.
 fn choose_seals(backfill: &Backfill, lanes: &Lanes, cx: &Context) -> Option<Vec<Batch>> {
     let mut resolved: Vec<_> = backfill.resolved().collect();
     resolved.sort_by_key(|known| (lanes.lane(known.seal.author).frozen, known.reaches_unfollowed));

@@ -1,4 +1,4 @@
-//! The heavy arithmetic, packed so that it can run on any thread.
+//! Jobs: a round's cryptography on reports, packaged with its inputs so that it can run on any thread.
 
 use crate::totals::{Accumulator, Sum};
 use crate::verify::checks::{Checks, Finding, Loaded, authenticate, extract_sums};
@@ -17,20 +17,23 @@ pub struct Job {
     pub(crate) seat: Arc<Seat>,
     pub(crate) interval: Interval,
     pub(crate) task: Task,
-    /// Draws the weights of batch checks, which senders must not be able to predict.
+    /// The source of the random coefficients in batch verification, which senders must not be able to predict.
     pub(crate) rng: ChaCha20Rng,
 }
 
+/// What a job is to do. Each kind has its own kind of [`Outcome`].
 pub(crate) enum Task {
     /// Check the signatures of reports from a peer.
     Receive { from: Operator, request: u32, reports: Vec<Bytes> },
     /// Check shares, and perhaps signatures and proofs, and add the good reports to the accumulator.
     Verify(Checks, Accumulator),
-    /// Extract shares and commitments from reports that the sums should, or should not, have.
+    /// Extract this operator's share and the commitments from each report. The round uses them to correct its running
+    /// sums, where those differ from the decided list.
     Extract(Vec<Located>),
-    /// Add reports that an earlier run has passed to the accumulator, unchecked.
+    /// After a restart, add to the accumulator the reports that this operator had already passed. They are not verified
+    /// again.
     Recount(Vec<Located>, Accumulator),
-    /// Turn one meter's reports into evidence.
+    /// Turn two different reports that one meter signed into evidence against it.
     ProveConflict(Vec<Located>),
     /// Read reports for a peer.
     Serve { to: Operator, request: u32, reports: Vec<Located> },
@@ -40,7 +43,8 @@ pub(crate) enum Task {
 #[derive(Debug)]
 pub struct Done {
     pub(crate) outcome: Outcome,
-    /// Reports that were not where they should be. They are left out of the outcome.
+    /// The reports that could not be read from their chunks, or did not match their ids. They are left out of the
+    /// outcome.
     pub(crate) unreadable: Vec<Located>,
 }
 
@@ -102,6 +106,7 @@ impl Job {
 }
 
 impl Task {
+    /// The stored reports that the task needs.
     fn located(&self) -> &[Located] {
         match self {
             Self::Verify(Checks { reports, .. }, _)
@@ -114,7 +119,9 @@ impl Task {
     }
 }
 
-/// Checks each report against its id, so that a bad disk is never blamed on a meter.
+/// Takes the wanted reports out of their chunks. Returns those that were read, and those that were not.
+///
+/// Each report is checked against its id, so that damage on the disk is never blamed on a meter.
 fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<Loaded>, Vec<Located>) {
     let (mut loaded, mut unreadable) = (Vec::with_capacity(wanted.len()), Vec::new());
     for located in wanted {

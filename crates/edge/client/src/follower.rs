@@ -18,7 +18,7 @@ use std::time::Duration;
 const HANDOVER_BYTES_MAX: usize = 1 << 20;
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Keeps a gateway's list of committees up to date, by asking for handovers.
+/// Keeps a chain of committees up to date by asking servers for handovers. A gateway uses it to learn of new epochs.
 pub struct HandoverFollower {
     committee_chain: Mutex<Arc<CommitteeChain>>,
     http: reqwest::Client,
@@ -60,7 +60,8 @@ impl HandoverFollower {
     }
 }
 
-/// Extends a committee chain for as long as any of `urls` has the next handover. Returns it, and how many said that there is none.
+/// Extends a committee chain for as long as any of `urls` has the next handover. Returns the chain, and how many
+/// servers said that no further handover exists.
 pub(crate) async fn follow(
     http: &reqwest::Client,
     mut committee_chain: Arc<CommitteeChain>,

@@ -1,4 +1,4 @@
-//! The arithmetic of verifying, on many reports at once.
+//! The cryptographic checks on a batch of reports: their signatures, this operator's shares, and their range proofs.
 
 use crate::totals::{Accumulator, Sum};
 use crate::{Key, Located, Seat};
@@ -8,20 +8,21 @@ use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
 use rand_chacha::ChaCha20Rng;
 
-/// Reports whose shares are to be checked, and their signatures unless they are known to be signed.
+/// A batch of reports to verify. Every share is checked, and so is every signature that is not yet known to be good.
 pub(crate) struct Checks {
     pub reports: Vec<Located>,
     /// Whether their range proofs are to be checked too.
     pub proofs: bool,
+    /// How likely the batch is to hold bad reports, going by those so far. It affects only how the checks are batched.
     pub outlook: Outlook,
 }
 
-/// What verifying made of a report.
+/// The result of verifying one report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Finding {
     Unreadable,
     Forged,
-    /// Signed, with a bad proof or share.
+    /// The meter did sign the report, but its proof or this operator's share is bad.
     Bad,
     Good,
 }
@@ -53,7 +54,8 @@ impl Checks {
         findings
     }
 
-    /// What each report adds to the sums, if it is good.
+    /// Checks the shares, and the proofs if they are asked for. Returns what each report adds to the sums, or `None`
+    /// for a bad one.
     fn good_sums(&self, seat: &Seat, reports: &[Loaded], rng: &mut ChaCha20Rng) -> Vec<(Key, Option<Sum>)> {
         let mut sums = extract_sums(seat, reports);
         let keyset = seat.committee.keyset();
@@ -70,7 +72,8 @@ impl Checks {
     }
 }
 
-/// Parts the reports that their meters signed from the rest. Only those not known to be signed are checked.
+/// Splits reports into those that their meters signed and those that are forged. A signature that is already known to
+/// be good is not checked again.
 fn partition_signed(seat: &Seat, reports: Vec<Loaded>, rng: &mut ChaCha20Rng) -> (Vec<Loaded>, Vec<Loaded>) {
     let doubtful = reports.iter().filter(|(located, _)| !located.signed);
     let doubtful = doubtful.map(|(located, report)| (located.entry.slot, report));
@@ -89,7 +92,8 @@ pub(crate) fn authenticate<'a>(
     schnorr::verify_all(&seat.committee.keyset(), &claims, rng)
 }
 
-/// This operator's share of each report and its commitments, unchecked. `None` for one that is malformed.
+/// Derives this operator's share of each report, and decodes its commitments. The share is not checked against them. A
+/// malformed report gives `None`.
 pub(crate) fn extract_sums(seat: &Seat, reports: &[Loaded]) -> Vec<(Key, Option<Sum>)> {
     let points: Vec<_> = reports.iter().map(|(_, report)| &report.header().commitments[..]).collect();
     let sum = |((located, report), commitments): (&Loaded, _)| {

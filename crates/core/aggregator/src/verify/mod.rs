@@ -14,25 +14,29 @@ use order::Rank;
 use queue::{LaneProgress, VerificationQueue};
 use std::collections::VecDeque;
 
-/// Lets this module, and no other, write how far a report has been verified in the [`Table`].
+/// A token that only this module can make. The [`Table`] asks for it in the methods that write a report's verification
+/// state, so no other module can call them.
 pub(crate) struct Owner(());
 
 const OWNER: Owner = Owner(());
 
+/// Decides which stored reports to verify next, and turns the results into attestations for this operator's lane.
 pub(crate) struct Verifier {
     queue: VerificationQueue,
-    /// The reports that have been deferred, some of which no longer are.
+    /// Every report that [`Self::defer`] has put off. Some may have been resumed since, which only the table shows.
     deferred: Vec<Key>,
-    /// How many candidates are `due`.
+    /// How many reports are *due*, which means that they must be verified before this operator's lane may end.
     backlog: usize,
     /// Attestations for the next batch of this operator's lane.
     passes: Vec<Entry>,
     fails: Vec<Entry>,
-    /// How many proofs have been checked, and how many reports were bad. That decides how to batch the next.
+    /// How many proofs have been checked, and how many reports were bad. The two decide how the next checks are
+    /// batched.
     proofs: u64,
     bad: u64,
-    /// Pairs of reports that one meter signed, to be turned into evidence, and how many there have been.
+    /// Pairs of different reports that one meter signed, which wait for a job to turn them into evidence.
     conflicts_to_prove: VecDeque<Vec<Located>>,
+    /// How many such pairs have been queued in this round, which is limited.
     exposed: usize,
 }
 
@@ -61,12 +65,13 @@ impl Verifier {
         self.backlog == 0 && self.passes.is_empty() && self.fails.is_empty()
     }
 
-    /// Where this operator stands in the line for a meter.
+    /// This operator's place in the order in which operators check a meter's proof.
     pub fn rank(&self, slot: Slot) -> Rank {
         self.queue.rank(slot)
     }
 
-    /// Takes a report that is on disk. If it is `due`, the lane may not end before it is verified.
+    /// Queues a stored report for verification, if it needs that. If it is `due`, the lane may not end before it is
+    /// verified.
     pub fn enqueue(&mut self, key: Key, due: bool, table: &mut Table, cx: &Context) {
         if table.needs_verifying(key) {
             let due = due && !table.has_passed(table[key].slot);
@@ -77,11 +82,11 @@ impl Verifier {
         }
     }
 
-    /// Puts off verifying a report that has come to be relayed, until a peer has passed it.
+    /// Puts off verifying a report that this operator is relaying, until a peer has passed it.
     ///
-    /// In a burst a relay has its reports many seconds before its peers do. If it passed them at once, its lane would begin
-    /// with reports that no peer has. They follow a lane only in order, and only while they lack few of its reports, so
-    /// nothing would be certified until the links had carried everything.
+    /// In a burst a relay has its reports many seconds before its peers do. If it passed them at once, its lane would
+    /// begin with reports that no peer has. Peers follow a lane only in order, and only while they lack few of its
+    /// reports, so nothing would be certified until the links had carried everything.
     pub fn defer(&mut self, key: Key, table: &mut Table) {
         if table[key].verification == Verification::None && table[key].passes.is_empty() {
             table.set_verification(OWNER, key, Verification::Deferred);
@@ -89,25 +94,26 @@ impl Verifier {
         }
     }
 
-    /// Ends all deferring, and returns the reports that are now to be enqueued. They came on time, and so are due.
+    /// Resumes every deferred report, and returns them for the caller to enqueue. They came on time, and so are due.
     pub fn take_deferred(&mut self, table: &mut Table) -> Vec<Key> {
         let mut keys = std::mem::take(&mut self.deferred);
         keys.retain(|&key| Self::resume(key, table));
         keys
     }
 
-    /// The lane need no longer wait for this report to be verified.
+    /// Marks a report as no longer due, so that the lane may end without it.
     pub fn clear_due(&mut self, key: Key, table: &mut Table) {
         self.backlog -= usize::from(table.set_due(OWNER, key, false));
     }
 
-    /// Hears how many entries this operator's lane has, and how many of them `f + 1` peers have followed.
+    /// Notes how many entries this operator's lane has, and how many of them `f + 1` peers have followed.
     pub fn note_lane(&mut self, written: u32, followed: Option<u32>) {
         let unwritten = (self.passes.len() + self.fails.len()) as u32;
         self.queue.lane_progress = LaneProgress { attested: written.saturating_add(unwritten), followed };
     }
 
-    /// The checks for one job, if any are due. Unless it is `may_wait`, no proof waits for peers to check it.
+    /// The checks for the next job, if it is time for one. If `may_wait` is false, no proof is held back in the hope
+    /// that peers will check it.
     pub fn next_checks(&mut self, may_wait: bool, table: &mut Table, cx: &mut Context) -> Option<Checks> {
         let (keys, proofs) = self.queue.take(cx.now(), may_wait, table, &cx.tuning)?;
         assert!(
@@ -122,17 +128,18 @@ impl Verifier {
         Some(Checks { reports: table.locate(keys), proofs, outlook })
     }
 
-    /// Hears that a report has come from a peer, and that its signature has been checked and is good.
+    /// Notes that a report has been fetched from a peer, and that its signature is good.
     pub fn note_fetched(key: Key, table: &mut Table) {
         table.set_signed(OWNER, key);
     }
 
-    /// Hears that a report has come from a peer with a bad signature, so that it is not asked for again.
+    /// Notes that a report fetched from a peer has a bad signature, so that it is not asked for again.
     pub fn note_forged(key: Key, table: &mut Table) {
         table.set_verification(OWNER, key, Verification::Forged);
     }
 
-    /// Takes what a job found.
+    /// Applies the result of verifying a report. A good report is passed, unless another of its meter has been. A bad
+    /// one is failed if another lane has passed it.
     pub fn conclude(&mut self, key: Key, finding: Finding, table: &mut Table, cx: &mut Context) {
         table.set_verification(OWNER, key, Verification::None);
         if matches!(finding, Finding::Good | Finding::Bad) {
@@ -160,9 +167,9 @@ impl Verifier {
         }
     }
 
-    /// Hears that a lane has passed a report, which brought it to this many `passes`.
+    /// Notes that operator `by` has passed a report, which now has this many `passes`.
     pub fn note_pass(&mut self, by: Operator, key: Key, passes: u8, table: &mut Table, cx: &mut Context) {
-        // After a restart, its own lane is all that tells an operator what it chose.
+        // When its own lane is replayed after a restart, this is how an operator learns which reports it had passed.
         if by == cx.me {
             self.note_signed(key, table, cx);
             self.choose(key, table);
@@ -185,7 +192,8 @@ impl Verifier {
         has_any.then(|| Body::Attested { passes: take(&mut self.passes), fails: take(&mut self.fails) })
     }
 
-    /// If a report has just come to be held, and is its meter's second, has the pair turned into evidence.
+    /// Called when a report has just come to be held. If it is the second that its meter signed, this counts a conflict
+    /// and queues the pair to be turned into evidence.
     pub fn note_conflict(&mut self, key: Key, table: &Table, cx: &mut Context) {
         let held = table.keys_of(table[key].slot).filter(|&key| table[key].is_held());
         if table[key].is_held() && held.clone().count() == 2 {
@@ -197,11 +205,13 @@ impl Verifier {
         }
     }
 
+    /// The next job that turns a conflict into evidence, if one is waiting.
     pub fn next_conflict_proof(&mut self) -> Option<Task> {
         self.conflicts_to_prove.pop_front().map(Task::ProveConflict)
     }
 
-    /// Ends the deferring of one report. Returns whether it was deferred until now, and so is to be enqueued.
+    /// Takes a report out of the deferred state. Returns whether it was in it, in which case the caller must enqueue
+    /// it.
     pub fn resume(key: Key, table: &mut Table) -> bool {
         let was_deferred = table[key].verification == Verification::Deferred;
         if was_deferred {
@@ -210,15 +220,18 @@ impl Verifier {
         was_deferred
     }
 
+    /// Notes that a report's signature is good, and looks for a conflict the first time that this is known.
     fn note_signed(&mut self, key: Key, table: &mut Table, cx: &mut Context) {
-        // What the log replays was exposed the first time.
+        // The clock does not run while the log is replayed. Conflicts in the log were reported before the restart.
         if !table.set_signed(OWNER, key) && cx.clock.is_running() {
             self.note_conflict(key, table, cx);
         }
     }
 
-    /// Uses this operator's one pass for a meter. Its other reports then need no verifying: every peer will see
-    /// this pass, fetch the report, and so have the conflict that settles them.
+    /// Spends this operator's one pass for a meter on this report.
+    ///
+    /// The meter's other reports then need not be verified. Every peer will see this pass and fetch the report. One
+    /// that has passed another report then holds two, and that conflict settles the passes of both.
     fn choose(&mut self, key: Key, table: &mut Table) {
         assert!(
             table[key].verification == Verification::Passed || !table.has_passed(table[key].slot),
@@ -228,8 +241,11 @@ impl Verifier {
         table.update(table[key].slot, |table, key| self.clear_due(key, table));
     }
 
-    /// Up to `f` shares can fit a bad report, and their holders need to hear from the others that it is bad.
-    /// One fail for each meter is enough: if they passed another report, fetching this one shows the conflict.
+    /// Fails a report if it was found bad here and another lane has passed it.
+    ///
+    /// Up to `f` shares can fit a bad report, so honest operators may have passed it, and their passes settle only when
+    /// others fail it. One fail for each meter is enough. An operator that passed another report of the meter will
+    /// fetch this one, and so see the conflict.
     fn fail_if_passed(&mut self, key: Key, table: &mut Table, me: Operator) {
         let candidate = &table[key];
         if candidate.verification == Verification::Bad

@@ -1,27 +1,34 @@
-//! The order in which the operators stand, for each meter, to check its proof.
+//! For each meter, the order in which the operators take on the checking of its range proof.
+//!
+//! The first `f + 1` in that order check the proof at once. The others step in one by one, and only if those passes do
+//! not come.
 
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Interval, Operator, Threshold};
 
-/// This many neighbouring meters have the same stride. A few thousand meters then use every stride evenly.
+/// This many consecutive slots have the same stride. A few thousand meters are then enough to use every stride evenly.
 const STRIDE_SLOTS: Slot = 128;
 
-/// One operator's view of every meter's line.
+/// Works out this operator's position in each meter's order.
 ///
-/// A line goes round the committee, from some operator and with some stride. With one stride for all meters, the work
-/// of two absent operators would fall on just those who follow them. With every stride it falls evenly on the rest.
+/// An order visits every operator once. It starts at an operator that depends on the meter and the interval, and goes
+/// round the committee in steps of a fixed *stride*. If all meters had the same stride, the work of two absent
+/// operators would fall only on those that follow them. Using every stride spreads it evenly over the rest.
 pub(super) struct ProofOrder {
+    /// The number of operators.
     size: u32,
+    /// Rotates every order by the interval's number, so that other operators come first in each interval.
     shift: u32,
-    /// For each stride that reaches every operator, how far from the first operator this one stands.
+    /// For each stride that is coprime to `size`, that stride times this operator's index.
     distances: Vec<u32>,
 }
 
-/// Where an operator stands for a meter. Meters with the same standing have the same line.
+/// This operator's place in one meter's order. Two meters for which it has the same rank have the same order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
     /// How many operators are ahead.
     pub position: u8,
+    /// An index into [`ProofOrder::distances`].
     stride: u8,
 }
 

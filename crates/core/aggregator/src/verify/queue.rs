@@ -1,14 +1,19 @@
 //! The order in which stored reports are verified.
 //!
-//! A range proof is most of the cost, and `f + 1` passes prove that an honest operator checked it, and the
-//! signature too. So for each meter the operators stand in a line. The first `f + 1` check the proof at once. The rest check only
-//! their share when those passes arrive; if they do not, each in turn loses patience and checks the proof.
-//! Without faults that is 3/7 of the proofs each, and no operator has to decide that another is faulty.
+//! A range proof is most of the cost, and `f + 1` passes prove that an honest operator has checked both it and the
+//! signature. So for each meter the operators are put in an order (see [`ProofOrder`]). The first `f + 1` check the
+//! proof at once. The rest wait for those passes, and then check only their own share. If the passes do not come, the
+//! rest step in one after another, each after a timeout, and check the proof. Without faults each operator checks 3/7
+//! of the proofs, and none has to decide that another is faulty.
 //!
-//! A full job starts as soon as there is one. Smaller ones are spaced out, since every job has fixed costs, and leads to a
+//! Reports wait in *tiers*. Tier 0 has those whose proofs this operator checks at once, tier 1 those for which it is
+//! the first to step in, and so on.
+//!
+//! A job that is full starts at once. Smaller jobs are spaced out, since every job has fixed costs, and leads to a
 //! batch in the lane that seven operators must check and sync.
 //!
-//! Waiting saves work, and after the cutoff the totals are waiting. From then on the line only orders the work.
+//! Waiting for peers saves work, but after the cutoff it would delay the totals. From then on nothing waits, and the
+//! tiers only say what is verified first.
 
 use super::OWNER;
 use super::order::{ProofOrder, Rank};
@@ -21,22 +26,24 @@ use std::collections::VecDeque;
 pub(super) struct VerificationQueue {
     threshold: Threshold,
     order: ProofOrder,
-    /// Reports whose proofs others have attested. They have one turn, which comes at once.
+    /// Reports with `f + 1` passes, of which only the share needs checking. They have a single tier, and so never wait
+    /// for peers.
     attested: TieredQueue,
-    /// Reports whose proofs may need checking, by how many others go first. The first are this operator's duty.
+    /// Reports with fewer passes, whose proofs this operator may have to check.
     unattested: TieredQueue,
     pub lane_progress: LaneProgress,
 }
 
-/// How far this operator's lane has got, in entries.
+/// How far this operator's lane has got, and how far its peers have followed it, both in entries.
 ///
-/// While its own passes are held up by a full link or a slow disk, its peers' probably are too. To step in for them
-/// would then be work for nothing, just when there is least to spare.
+/// If its own passes are held up by a full link or a slow disk, its peers' passes probably are too. It then waits
+/// longer before it steps in for them, since that would be needless work just when there is least time to spare.
 #[derive(Clone, Copy, Default)]
 pub(super) struct LaneProgress {
-    /// With those that are still to be written.
+    /// The entries in the lane, with the attestations that are still to be written to it.
     pub attested: u32,
-    /// What `f + 1` peers say that they have followed. If fewer have ever been heard, there is nobody to wait for.
+    /// How many entries `f + 1` peers say that they have followed. It is `None` if fewer peers have ever been heard
+    /// from, and then there is nobody to wait for.
     pub followed: Option<u32>,
 }
 
@@ -55,7 +62,7 @@ impl VerificationQueue {
         self.order.rank(slot)
     }
 
-    /// Adds a report that was just stored, or that `f + 1` have just passed.
+    /// Queues a report that has just been stored, or that has just got its `f + 1` passes.
     pub fn push(&mut self, now: Uptime, key: Key, table: &Table) {
         let tier = if table[key].passes.len() >= self.threshold.witnesses() {
             &mut self.attested.tiers[0]
@@ -64,7 +71,9 @@ impl VerificationQueue {
             &mut self.unattested.tiers[position.saturating_sub(self.threshold.faults())]
         };
         tier.waiting.push_back((key, now));
-        // A meter's second report makes passes of its first unlikely, and more are fetched until one is passed here.
+        // If the meter has sent other reports, peers' passes may be split among them and never reach `f + 1`. More of
+        // its reports are also fetched until this operator has passed one. So the others go to tier 0, and wait for
+        // nobody.
         let rivals = table.keys_of(table[key].slot).filter(|&it| it != key && table.needs_verifying(it));
         self.unattested.tiers[0].waiting.extend(rivals.map(|rival| (rival, now)));
     }
@@ -85,7 +94,7 @@ impl VerificationQueue {
         };
         self.attested.advance(now, self.lane_progress, table, wanted(false), tuning);
         self.unattested.advance(now, self.lane_progress, table, wanted(true), tuning);
-        // Attested reports go first: they are cheap, and two passes from an ack.
+        // Reports that already have `f + 1` passes go first: they are cheap to check, and closest to being certified.
         let kinds = [(&mut self.attested, false), (&mut self.unattested, true)];
         let (tiers, proofs) = kinds.into_iter().find(|(tiers, _)| tiers.has_job(now, may_wait, tuning))?;
         Some((tiers.take(now, may_wait, table, wanted(proofs)), proofs))
@@ -104,11 +113,12 @@ impl TieredQueue {
         Self { tiers: (0..count).map(|_| Tier::default()).collect(), last_small_job: None }
     }
 
-    /// Works out which reports' turns have come.
+    /// Works out, for each tier, which of its reports have waited long enough to be verified.
     ///
-    /// Patience counted from a report's arrival would run out at once in a backlog, and then every operator that
-    /// got ahead would repeat the proofs that the others were about to finish. So it counts from when this operator had
-    /// done its own reports of that age in the turn before, which is the best guess at when its peers had.
+    /// If the timeout counted from a report's arrival, it would run out at once in a backlog. Every operator that got
+    /// ahead would then repeat the proofs that its peers were about to finish. So it counts from when this operator had
+    /// finished the reports of the same age in the tier before, which is the best guess at when its peers had finished
+    /// theirs.
     fn advance(
         &mut self,
         now: Uptime,
@@ -135,9 +145,10 @@ impl TieredQueue {
         }
     }
 
-    /// Whether enough is due for a full job, or it is time for a smaller one.
+    /// Whether a job should start: either enough reports are due to fill one, or it is time for a smaller one.
     ///
-    /// Time is cut into periods with one smaller job each, so that both kinds of job share a batch of the lane.
+    /// Time is cut into fixed periods, with at most one smaller job in each. The two queues use the same periods, so
+    /// their jobs start together, and their passes share a batch of the lane.
     fn has_job(&self, now: Uptime, may_wait: bool, tuning: &Tuning) -> bool {
         let period = |time: Uptime| time.0 / tuning.job_spacing_ms.max(1);
         let is_spaced = !may_wait || self.last_small_job.is_none_or(|last| period(last) < period(now));
@@ -147,7 +158,7 @@ impl TieredQueue {
             || (is_spaced && self.tiers.iter().any(has_waited_a_tick))
     }
 
-    /// Takes a job's reports, earlier turns first.
+    /// Takes the reports for one job, from the lowest tiers first.
     fn take(
         &mut self,
         now: Uptime,
@@ -175,29 +186,32 @@ impl TieredQueue {
     }
 }
 
-/// The reports for which the same number of operators are to step in before this one.
+/// The reports for which the same number of other operators are to step in before this one does.
 #[derive(Default)]
 struct Tier {
-    /// Each with when it joined.
+    /// The reports, oldest first, each with the time at which it was queued.
     waiting: VecDeque<(Key, Uptime)>,
-    /// The first that each job has taken, while that job is out.
+    /// The oldest report that each running job has taken from this tier. They show how far the tier's work is finished.
     in_progress: VecDeque<(Key, Uptime)>,
-    /// The turn has come for those that joined before this.
+    /// The reports that were queued before this time are due to be verified.
     due_before: Uptime,
-    /// The coming values of `due_before`. None stays longer than the patience, the most slack and the wait for an echo.
+    /// Future values of `due_before`, in order. Each is applied within `patience_ms + SLACK_MS_MAX + ECHO_MS_MAX`,
+    /// which bounds this queue.
     coming: VecDeque<Step>,
 }
 
+/// A scheduled advance of [`Tier::due_before`].
 struct Step {
     due_before: Uptime,
-    /// When patience runs out.
+    /// When it is applied, if peers have followed this operator's lane as far as `entries`. Otherwise it waits
+    /// [`ECHO_MS_MAX`] longer.
     at: Uptime,
-    /// How much of this operator's lane its peers should have followed by then.
+    /// The length of this operator's lane when the step was scheduled.
     entries: u32,
 }
 
 impl Tier {
-    /// For how many of the waiting reports the turn has come.
+    /// How many of the waiting reports are due. If they may not wait for peers, all are.
     fn due(&self, may_wait: bool) -> usize {
         if may_wait {
             self.waiting.partition_point(|&(_, since)| since < self.due_before)
@@ -206,7 +220,8 @@ impl Tier {
         }
     }
 
-    /// Hears that the turn before has done all that joined before this time.
+    /// Notes that the tier before has finished every report that was queued before the time `before`. This tier's
+    /// reports of that age become due after a timeout. Also applies the steps whose time has come.
     fn follow(&mut self, before: Uptime, now: Uptime, lane_progress: LaneProgress, tuning: &Tuning) {
         let known = self.coming.back().map_or(self.due_before, |step| step.due_before);
         if known < before {

@@ -1,4 +1,4 @@
-//! A datagram's request, made over HTTP. Nothing that comes back has been verified.
+//! Makes a meter's request over HTTP, in place of a datagram. Nothing that comes back has been verified.
 
 use super::{HANDOVER_BYTES_MAX, OfficeLink, RELAY_PATH, Transport};
 use crate::access::Access;
@@ -17,18 +17,18 @@ use std::time::Duration;
 /// No honest receipt is longer.
 const RESPONSE_BYTES_MAX: usize = 8192;
 
-/// A request on its way. The error says why it brought no reply.
+/// An HTTP request in progress. The error says why it brought no reply.
 pub(super) type HttpCall = BoxFuture<'static, Result<HttpReply, String>>;
 
 pub(super) enum HttpReply {
     Response(Response),
-    /// All of it, encoded. It is empty if the server knows of none.
+    /// A whole handover, encoded. It is empty if the server knows of none.
     Handover(Vec<u8>),
-    /// A gateway's reason.
+    /// The gateway has refused the parcel, or sent an unreadable receipt. This says why, for the user.
     Refused(String),
 }
 
-/// Asks the gateway or the office at `url` what the request asks.
+/// Starts the HTTP equivalent of a request, to the gateway or the office at `url`.
 pub(super) fn call(url: &str, request: &Request, access: &Access) -> HttpCall {
     let (url, request, access) = (url.to_owned(), request.clone(), access.anonymous());
     Box::pin(async move {
@@ -57,7 +57,7 @@ async fn handover(url: &str, access: &Access, epoch: u32) -> Result<HttpReply, S
     let client = access.client().map_err(|error| error.to_string())?;
     let fetch = async {
         let request = client.build()?.get(format!("{url}/v1/epochs/{epoch}"));
-        // As JSON it is a few times longer.
+        // The limit is on the binary encoding, and the JSON that HTTP brings is a few times longer.
         Body::open(request, Duration::ZERO, 4 * HANDOVER_BYTES_MAX).await?.json::<Handover>().await
     };
     match fetch.await {

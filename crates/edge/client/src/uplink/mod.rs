@@ -36,16 +36,18 @@ const HANDOVER_BYTES_MAX: usize = 256 << 10;
 pub struct Uplink {
     settings: Settings,
     network: Network,
-    /// Those that have been sent to since the device was last idle.
+    /// The servers that have been sent something since the device was last idle.
     servers: Vec<Server>,
 }
 
 /// How a meter reaches the committee and the office.
 #[derive(Clone)]
 pub struct Settings {
-    /// The URLs of gateways, in the order in which they are tried. With `coap://`, one is never sent HTTP.
+    /// The URLs of gateways, in the order in which they are tried. A gateway with a `coap://` URL is never asked over
+    /// HTTP.
     pub gateways: Vec<String>,
-    /// Whether the operators are tried after them. With [`Transport::Http`] they cannot be.
+    /// Whether to send to the operators once the gateways have failed. It has no effect with [`Transport::Http`], since
+    /// operators take only datagrams from meters.
     pub direct: bool,
     /// The URL of the utility's office, if statements may go straight to it.
     pub office: Option<String>,
@@ -53,7 +55,7 @@ pub struct Settings {
     pub transport: Transport,
     /// Whom to trust for TLS. A meter shows no token.
     pub access: Access,
-    /// How long one sending goes on.
+    /// How long the device keeps trying to get a receipt for one report.
     pub patience: Duration,
 }
 
@@ -75,12 +77,13 @@ impl Uplink {
         Ok(Self { settings, network, servers: Vec::new() })
     }
 
-    /// What to give the device.
+    /// The addresses and limits with which the [`Device`] must be made.
     pub fn network(&self) -> &Network {
         &self.network
     }
 
-    /// Hands the device what has come, and sends what it has due. It must be called in a Tokio runtime.
+    /// Hands the device everything that has been received, and then sends the datagrams that it has due. It must be
+    /// called in a Tokio runtime.
     pub fn drive(
         &mut self,
         device: &mut Device<impl Storage>,
@@ -111,7 +114,7 @@ impl Uplink {
         Ok(())
     }
 
-    /// Waits until something has come. Nothing is lost if this is dropped.
+    /// Waits until something has been received, after which [`Self::drive`] must be called. It is cancel-safe.
     pub async fn ready(&mut self) {
         if self.servers.is_empty() {
             return std::future::pending().await;
@@ -119,7 +122,8 @@ impl Uplink {
         select_all(self.servers.iter_mut().map(|server| Box::pin(server.ready()))).await;
     }
 
-    /// Says where the sending of an interval's report went wrong, now that it is over, and forgets it.
+    /// Forgets the queries about an interval's report, once the device has finished with it. Returns a line for each
+    /// thing that went wrong, with the names of the servers that it concerns.
     pub fn end_report(&mut self, interval: Interval) -> Vec<String> {
         let mut reasons: Vec<(String, String)> = Vec::new();
         self.servers.sort_by(|one, other| one.name.cmp(&other.name));
@@ -138,7 +142,8 @@ impl Uplink {
         self.servers.clear();
     }
 
-    /// Opens the way to a server, unless it is open. The error is an address whose URL the transport cannot use.
+    /// Finds the open server with this address, or opens it. Fails with the address if no known URL has it, or if the
+    /// transport cannot use that URL.
     fn server(&mut self, address: Address, meter: &Meter<impl Storage>) -> Result<&mut Server, Address> {
         if let Some(index) = self.servers.iter().position(|server| server.address == address) {
             return Ok(&mut self.servers[index]);

@@ -21,7 +21,7 @@ pub struct OfficeLink {
 }
 
 impl OfficeLink {
-    /// Checks the URL. No token is shown.
+    /// Checks the URL. The link sends no token with its requests.
     pub fn new(url: &str, transport: Transport, access: &Access) -> Result<Self, String> {
         let Endpoints { udp, http } = Endpoints::new(url, transport).map_err(|error| error.to_string())?;
         let client = access.anonymous().client().map_err(|error| error.to_string())?;
@@ -29,12 +29,12 @@ impl OfficeLink {
         Ok(Self { url: url.into(), udp, http: http.map(|base| (client, base + batch::PATH)) })
     }
 
-    /// As it was given.
+    /// The URL, as it was given to [`Self::new`].
     pub fn url(&self) -> &str {
         &self.url
     }
 
-    /// Asks by datagram. If that gets no answer, this link goes by HTTP from then on.
+    /// Sends one request, by datagram if it can. Once datagrams have failed, this link uses HTTP from then on.
     pub async fn ask(&mut self, request: &Request) -> Result<Response, String> {
         if let Some(authority) = &self.udp {
             match ask_by_datagram(authority, request).await {
@@ -45,7 +45,7 @@ impl OfficeLink {
         Ok(self.post(std::slice::from_ref(request)).await?.remove(0))
     }
 
-    /// Sends up to [`batch::REQUESTS_MAX`] by HTTP, and returns a response to each.
+    /// Sends up to [`batch::REQUESTS_MAX`] requests in one HTTP call, and returns a response to each.
     pub async fn post(&self, requests: &[Request]) -> Result<Vec<Response>, String> {
         let (client, url) = self.http.as_ref().ok_or("it has no HTTP address")?;
         let request = client.post(url).body(batch::encode(requests));

@@ -15,7 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 const ADDRESSES_MAX: usize = 4;
 const QUEUE_DATAGRAMS: usize = 2;
 
-/// It has a task of its own, so that a name that is slow to resolve holds up no other server.
+/// The UDP connection to one server. It runs in a task of its own, so that a name that is slow to resolve holds up no
+/// other server.
 pub(super) struct UdpPort {
     outgoing: mpsc::Sender<Vec<u8>>,
     incoming: mpsc::Receiver<io::Result<Vec<u8>>>,
@@ -41,24 +42,26 @@ impl UdpPort {
         Self { outgoing, incoming, _task: AbortOnDropHandle::new(task) }
     }
 
-    /// A datagram that finds the queue full is lost, as it could be anywhere on its way.
+    /// Queues a datagram. If the queue is full it is dropped, as it could be anywhere on its way.
     pub fn send(&self, datagram: Vec<u8>) {
         let _ = self.outgoing.try_send(datagram);
     }
 
-    /// The next datagram, or why the last could not get there.
+    /// The next datagram from the server, or the error that the last one sent has met, such as a closed port.
     pub async fn receive(&mut self) -> Option<io::Result<Vec<u8>>> {
         self.incoming.recv().await
     }
 }
 
-/// A socket for each address of the server. They take turns until one gets an answer.
+/// A socket for each address that the server's name resolves to. Datagrams go to each address in rotation until one is
+/// answered, and then stay with that address.
 #[derive(Default)]
 struct ServerSockets {
     authority: String,
     sockets: Vec<UdpSocket>,
+    /// The index of the socket in use, modulo their number.
     turn: usize,
-    /// The last datagram if it has had no answer, and how many addresses have turned it away.
+    /// The last datagram, if it has had no answer, and how many addresses have refused it.
     unanswered: Option<(Vec<u8>, usize)>,
 }
 
@@ -81,7 +84,8 @@ impl ServerSockets {
         (index, result)
     }
 
-    /// An error is passed on only once every address has had its chance.
+    /// Handles what socket `index` has received, and returns what to pass on. After an error the datagram is sent to
+    /// the next address, and the error is passed on only when every address has refused it.
     async fn take(&mut self, index: usize, result: io::Result<Vec<u8>>) -> Option<io::Result<Vec<u8>>> {
         match (&result, &mut self.unanswered) {
             (Ok(_), _) => (self.turn, self.unanswered) = (index, None),
@@ -101,7 +105,8 @@ async fn receive(socket: &UdpSocket) -> io::Result<Vec<u8>> {
     Ok(buffer[..length].into())
 }
 
-/// Leaves out addresses to which this machine has no route, and fails if that leaves none.
+/// Connects a socket to each of a name's addresses. It skips those to which this machine has no route, and fails if
+/// none is left.
 async fn connect_all(authority: &str) -> io::Result<Vec<UdpSocket>> {
     let (mut sockets, mut failure) = (Vec::new(), io::Error::other("its name has no address"));
     for address in tokio::net::lookup_host(authority).await?.take(ADDRESSES_MAX) {

@@ -10,7 +10,8 @@ use reqwest::header::HeaderMap;
 use std::time::Duration;
 use tokio::time::timeout;
 
-/// What a probe asks for. Every worker and gateway answers it, to anyone, and no meter ever asks it.
+/// What a probe asks for: no bytes of the handover to an epoch that cannot exist. Every worker and gateway answers such
+/// a request from anyone, and no meter ever makes it.
 pub const QUESTION: Wanted = Wanted { epoch: u32::MAX, offset: 0, bytes: 0 };
 
 const TIMEOUT: Duration = Duration::from_secs(5);

@@ -1,32 +1,39 @@
-//! The requests that a device makes of one server under one token, and when datagrams will no longer do for them.
+//! One exchange between a device and a server, and the rule for when it falls back from UDP to HTTP.
 //!
-//! Every wait is a share of the time left to the cutoff. A fixed short one would turn a whole fleet to TCP in each busy
-//! burst: just when a connection, which costs a server ten datagrams' work, is least welcome.
+//! HTTP is tried once datagrams have gone unanswered for a share of the time left to the cutoff. A short fixed timeout
+//! would move a whole fleet to TCP in every busy burst. A connection costs a server as much as ten datagrams, so that
+//! would add load just when it has most.
 
 use super::http::HttpCall;
 use gridsum_protocol::coap::Caller;
 use gridsum_protocol::datagram::{HOLD_MS, Request, Subject};
 use gridsum_protocol::{Interval, UnixMs};
 
-/// A server may hold its answer for nearly this long, so a shorter silence means nothing.
+/// The shortest silence that leads to HTTP. A server may hold back its answer for nearly this long, so a shorter one
+/// means nothing.
 const SILENCE_MS_MIN: u64 = HOLD_MS + 300;
-/// Three or four datagrams have gone unanswered by then.
+/// The longest silence that is waited out. Three or four datagrams have gone unanswered by then.
 const SILENCE_MS_MAX: u64 = 15_000;
 
+/// The state of one exchange: all the requests that a device sends to one server with the same CoAP token.
 pub(super) struct Query {
     pub token: Vec<u8>,
-    /// That of the last datagram.
+    /// The CoAP header of the device's last request. It is needed to turn an HTTP reply into a response to that
+    /// request.
     pub caller: Caller,
-    /// The last, but for a poll of a gateway, which names no parcel.
+    /// The request to repeat over HTTP. It is the device's last, except that a poll never replaces a parcel, since HTTP
+    /// needs the parcel itself.
     pub request: Request,
-    /// Since when datagrams have had no answer. An operator's hint is none.
+    /// When the first of the unanswered datagrams was sent. A hint from an operator does not count as an answer.
     pub silent_since: Option<UnixMs>,
-    /// Whether the port is closed, or somebody has hinted at a refusal.
+    /// Whether the server's UDP port is closed, or a hint has refused the request. HTTP is then tried at once.
     pub is_refused: bool,
-    /// Whether the device has asked again after a silence that was too long.
+    /// Whether the device has repeated its request after too long a silence, so that HTTP is to be tried.
     pub is_overdue: bool,
-    /// Whether the device has asked since the last call began. Calls therefore keep to the device's timers.
+    /// Whether the device has sent a request since the last HTTP call began or ended. A call starts only then, so HTTP
+    /// is retried no faster than the device's own timers.
     pub has_new_request: bool,
+    /// The HTTP call that is in progress for this exchange.
     pub call: Option<HttpCall>,
     /// What to tell the user if the report gets no receipt.
     pub trouble: String,
@@ -73,12 +80,17 @@ impl Query {
         }
     }
 
-    /// Notes that the device has asked. `cutoff` is that of the report, if there is one.
+    /// Notes that the device has sent a request, and works out whether the silence has become too long.
+    ///
+    /// `cutoff` is that of the report which the request is about, if any. `is_sending` says whether the device has any
+    /// report on its way. `patience_ms` is how long it tries before it gives up, and HTTP gets at least half of that.
     pub fn note_sent(&mut self, now: UnixMs, cutoff: Option<UnixMs>, is_sending: bool, patience_ms: u64) {
         let since = *self.silent_since.get_or_insert(now);
         let wait_ms = match cutoff {
             Some(cutoff) => silence_ms(cutoff.checked_sub(since)),
-            // One liar's hint makes a device ask everyone for a handover, and in the burst honest servers are slow.
+            // This request is not about a report, but one is on its way. A single false hint can make a device ask
+            // every server for a handover then, and honest servers are slow in a burst. So their silence gets the
+            // longest wait.
             None if is_sending => SILENCE_MS_MAX,
             None => SILENCE_MS_MIN,
         };
@@ -86,7 +98,8 @@ impl Query {
         self.has_new_request = true;
     }
 
-    /// Notes that the server answers neither datagrams nor HTTP. When it comes back, datagrams should find it first.
+    /// Notes that the HTTP call has failed too. The silence is counted afresh, so that datagrams get the first chance
+    /// to reach the server when it comes back.
     pub fn failed(&mut self, now: UnixMs, reason: String) {
         (self.trouble, self.silent_since) = (reason, Some(now));
         self.is_overdue = false;
@@ -99,7 +112,10 @@ impl Query {
     }
 }
 
-/// How long a gateway may be silent about a report, if that silence began with so long left to the cutoff.
+/// How long to wait for a datagram's answer before trying HTTP, given the time from the start of the silence to the
+/// cutoff. That is `None` if the cutoff had passed.
+///
+/// It is a third of that time. HTTP starts only with the device's next retry, and should still get half.
 fn silence_ms(left_ms: Option<u64>) -> u64 {
     left_ms.map_or(SILENCE_MS_MAX, |left_ms| (left_ms / 3).clamp(SILENCE_MS_MIN, SILENCE_MS_MAX))
 }

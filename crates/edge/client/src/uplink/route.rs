@@ -1,4 +1,4 @@
-//! The means by which a server is reached.
+//! Which transports a server is reached by, and at which addresses, given its URL.
 
 use crate::link::LinkError;
 use gridsum_protocol::coap;
@@ -21,12 +21,12 @@ pub fn coap_url(url: &str) -> Result<String, LinkError> {
     Ok(format!("coap://{}/{}", split(url)?.1, coap::PATH))
 }
 
-/// The means by which one server may be reached. There is at least one.
+/// A server's address for each transport that may be used with it. At least one is present.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Endpoints {
-    /// As `host:port`.
+    /// The address for datagrams, as `host:port`.
     pub udp: Option<String>,
-    /// With no slash at its end.
+    /// The base URL for HTTP, with no slash at its end.
     pub http: Option<String>,
 }
 
@@ -43,7 +43,7 @@ impl Endpoints {
     }
 }
 
-/// Whether the scheme is `coap`, and `host:port`.
+/// Parses a URL. Returns whether its scheme is `coap`, and its `host:port`.
 pub(super) fn split(url: &str) -> Result<(bool, String), LinkError> {
     let unusable = || LinkError::Url(url.into());
     let uri: Uri = url.parse().map_err(|_| unusable())?;

@@ -1,4 +1,4 @@
-//! Both means of reaching one server: datagrams, and for a gateway or an office, HTTP when they fail.
+//! A meter's connection to one server: UDP, and for a gateway or an office also HTTP, when UDP fails.
 
 use super::http::{self, HttpReply};
 use super::port::UdpPort;
@@ -13,21 +13,24 @@ use gridsum_protocol::{Interval, UnixMs, coap};
 use std::collections::VecDeque;
 use std::io;
 
-/// A device has three open at most. The rest are over, and the oldest give way.
+/// How many exchanges are remembered. A device has at most three open, so the oldest, which is dropped to make room, is
+/// long over.
 const QUERIES_MAX: usize = 8;
 const UNVERIFIED: &str = "its receipt does not verify; is the committee file current?";
 
 pub(super) struct Server {
     pub address: Address,
-    /// What the user knows it as.
+    /// The server's name in messages to the user.
     pub name: String,
     port: Option<UdpPort>,
     url: Option<String>,
     queries: VecDeque<Query>,
-    /// Whether HTTP has worked since a datagram was last answered.
+    /// Whether HTTP has worked since a datagram was last answered. New requests then use HTTP without waiting.
     prefers_http: bool,
-    /// What HTTP brought whole, for the device to fetch in pieces.
+    /// The last handover that came over HTTP. It comes whole, and the device is given it in the pieces that it asks
+    /// for.
     handover: Vec<u8>,
+    /// What [`Self::ready`] has received, and [`Self::poll_event`] has yet to handle.
     received: Option<Received>,
     events: VecDeque<DeviceEvent>,
 }
@@ -35,7 +38,8 @@ pub(super) struct Server {
 /// What the device is to be told.
 pub(super) enum DeviceEvent {
     Datagram(Vec<u8>),
-    /// A datagram that shows that UDP gets through, but only if the device believes it. Anyone on the path can forge one.
+    /// A datagram that answers a query. Anyone on the path can forge one, so it shows that UDP works only if the device
+    /// believes it.
     Answer(Vec<u8>),
     Unreachable,
     /// The operator will not relay the report, so the device should not wait for it to.
@@ -44,7 +48,7 @@ pub(super) enum DeviceEvent {
 
 enum Received {
     Datagram(io::Result<Vec<u8>>),
-    /// With the token of its query.
+    /// The outcome of an HTTP call, with the token of its query.
     HttpReply(Vec<u8>, Result<HttpReply, String>),
 }
 
@@ -72,7 +76,7 @@ impl Server {
         }
     }
 
-    /// Starts an HTTP call for each request that datagrams will not do for, if this server takes HTTP.
+    /// Starts an HTTP call for each query that UDP is not serving, if this server takes HTTP.
     pub fn fall_back(&mut self, access: &Access) {
         let Some(url) = &self.url else { return };
         for query in self.queries.iter_mut().filter(|query| query.has_new_request && query.call.is_none()) {
@@ -91,7 +95,7 @@ impl Server {
         }
     }
 
-    /// Waits until [`Self::poll_event`] has work. Nothing is lost if this is dropped.
+    /// Waits until something has been received for [`Self::poll_event`] to handle. It is cancel-safe.
     pub async fn ready(&mut self) {
         if self.received.is_some() || !self.events.is_empty() {
             return;
@@ -134,7 +138,7 @@ impl Server {
         trouble
     }
 
-    /// Finds a request's query, or begins one.
+    /// Finds the query that an outgoing datagram belongs to, and updates it. A new token begins a new query.
     fn query(&mut self, datagram: &[u8]) -> Option<&mut Query> {
         let (token, (caller, request)) = (coap::token(datagram)?, coap::read_request(datagram).ok()?);
         let Some(index) = self.queries.iter().position(|query| query.token == token) else {
@@ -147,7 +151,8 @@ impl Server {
         if !matches!(request, Request::ParcelPoll(_)) {
             query.request = request;
         }
-        // The device has had a final answer, and still asks.
+        // An empty `trouble` means that the server has sent a final answer. Since the device asks again, that did not
+        // verify.
         if query.trouble.is_empty() {
             query.trouble = UNVERIFIED.into();
         }
@@ -162,7 +167,9 @@ impl Server {
             match response {
                 Response::Hint { notice, .. } if !notice.is_transient() => {
                     query.is_refused = true;
-                    // It would end the route, and may be forged. The gateway can say so again by HTTP.
+                    // A refusal would make the device give up on this gateway, and a hint may be forged. So the device
+                    // is told only that the gateway is unreachable. If the refusal is real, the gateway will repeat it
+                    // over HTTP.
                     if self.url.is_some() && matches!(query.request, Request::Parcel(_)) {
                         return self.events.push_back(DeviceEvent::Unreachable);
                     }
@@ -208,7 +215,8 @@ impl Server {
                 return self.events.push_back(DeviceEvent::Unreachable);
             }
         };
-        // That was a gateway's last word. If it was a good receipt, the device is no longer listening.
+        // A gateway's HTTP reply to a parcel is final, so a refusal is added to stop the device from retrying. If the
+        // reply was a good receipt, the device has finished by then and ignores the refusal.
         let end = matches!(query.request, Request::Parcel(_)).then(|| refusal(Notice::Malformed));
         self.events.extend(
             response
@@ -220,7 +228,7 @@ impl Server {
     }
 }
 
-/// What to tell the user if this turns out to be a server's last response. A final answer is no trouble.
+/// What to tell the user if this turns out to be a server's last response. It is empty for a final answer.
 fn trouble(response: &Response) -> String {
     match response {
         Response::Notice { notice, .. } | Response::Hint { notice, .. } => notice.to_string(),
@@ -232,6 +240,7 @@ fn refusal(notice: Notice) -> Response {
     Response::Hint { notice, wait_ms: 0 }
 }
 
+/// The part of a handover that the device has asked for.
 fn piece(whole: &[u8], Wanted { offset, bytes, .. }: Wanted) -> Response {
     let bytes = whole.iter().skip(offset as usize).take(bytes).copied().collect();
     Response::Piece { total: whole.len() as u32, bytes }

@@ -28,7 +28,8 @@ impl ViaGateway {
         Self { committee, parcel, token, times, timer: Timer::new(now), notice: None, outcome: None }
     }
 
-    /// The next datagram, if one is due.
+    /// The next datagram, if one is due. That is the parcel, or a short poll once the gateway has said that it has the
+    /// parcel. Each is a CoAP Observe request, so the gateway may send a notice first and the receipt later.
     pub fn poll_transmit(&mut self, now: UnixMs) -> Option<Vec<u8>> {
         self.poll_timeout().filter(|due| *due <= now)?;
         self.timer.sent(now, &self.times, jitter_seed(&self.parcel.id(), 0));
@@ -44,7 +45,10 @@ impl ViaGateway {
         (self.outcome.is_none() && self.notice.is_none_or(Notice::is_transient)).then_some(self.timer.due)
     }
 
-    /// Takes a datagram from anywhere. Returns whether it was a receipt that verifies, or a hint in answer to a request.
+    /// Takes a datagram from anywhere. Returns whether it was a receipt that verifies, or a hint in answer to a
+    /// request.
+    ///
+    /// A hint is not authenticated, so it counts only if it has the message id of a request that is still unanswered.
     pub fn handle(&mut self, now: UnixMs, datagram: &[u8]) -> bool {
         let response = coap::read_response(datagram).filter(|(token, _)| *token == self.token);
         match response.filter(|_| self.outcome.is_none()) {
