@@ -85,11 +85,13 @@ impl Job {
             }
             Task::Extract(_) => Outcome::Extracted(extract_sums(&seat, &loaded)),
             Task::Recount(_, mut accumulator) => {
-                let add = |((key, sum), (located, _)): ((Key, Option<Sum>), &Loaded)| {
-                    accumulator[seat.roster.district_of(located.entry.slot)] += &sum?;
-                    Some(key)
-                };
-                let summed = extract_sums(&seat, &loaded).into_iter().zip(&loaded).filter_map(add).collect();
+                let mut summed = Vec::with_capacity(loaded.len());
+                for ((key, sum), (located, _)) in extract_sums(&seat, &loaded).into_iter().zip(&loaded) {
+                    if let Some(sum) = sum {
+                        accumulator[seat.roster.district_of(located.entry.slot)] += &sum;
+                        summed.push(key);
+                    }
+                }
                 Outcome::Recounted { summed, accumulator }
             }
             Task::ProveConflict(_) => {

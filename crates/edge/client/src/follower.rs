@@ -95,7 +95,8 @@ async fn next(
     let epoch = committee_chain.newest().terms().epoch.checked_add(1)?;
     let fetch = |url: String| async move {
         let request = http.get(format!("{}/v1/epochs/{epoch}", url.trim_end_matches('/')));
-        let handover = Body::open(request, Duration::ZERO, HANDOVER_BYTES_MAX).await?.json().await?;
+        let long_poll = Duration::ZERO;
+        let handover = Body::open(request, long_poll, HANDOVER_BYTES_MAX).await?.json().await?;
         let mut longer = committee_chain.clone();
         longer.extend(handover).map(|()| longer).map_err(Failure::wrong)
     };

@@ -49,7 +49,9 @@ impl Checks {
         let mut findings: Vec<_> = forged.iter().map(|(located, _)| (located.key, Finding::Forged)).collect();
         for ((key, sum), (located, _)) in self.good_sums(seat, &signed, rng).iter().zip(&signed) {
             findings.push((*key, if sum.is_some() { Finding::Good } else { Finding::Bad }));
-            sum.iter().for_each(|sum| accumulator[seat.roster.district_of(located.entry.slot)] += sum);
+            if let Some(sum) = sum {
+                accumulator[seat.roster.district_of(located.entry.slot)] += sum;
+            }
         }
         findings
     }
@@ -66,7 +68,9 @@ impl Checks {
         });
         let good = check::dealings(seat.me.operator, &items.collect::<Vec<_>>(), self.outlook, rng);
         for ((_, sum), good) in sums.iter_mut().filter(|(_, sum)| sum.is_some()).zip(good) {
-            sum.take_if(|_| !good);
+            if !good {
+                *sum = None;
+            }
         }
         sums
     }

@@ -139,6 +139,7 @@ impl TieredQueue {
                 .pop_front_if(|(key, _)| table[*key].verification != Verification::Pending)
                 .is_some()
             {}
+            // All that was queued before the oldest unfinished report is done, as far as it was due.
             let unfinished = tier.in_progress.front().into_iter().chain(tier.waiting.front());
             earlier_done_before =
                 Some(unfinished.fold(tier.due_before.min(now), |it, &(_, since)| it.min(since)));
@@ -170,7 +171,9 @@ impl TieredQueue {
         for tier in &mut self.tiers {
             let (count, room) = (tier.due(may_wait), JOB_REPORTS - keys.len());
             table.prefetch(tier.waiting.iter().take(count.min(room)).map(|(key, _)| key.0));
-            tier.in_progress.extend(tier.waiting.front().filter(|_| count.min(room) > 0));
+            if count > 0 && room > 0 {
+                tier.in_progress.extend(tier.waiting.front());
+            }
             for _ in 0..count {
                 let Some((key, _)) = tier.waiting.pop_front_if(|_| keys.len() < JOB_REPORTS) else { break };
                 if wanted(table, key) {
@@ -229,13 +232,9 @@ impl Tier {
             self.coming.push_back(Step { due_before: before, at, entries: lane_progress.attested });
         }
         let has_come = |step: &mut Step| {
-            step.at
-                + if lane_progress.followed.is_some_and(|followed| followed < step.entries) {
-                    ECHO_MS_MAX
-                } else {
-                    0
-                }
-                <= now
+            let are_peers_behind = lane_progress.followed.is_some_and(|followed| followed < step.entries);
+            let extra_ms = if are_peers_behind { ECHO_MS_MAX } else { 0 };
+            step.at + extra_ms <= now
         };
         while let Some(step) = self.coming.pop_front_if(has_come) {
             self.due_before = step.due_before;

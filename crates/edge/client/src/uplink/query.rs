@@ -101,14 +101,17 @@ impl Query {
     /// Notes that the HTTP call has failed too. The silence is counted afresh, so that datagrams get the first chance
     /// to reach the server when it comes back.
     pub fn failed(&mut self, now: UnixMs, reason: String) {
-        (self.trouble, self.silent_since) = (reason, Some(now));
+        self.trouble = reason;
+        self.silent_since = Some(now);
         self.is_overdue = false;
     }
 
     /// Notes that a datagram has been answered.
     pub fn answered(&mut self) {
-        (self.silent_since, self.is_refused, self.is_overdue, self.has_new_request) =
-            (None, false, false, false);
+        self.silent_since = None;
+        self.is_refused = false;
+        self.is_overdue = false;
+        self.has_new_request = false;
     }
 }
 

@@ -142,7 +142,9 @@ impl Server {
     fn query(&mut self, datagram: &[u8]) -> Option<&mut Query> {
         let (token, (caller, request)) = (coap::token(datagram)?, coap::read_request(datagram).ok()?);
         let Some(index) = self.queries.iter().position(|query| query.token == token) else {
-            self.queries.drain(..(self.queries.len() + 1).saturating_sub(QUERIES_MAX));
+            if self.queries.len() >= QUERIES_MAX {
+                self.queries.pop_front();
+            }
             self.queries.push_back(Query::new(token.into(), caller, request));
             return self.queries.back_mut();
         };
@@ -173,7 +175,9 @@ impl Server {
                     if self.url.is_some() && matches!(query.request, Request::Parcel(_)) {
                         return self.events.push_back(DeviceEvent::Unreachable);
                     }
-                    self.events.extend(query.is_for_relay().then_some(DeviceEvent::NoRelay));
+                    if query.is_for_relay() {
+                        self.events.push_back(DeviceEvent::NoRelay);
+                    }
                 }
                 Response::Hint { .. } if query.is_for_operator() => {}
                 _ => return self.events.push_back(DeviceEvent::Answer(datagram)),
@@ -189,12 +193,16 @@ impl Server {
                 query.trouble = format!("over UDP: {error}");
             }
         }
-        self.events.extend(self.url.is_none().then_some(DeviceEvent::Unreachable));
+        if self.url.is_none() {
+            self.events.push_back(DeviceEvent::Unreachable);
+        }
     }
 
     fn handle_reply(&mut self, now: UnixMs, token: &[u8], reply: Result<HttpReply, String>) {
         let Some(query) = self.queries.iter_mut().find(|query| query.token == token) else { return };
-        (query.call, query.has_new_request, self.prefers_http) = (None, false, reply.is_ok());
+        query.call = None;
+        query.has_new_request = false;
+        self.prefers_http = reply.is_ok();
         let response = match (reply, &query.request) {
             (Ok(HttpReply::Handover(whole)), Request::Handover(wanted)) => {
                 self.handover = whole;

@@ -10,6 +10,9 @@ use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Shared, UnixMs, coap};
 
+/// The gateway's number among the servers of this exchange, of which it is the only one. It seeds the timer's jitter.
+const SERVER: usize = 0;
+
 /// One report on its way through a gateway.
 pub struct ViaGateway {
     committee: Shared<Committee>,
@@ -32,7 +35,7 @@ impl ViaGateway {
     /// parcel. Each is a CoAP Observe request, so the gateway may send a notice first and the receipt later.
     pub fn poll_transmit(&mut self, now: UnixMs) -> Option<Vec<u8>> {
         self.poll_timeout().filter(|due| *due <= now)?;
-        self.timer.sent(now, &self.times, jitter_seed(&self.parcel.id(), 0));
+        self.timer.sent(now, &self.times, jitter_seed(&self.parcel.id(), SERVER));
         let payload = match self.notice {
             Some(Notice::Pending) => Request::parcel_poll(&self.parcel.digest(), self.committee.threshold()),
             _ => Request::parcel(&self.parcel),
@@ -59,7 +62,7 @@ impl ViaGateway {
             Some((_, Response::Hint { notice, wait_ms }))
                 if coap::message_id(datagram).and_then(|id| self.timer.request(id)).is_some() =>
             {
-                self.timer.answered(now, wait_ms, &self.times, jitter_seed(&self.parcel.id(), 0));
+                self.timer.answered(now, wait_ms, &self.times, jitter_seed(&self.parcel.id(), SERVER));
                 self.notice = Some(notice);
                 true
             }
