@@ -1,7 +1,8 @@
 //! One interval's queue between the threads that read the network and its round.
 //!
-//! It never makes a sender wait, and never refuses a meter's first report: there is one for each meter, so the
-//! roster bounds them. All else is a repeat, which can be asked again, and gets what room is left.
+//! It never makes a sender wait, and never refuses a meter's first report: there is one for each meter, so the roster
+//! bounds them. Every other arrival is a *repeat*, such as a poll or a second copy. Its sender can ask again, so
+//! repeats get only a limited room.
 
 use super::pace::Throughput;
 use super::relay::RelayMarks;
@@ -18,24 +19,29 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 use tokio::sync::mpsc;
 
-/// The round empties the queue at every tick, so this is only reached when the round itself is held up.
+/// How many repeats may be queued. The round empties the queue at every tick, so this is reached only when the round
+/// itself is held up.
 pub(super) const REPEATS_QUEUED_MAX: usize = 65_536;
-/// Of one meter's polls, one in each stretch this long is fresh. No honest meter's are closer together.
+/// Time is cut into periods this long, and at most one of a meter's polls in each counts as fresh. No honest meter
+/// polls more often.
 const POLL_SPACING_MS: u64 = 250;
 
-/// A round with this much to verify is behind. Without a backlog, about a second's reports are on their way to an ack.
+/// A round counts as behind if it needs this long to answer all who wait. One that keeps up needs about a second.
 const BEHIND_MS: u64 = 2_000;
 
-/// Carries at most two answers for each report of one submission, which is its bound.
+/// The channel on which a submission's answers are sent, each with the position of its report in that submission. It is
+/// unbounded in type only, since it carries at most two answers for each report.
 pub(crate) type AnswerSender = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
 
+/// The arrivals that wait for one round's next tick, and what the reading threads need to know in order to sort them.
 pub(crate) struct AdmissionQueue {
     pub seat: Arc<Seat>,
     pub cutoff: UnixMs,
     pub relayed: RelayMarks,
-    /// By slot: 0 until a report has come, 1 if only late ones have, and 2 once one came on time.
+    /// For each slot: 0 until a report has come, 1 if only late ones have, and 2 once one has come on time.
     reported: Vec<AtomicU8>,
-    /// By slot: the counter of the meter's last fresh datagram, and above it when that came.
+    /// For each slot, the meter's last fresh datagram. The low 32 bits are its counter, and the high 32 bits are the
+    /// period of [`POLL_SPACING_MS`] in which it came.
     polled: Vec<AtomicU64>,
     queue: Mutex<Vec<Submission>>,
     repeats_queued: AtomicUsize,
@@ -53,24 +59,26 @@ pub(crate) struct Submission {
     pub answers: AnswerSender,
 }
 
-/// The request of arrivals that nobody waits for. No submission that is answered has this number.
+/// The request id of arrivals whose answers nobody waits for. No other submission has this id.
 pub(super) const UNANSWERED: RequestId = RequestId(u64::MAX);
 
 impl Submission {
-    /// Reports that are only to be stored. Their asker must be [`UNANSWERED`].
+    /// A submission of reports that are only to be stored. The request of each arrival's `asker` must be
+    /// [`UNANSWERED`].
     pub(super) fn unanswered(arrivals: Vec<Arrival>) -> Self {
         Self { request: UNANSWERED, arrivals, answers: mpsc::unbounded_channel().0 }
     }
 }
 
-/// What a datagram with a good ticket is, in the order of precedence.
+/// How new a datagram with a good ticket is. Under load the kinds are served in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Novelty {
     /// Its meter's first report.
     First,
-    /// A poll, or another copy, that the meter has only just made.
+    /// A poll or another copy whose counter is new, so that the meter itself must have just sent it.
     Fresh,
-    /// What anyone who saw an earlier datagram could send, or more than any honest meter would.
+    /// A datagram whose counter has been seen, which anyone could have replayed, or one that follows the last too
+    /// closely.
     Replay,
 }
 
@@ -93,21 +101,21 @@ impl AdmissionQueue {
         }
     }
 
-    /// Takes the meter's one place in the queue, if it is still free. The ticket must have been checked.
+    /// Records that a meter's report has come, and returns whether it is the first. The ticket must have been checked.
     ///
-    /// A late copy leaves it free for one that came on time. That may still lie unread in another thread's socket,
-    /// and anyone who saw it on its way can send the late one.
+    /// A copy that came on time counts as first even after a late one. It may have lain unread in another thread's
+    /// socket, and anyone who saw it on its way could have sent the late one.
     pub fn is_first(&self, slot: Slot, on_time: bool) -> bool {
         let rank = 1 + u8::from(on_time);
         self.reported[slot as usize].fetch_max(rank, Relaxed) < rank
     }
 
-    /// Whether a meter's report has come in time, by any way but fetching.
+    /// Whether a meter's report has come on time, from the meter, a gateway or a relay. A fetched one does not count.
     pub fn has_report(&self, slot: Slot) -> bool {
         self.reported[slot as usize].load(Relaxed) == 2
     }
 
-    /// Says what a datagram is. The ticket must have been checked.
+    /// Classifies a meter's datagram, and records its counter if that is new. The ticket must have been checked.
     pub fn novelty(&self, slot: Slot, counter: u32, has_report: bool, now: UnixMs) -> Novelty {
         let stretch = (now / POLL_SPACING_MS) as u32;
         let next = u64::from(stretch) << u32::BITS | u64::from(counter);
@@ -122,12 +130,12 @@ impl AdmissionQueue {
         }
     }
 
-    /// Takes room for one arrival that is not its meter's first report, if there is any.
+    /// Reserves room in the queue for one repeat, and returns whether there was any.
     pub fn has_room_for_repeat(&self) -> bool {
         self.repeats_queued.fetch_add(1, Relaxed) < REPEATS_QUEUED_MAX
     }
 
-    /// Names a submission that is being gathered.
+    /// A new id for a submission.
     pub fn next_request(&self) -> RequestId {
         RequestId(self.requests.fetch_add(1, Relaxed))
     }
@@ -146,6 +154,7 @@ impl AdmissionQueue {
         std::mem::take(&mut self.queue.lock())
     }
 
+    /// Takes the round's progress, from which the reading threads learn its backlog and whether it has its list.
     pub fn note_progress(&self, progress: &Progress, now: MonotonicMs, cores: usize) {
         let mut pace = self.pace.lock();
         pace.note(now, progress.counters.admitted + progress.counters.fetched, progress.backlog as u64);
@@ -174,7 +183,8 @@ impl AdmissionQueue {
     }
 }
 
-/// Checks a ticket, and returns its key. Deriving pads is too slow to do here, so a meter waits until they are at hand.
+/// Checks a ticket, and returns the key that it was made with. If the meter's pads have not been derived yet, the
+/// answer is `Busy`, since deriving them here would hold up the socket.
 pub(crate) fn check_ticket(
     seat: &Seat,
     slot: Slot,

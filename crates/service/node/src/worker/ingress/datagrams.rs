@@ -1,7 +1,8 @@
-//! Sorting the datagrams of one socket. This never waits, and spends no more than a few hashes on any of them.
+//! Sorts the datagrams of one socket by what they ask for, and hands them to the round, the relay or the responder.
+//! This never waits, and spends no more than a few hashes on any of them.
 //!
-//! New reports are always admitted. Fresh polls are while there is room. Replays, questions about past intervals,
-//! handovers and junk each have an allowance, beyond which they get no answer.
+//! New reports are always admitted, and fresh polls are admitted while there is room. Replays, questions about past
+//! intervals, requests for handovers and junk each have a rate limit, beyond which they get no answer.
 
 use super::Ingress;
 use super::admission::{Novelty, UNANSWERED};
@@ -23,15 +24,18 @@ use std::collections::btree_map::{self, BTreeMap};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
-/// A batch is handed over at this size, if not before.
+/// A batch is handed over as soon as it has this many questions, without waiting for the next flush.
 const BATCH_QUESTIONS_MAX: usize = 1024;
-/// Enough for what a network duplicates, and for CoAP clients that send the same bytes again.
+/// The limit on replayed datagrams. It is enough for what a network duplicates, and for CoAP clients that send the same
+/// bytes again.
 pub(super) const REPLAYS_PER_S: u32 = 5_000;
-/// Each costs two small reads from the disk.
+/// The limit on questions about past intervals that have a good ticket. Each costs two small reads from the disk.
 const LOOKUPS_PER_S: u32 = 10_000;
-/// Answers to datagrams that nothing vouches for, and to questions about past intervals beyond their ration.
+/// The limit on answers to datagrams that have no good ticket. Questions about past intervals that are over
+/// [`LOOKUPS_PER_S`] share it.
 pub(super) const HINTS_PER_S: u32 = 1_000;
-/// Two million meters ask a committee for 3,000 a second while they learn of a handover.
+/// The limit on requests for pieces of a handover. Two million meters ask a committee for 3,000 a second while they
+/// learn of one.
 const PIECES_PER_S: u32 = 5_000;
 
 /// Takes the datagrams of one socket. `A` is an address.
@@ -39,7 +43,7 @@ pub struct DatagramIntake<E: Runtime, A> {
     ingress: Arc<Ingress<E>>,
     responder: mpsc::Sender<ResponderMessage<A>>,
     relay: mpsc::Sender<Vec<RelayRequest<A>>>,
-    /// What has been taken since the last flush.
+    /// The questions taken since the last flush. `hints` and `requests` hold the rest of what was taken since then.
     batches: BTreeMap<Interval, QuestionBatch<A>>,
     hints: Vec<(A, Vec<u8>)>,
     requests: Vec<RelayRequest<A>>,
@@ -55,6 +59,7 @@ struct QuestionBatch<A> {
     questions: Vec<Question<A>>,
 }
 
+/// What will answer a batch: the interval's round, or its stored list once the round is gone.
 enum Target {
     Round {
         admission: Arc<AdmissionQueue>,
@@ -63,7 +68,8 @@ enum Target {
         /// Reports that came to be relayed. Their meters get receipts, so the round's answers to these go nowhere.
         relayed: Vec<Arrival>,
     },
-    /// The seat is gone once the interval's term is over.
+    /// `seat` is `None` once the worker has dropped that interval's keys and roster. Tickets can then no longer be
+    /// checked.
     List { seat: Option<Arc<Seat>> },
 }
 
@@ -72,12 +78,14 @@ struct Incoming {
     credential: Credential,
     subject: Subject,
     report: Option<Report>,
-    /// What the credential is for: the report's id, or for a relay the parcel's digest. A poll's names its interval too.
+    /// What the ticket was made on: the report's id, or in a request to relay the parcel's digest. A poll's ticket
+    /// covers this together with the interval.
     ticketed: Hash,
 }
 
 impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
-    /// Makes both halves of a socket's work. The responder must be run, and is best given a thread of its own.
+    /// Makes the intake for one socket, and the responder that answers what it takes. The caller must run the
+    /// responder, preferably on a thread of its own.
     pub fn new(relay: &Relay<E, A>) -> (Self, Responder<E, A>) {
         let (ingress, relay) = relay.handles();
         let (messages, responder) = Responder::new(ingress.clone());
@@ -116,7 +124,8 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
         while let Some((interval, batch)) = self.batches.pop_first() {
             self.hand_over(interval, batch);
         }
-        // If the relay is too far behind, these meters go on to the next. Their reports are admitted all the same.
+        // If the relay's queue is full these requests are dropped, and the meters try their next relay. Their reports
+        // have been admitted all the same.
         if !self.requests.is_empty() {
             let _ = self.relay.try_send(std::mem::take(&mut self.requests));
         }
@@ -126,6 +135,7 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
         }
     }
 
+    /// Handles one request. The error is the notice to send back as a hint.
     fn sort(
         &mut self,
         from: A,
@@ -157,7 +167,7 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
         )
     }
 
-    /// Takes a request that this worker answers alone.
+    /// Takes a report or a poll that this worker answers by itself, with no relaying.
     fn sort_question(
         &mut self,
         from: A,
@@ -209,10 +219,11 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
         Ok(fate)
     }
 
-    /// Takes a request to relay. The report is admitted here at once, so it is on time by when it reached this machine.
+    /// Takes a request to relay. The report is admitted here at once, so whether it is on time depends only on when it
+    /// reached this machine.
     ///
-    /// What is not relayed is answered as if this worker alone had been asked, and the meter goes round the others for
-    /// their verdicts. So neither a stranger nor a limit on relaying can leave it without an answer.
+    /// A request that is not relayed is answered with this worker's own verdict, and the meter then asks the other
+    /// operators one by one. So neither a stranger nor a limit on relaying can leave it without an answer.
     fn sort_relayed(
         &mut self,
         from: A,
@@ -223,8 +234,8 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
         let datagram::Relay { credential, subject, tickets, report } = request;
         let incoming = Incoming { credential, subject, report, ticketed: tickets.parcel_digest(&subject.id) };
         let target = &mut batch(&mut self.batches, &self.ingress, subject.interval)?.target;
-        // Without a round, the meter gets this worker's own verdict, and goes round the others for theirs. Lists are slow to
-        // read, and a relayed question is of no use unless five operators find the time for it.
+        // Questions about an interval that has no round are not relayed. Each operator would have to read its list from
+        // the disk, which is slow, and the meter gains nothing unless five of them do so in time.
         let Target::Round { admission, relayed, .. } = target else {
             return self.sort_question(from, caller, incoming, now);
         };
@@ -232,7 +243,8 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
         let (report, on_time) =
             (incoming.report.as_ref().map(|it| it.bytes().clone()), now <= admission.cutoff);
         if on_time && report.is_none() && !admission.has_report(entry.slot) {
-            // The meter's clock is ahead. It is told that there is still time, as if it had asked this worker alone.
+            // The meter asks for a verdict without sending its report, so it must think that the cutoff has passed: its
+            // clock is ahead. This worker's own answer tells it that there is still time.
             return self.sort_question(from, caller, incoming, now);
         }
         let is_new = report.is_some() && admission.is_first(entry.slot, on_time);
@@ -247,8 +259,8 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
                 relaying: Some(Relaying::Begun),
             });
         }
-        // In a backlog, meters tire of one relay after another. To put each of their questions to all operators would take
-        // the cores from the verifying that they wait for, and so bring still more questions.
+        // During a backlog, meters time out at one relay after another. Forwarding each of those questions to all
+        // operators would take cores from the verification that the meters wait for, and so cause still more questions.
         let is_futile = !is_new && admission.is_in_backlog(entry.slot);
         if is_futile || (!admission.relayed.may_relay(entry.slot, credential.counter, now) && !is_new) {
             return self.sort_question(from, caller, incoming, now);
@@ -262,7 +274,8 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
         Ok(DatagramFate::Relayed)
     }
 
-    /// If the responder is too far behind, the meters hear nothing and ask again. Their reports are admitted all the same.
+    /// Submits a batch's arrivals to the round, and gives its questions to the responder. If the responder's queue is
+    /// full, the meters hear nothing and ask again. Their reports are admitted all the same.
     fn hand_over(&self, interval: Interval, QuestionBatch { mut target, questions }: QuestionBatch<A>) {
         if let Target::Round { admission, relayed, .. } = &mut target {
             admission.submit(Submission::unanswered(std::mem::take(relayed)));
@@ -282,7 +295,8 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
         });
     }
 
-    /// Half of the mailbox is kept for open intervals.
+    /// Queues a message for the responder, or drops it. Half of the queue is reserved for questions about open
+    /// intervals.
     fn send_to_responder(&self, message: ResponderMessage<A>) {
         if matches!(message, ResponderMessage::Open(..))
             || self.responder.capacity() > self.responder.max_capacity() / 2
@@ -291,6 +305,7 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
         }
     }
 
+    /// Queues an unauthenticated answer, if the rate limit allows.
     fn hint(&mut self, to: A, now: UnixMs, hint: impl FnOnce() -> Option<Vec<u8>>) {
         if self.strangers.take(now) {
             self.hints.extend(hint().map(|hint| (to, hint)));
@@ -327,6 +342,7 @@ impl Target {
 }
 
 impl Incoming {
+    /// Checks that the meter is in this worker's roster, that the report's header fits it, and that the ticket is good.
     fn check(&self, seat: &Seat) -> Result<(Entry, TicketKey), Notice> {
         let slot = match &self.report {
             Some(report) => seat.screen(self.subject.interval, report.header())?,
@@ -340,7 +356,8 @@ impl Incoming {
         Ok((Entry { slot, id: self.subject.id }, key))
     }
 
-    /// Old keys are erased, and a meter that asks late is then answered as a stranger would be.
+    /// Checks a question about a past interval, and returns its ticket's key. That is `None` if the interval's keys
+    /// have been erased, and the meter is then answered as a stranger would be.
     fn check_past<E: Runtime>(
         &self,
         ingress: &Ingress<E>,

@@ -35,16 +35,16 @@ use gridsum_protocol::datagram::Subject;
 use std::sync::{Arc, OnceLock};
 use tokio::sync::mpsc;
 
-/// How many reports are looked up in a list in one turn.
+/// How many reports are looked up in a list in one piece of background work, before other callers get their turn.
 const TURN_REPORTS: usize = 64;
 
-/// A worker's way in for reports.
+/// The part of a worker that takes reports and questions from meters, gateways and other operators' relays.
 pub struct Ingress<E: Runtime> {
     services: Arc<Services<E>>,
     membership: Membership,
     rounds: Rounds,
     watermark: Watermark,
-    /// The way to this worker's [`Relay`], once it has sockets.
+    /// The queue of peers' messages to this worker's [`Relay`]. It is set when the relay is made.
     relay: OnceLock<mpsc::Sender<relay::FromPeer<E>>>,
 }
 
@@ -66,12 +66,13 @@ impl<E: Runtime> Ingress<E> {
         self.watermark.clone()
     }
 
-    /// Notes that something has arrived, or may from now on. Admission cannot end at a later time while the stamp lasts.
+    /// Returns a stamp with the present time, for the caller to hold while it has arrivals that it has not yet queued.
+    /// The watermark, and so the end of admission, cannot pass that time until the stamp is advanced or dropped.
     pub fn stamp(&self) -> Stamp {
         self.watermark.stamp(|| self.services.now())
     }
 
-    /// What signs the answers to these groups, and the way to give it those answers.
+    /// Makes the [`Reply`] that signs the answers for these groups, and the channel on which to send it those answers.
     fn reply(&self, interval: Interval, groups: impl Iterator<Item = Group>) -> (AnswerSender, Reply<E>) {
         let (committee, key) =
             (self.membership.committee_at(interval).fingerprint(), self.membership.key().clone());
@@ -84,7 +85,8 @@ impl<E: Runtime> Ingress<E> {
         )
     }
 
-    /// A round answers from memory. But if peers have published without it, it may never have the list.
+    /// Chooses what answers for an interval. An open round is preferred, since it answers from memory. But a round that
+    /// peers have published without may never get its list, so then the archive's list is used.
     fn route(&self, interval: Interval) -> Result<Route, Notice> {
         let admission = self.rounds.get(interval).map(|round| round.admission.clone());
         match admission {
@@ -101,7 +103,7 @@ impl<E: Runtime> Ingress<E> {
         }
     }
 
-    /// Answers lookups one after another, until there can be no more.
+    /// Answers the lookups that a responder queues, one after another, until that channel closes.
     async fn look_up(self: &Arc<Self>, mut wanted: mpsc::Receiver<Lookup>) {
         while let Some((questions, answers)) = wanted.recv().await {
             self.answer_from_lists(BackgroundWork::Datagrams, questions, &answers).await;
@@ -148,7 +150,7 @@ impl<E: Runtime> Ingress<E> {
         }
     }
 
-    /// Why there is neither a round nor a list for an interval.
+    /// The notice that says why an interval has neither a round nor a list here.
     fn notice_without_round(&self, interval: Interval) -> Notice {
         if self.membership.opening(interval) > self.services.now() {
             Notice::Future

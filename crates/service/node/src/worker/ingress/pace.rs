@@ -1,28 +1,29 @@
-//! How fast a round gets through its backlog, so that a meter can be told when its verdict will be ready.
+//! Measures how fast a round verifies reports, so that a meter can be told when its verdict will be ready.
 //!
-//! Counting cores is not enough. A node that shares its machine would call meters back far too soon, and answering
-//! their polls would then take the time that it lacks.
+//! An estimate from the number of cores is not enough. A node that shares its machine would tell meters to poll far too
+//! soon, and answering those polls would slow it further.
 
 use crate::worker::clock::MonotonicMs;
 
-/// A little under what one core judges in a second.
+/// A little under the number of reports that one core verifies in a second.
 const VERDICTS_PER_CORE_S: u64 = 12_500;
 const SAMPLE_MS: u64 = 500;
-/// With a shorter backlog the cores may have been idle, and what they did says nothing of what they can do.
+/// The rate is measured only while the backlog is at least this long. With a shorter one the cores may have been idle,
+/// so the rate would be too low.
 const BUSY_REPORTS: u64 = 2_000;
-/// However little was done, a node is taken to be at most this many times slower than its cores should be.
+/// Whatever is measured, the estimate is at most this many times slower than the nominal rate of the cores.
 const SLOWDOWN_MAX: u64 = 32;
 
 #[derive(Default)]
 pub(super) struct Throughput {
-    /// When the current sample began, and how many reports were judged by then.
+    /// When the current sample began, and how many reports had been verified by then.
     since: Option<(MonotonicMs, u64)>,
-    /// Reports judged a second in the last sample, if the node is still busy.
+    /// The reports verified a second in the last sample, if the node is still busy.
     measured: Option<u64>,
 }
 
 impl Throughput {
-    /// Takes the reports that have come so far, and how many of them wait to be judged.
+    /// Takes the number of reports that have come so far, and how many of them wait to be verified.
     pub fn note(&mut self, now: MonotonicMs, arrived: u64, backlog: u64) {
         let judged = arrived.saturating_sub(backlog);
         match self.since {

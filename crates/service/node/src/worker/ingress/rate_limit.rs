@@ -1,11 +1,12 @@
-//! Limits on what can be sent without end.
+//! Rate limits for the kinds of datagram that anyone can send in any number.
 
 use gridsum_protocol::{MeterId, UnixMs};
 use std::collections::BTreeSet;
 
-/// So many a second, given out in tenths of a second.
+/// Allows a fixed number of events a second, counted in windows of a tenth of a second.
 pub(super) struct RateLimit {
     per_tenth: u32,
+    /// The current window, in tenths of a second since 1970.
     tenth: u64,
     taken: u32,
 }
@@ -15,6 +16,7 @@ impl RateLimit {
         Self { per_tenth: per_s / 10, tenth: 0, taken: 0 }
     }
 
+    /// Counts one event, and returns whether it is within the limit.
     pub fn take(&mut self, now: UnixMs) -> bool {
         if std::mem::replace(&mut self.tenth, now / 100) != now / 100 {
             self.taken = 0;
@@ -24,11 +26,12 @@ impl RateLimit {
     }
 }
 
-/// An allowance of which each meter gets one a second, so that replaying one meter's ticket does not use it up.
+/// A rate limit that also allows each meter only one event a second, so that replaying one meter's ticket cannot use up
+/// the limit for all.
 pub(super) struct PerMeterRateLimit {
     total: RateLimit,
     second: u64,
-    /// The allowance bounds these.
+    /// The meters that have been served in this second. The limit on the total bounds this set.
     served: BTreeSet<MeterId>,
 }
 
@@ -37,6 +40,7 @@ impl PerMeterRateLimit {
         Self { total: RateLimit::new(per_s), second: 0, served: BTreeSet::new() }
     }
 
+    /// Counts one event for a meter, and returns whether it is within both limits.
     pub fn take(&mut self, meter: MeterId, now: UnixMs) -> bool {
         if std::mem::replace(&mut self.second, now / 1000) != now / 1000 {
             self.served.clear();

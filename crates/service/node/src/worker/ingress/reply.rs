@@ -1,4 +1,7 @@
-//! Turning the answers to one upload, or to one forward of a relay, into signed frames.
+//! Turns the answers to one upload, or to one forward of a relay, into signed frames.
+//!
+//! The reports are cut into *groups* of up to 32, and a set of a group's members is a `u32` with one bit for each. A
+//! *frame* gives one answer for such a set, so a single signature covers a verdict on many reports.
 
 use super::AnswerSender;
 use crate::Runtime;
@@ -12,28 +15,30 @@ use tokio::sync::mpsc;
 
 /// After this long, whatever is undecided is answered `pending`, and the sender asks again.
 const HOLD: Duration = Duration::from_secs(60);
-/// The least that answers wait for the rest of their group, so that one signature can cover them all.
+/// The shortest time that an answer waits for the rest of its group, so that one signature can cover them all.
 const GROUP_WAIT_MIN: Duration = Duration::from_millis(60);
 
-/// The response to one upload.
+/// The response to one upload or forward, which comes as a series of frames.
 pub struct Reply<E> {
     context: Arc<E>,
     /// The fingerprint of the interval's committee.
     committee: Hash,
     key: Arc<SigningKey>,
     metrics: Arc<Metrics>,
+    /// The round's answers, each with its report's position in the upload.
     answers: mpsc::UnboundedReceiver<Vec<(u16, Answer)>>,
     groups: Vec<PendingGroup>,
     began: SystemTime,
-    /// When the answers at hand go out, whole groups or not.
+    /// When the answers at hand are sent, even if their groups are not complete.
     flush_at: Option<SystemTime>,
 }
 
+/// A group, and the state of its answers.
 struct PendingGroup {
     group: Group,
-    /// The members that have no answer yet.
+    /// A bit mask of the members that have no answer yet.
     open: u32,
-    /// The answers that have not gone out, each with its members.
+    /// The answers that have not been sent, each with a bit mask of the members that it is for.
     unsent: Vec<(Answer, u32)>,
 }
 
@@ -70,7 +75,7 @@ impl<E: Runtime> Reply<E> {
                         self.note(position, answer);
                     }
                 }
-                // The hold is over, or no more answers can come.
+                // [`HOLD`] is over, or the round has gone. Every report without an answer is told `pending`.
                 None => {
                     for group in &mut self.groups {
                         group.note(u32::MAX, Answer::Notice(Notice::Pending));
@@ -111,6 +116,7 @@ impl<E: Runtime> Reply<E> {
         }
     }
 
+    /// Makes frames of the answers that are due: those of complete groups, or all of them once `flush_at` has come.
     fn flush(&mut self) -> Vec<Frame> {
         let now = self.context.current();
         let everything = self.flush_at.take_if(|due| *due <= now).is_some();
@@ -130,7 +136,8 @@ impl<E: Runtime> Reply<E> {
                 frames.push(Frame { group, members, body });
             }
         }
-        // In a backlog a group's answers come far apart, and a fifth more waiting saves most signatures.
+        // In a backlog a group's answers come far apart, and each part would need a signature. So the wait grows to a
+        // fifth of the time that the upload has already waited, which saves most of those signatures.
         let group_wait = GROUP_WAIT_MIN.max(now.duration_since(self.began).unwrap_or_default() / 5);
         let waiting = self.groups.iter().any(|group| !group.unsent.is_empty());
         self.flush_at = waiting.then(|| self.flush_at.unwrap_or(now + group_wait));
@@ -139,7 +146,7 @@ impl<E: Runtime> Reply<E> {
 }
 
 impl PendingGroup {
-    /// Only a member's first answer counts.
+    /// Records an answer for the members in a bit mask. Only a member's first answer counts.
     fn note(&mut self, members: u32, answer: Answer) {
         let members = members & self.open;
         self.open &= !members;

@@ -16,13 +16,14 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 
-/// How often answers go out. The longer, the fuller the groups.
+/// How often answers are sent. A longer period puts more verdicts under each signature.
 const PERIOD: Duration = Duration::from_millis(20);
-/// How long a verdict may follow its notice. A NAT has forgotten the meter by then, or soon will.
+/// How long after its question a verdict may still be sent unasked. By then a NAT has forgotten the meter, or soon
+/// will.
 pub(super) const FOLLOW_UP: Duration = Duration::from_secs(30);
-/// The least time that a meter is told to give it.
+/// The least time that a meter is told to wait for such a verdict before it polls.
 const FOLLOW_UP_MS_MIN: u16 = 3_000;
-/// A second of batches.
+/// How many messages from the intake may wait. That is about a second's worth.
 const QUEUE_MAX: usize = 1024;
 /// Batches of questions about past intervals that may wait for the disk. The rest are told that the worker is busy.
 const LOOKUPS_MAX: usize = 64;
@@ -36,27 +37,31 @@ pub struct Responder<E: Runtime, A> {
     held: Vec<Outstanding<A>>,
 }
 
+/// What the intake hands to its responder.
 pub(super) enum ResponderMessage<A> {
-    /// Their round has been asked.
+    /// Questions about an open interval, which have been submitted to its round.
     Open(Questions<A>, Arc<AdmissionQueue>),
-    /// The list is to be asked.
+    /// Questions about a past interval, which the responder must have looked up in the list.
     Past(Questions<A>, AnswerSender),
     Hints(Vec<(A, Vec<u8>)>),
 }
 
-/// Requests about one interval, each until it is answered.
+/// A batch of questions about one interval, and the channel on which their answers come.
 pub(super) struct Questions<A> {
     interval: Interval,
+    /// The questions that have no answer yet, by their position in the batch.
     open: BTreeMap<u16, Question<A>>,
     answers: mpsc::UnboundedReceiver<Vec<(u16, Answer)>>,
 }
 
+/// One meter's request for a verdict, with all that is needed to respond to it.
 pub(super) struct Question<A> {
     pub from: A,
     pub caller: Caller,
     pub meter: MeterId,
     pub id: ReportId,
-    /// `None` if the ticket could not be checked.
+    /// The key that authenticates notices to the meter. It is `None` if the ticket could not be checked, and notices
+    /// then go as hints.
     pub key: Option<TicketKey>,
     pub counter: u32,
 }
@@ -119,6 +124,8 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
         });
     }
 
+    /// Signs the verdicts that have come, sends a notice to the meters that have waited long enough without one, and
+    /// drops the batches that are finished or too old.
     fn answer(&mut self, responses: &mut Vec<(A, Vec<u8>)>) {
         let (ingress, now) = (&self.ingress, self.ingress.services.context.current());
         let mut verdicts = BTreeMap::<(Interval, Verdict), Vec<_>>::new();
@@ -167,8 +174,8 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
     }
 }
 
-/// The time that it takes to answer all who wait. So a meter polls about once, and all polls together come no faster
-/// than verdicts could, however long a round is stalled.
+/// How long a meter is told to wait before it polls: the time that the round needs to answer all who wait. So a meter
+/// polls about once, and all polls together come no faster than verdicts could, however long a round is stalled.
 fn wait_ms(notice: Notice, backlog_ms: u64) -> u16 {
     if notice == Notice::Missing { 0 } else { backlog_ms.max(WAIT_MS_MIN).try_into().unwrap_or(u16::MAX) }
 }
@@ -193,7 +200,8 @@ impl<A> Questions<A> {
         })
     }
 
-    /// Only a question's first answer counts. Returns whether more may come.
+    /// Calls `give` with each question that has got its answer. Only a question's first answer counts. Returns whether
+    /// more may come.
     fn take_answers(&mut self, give: &mut impl FnMut(Question<A>, Answer)) -> bool {
         loop {
             let answers = match self.answers.try_recv() {
@@ -210,22 +218,23 @@ impl<A> Questions<A> {
 }
 
 impl<A: Copy> Question<A> {
-    /// The last response.
+    /// The datagram of a response that ends the exchange, and its address.
     pub fn respond(&self, response: Response) -> Option<(A, Vec<u8>)> {
         Some((self.from, self.caller.respond(&response)?))
     }
 
-    /// A notice that nothing will follow.
+    /// A notice that ends the exchange, so that the meter must ask again.
     pub fn notice(&self, notice: Notice, wait_ms: u16) -> Option<(A, Vec<u8>)> {
         self.respond(self.notice_response(notice, wait_ms))
     }
 
-    /// A notice that the answer may follow.
+    /// A notice that leaves the exchange open, so that the verdict can follow unasked.
     pub fn notice_for_now(&mut self, notice: Notice, wait_ms: u16) -> Option<(A, Vec<u8>)> {
         Some((self.from, self.caller.respond_for_now(&self.notice_response(notice, wait_ms))?))
     }
 
-    /// Ends the wait of a caller that has had no notice, when its question is forgotten without an answer.
+    /// What to send when the question is dropped without an answer: a last notice, if the meter is still owed a
+    /// response.
     pub fn give_up(&self, backlog_ms: u64) -> Option<(A, Vec<u8>)> {
         self.caller
             .is_owed_response()

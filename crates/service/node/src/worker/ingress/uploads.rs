@@ -1,4 +1,5 @@
-//! Where an upload goes: to its interval's round, to the list if that is drawn up, or back with a notice.
+//! Takes a gateway's upload. It goes to its interval's round, or is answered from the stored list, or is sent back with
+//! a notice.
 
 use super::{AdmissionQueue, AnswerSender, Ingress, Reply, Route, Stamp, Submission, check_ticket};
 use crate::Runtime;
@@ -15,8 +16,10 @@ use gridsum_protocol::{Hash, Interval};
 use std::sync::Arc;
 
 impl<E: Runtime> Ingress<E> {
-    /// Takes an upload whose last byte came at `arrived`. One for an open interval waits for nothing.
-    /// One for a past interval waits for its turn among the other parties.
+    /// Takes an upload whose last byte came at `arrived`. `party` identifies its sender.
+    ///
+    /// An upload for an open interval waits for nothing. One for a past interval is answered in the background, where
+    /// senders take turns.
     pub async fn upload(self: &Arc<Self>, party: u64, arrived: Stamp, upload: Upload) -> Reply<E> {
         let leaf = |report: &Option<Report>| {
             report.as_ref().map_or(Hash::default(), |report| Group::leaf(report.header().meter, &report.id()))
@@ -40,7 +43,8 @@ impl<E: Runtime> Ingress<E> {
         reply
     }
 
-    /// Checks tickets, and changes nothing.
+    /// Checks the tickets of a gateway's manifest, and returns the reason for refusing each item, if there is one.
+    /// Nothing is stored.
     pub fn vet(&self, manifest: &Manifest) -> Objections {
         let seat = self.membership.seat(manifest.interval);
         let check = |&Item { meter, id, ticket }| {
@@ -58,12 +62,13 @@ impl<E: Runtime> Ingress<E> {
             let report = report.ok_or(Notice::Malformed)?;
             let entry = Entry { slot: admission.seat.screen(interval, report.header())?, id: report.id() };
             check_ticket(&admission.seat, entry.slot, entry.id.into(), Credential { counter: 0, ticket })?;
-            // Anyone who has seen a ticket can say that it is late, so that must not use up the meter's place.
+            // An upload that is marked `late` only asks for verdicts, and stores no report. Anyone who has seen a
+            // ticket can send one, so it must not count as the meter's first report on time.
             let is_first = admission.is_first(entry.slot, on_time && !late);
             if !is_first && !admission.has_room_for_repeat() {
                 return Err(Notice::Busy);
             }
-            // A copy, or one report could keep a whole upload in memory.
+            // The bytes are copied, since a slice of the upload would keep all of it in memory.
             let report = (!late).then(|| Bytes::copy_from_slice(report.bytes()));
             Ok(Arrival {
                 asker: Asker::new(request, position),
@@ -86,7 +91,8 @@ impl<E: Runtime> Ingress<E> {
         admission.submit(Submission { request, arrivals, answers });
     }
 
-    /// Keeps only what the list is to be asked, so that the upload's memory is free while it waits.
+    /// Reduces an upload to the questions for the list, so that its memory is free while it waits. A report that cannot
+    /// be asked about is answered at once.
     fn questions(&self, upload: Upload, answers: &AnswerSender) -> Vec<(u16, Subject)> {
         let (mut questions, mut at_once) = (Vec::new(), Vec::new());
         for (position, report) in (0..=u16::MAX).zip(upload.reports) {

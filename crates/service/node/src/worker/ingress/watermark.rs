@@ -1,7 +1,9 @@
-//! How far the threads that read the network have got.
+//! The watermark: the time before which everything that arrived has been handed to its round.
 //!
-//! A report is on time if it reached this machine by the cutoff, however busy the machine is. So a round goes by
-//! this watermark and not by its clock. Senders cannot hold it back: only what has wholly arrived is stamped.
+//! A report is on time if it reached this machine by the cutoff, however busy the machine is. So a round ends admission
+//! when the watermark passes the cutoff, and not when its clock does. Each reader of the network holds a [`Stamp`] for
+//! what it has yet to hand over, and the watermark is the oldest stamp. Senders cannot hold it back, because only what
+//! has wholly arrived is stamped.
 
 use gridsum_protocol::UnixMs;
 use parking_lot::Mutex;
@@ -13,25 +15,27 @@ pub(crate) struct Watermark(Arc<Mutex<Stamps>>);
 
 #[derive(Default)]
 struct Stamps {
-    /// Each with a serial number.
+    /// The time of each stamp that exists, with a serial number to tell equal times apart.
     live: BTreeSet<(UnixMs, u64)>,
     issued: u64,
 }
 
 impl Watermark {
-    /// The clock is read under the lock, so that no stamp is earlier than a watermark that has been given out.
+    /// Makes a stamp with the present time. The clock is read under the lock, so that no stamp is earlier than a
+    /// watermark that has already been read.
     pub fn stamp(&self, now: impl FnOnce() -> UnixMs) -> Stamp {
         Stamp::new(&self.0, now)
     }
 
-    /// All that arrived before this time has been handed to its round.
+    /// Returns the watermark: the time of the oldest stamp, or the present time if that is earlier.
     pub fn read(&self, now: impl FnOnce() -> UnixMs) -> UnixMs {
         let stamps = self.0.lock();
         stamps.live.first().map_or(UnixMs::MAX, |(time, _)| *time).min(now())
     }
 }
 
-/// Stands for what arrived at some time or later, and has not been handed to its round yet.
+/// Holds the watermark back to its time, until it is advanced or dropped. Its holder may have arrivals from that time
+/// on that it has not yet handed to their round.
 pub struct Stamp {
     stamps: Arc<Mutex<Stamps>>,
     key: (UnixMs, u64),
@@ -46,7 +50,7 @@ impl Stamp {
         Self { stamps: stamps.clone(), key }
     }
 
-    /// That time, by the worker's clock.
+    /// The stamp's time, by the worker's clock.
     pub fn time(&self) -> UnixMs {
         self.key.0
     }

@@ -1,4 +1,5 @@
-//! Signing this worker's verdicts for the relays that wait for them, its own among them.
+//! The answering side of relaying: this worker signs its verdicts on the groups that relays have forwarded to it, its
+//! own relay included.
 
 use super::receiving::AdmittedForward;
 use crate::Runtime;
@@ -9,13 +10,15 @@ use gridsum_protocol::answer::{Frame, FrameBody};
 use gridsum_protocol::keys::PublicKey;
 use std::collections::{BTreeMap, VecDeque};
 
-/// How many forwards of one relay may wait for verdicts. An honest one sends a few hundred a second at the peak.
+/// How many of one relay's forwards may wait for verdicts, before the oldest is dropped. An honest relay sends a few
+/// hundred a second at the peak.
 const FORWARDS_WAITING_MAX: usize = 16_384;
 
-/// By relay, the oldest first.
+/// For each relay, the forwards that still wait for verdicts, oldest first.
 pub(super) struct OpenForwards<E>(BTreeMap<PublicKey, VecDeque<OpenForward<E>>>);
 
 struct OpenForward<E> {
+    /// The relay's serial number for each of the reply's groups.
     serials: Vec<u64>,
     reply: Reply<E>,
     since_ms: u64,
@@ -43,7 +46,8 @@ impl<E: Runtime> OpenForwards<E> {
         self.0.is_empty()
     }
 
-    /// The verdicts that are ready, for each relay. Once one has `enough`, the rest of its forwards wait for the next call.
+    /// Signs the verdicts that are ready, and returns them for each relay. Once a relay has `enough` signatures, the
+    /// rest of its forwards wait for the next call. Forwards that are finished or too old are dropped.
     pub fn sign(&mut self, now_ms: u64, enough: usize) -> Vec<(PublicKey, Vec<GroupSignature>)> {
         let mut ready = Vec::new();
         self.0.retain(|relay, forwards| {
@@ -65,7 +69,8 @@ impl<E: Runtime> OpenForwards<E> {
 }
 
 impl<E: Runtime> OpenForward<E> {
-    /// A relay has no use for notices. Its meter asks again in any case.
+    /// Turns a frame into a signed verdict for the relay. A notice gives `None`: a relay has no use for one, since its
+    /// meter asks again in any case.
     fn signature(&self, frame: &Frame) -> Option<GroupSignature> {
         let FrameBody::Verdict(verdict, signature) = frame.body else { return None };
         let (serial, group) = (*self.serials.get(usize::from(frame.group))?, self.reply.group(frame)?);

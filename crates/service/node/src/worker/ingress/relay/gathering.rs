@@ -1,31 +1,34 @@
-//! Choosing which meters share a group.
+//! Chooses which meters' requests are relayed together as a group.
 //!
-//! An operator signs a group once if all its verdicts are ready together, and otherwise once for each part. Reports are
-//! verified in an order that depends on their meters' slots, so a group of just any 32 meters took several signatures
-//! from each operator. Meters that are alike in this wait for each other, and are mixed only when there are too few.
+//! An operator signs a group once if all its verdicts are ready together, and otherwise once for each part that is.
+//! Reports are verified in an order that depends on their meters' slots, so a group of any 32 meters would need several
+//! signatures from each operator. Requests are therefore sorted by a [`GroupingKey`], and different keys are mixed only
+//! when too few requests have come.
 
 use super::RelayRequest;
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::GROUP_REPORTS;
 use std::collections::BTreeMap;
 
-/// The longest that a meter waits for company. A group costs each operator a signature and its relay six verifications,
-/// and each forward wakes a chain of threads at six peers. At low rates that is more than the reports themselves cost.
+/// The longest that a request waits for others to fill its group. A group costs each operator a signature and its relay
+/// six verifications, and each forward wakes several threads at each of six peers. At low rates that is more than the
+/// reports themselves cost.
 pub(super) const GATHER_MS: u64 = 100;
-/// Full groups go without waiting that long once there are this many, which is enough to fill a few forwards.
+/// Full groups are sent before [`GATHER_MS`] is over once there are this many, which is enough to fill a few forwards.
 const FULL_GROUPS_MIN: usize = 8;
 
-/// Jobs that are in no group yet, by interval and kind.
+/// The requests that are in no group yet, by interval and key.
 pub(super) struct Gathering<A> {
     requests: BTreeMap<(Interval, GroupingKey), Vec<RelayRequest<A>>>,
     /// The monotonic time of the last call to [`Self::take_due`], divided by [`GATHER_MS`].
     period: u64,
 }
 
-/// What the jobs whose verdicts will be ready together have in common.
+/// Requests with the same key will have their verdicts at about the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::worker::ingress) struct GroupingKey {
-    /// Whether the report is new here. If not, it is further on in every operator's queue.
+    /// Whether the report is new to this worker. One that is not was sent earlier, and so is further on in every
+    /// operator's queue.
     pub is_new: bool,
     /// The meter's slot modulo the size of the committee, which says who checks its proof.
     pub line: u8,
@@ -40,9 +43,10 @@ impl<A> Gathering<A> {
         self.requests.entry((request.interval, request.kind)).or_default().push(request);
     }
 
-    /// The jobs that are to be forwarded now, by interval. Every 32 in turn are to be one group.
+    /// Removes and returns the requests that are to be forwarded now, by interval. The caller makes a group of each 32
+    /// in a row.
     ///
-    /// All that wait go once in every [`GATHER_MS`]. Those that fill no group of their own kind are then mixed.
+    /// Full groups come first. Once in every [`GATHER_MS`] all the remaining requests follow, with their keys mixed.
     pub fn take_due(&mut self, now_ms: u64) -> BTreeMap<Interval, Vec<RelayRequest<A>>> {
         let is_new_period = std::mem::replace(&mut self.period, now_ms / GATHER_MS) != self.period;
         let full_groups: usize = self.requests.values().map(|requests| requests.len() / GROUP_REPORTS).sum();

@@ -1,4 +1,5 @@
-//! Up to 32 meters that came to a relay together, from their requests to their receipts.
+//! A group of up to 32 meters that a relay forwards together. It collects the operators' verdicts, and makes each
+//! meter's receipt.
 
 use super::{RelayMarks, RelayRequest};
 use crate::net::relay::{Forwarded, ForwardedGroup, GroupSignature};
@@ -17,15 +18,16 @@ use std::sync::Arc;
 pub(super) struct RelayedGroup<A> {
     pub committee: Arc<Committee>,
     pub interval: Interval,
-    /// When its meters' requests were taken.
+    /// When the group was formed.
     pub since_ms: u64,
-    /// The operators that have not taken it yet.
+    /// The operators that have not yet confirmed that they received the group.
     pub unreceived: OperatorSet,
-    /// Whether it is too late to send it to those.
+    /// Whether the cutoff has passed and the group is so old that it is no longer forwarded.
     pub is_stale: bool,
     members: Vec<Member<A>>,
     tree: merkle::Tree,
-    /// Each with the members for which it counts. An operator's first verdict on a member is its only one.
+    /// Each signed verdict, with a bit mask of the members for which it counts. Only an operator's first verdict on a
+    /// member counts.
     verdicts: Vec<(SignedVerdict, u32)>,
 }
 
@@ -33,9 +35,9 @@ struct Member<A> {
     meter: MeterId,
     id: ReportId,
     tickets: Tickets,
-    /// Until the peers have it, or it is of no more use to them.
+    /// The report to forward, and its meter's slot. It is dropped once all peers have it, or the cutoff has passed.
     report: Option<(Slot, Bytes)>,
-    /// Until the meter has its receipt, or has been given up on.
+    /// Where the receipt goes. It is `None` once the meter has been sent its receipt, or has been given up on.
     question: Option<Question<A>>,
     votes: Votes,
 }
@@ -75,10 +77,11 @@ impl<A: Copy> RelayedGroup<A> {
         self.members.len()
     }
 
-    /// The group as one operator is sent it. `marks` is `None` if that operator needs no reports.
+    /// The group as it is sent to one operator, with that operator's tickets. If `marks` is `None`, only questions are
+    /// sent and no reports.
     ///
-    /// A report is left out if another relay's copy has come by now. So when links are slow, and meters go on to a second
-    /// relay, that adds questions to them and no reports.
+    /// A report is also left out if another relay's copy has come by now, since that relay has sent it to everyone. So
+    /// when links are slow and meters go on to a second relay, the links get extra questions, but no extra reports.
     pub fn forward(&self, serial: u64, to: Operator, marks: Option<&RelayMarks>) -> ForwardedGroup {
         let forwarded = |member: &Member<A>| match &member.report {
             Some((slot, report)) if marks.is_some_and(|marks| !marks.was_forwarded(*slot)) => {
@@ -151,7 +154,8 @@ impl<A: Copy> RelayedGroup<A> {
         self.members.iter().any(|member| member.question.is_some())
     }
 
-    /// A rejection's receipt keeps the acks too. They show the meter that those operators have nothing more to say.
+    /// Makes a member's receipt. One for a saved report has only acks. One for a rejection also has any acks, which
+    /// show the meter that it need not ask those operators again.
     fn receipt(&self, position: usize) -> Receipt {
         let Member { meter, id, votes, .. } = self.members[position];
         let is_saved = votes.outcome(self.committee.threshold()) == Some(Verdict::Saved);
@@ -159,7 +163,8 @@ impl<A: Copy> RelayedGroup<A> {
             counted >> position & 1 == 1 && (!is_saved || signed.verdict == Verdict::Saved)
         };
         let mut verdicts: Vec<_> = self.verdicts.iter().filter(counts).map(|(signed, _)| *signed).collect();
-        // No more than a quorum fit into a datagram, and a meter needs no more.
+        // Rejections go first, and the rest is cut off at a quorum. No more fit into a datagram, and a meter needs no
+        // more.
         verdicts.sort_by_key(|signed| signed.verdict == Verdict::Saved);
         verdicts.truncate(self.committee.threshold().quorum());
         let placement = Placement {

@@ -6,20 +6,24 @@ use gridsum_protocol::{Operator, UnixMs};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU16, AtomicU64};
 
-/// A worker relays for one meter once in this many seconds, which is as long as it keeps a request. So hacked meters hold
-/// two requests each at most. An honest meter goes round all operators before it returns.
+/// A worker relays for one meter once in this many seconds, on average. That is also how long it keeps a request, so a
+/// hacked meter can have at most two in its memory. An honest meter tries all other operators before it comes back to
+/// this one.
 const RELAY_SPACING_S: u32 = FOLLOW_UP.as_secs() as u32;
-/// It does so this many times more at once, for a meter that reboots or has lost its receipt.
+/// How many extra requests are relayed at once, for a meter that has rebooted or lost its receipt.
 const RELAY_BURST: u32 = 1;
-/// The bit of a mark which says that a peer has forwarded the meter's report. Bit `i` stands for operator `i`.
+/// The bit of a mark which says that a peer has forwarded the meter's report. Operators are numbered from 1, so it is
+/// no operator's bit.
 const FORWARDED: u16 = 1;
 /// The bit which says that a report of the meter is certified. No committee has an operator with its number.
 const CERTIFIED: u16 = 1 << 15;
 
 pub(crate) struct RelayMarks {
-    /// By slot: which relays have asked about the meter.
+    /// For each slot, a bit mask. Bit `i` says that operator `i`'s relay has asked about the meter. [`FORWARDED`] and
+    /// [`CERTIFIED`] are the other bits.
     marks: Vec<AtomicU16>,
-    /// By slot: the counter of the last request that was relayed, and above it the second by which all will be paid for.
+    /// For each slot, the state of the meter's rate limit. The low 32 bits are the counter of its last relayed request.
+    /// The high 32 bits are a time in seconds, which each relayed request moves on by [`RELAY_SPACING_S`].
     accounts: Vec<AtomicU64>,
 }
 
@@ -31,9 +35,10 @@ impl RelayMarks {
         }
     }
 
-    /// Charges a meter for one relaying, if it can afford it. Each makes work for all operators.
+    /// Whether a meter's request may be relayed, which makes work for all operators. If so, it is counted against the
+    /// meter's rate limit.
     ///
-    /// Anyone who has seen a request can send it again, so one whose counter is not new is refused, and costs nothing.
+    /// Anyone who has seen a request can send it again. So one whose counter is not new is refused, and is not counted.
     pub fn may_relay(&self, slot: Slot, counter: u32, now: UnixMs) -> bool {
         let now_s = (now / 1000) as u32;
         let charge = |account: u64| {
@@ -46,14 +51,15 @@ impl RelayMarks {
 
     /// Notes a relay's question, and returns whether it is that relay's first about the meter.
     ///
-    /// Only a first question waits for the verdict. A meter has few places for those who wait, and a lying relay
-    /// could otherwise push an honest one out of its place by asking again and again.
+    /// Only a first question is kept until the verdict is known. The round keeps only a few waiting questions for each
+    /// meter, so a lying relay could otherwise push out an honest one's by asking again and again.
     pub fn note_question(&self, slot: Slot, relay: Operator) -> bool {
         let bit = 1 << relay.0;
         self.marks[slot as usize].fetch_or(bit, Relaxed) & bit == 0
     }
 
-    /// Notes that a peer has forwarded a meter's report to this worker, and so presumably to all. Returns whether that is news.
+    /// Notes that a peer has forwarded a meter's report to this worker, and so presumably to all. Returns whether it is
+    /// the first peer to do so.
     pub fn note_forwarded(&self, slot: Slot) -> bool {
         self.marks[slot as usize].fetch_or(FORWARDED, Relaxed) & FORWARDED == 0
     }

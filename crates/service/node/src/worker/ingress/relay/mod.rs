@@ -1,9 +1,12 @@
 //! Relaying: a meter sends its report to one operator, which passes it on to the rest and brings back the receipt.
 //!
-//! The socket's reader has already admitted the report, so all that is here can be lost without losing a reading: what a
-//! peer is not sent, it fetches. Meters that come together (`gathering`) form a `group`, which every operator is sent and signs as one.
-//! Each peer takes groups at its own pace, through a `window`. `receiving` and `answering` are the peer's side of it, and
-//! a relay asks its own worker in the same way. `marks` bound what one meter or one relay can ask for.
+//! The socket's reader has already admitted the report. So everything here can be lost without losing a reading, since
+//! peers fetch any report that they were not sent.
+//!
+//! `gathering` sorts meters' requests into groups. Each `group` is sent to every operator, which signs it as a whole. A
+//! *forward* is one message with several groups, and a `window` limits the forwards in flight to each peer. `receiving`
+//! and `answering` are the peer's side, and a relay asks its own worker through them too. `marks` bounds the work that
+//! one meter or one relay can cause.
 
 mod answering;
 mod gathering;
@@ -39,19 +42,22 @@ use window::Window;
 
 /// How often forwards, verdicts and receipts go out.
 const PERIOD_MS: u64 = 20;
-/// How often groups are looked over for what has expired.
+/// How often the groups are checked for expiry.
 const SWEEP_MS: u64 = 500;
-/// After the cutoff, a peer is sent no group that is older than this. One that comes back has the totals to catch up with,
-/// and would otherwise be met by half a minute of the whole fleet's questions. Those meters will ask again.
+/// After the cutoff, a group that is older than this is no longer forwarded. A peer that has been away needs its time
+/// to catch up with the totals, and would otherwise get half a minute of the whole fleet's questions. Those meters will
+/// ask again.
 const STALE_MS: u64 = 5_000;
 /// A forward stops growing at this size, so that a vote behind it in a slow stream does not wait long.
 const FORWARD_BYTES: usize = 40 << 10;
-/// The most forwards that one peer is sent in a period. Links drop what goes beyond 4,000 a second.
+/// The most forwards that one peer is sent in a period. A link drops messages beyond 4,000 a second.
 const FORWARDS_PER_PERIOD_MAX: usize = 16;
-/// Beyond this many requests, some 200 MB, the oldest are given up early. Their meters have gone on to other relays, and
-/// the newest must have their notices, or they would ask again all the sooner. Reports stay, as the roster bounds those.
+/// Beyond this many open requests, some 200 MB, the oldest are given up early. Their meters have gone on to other
+/// relays, whereas the newest must get their notices, or they would ask again all the sooner. Their reports are still
+/// forwarded, since the roster bounds those.
 const REQUESTS_MAX: usize = 1 << 20;
-/// A second of batches from each of a few sockets, and as many messages from peers.
+/// The length of each of the relay's two queues. That is a second of batches from each of a few sockets, and as many
+/// messages from peers.
 const QUEUE_MAX: usize = 4096;
 
 /// A worker's relay, which all its sockets share. `A` is an address.
@@ -64,9 +70,9 @@ pub struct Relay<E: Runtime, A> {
     /// By serial number, and so in order of age.
     groups: BTreeMap<u64, RelayedGroup<A>>,
     next_serial: u64,
-    /// The meters of every group before this one have had their notice.
+    /// The serial number of the first group whose meters have not yet been sent a notice.
     next_notice: u64,
-    /// How many meters are in all groups together.
+    /// How many requests are being gathered or are in a group.
     requests: usize,
     windows: BTreeMap<PublicKey, Window>,
     answering: OpenForwards<E>,
@@ -85,14 +91,16 @@ pub(super) struct RelayRequest<A> {
 
 /// A peer's message, once it has been checked.
 pub(super) enum FromPeer<E> {
-    /// A forward with this number has been admitted. It may have groups that are to be answered.
+    /// A peer's forward with this number has been admitted. The last field is present if the peer wants verdicts on any
+    /// of its groups.
     Forward(PublicKey, u64, Option<AdmittedForward<E>>),
     Received(PublicKey, u64),
     Verdicts(Vec<(Operator, GroupSignature)>),
 }
 
 impl<E: Runtime, A: Copy> Relay<E, A> {
-    /// A worker has one. It must be run, and is best given a thread of its own.
+    /// Makes the worker's relay, and panics if it already has one. The caller must run it, preferably on a thread of
+    /// its own.
     pub fn new(ingress: Arc<Ingress<E>>) -> Self {
         let ((to_self, from_meters), (for_peers, from_peers)) =
             (mpsc::channel(QUEUE_MAX), mpsc::channel(QUEUE_MAX));
@@ -113,11 +121,12 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
         }
     }
 
+    /// What a socket's intake needs: the worker's ingress, and the queue on which to send this relay requests.
     pub(super) fn handles(&self) -> (Arc<Ingress<E>>, mpsc::Sender<Vec<RelayRequest<A>>>) {
         (self.ingress.clone(), self.to_self.clone())
     }
 
-    /// Gives `send` the responses to meters as they come, for ever.
+    /// Runs the relay for ever. Once in each period it calls `send` with the datagrams that are ready for meters.
     pub async fn run(mut self, mut send: impl FnMut(Vec<(A, Vec<u8>)>)) {
         let mut last_ms = self.now_ms();
         loop {
@@ -135,6 +144,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
         }
     }
 
+    /// Does one period's work.
     fn turn(&mut self, last_ms: u64, now_ms: u64) {
         for _ in 0..self.from_meters.len() {
             self.from_meters.try_recv().into_iter().for_each(|requests| self.gather(requests));
@@ -161,7 +171,8 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
     fn receive(&mut self, news: FromPeer<E>) {
         let now_ms = self.now_ms();
         match news {
-            // Acknowledged here and not on arrival, so that all of one turn's messages to a peer share a write.
+            // Receipt is confirmed here and not on arrival, so that all of one period's messages to a peer share a
+            // write.
             FromPeer::Forward(relay, number, asked) => {
                 self.ingress.services.outbox.send([relay], &Envelope::Relay(RelayMessage::Received(number)));
                 asked.into_iter().for_each(|asked| self.answering.add(relay, asked, now_ms));
@@ -306,7 +317,10 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
         }
     }
 
-    /// After the cutoff, peers fetch all that they lack at full speed, so to go on forwarding would bring it twice.
+    /// Gives up on old requests, and removes the groups that are finished.
+    ///
+    /// It also stops forwarding reports once the cutoff has passed. Peers then fetch all that they lack at full speed,
+    /// so they would get each report twice.
     fn sweep(&mut self, now_ms: u64) {
         let time_of_day = self.ingress.services.now();
         self.groups.retain(|serial, group| {

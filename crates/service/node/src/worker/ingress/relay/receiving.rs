@@ -1,4 +1,5 @@
-//! What comes from other relays, and what comes back from peers. It is all checked here, on the sender's own budget.
+//! Checks peers' messages about relaying: the groups that their relays forward, and their verdicts for this worker's
+//! relay. This runs in the task that drains the sender's queue, so it uses only that sender's budget of time.
 
 use super::FromPeer;
 use crate::Runtime;
@@ -20,7 +21,7 @@ use gridsum_protocol::{Interval, Operator};
 
 /// A forward that has been admitted, and whose relay waits for verdicts.
 pub(in crate::worker::ingress) struct AdmittedForward<E> {
-    /// For each of the reply's groups, the relay's number.
+    /// The relay's serial number for each of the reply's groups.
     pub serials: Vec<u64>,
     pub reply: Reply<E>,
 }
@@ -61,11 +62,12 @@ impl<E: Runtime> Ingress<E> {
         self.relay.get().ok_or(DropReason::Unneeded)?.send(news).await.or(Err(DropReason::Unneeded))
     }
 
-    /// Admits what a relay has forwarded. Each member has its meter's ticket, so the relay's word counts for nothing, and a
-    /// report is on time only if it has come by the cutoff.
+    /// Admits what a relay has forwarded. Each member has its meter's ticket, so nothing is taken on the relay's word,
+    /// and a report is on time only if it has reached this worker by the cutoff.
     ///
-    /// If there is no round for it yet, the reports are lost. The relay has stored them, so they will be fetched.
-    /// If its round is over there is no answer, since each would be a read of the disk that no ticket vouches for.
+    /// If the interval has no round yet, the reports are dropped. The relay has stored them, so they will be fetched
+    /// later. If its round is over, no answer is given, since each would take a read of the disk for which no ticket
+    /// has been checked.
     pub(super) fn take_forward(
         &self,
         relay: Operator,
@@ -94,6 +96,7 @@ impl<E: Runtime> Ingress<E> {
         Ok((!serials.is_empty()).then_some(AdmittedForward { serials, reply }))
     }
 
+    /// Verifies a peer's signature on a verdict, and returns it with that peer's operator.
     fn verify(
         &self,
         from: PublicKey,
@@ -129,6 +132,8 @@ impl ForwardedMember {
         (subject.interval == interval).then_some(Self { position, subject, report, ticket })
     }
 
+    /// Checks the member's ticket, and turns it into an arrival for the round. The report is left out if this worker
+    /// already has one from that meter.
     fn admit(
         self,
         admission: &AdmissionQueue,
@@ -152,7 +157,8 @@ impl ForwardedMember {
             self.report.filter(|_| admission.is_first(slot, on_time)).map(|report| report.bytes().clone());
         let relaying = (is_news && report.is_none()).then_some(Relaying::Overtaken);
         let waits = self.position.is_some() && admission.relayed.note_question(slot, relay);
-        // Each relay has one question that waits for each meter, so the roster bounds those as it does first reports.
+        // A relay's first question about a meter is always admitted, since the roster bounds those as it does first
+        // reports. Anything else is a repeat, and needs room.
         if report.is_none() && !is_news && !waits && !admission.has_room_for_repeat() {
             return Err(Notice::Busy);
         }

@@ -1,18 +1,22 @@
-//! How much a relay may have on its way to one peer.
+//! A congestion window: how many bytes of forwards a relay may have in flight to one peer.
 //!
-//! Forwards share a stream with votes and lanes, and whatever has been written to a stream leaves in order. So a backlog
-//! must wait in the relay, and not in the stream. The window holds what the peer has lately taken in two round trips and
-//! a little more, which fills a free link and keeps the queue of a full one short.
+//! Forwards share a stream with votes and lanes, and whatever has been written to a stream leaves in order. So a
+//! backlog must wait in the relay, where it delays no vote. The window is about as large as what the peer has received
+//! in the last two round trips. That fills a free link, and keeps the queue of a full one short.
+//!
+//! Two counters appear here. Each group has a *serial*, which is the same for all peers. Each forward, which carries
+//! several groups, has a *number*, which the peer sends back to confirm that it has received it.
 
 use std::collections::VecDeque;
 
-/// What may be on its way to a peer that has taken nothing lately.
+/// The smallest window, which a peer has even if it has confirmed nothing lately.
 const FLOOR_BYTES: usize = 64 << 10;
-/// How much longer than two round trips the window is. It covers the relay's own period.
+/// Added to the two round trips, to allow for the time that the relay sleeps between its turns.
 const SLACK_MS: u64 = 100;
-/// Links drop what a sender writes in a burst of more than 256 messages, votes included.
+/// The most forwards in flight. A link drops the messages of a burst beyond 256, and votes must fit in too.
 const FORWARDS_MAX: usize = 128;
-/// How long a peer may take nothing, before all that is on its way counts as lost. It doubles each time.
+/// How long a peer may confirm nothing before all that is in flight counts as lost. It doubles with each such timeout
+/// in a row.
 const SILENCE_MS: u64 = 2_000;
 const SILENCE_DOUBLINGS_MAX: u32 = 2;
 
@@ -22,12 +26,13 @@ pub(super) struct Window {
     pub unsent: VecDeque<u64>,
     in_flight: VecDeque<SentForward>,
     bytes_in_flight: usize,
-    /// The bytes that the peer has taken, fading with time.
+    /// The bytes that the peer has confirmed, decaying exponentially. The window is this plus [`FLOOR_BYTES`].
     delivered_bytes: usize,
-    /// The round trip of the last forward that had the link to itself, or of any quicker one since.
+    /// The round-trip time of the last forward that was sent with no other in flight, or of any quicker one since.
     round_trip_ms: u64,
-    /// When the peer last took a forward, or else was sent the oldest that it has not taken.
+    /// When the present silence began: at the peer's last confirmation, or when a forward was sent with none in flight.
     heard_ms: u64,
+    /// How many timeouts there have been since the last confirmation.
     silences: u32,
     last_number: u64,
 }
@@ -37,7 +42,7 @@ struct SentForward {
     serials: Vec<u64>,
     bytes: usize,
     at_ms: u64,
-    /// Nothing else was on its way.
+    /// Whether no other forward was in flight, so that its round trip includes no queueing.
     was_alone: bool,
 }
 
@@ -64,8 +69,8 @@ impl Window {
         self.last_number
     }
 
-    /// Notes that the peer has taken a forward, and returns its groups. A link keeps its order, so any earlier forward
-    /// was lost, and is sent again.
+    /// Notes that the peer has confirmed a forward, and returns the serials of its groups. A link keeps its order, so
+    /// any earlier forward that is unconfirmed was lost, and is sent again.
     pub fn note_received(&mut self, number: u64, now_ms: u64) -> Vec<u64> {
         let Some(position) = self.in_flight.iter().position(|sent| sent.number == number) else {
             return Vec::new();
@@ -82,9 +87,11 @@ impl Window {
         serials
     }
 
-    /// Lets this much time pass.
+    /// Shrinks the window for the time that has passed, and sends everything again if the peer has been silent for too
+    /// long.
     pub fn tick(&mut self, passed_ms: u64, now_ms: u64) {
         let horizon_ms = 2 * self.round_trip_ms + SLACK_MS;
+        // This decays with a time constant of `horizon_ms`, so it settles at what the peer receives in that time.
         self.delivered_bytes = (self.delivered_bytes as u64 * horizon_ms / (horizon_ms + passed_ms)) as usize;
         let timeout_ms = (SILENCE_MS << self.silences).max(horizon_ms);
         if !self.in_flight.is_empty() && now_ms.saturating_sub(self.heard_ms) >= timeout_ms {
@@ -97,7 +104,10 @@ impl Window {
         self.unsent.is_empty() && self.in_flight.is_empty()
     }
 
-    /// Takes the oldest forwards for lost. That shrinks the window, or a liar could draw each many times over by saying so.
+    /// Treats the oldest `count` forwards as lost, and queues their groups to be sent again.
+    ///
+    /// Each loss shrinks the window. Otherwise a liar could confirm only every last forward, and have the rest sent to
+    /// it over and over.
     fn send_again(&mut self, count: usize) {
         for sent in self.in_flight.drain(..count).rev() {
             self.bytes_in_flight -= sent.bytes;
