@@ -25,15 +25,15 @@ pub(super) struct Throughput {
 impl Throughput {
     /// Takes the number of reports that have come so far, and how many of them wait to be verified.
     pub fn note(&mut self, now: MonotonicMs, arrived: u64, backlog: u64) {
-        let judged = arrived.saturating_sub(backlog);
+        let verified = arrived.saturating_sub(backlog);
         match self.since {
             _ if backlog < BUSY_REPORTS => *self = Self::default(),
             Some((then, _)) if (then..then + SAMPLE_MS).contains(&now) => {}
             since => {
                 let rate = |(then, before)| {
-                    (judged.saturating_sub(before) * 1000).checked_div(now.saturating_sub(then))
+                    (verified.saturating_sub(before) * 1000).checked_div(now.saturating_sub(then))
                 };
-                *self = Self { since: Some((now, judged)), measured: since.and_then(rate) };
+                *self = Self { since: Some((now, verified)), measured: since.and_then(rate) };
             }
         }
     }

@@ -48,7 +48,8 @@ impl<A> Gathering<A> {
     ///
     /// Full groups come first. Once in every [`GATHER_MS`] all the remaining requests follow, with their keys mixed.
     pub fn take_due(&mut self, now_ms: u64) -> BTreeMap<Interval, Vec<RelayRequest<A>>> {
-        let is_new_period = std::mem::replace(&mut self.period, now_ms / GATHER_MS) != self.period;
+        let is_new_period = now_ms / GATHER_MS != self.period;
+        self.period = now_ms / GATHER_MS;
         let full_groups: usize = self.requests.values().map(|requests| requests.len() / GROUP_REPORTS).sum();
         let mut due = BTreeMap::<_, Vec<_>>::new();
         if is_new_period || full_groups >= FULL_GROUPS_MIN {

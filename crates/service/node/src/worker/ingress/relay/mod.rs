@@ -139,7 +139,8 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
             }
             self.ingress.services.context.sleep(Duration::from_millis(PERIOD_MS)).await;
             let now_ms = self.now_ms();
-            self.turn(std::mem::replace(&mut last_ms, now_ms), now_ms);
+            self.turn(last_ms, now_ms);
+            last_ms = now_ms;
             send(std::mem::take(&mut self.responses));
         }
     }
@@ -147,10 +148,14 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
     /// Does one period's work.
     fn turn(&mut self, last_ms: u64, now_ms: u64) {
         for _ in 0..self.from_meters.len() {
-            self.from_meters.try_recv().into_iter().for_each(|requests| self.gather(requests));
+            if let Ok(requests) = self.from_meters.try_recv() {
+                self.gather(requests);
+            }
         }
         for _ in 0..self.from_peers.len() {
-            self.from_peers.try_recv().into_iter().for_each(|news| self.receive(news));
+            if let Ok(news) = self.from_peers.try_recv() {
+                self.receive(news);
+            }
         }
         self.form_groups(now_ms);
         for peer in Vec::from_iter(self.windows.keys().copied()) {
@@ -175,7 +180,9 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
             // write.
             FromPeer::Forward(relay, number, asked) => {
                 self.ingress.services.outbox.send([relay], &Envelope::Relay(RelayMessage::Received(number)));
-                asked.into_iter().for_each(|asked| self.answering.add(relay, asked, now_ms));
+                if let Some(asked) = asked {
+                    self.answering.add(relay, asked, now_ms);
+                }
             }
             FromPeer::Received(peer, number) => {
                 let serials = self.windows.get_mut(&peer).map(|window| window.note_received(number, now_ms));
@@ -268,10 +275,9 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
 
     fn note_received(&mut self, serial: u64, peer: PublicKey) {
         let Some(group) = self.groups.get_mut(&serial) else { return };
-        self.ingress
-            .counterpart(&group.committee, peer)
-            .into_iter()
-            .for_each(|it| group.unreceived.remove(it));
+        if let Ok(operator) = self.ingress.counterpart(&group.committee, peer) {
+            group.unreceived.remove(operator);
+        }
         if group.unreceived.is_empty() {
             group.drop_reports();
         }
