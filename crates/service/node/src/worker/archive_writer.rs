@@ -9,8 +9,8 @@ const PERIOD: Duration = Duration::from_millis(400);
 
 pub(super) async fn run<E: Runtime>(context: E, services: Arc<Services<E>>, membership: Membership) {
     loop {
-        // Pruning comes first, as it may make the room that saving needs. It spares a round that waits to be
-        // opened again, which without its write-ahead log would contradict what it has signed.
+        // Pruning comes first, as it may make the room that saving needs. It keeps the files of a round that waits to
+        // be opened again, since without its write-ahead log that round could contradict what it has signed.
         let pruned = services.archive.prune(&services.retention, membership.oldest_live()).await;
         match services.archive.save().await.and(pruned) {
             Ok(()) => services.archive_alarm.clear(),

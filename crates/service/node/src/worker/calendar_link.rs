@@ -7,7 +7,7 @@ use gridsum_protocol::billing::SignedCalendar;
 use gridsum_protocol::wire;
 use tokio::sync::{Mutex, mpsc};
 
-/// Each peer sends two or three messages for a calendar.
+/// How many peers' messages may wait. Each peer sends two or three for a calendar.
 const QUEUE_MAX: usize = 128;
 
 pub(crate) struct CalendarLink {
@@ -17,7 +17,7 @@ pub(crate) struct CalendarLink {
 }
 
 impl CalendarLink {
-    /// Also returns the router's end.
+    /// Returns the link, and the queue on which the router hands it peers' messages.
     pub(super) fn new(outbox: Outbox, membership: Membership) -> (Self, mpsc::Sender<Bytes>) {
         let (sender, received) = mpsc::channel(QUEUE_MAX);
         (Self { outbox, membership, received: Mutex::new(received) }, sender)
@@ -28,7 +28,8 @@ impl CalendarLink {
         self.outbox.send(self.membership.peer_keys(), &Envelope::Calendar(bytes));
     }
 
-    /// What a peer sent next, unless it cannot be decoded. Nothing in it has been checked.
+    /// Waits for the next calendar from a peer. It is `None` if the message cannot be decoded. Nothing in it has been
+    /// checked.
     pub async fn receive(&self) -> Option<SignedCalendar> {
         let Some(bytes) = self.received.lock().await.recv().await else {
             return std::future::pending().await;

@@ -23,11 +23,13 @@ use tokio::sync::{mpsc, watch};
 pub(super) const QUEUE_MAX: usize = 16;
 const PERIOD: Duration = Duration::from_millis(500);
 const RETRY_MS: u64 = 1_000;
-/// The same for totals of several pieces. A busy peer takes most of a second to send one of the largest.
+/// How long to wait before asking again for totals that come in several pieces. A busy peer takes most of a second to
+/// send one of the largest.
 const PIECE_RETRY_MS: u64 = 5_000;
 /// How long a worker's own round has to produce the list, before a peer is asked for it.
 const OWN_LIST_MS: u64 = 3_000;
-/// How often the log may say that protocols or committee files differ. A liar can make it say so.
+/// How often the log may say that protocols or committee files differ. This is limited because a liar can cause that
+/// message at will.
 const COMPLAINT_MS: u64 = 60_000;
 
 pub(super) struct CatchUp<E: Runtime> {
@@ -100,6 +102,7 @@ impl<E: Runtime> CatchUp<E> {
         }
     }
 
+    /// Sends every peer a heartbeat: which totals this worker has, its clocks, and its first committee's fingerprint.
     fn announce(&self) {
         let held = self.services.archive.held().borrow().clone();
         let holdings = ArchiveMessage::Holdings {
@@ -112,6 +115,7 @@ impl<E: Runtime> CatchUp<E> {
         self.services.outbox.send(self.membership.peer_keys(), &Envelope::Archive(holdings));
     }
 
+    /// Logs the peers that speak another protocol or have another committee file.
     fn name_mismatches(&mut self) {
         let (below, now) = (self.services.archive.held().borrow().below, self.services.monotonic_ms());
         if self.complained_ms.is_some_and(|last| now.abs_diff(last) < COMPLAINT_MS) {
@@ -153,10 +157,11 @@ impl<E: Runtime> CatchUp<E> {
         Ok(())
     }
 
-    /// An interval is asked of up to `f + 1` peers that claim it, so liars that never answer delay nothing.
+    /// Asks a peer for totals that it claims to have and this worker lacks. Each interval is asked of up to `f + 1`
+    /// peers, so liars that never answer delay nothing.
     ///
-    /// Totals of several pieces are fetched one interval at a time, and with more patience. Otherwise requests would
-    /// wait at the peer for longer than they take to be repeated, and the repeats would crowd out all else.
+    /// Totals of several pieces are fetched one interval at a time, and with a longer timeout. Otherwise requests would
+    /// wait at the peer for longer than the timeout, and their repeats would crowd out all else.
     fn ask_for_totals(&mut self, from: PublicKey, theirs: &Held) {
         let (mine, now) = (self.services.archive.held().borrow().clone(), self.services.monotonic_ms());
         let (window, retry_ms) =
@@ -190,7 +195,8 @@ impl<E: Runtime> CatchUp<E> {
         if !piece.is_genuine(&self.membership.committee_at(interval)) {
             return Err(DropReason::ForgedTotals);
         }
-        // Only the reply to the latest request leads to another, so that repeats die out.
+        // Only the reply to the latest request leads to a request for the next piece. Otherwise each duplicate reply
+        // would start a second chain of requests.
         let was_awaited = self.asked.get(&(interval, from)).is_some_and(|(_, asked)| *asked == piece.index);
         if was_awaited {
             self.asked.remove(&(interval, from));
@@ -201,7 +207,8 @@ impl<E: Runtime> CatchUp<E> {
             self.services.archive.add_totals(totals);
             return Ok(());
         }
-        // A peer is asked for more even if another's copy came first, since the other may be a liar that now stops.
+        // This peer is asked for the next piece even if another's copy of this one came first, since that other may be
+        // a liar that now stops. But an older interval that it has been asked for goes first.
         let has_older = |&(older, peer): &(Interval, PublicKey)| {
             peer == from && older < interval && !self.services.archive.is_published(older)
         };
@@ -211,7 +218,7 @@ impl<E: Runtime> CatchUp<E> {
         added.map(drop)
     }
 
-    /// Starts on the list that has waited longest, unless a download is making progress.
+    /// Starts to download the missing list that has waited longest, unless another download is making progress.
     async fn ask_for_list(&mut self) {
         let (services, membership, now) = (&self.services, &self.membership, self.services.monotonic_ms());
         self.download.take_if(|download| now.abs_diff(download.asked_ms) >= 2 * RETRY_MS);
@@ -224,7 +231,7 @@ impl<E: Runtime> CatchUp<E> {
             .filter(|interval| !services.archive.has_list(*interval) && served(*interval))
             .map(due)
             .collect();
-        // A list that cannot be written stays in memory.
+        // A list that cannot be written stays in memory, so no more are fetched while the disk refuses writes.
         let can_store = services.archive_alarm.failure().is_none();
         let next = self
             .missing_lists
@@ -241,7 +248,8 @@ impl<E: Runtime> CatchUp<E> {
         self.attempts += 1;
         let holder = self.attempts.checked_rem(holders.len()).map(|index| holders[index].1);
         if let (Some(from), Some(totals)) = (holder, services.archive.totals(interval).await) {
-            // Only an empty list ends here, and no peer has had a hand in it.
+            // This can finish at once only if the list is empty. An error would then be no peer's fault, so it is not
+            // counted.
             let _ = self.continue_download(ListDownload {
                 totals,
                 slice: membership.slice(),
@@ -252,6 +260,7 @@ impl<E: Runtime> CatchUp<E> {
         }
     }
 
+    /// Asks for the next piece of a list. If the list is complete, this checks it against the totals and stores it.
     fn continue_download(&mut self, mut download: ListDownload) -> Result<(), DropReason> {
         let interval = download.totals.interval();
         if download.entries.len() < download.length() {

@@ -1,4 +1,5 @@
-//! Handing a round its operator's command to seal, or saying why that would not help.
+//! The receiving side of an operator's command to force a seal. It hands the command to the round, or says why that
+//! would not help.
 
 use super::Worker;
 use crate::Runtime;

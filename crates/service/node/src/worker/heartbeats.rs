@@ -1,4 +1,7 @@
-//! What peers last said of themselves. Only those who hear it, `catch_up` and the router, can change it.
+//! The last heartbeat from each peer, which shows whether it is up, what its clocks say and which totals it has.
+//!
+//! A heartbeat travels as [`crate::net::ArchiveMessage::Holdings`]. `catch_up` records them, and the router records
+//! messages in another version of the protocol. All other parts can only read.
 
 use super::clock::{MonotonicMs, PeerClock};
 use super::{Membership, neighbours};
@@ -10,9 +13,10 @@ use gridsum_protocol::{Hash, Interval, OperatorSet};
 use std::collections::BTreeMap;
 use tokio::sync::watch;
 
-/// A peer that has been silent this long is taken to be down. Idle peers speak twice a second.
+/// A peer that has been silent this long is taken to be down. Each sends a heartbeat twice a second.
 pub(super) const SILENCE_MS: u64 = 3_000;
 
+/// A read-only view of what each peer last sent, by its link key.
 #[derive(Clone)]
 pub(super) struct Heartbeats {
     pub latest: watch::Receiver<BTreeMap<PublicKey, Heartbeat>>,
@@ -22,9 +26,9 @@ pub(super) struct Heartbeats {
 
 #[derive(Clone, Debug)]
 pub(super) struct Heartbeat {
-    /// When it spoke, by this worker's monotonic clock.
+    /// When the heartbeat came, by this worker's monotonic clock.
     pub heard_ms: MonotonicMs,
-    /// When, by its own.
+    /// What the peer's own clocks showed when it was sent.
     pub clock: PeerClock,
     /// The totals that it claims to have.
     pub held: Held,
@@ -32,7 +36,7 @@ pub(super) struct Heartbeat {
     pub committee: Hash,
 }
 
-/// A peer's last message in another protocol, of which only the first byte can be read.
+/// A peer's last message in another version of the protocol. Only its first byte, the version, can be read.
 pub(super) struct VersionMismatch {
     pub protocol: u8,
     pub heard_ms: MonotonicMs,
@@ -49,7 +53,8 @@ impl Heartbeats {
         self.latest.borrow().get(peer).cloned()
     }
 
-    /// The neighbours that have spoken lately, in an interval's committee or the next that this worker is in.
+    /// The peers that have sent a heartbeat lately, in an interval's committee or else in the next that this worker is
+    /// in.
     pub fn recent(&self, interval: Interval, now: MonotonicMs) -> Vec<(Peer, PublicKey, Heartbeat)> {
         let Some((committee, me)) = self.membership.current_or_next_committee(interval) else {
             return Vec::new();
@@ -69,7 +74,8 @@ impl Heartbeats {
             .map(|last| last.protocol)
     }
 
-    /// Names the neighbours whose links work, but with whom nothing can be done, and says why.
+    /// Messages for the operator about peers that are connected but cannot be worked with, since their protocol or
+    /// their committee file differs.
     pub fn mismatches(&self, interval: Interval, now: MonotonicMs) -> Vec<String> {
         self.protocol_mismatch(interval, now)
             .into_iter()

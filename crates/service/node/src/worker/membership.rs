@@ -1,4 +1,8 @@
-//! Which committee and roster hold for an interval, and what that makes of this worker.
+//! Which committee and roster hold for an interval, and what this worker's place and peers are under them.
+//!
+//! Two words are used throughout. An interval is *settled* once the worker has read its totals, and so knows whether
+//! they adopted a change. A *term* is a run of intervals with the same committee and roster. It is named by its first
+//! interval, and has one seat.
 
 use super::{Confirmation, Preparation};
 use gridsum_aggregator::{Peer, Seat};
@@ -16,7 +20,8 @@ use tokio::sync::watch;
 pub struct WorkerIdentity {
     /// The committee of epoch 0, which the worker need not be in.
     pub first: Arc<Committee>,
-    /// A committee to ask for the history, until it has caught up with that epoch. It is trusted for nothing.
+    /// For a worker that joins later, the committee that it takes over from. Its members are asked for the history
+    /// until the worker has caught up with that epoch, but are trusted with nothing.
     pub outgoing: Option<Arc<Committee>>,
     /// Its operator's key.
     pub key: SigningKey,
@@ -43,7 +48,8 @@ pub struct Configuration {
 }
 
 impl Configuration {
-    /// The first interval whose terms an unseen decision could still change.
+    /// The first interval whose committee and roster are not yet certain, since a change adopted with unsettled totals
+    /// could hold from then.
     pub fn horizon(&self) -> Interval {
         self.settled.saturating_add(self.history.committee_chain().trusted().terms().notice_intervals)
     }
@@ -54,7 +60,8 @@ impl Configuration {
 pub struct Membership {
     key: Arc<SigningKey>,
     slice: Slice,
-    /// The first committee's. Only its closes hold in every epoch: see [`Self::cutoff`].
+    /// The first committee's schedule. Openings and closes are the same in every epoch, but cutoffs are not: see
+    /// [`Self::cutoff`].
     schedule: Schedule,
     first_fingerprint: Hash,
     outgoing: Option<Arc<Committee>>,
@@ -77,7 +84,7 @@ pub(super) struct Grounds {
 /// The address of each worker that this one talks to.
 pub(super) type Peers = BTreeMap<PublicKey, String>;
 
-/// The means to change a [`Membership`], to be shared out.
+/// The writing ends of a [`Membership`]'s channels. Each is handed to the one part that owns it.
 pub(super) struct MembershipSenders {
     /// These two are for `reconfiguration`.
     pub configuration: watch::Sender<Configuration>,
@@ -172,8 +179,9 @@ impl Membership {
         self.seats.borrow().get(&term).cloned()
     }
 
-    /// The terms that need a seat: those of live intervals, of the next one, and the first of a coming epoch,
-    /// whose pads take long to derive. The set changes when an interval is published, so in the lull.
+    /// The terms for which this worker needs a seat: those of the live intervals and of the next one, and the first of
+    /// any coming epoch, whose pads take long to derive. The set changes when an interval is published, which is when
+    /// the worker is least busy.
     pub fn terms_needed(&self, now: UnixMs) -> BTreeSet<Interval> {
         let configuration = self.configuration();
         let (history, oldest) = (&configuration.history, self.oldest_live());
@@ -187,9 +195,10 @@ impl Membership {
         terms.filter(|term| self.place_in(history.committee_chain().committee_at(*term)).is_some()).collect()
     }
 
-    /// How many adopted epochs, from an interval's on, have a place for this worker that it has no seat for.
+    /// How many adopted epochs, from an interval's on, include this worker though it has no seat for them.
     ///
-    /// Beyond a moment, that means that it lacks their secrets. Whoever stole its operator's identity may have them.
+    /// If that lasts for more than a moment, the worker lacks those epochs' secrets. Someone who has stolen its
+    /// operator's identity may have made the keys in its place.
     pub(crate) fn epochs_without_seat(&self, interval: Interval) -> usize {
         let (history, seats) = (self.configuration().history, self.seats.borrow());
         let present = history.committee_chain().committee_at(interval).terms().epoch;
@@ -214,17 +223,17 @@ impl Membership {
         self.grounds.borrow().confirmation
     }
 
-    /// The first interval that is unsettled, or that still has a round. None before it needs a secret any more.
+    /// The first interval that is unsettled, or that still has a round. No earlier interval needs its secrets any more.
     pub fn oldest_live(&self) -> Interval {
         *self.oldest_live.borrow()
     }
 
-    /// The workers to keep links with, now and as that changes. No other is heard.
+    /// The workers to keep links with, as a channel that follows changes. Messages from any other are dropped.
     pub fn peers(&self) -> watch::Receiver<BTreeMap<PublicKey, String>> {
         self.peers.clone()
     }
 
-    /// What its peers know it by, in every epoch.
+    /// The public key by which its peers know this worker, in every epoch.
     pub fn link_key(&self) -> PublicKey {
         self.key.link_key(self.slice()).public()
     }
@@ -242,8 +251,10 @@ impl Membership {
         self.committees_from(interval).into_iter().find_map(|c| self.place_in(&c).map(|me| (c, me)))
     }
 
-    /// Links span epochs, so that a newcomer can learn the history from those it is about to join. A
-    /// retired worker keeps them too, as it may be the only one with the totals that its successors start from.
+    /// The workers that this one should have links with: its neighbours in the present committee and in all later ones.
+    ///
+    /// Links span epochs so that a newcomer can learn the history from those that it is about to join. A retired worker
+    /// keeps them too, as it may be the only one with the totals that its successors start from.
     pub(super) fn peers_wanted(&self) -> Peers {
         let (oldest, mut peers) = (self.oldest_live(), BTreeMap::new());
         let (key, slice) = (self.key.public(), self.slice());

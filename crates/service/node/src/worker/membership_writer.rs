@@ -1,4 +1,5 @@
-//! The part of a worker's membership that rests on its operator's own files: its seats, and what it has approved.
+//! Writes the part of a worker's membership that comes from its operator's own files: its seats, and what the operator
+//! has approved.
 
 use super::membership::Grounds;
 use super::{Confirmation, Preparation};
@@ -10,11 +11,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::watch;
 
-/// Whoever starts a worker gets this, and keeps it supplied with a seat for each of
-/// [`super::Membership::terms_needed`].
+/// The handle by which a worker is given its seats and its operator's approvals. Whoever starts the worker must keep it
+/// supplied with a seat for each of [`super::Membership::terms_needed`].
 #[derive(Clone)]
 pub struct MembershipWriter {
-    /// By term.
+    /// Each seat, by the first interval of its term.
     pub(super) seats: watch::Sender<BTreeMap<Interval, Arc<Seat>>>,
     pub(super) approved: watch::Sender<Vec<Arc<Committee>>>,
     pub(super) grounds: watch::Sender<Grounds>,

@@ -1,24 +1,25 @@
-//! How long a round outlives its totals.
+//! When a round is retired, once its totals are published.
 //!
-//! A round answers meters from memory, many times faster than its list does from the disk. After an outage all of them
-//! wait for their receipts, and they are told to come back over half a minute, so it stays while they still do.
+//! A round answers meters from memory, many times faster than its list can be read from the disk. After an outage all
+//! meters wait for their receipts, and they are told to come back over half a minute. So the round stays for as long as
+//! many of them still ask.
 
 use super::clock::MonotonicMs;
 
-/// The least, so that slower peers can finish counting and keep the reports.
+/// The shortest stay. It lets slower peers finish counting, and keep the reports.
 const STAY_MS_MIN: u64 = 10_000;
-/// How long it stays after a crowd has asked. Meters that have no answer are back within this time.
+/// How long the round stays after a burst of questions. Meters that got no answer ask again within this time.
 const STAY_AFTER_BURST_MS: u64 = 35_000;
-/// The most, so that hacked meters cannot keep a round in memory, or an old epoch's secrets alive.
+/// The longest stay, so that hacked meters cannot keep a round in memory, or an old epoch's secrets from being erased.
 const STAY_MS_MAX: u64 = 90_000;
-/// This many questions after the cutoff are a crowd. The list could answer fewer just as well.
+/// This many more questions after the cutoff count as a burst. The list on disk could answer fewer just as well.
 const BURST_QUESTIONS: u64 = 20_000;
 
-/// The time since an interval was published.
+/// Decides when one published round is retired.
 pub(super) struct RetirementTimer {
     published_ms: MonotonicMs,
     until_ms: MonotonicMs,
-    /// How many questions had come when the last crowd was noted.
+    /// How many questions had come when the last burst was noted.
     questions: u64,
 }
 
@@ -27,7 +28,7 @@ impl RetirementTimer {
         Self { published_ms: now, until_ms: now + STAY_MS_MIN, questions: 0 }
     }
 
-    /// Takes the number of questions that the round has had since the cutoff.
+    /// Whether the round has stayed long enough. `questions` is how many it has had since the cutoff.
     pub fn is_over(&mut self, now: MonotonicMs, questions: u64) -> bool {
         if questions >= self.questions + BURST_QUESTIONS {
             (self.until_ms, self.questions) = (now + STAY_AFTER_BURST_MS, questions);

@@ -1,7 +1,9 @@
-//! Taking each peer's message to the part that it is for, and giving a peer what it missed.
+//! Hands each peer's message to the part that it is for, and serves peers' requests for totals, lists and amendments
+//! that they missed.
 //!
-//! Each peer has one request under way at most, since its queue waits for the reply. Serving touches none of the tasks
-//! that fetch for this worker, so a liar's requests cannot hold up this worker's own catching up.
+//! The task that drains a peer's queue in [`crate::net::Inbox`] waits for each reply, so a peer has at most one such
+//! request in progress. Serving uses none of the tasks that fetch for this worker, so a liar's requests cannot hold up
+//! this worker's own catching up.
 
 use super::heartbeats::VersionMismatch;
 use super::reconfiguration::Amendments;
@@ -23,7 +25,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::{mpsc, watch};
 
-/// A worker's way in for peers.
+/// The part of a worker that takes messages from peers.
 pub struct Router<E: Runtime> {
     pub(super) services: Arc<Services<E>>,
     pub(super) membership: Membership,
@@ -37,15 +39,18 @@ pub struct Router<E: Runtime> {
     pub(super) version_mismatches: watch::Sender<BTreeMap<PublicKey, VersionMismatch>>,
 }
 
-/// How many bytes were sent in reply, to help the peer catch up.
+/// The result of routing a message: the bytes of any reply that was served, which the inbox charges to that peer's
+/// budget.
 type Routed = Result<usize, DropReason>;
 
 impl<E: Runtime> Router<E> {
-    /// Waits for room. Peers wait in turn, so none can fill a queue against the others.
+    /// Routes one message. If the queue that it is for is full, this waits. Waiting peers are served in order, so one
+    /// that floods a queue cannot keep the others out.
     pub(crate) async fn receive(&self, from: PublicKey, envelope: Envelope) -> Routed {
         if !self.membership.is_peer(&from) {
             return Err(DropReason::Misdirected);
         }
+        // Only in tests can the fault hook make a message vanish.
         if !self.services.outbox.hook.inbound(&from, &envelope) {
             return Ok(0);
         }
@@ -64,7 +69,8 @@ impl<E: Runtime> Router<E> {
             Envelope::Calendar(bytes) if bytes.len() > CALENDAR_BYTES_MAX => {
                 return Err(DropReason::Undecodable);
             }
-            // This one does not wait, so that a slow file of prices cannot hold up a peer's votes. Peers send it again.
+            // A calendar is dropped if its queue is full, and peers send it again. Checking one reads the operator's
+            // file of prices, and waiting for that could hold up this peer's later messages.
             Envelope::Calendar(bytes) => {
                 return self.to_calendars.try_send(bytes).map(|()| 0).or(Err(DropReason::Overflow));
             }
@@ -81,7 +87,8 @@ impl<E: Runtime> Router<E> {
             Envelope::Amendment(message) => self.to_reconfiguration.send((from, message)).await.is_ok(),
             Envelope::Archive(message) => self.to_catch_up.send((from, message)).await.is_ok(),
         };
-        // An engine stops at its decision, and the last votes come after that.
+        // The part that it was for has stopped. That is usual for an engine, which stops at its decision, before the
+        // last votes come.
         if is_taken { Ok(0) } else { Err(DropReason::Unneeded) }
     }
 
@@ -98,7 +105,7 @@ impl<E: Runtime> Router<E> {
         DropReason::OtherProtocol
     }
 
-    /// Whether an interval is between its close and its totals.
+    /// Whether any interval is between its close and its totals. Peers that catch up are served more slowly then.
     pub(crate) fn is_busy(&self) -> bool {
         let now = self.services.now();
         self.rounds.intervals().into_iter().any(|interval| {
@@ -111,7 +118,8 @@ impl<E: Runtime> Router<E> {
         self.services.metrics()
     }
 
-    /// A peer has a say only in the intervals of its own epochs, and under its number there.
+    /// An interval's round, and the sender's identity in that interval's committee. A sender that is not in that
+    /// committee is refused.
     fn round(&self, interval: Interval, from: PublicKey) -> Result<(Arc<RoundHandle>, Peer), DropReason> {
         let round = self.rounds.get(interval).ok_or(DropReason::NoRound)?;
         let sender = neighbours(&round.seat.committee, round.seat.me).find(|(_, it)| it.link_key == from);
@@ -126,7 +134,8 @@ impl<E: Runtime> Router<E> {
             Some(Envelope::Archive(ArchiveMessage::Totals(TotalsPiece::of(&totals, piece))))
         };
         let sent = self.serve(to, reply).await.ok_or(DropReason::Unanswerable)?;
-        // Any piece takes reading and hashing them all, so a short last one is billed for the lists of a full one.
+        // To serve any piece, all the totals must be read and hashed. So a short last piece is charged as much as the
+        // list parts of a full one, or a liar could ask for it again and again at little cost.
         let slices = usize::from(self.membership.committee_at(interval).slices());
         Ok(if piece > 0 { sent.max(PIECE_STATEMENTS * slices * size_of::<Part>()) } else { sent })
     }
@@ -140,7 +149,8 @@ impl<E: Runtime> Router<E> {
         self.serve(to, reply).await.ok_or(DropReason::Unanswerable)
     }
 
-    /// Each is billed by its own length, or a run of tiny ones would keep a voter fetching until long after the cutoff.
+    /// Serves an amendment that waits or has been adopted. It is charged by its own length, with no minimum. Otherwise
+    /// a run of many tiny amendments would use up a voter's budget, and keep it fetching until long after the cutoff.
     async fn serve_amendment(&self, to: PublicKey, digest: Hash) -> Routed {
         let (waiting, history) =
             (self.on_offer.borrow().get(&digest).cloned(), self.membership.configuration().history);
@@ -151,6 +161,8 @@ impl<E: Runtime> Router<E> {
         self.serve(to, reply).await.ok_or(DropReason::Unanswerable)
     }
 
+    /// Makes a reply on a background thread, and sends it. Returns its length, or `None` if there is no reply or no
+    /// thread was free in time.
     async fn serve(
         &self,
         to: PublicKey,

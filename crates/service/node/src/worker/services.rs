@@ -12,7 +12,8 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 pub(super) struct Services<E: Runtime> {
-    /// Shared, since making a child of a context takes time in proportion to the children that it has.
+    /// The runtime. It is shared and not cloned, since making a child of a context takes time in proportion to the
+    /// children that it has.
     pub context: Arc<E>,
     pub clock: WorkerClock<E>,
     pub outbox: Outbox,
@@ -23,7 +24,7 @@ pub(super) struct Services<E: Runtime> {
     pub archive: Archive<E>,
     pub participation: Participation,
     pub disk: Arc<dyn DiskGauge>,
-    /// Whether rounds, and the amendments that they adopt, can be written.
+    /// Raised while a round's logs, or the amendments, cannot be written.
     pub round_alarm: DiskAlarm,
     pub archive_alarm: DiskAlarm,
 }
@@ -49,7 +50,7 @@ impl<E: Runtime> Services<E> {
     }
 }
 
-/// The last failure of one kind of writing, until that works again.
+/// Holds the last failure of one kind of write, until that kind works again. The worker is not ready meanwhile.
 pub(super) struct DiskAlarm {
     failure: Mutex<Option<String>>,
     metrics: Arc<Metrics>,
@@ -60,7 +61,7 @@ impl DiskAlarm {
         Self { failure: Mutex::default(), metrics }
     }
 
-    /// Of a run of failures, only the first is logged.
+    /// Records a failure. Of several in a row, only the first is logged.
     pub fn raise(&self, interval: Option<Interval>, error: &dyn Display) {
         self.metrics.disk_errors.inc();
         if self.failure.lock().replace(error.to_string()).is_none() {

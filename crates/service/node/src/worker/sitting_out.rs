@@ -1,11 +1,11 @@
-//! Which intervals a worker must stay out of, because it may have taken part in them and has forgotten how.
+//! Which intervals a worker must sit out, because it may have taken part in them and its disk no longer says how.
 
 use super::Membership;
 use crate::Participation;
 use gridsum_protocol::Interval;
 use std::collections::BTreeSet;
 
-/// Holds the data folder against the participation record, for the supervisor.
+/// Compares the data folder with the participation record, for the supervisor.
 pub(super) struct SittingOut {
     participation: Participation,
     /// Intervals whose rounds found their logs to hold less than the record says.
@@ -16,7 +16,7 @@ pub(super) struct SittingOut {
     is_record_in_doubt: bool,
 }
 
-/// How a round ends that finds its logs old or damaged.
+/// The error with which a round ends if its logs are older than the participation record says, or damaged.
 #[derive(Debug, thiserror::Error)]
 #[error("the interval's logs hold less than this worker has written to them")]
 pub(super) struct ShortLog;
@@ -30,8 +30,11 @@ impl SittingOut {
         self.short_logs.insert(interval);
     }
 
-    /// A machine that is rebuilt gets its key folder from a backup. That shows as an empty data folder, and a record
-    /// that ends before an interval that the worker's committee has published. A long absence looks the same.
+    /// Works out whether the participation record may be out of date, and forgets short logs that no longer matter.
+    ///
+    /// A machine that is rebuilt gets its key folder, and so the record, from a backup. The signs are an empty data
+    /// folder, and a record that ends before an interval which the worker's committee has published. A long absence
+    /// looks the same, and is treated the same.
     pub fn review(&mut self, membership: &Membership) {
         let last_settled = membership.configuration().settled.checked_sub(1);
         let missed = last_settled.filter(|last| self.began_empty && *last >= self.participation.end());
@@ -41,7 +44,8 @@ impl SittingOut {
             .retain(|interval| (1..u64::MAX).contains(&self.participation.entries_needed(*interval)));
     }
 
-    /// Whether an interval may not have a round. `was_open` says that it had opened when the worker started.
+    /// Whether the worker must sit an interval out. `has_log` says that the disk has a write-ahead log for it, and
+    /// `was_open` that it had already opened when the worker started.
     pub fn applies(&self, interval: Interval, has_log: bool, was_open: bool) -> bool {
         match self.participation.entries_needed(interval) {
             0 => self.is_record_in_doubt && was_open && !has_log && !self.participation.mentions(interval),

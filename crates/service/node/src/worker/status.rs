@@ -9,7 +9,8 @@ use gridsum_protocol::status::{Dropped, OpenInterval, PeerStatus, Status};
 use gridsum_protocol::{Interval, Operator};
 
 impl<E: Runtime> Worker<E> {
-    /// What anyone may know of this worker's state. The owner of the sockets adds what concerns them.
+    /// This worker's public status. The caller fills in what only it knows: the counts of dropped traffic, and the
+    /// certificate's expiry.
     pub fn status(&self) -> Status {
         let next = self.archive().held().borrow().below;
         let serving = self.membership.current_or_next_committee(next);
@@ -68,7 +69,8 @@ impl<E: Runtime> Worker<E> {
                     .into(),
             );
         }
-        // One interval's lag is only the moment between two workers learning of the same totals.
+        // A lag of one interval does not count, since two workers never learn of the same totals at quite the same
+        // moment.
         if heartbeats.iter().filter(|(.., heartbeat)| heartbeat.held.below > below + 1).count()
             >= threshold.witnesses()
         {
@@ -82,7 +84,8 @@ impl<E: Runtime> Worker<E> {
         self.has_its_rounds()
     }
 
-    /// An operator takes `ready` to mean that the others can count on this worker, so no round may be withheld.
+    /// Fails if any interval that is due a round has none. An operator takes `ready` to mean that the others can count
+    /// on this worker.
     fn has_its_rounds(&self) -> Result<(), String> {
         let (configuration, withheld) = (self.membership.configuration(), self.withheld.borrow());
         if withheld.settled + 1 < configuration.settled {
@@ -106,7 +109,8 @@ impl<E: Runtime> Worker<E> {
         Ok(())
     }
 
-    /// Exact counts would let anyone who polls time single reports, and so tie an address to a meter.
+    /// An open interval's progress. It is given in whole percent, since exact counts would let anyone who polls time
+    /// single reports, and so tie an address to a meter.
     fn describe(&self, interval: Interval, progress: &Progress) -> OpenInterval {
         let meters = self.membership.seat(interval).map_or(0, |seat| seat.roster.meters().len());
         let percent = |count: u64| (count * 100 / meters.max(1) as u64).min(100) as u8;

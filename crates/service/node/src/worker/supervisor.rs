@@ -19,8 +19,9 @@ use tokio::sync::watch;
 const PERIOD: Duration = Duration::from_millis(200);
 /// How long a round that failed waits before it is opened again.
 const REOPEN_MS: u64 = 1_000;
-/// For this long after a start, an ended epoch's unfinished rounds are still opened: after a blackout, their lists may
-/// be on no disk. One that has no round by then has lost its secrets or cannot write, and must not put off the erasing.
+/// For this long after a start, the unfinished rounds of an epoch that has ended are still opened, since after a
+/// blackout their lists may be on no operator's disk. An interval that has no round by then has lost its secrets or
+/// cannot be written, and must not delay the erasing of that epoch's keys.
 const RESUME_MS: u64 = 30_000;
 
 pub(super) struct RoundSupervisor<E: Runtime> {
@@ -30,7 +31,8 @@ pub(super) struct RoundSupervisor<E: Runtime> {
     watermark: Watermark,
     rounds: watch::Sender<BTreeMap<Interval, Arc<RoundHandle>>>,
     oldest_live: watch::Sender<Interval>,
-    /// An earlier run, or an earlier round, may have taken part in any interval up to this one.
+    /// The newest interval that this worker may have taken part in before, in an earlier run or in a round that has
+    /// been retired. A round for any interval up to it starts as after a restart.
     maybe_joined_through: Option<Interval>,
     started_ms: MonotonicMs,
     /// When the wall clock was first believed, so that rounds could open.
@@ -45,9 +47,9 @@ pub(super) struct RoundSupervisor<E: Runtime> {
 /// The intervals that are due a round, and get none.
 #[derive(Default)]
 pub(super) struct Withheld {
-    /// What was settled when the rest was worked out.
+    /// The first unsettled interval at the time when the other fields were worked out.
     pub settled: Interval,
-    /// Those whose part the worker has forgotten, as far as its operator can make it rejoin them.
+    /// The intervals that the worker sits out, and that its operator could make it rejoin.
     pub sitting_out: Vec<Interval>,
     /// Those that would take room on the disk which an older interval needs to finish.
     pub crowded_out: Vec<Interval>,
@@ -55,7 +57,7 @@ pub(super) struct Withheld {
 
 struct OpenRound {
     task: Handle<anyhow::Result<()>>,
-    /// From when its totals are published.
+    /// Started when the round's totals are published.
     retirement: Option<RetirementTimer>,
 }
 
@@ -97,7 +99,7 @@ impl<E: Runtime> RoundSupervisor<E> {
     /// Ends only if the process must be restarted.
     pub async fn run(mut self, context: E) {
         loop {
-            // While the disk is still full a restart would gain nothing, and would cost readers their totals.
+            // The process exits only once the disk takes writes again. Before that, a restart would gain nothing.
             if self.reap() && self.services.archive.takes_writes().await {
                 return tracing::error!(
                     "the disk works again, but a log whose sync failed needs a new process; exiting to be restarted"
@@ -111,8 +113,10 @@ impl<E: Runtime> RoundSupervisor<E> {
         }
     }
 
-    /// A round that could not write is dropped and opened again from its disk, exactly as after a crash. Returns
-    /// whether one that is still needed has a log that this process can never open again.
+    /// Drops the rounds that have failed. Each is opened again from its disk, exactly as after a crash.
+    ///
+    /// Returns whether the process must be restarted, because a log that is still needed has failed to sync and so can
+    /// never be opened again by it.
     fn reap(&mut self) -> bool {
         let mut needs_restart = false;
         self.open.retain(|&interval, open| {
@@ -133,8 +137,9 @@ impl<E: Runtime> RoundSupervisor<E> {
         needs_restart
     }
 
-    /// An interval that was published while its round was down needs no round. Without this, a long spell on a
-    /// full disk would have every interval in it opened again each second.
+    /// Removes the logs of intervals that were published while their rounds were down, so that those are not opened
+    /// again. Otherwise, after a long time on a full disk, every interval of that time would be opened again each
+    /// second.
     async fn close_finished(&mut self) {
         let (services, now) = (&self.services, self.services.monotonic_ms());
         let due = self.unfinished.iter().filter(|(_, due)| **due <= now).map(|(interval, _)| *interval);
@@ -149,17 +154,20 @@ impl<E: Runtime> RoundSupervisor<E> {
         }
     }
 
+    /// Opens a round for each interval that is due one, unless it must be sat out or the disk lacks room.
     fn open_due(&mut self, context: &E) {
         let (services, membership, now) = (&self.services, &self.membership, self.services.monotonic_ms());
         if services.clock.trusted_ms().is_none() {
             return;
         }
-        // The start is dated anew each time, since the wall clock may have been behind then.
+        // The time of day at which the worker started is worked out afresh each time, since the wall clock may have
+        // been behind then.
         let time_of_day = services.now();
         let start = time_of_day.saturating_sub(now.saturating_sub(self.started_ms));
         self.maybe_joined_through = self.maybe_joined_through.max(membership.last_opened(start));
         let held = services.archive.held().borrow().clone();
-        // What an honest peer has published needs no round, only fetching.
+        // An interval that `f + 1` peers claim to have published needs no round, since an honest one can supply its
+        // totals.
         let is_over = |interval| {
             let claims = self
                 .heartbeats
@@ -170,7 +178,8 @@ impl<E: Runtime> RoundSupervisor<E> {
             held.contains(interval) || claims >= membership.committee_at(interval).threshold().witnesses()
         };
         let end = membership.last_opened(time_of_day).map_or(0, |last| last + 1);
-        // Totals that were seen once are only ever fetched again, even if the disk has lost them since.
+        // No round opens for a settled interval. Its totals have been seen, and are fetched again if the disk has lost
+        // them since.
         let configuration = membership.configuration();
         let window = held.below.max(configuration.settled)..end.min(configuration.horizon());
         if now.abs_diff(*self.resumed_ms.get_or_insert(now)) >= RESUME_MS {
@@ -203,7 +212,8 @@ impl<E: Runtime> RoundSupervisor<E> {
             self.rounds.send_modify(|rounds| drop(rounds.insert(interval, round)));
             self.open.insert(interval, OpenRound { task, retirement: None });
         }
-        // One that cannot have a round yet is named too, or the worker would seem ready until it could.
+        // An interval beyond the horizon cannot have a round yet. If it will have to be sat out, that is said now, or
+        // the worker would seem ready until then.
         let ahead = self.maybe_joined_through.filter(|last| *last >= configuration.horizon());
         withheld
             .sitting_out
@@ -211,7 +221,7 @@ impl<E: Runtime> RoundSupervisor<E> {
         self.withhold(withheld);
     }
 
-    /// Says which rounds are withheld, and makes room for those that lack it.
+    /// Publishes which rounds are withheld. If the disk is short of room, this has old reports removed early.
     fn withhold(&self, withheld: Withheld) {
         let is_news = |interval: &&Interval| !self.withheld.borrow().sitting_out.contains(interval);
         for interval in withheld.sitting_out.iter().filter(is_news) {
@@ -223,7 +233,8 @@ impl<E: Runtime> RoundSupervisor<E> {
         self.withheld.send_replace(withheld);
     }
 
-    /// The oldest interval always gets its round, since only its totals let anything be pruned.
+    /// Whether the disk has room for another round. The oldest interval always gets one, since only its totals let
+    /// anything be pruned.
     fn has_room_for(&self, interval: Interval) -> bool {
         let mut rounds = self.unpublished();
         let is_oldest = rounds.iter().all(|(other, _)| *other > interval);
@@ -242,12 +253,14 @@ impl<E: Runtime> RoundSupervisor<E> {
         self.membership.seat(interval).map_or(0, |seat| seat.roster.meters().len())
     }
 
+    /// Publishes the oldest interval that is unsettled or still has a log, and so still needs its secrets.
     fn note_oldest(&self) {
         let oldest = self.open.keys().chain(self.unfinished.keys()).copied();
         let oldest = oldest.fold(self.membership.configuration().settled, Interval::min);
         self.oldest_live.send_replace(oldest);
     }
 
+    /// Stops the rounds that are no longer needed, and removes their write-ahead logs.
     async fn retire(&mut self) {
         let (services, now) = (&self.services, self.services.monotonic_ms());
         let finished = self.open.extract_if(.., |&interval, open| {
@@ -255,14 +268,15 @@ impl<E: Runtime> RoundSupervisor<E> {
                 self.rounds.borrow().get(&interval).map_or(0, |round| round.admission.late_arrivals());
             let has_stayed = services.archive.is_published(interval)
                 && open.retirement.get_or_insert(RetirementTimer::new(now)).is_over(now, arrivals);
-            // A list that is slow to come does not keep an old epoch's secrets alive.
+            // A round of an epoch that has ended goes even if its list is not on disk yet, so that the epoch's secrets
+            // can be erased.
             let needless =
                 services.archive.is_saved(interval) || is_of_ended_epoch(&self.membership, interval);
             services.is_pruned(interval) || (has_stayed && needless)
         });
         for (interval, open) in finished.collect::<Vec<_>>() {
             self.rounds.send_modify(|rounds| drop(rounds.remove(&interval)));
-            // Should its totals rot on disk, a second round for it must not take itself for the first.
+            // If its totals are later damaged on disk and it gets a second round, that must start as after a restart.
             self.maybe_joined_through = self.maybe_joined_through.max(Some(interval));
             open.task.abort();
             let _ = open.task.await;

@@ -1,4 +1,4 @@
-//! The task that holds the wall clock against the disk and the peers' clocks.
+//! The task that compares the wall clock with the disk and with the peers' clocks, to decide whether to believe it.
 
 use super::trust::ClockEvidence;
 use crate::Runtime;
@@ -44,7 +44,7 @@ impl<E: Runtime> Timekeeper<E> {
         let held = self.services.archive.held().borrow().clone();
         let committee = self.membership.current_or_next_committee(held.below).map(|(committee, _)| committee);
         let committee = committee.unwrap_or_else(|| self.membership.committee_at(held.below));
-        // An operator has one say, however many workers it runs.
+        // Only this slice's peers are counted, so that each operator counts once, however many workers it runs.
         let mut heartbeats = self.heartbeats.recent(held.below, now.monotonic_ms);
         heartbeats.retain(|(peer, ..)| peer.slice == self.membership.slice());
         let evidence = ClockEvidence {
@@ -76,7 +76,8 @@ impl<E: Runtime> Timekeeper<E> {
         }
     }
 
-    /// With no outage, the time lies between the opening of the newest known interval and the cutoff of the next.
+    /// How long an outage the wall clock implies: its distance from the times that the disk would lead one to expect.
+    /// Those run from the opening of the newest known interval to the cutoff of the next.
     fn outage_ms(&self, wall_ms: UnixMs, newest: Option<Interval>) -> u64 {
         let earliest = newest.map_or(0, |newest| self.membership.opening(newest));
         let latest = self.membership.cutoff(newest.map_or(0, |newest| newest.saturating_add(1)));

@@ -51,7 +51,8 @@ impl<E: Runtime> WorkerClock<E> {
         self.trust.read().trusted_ms(self.monotonic_ms())
     }
 
-    /// Reads both clocks. A pause between the two would look like a jump, so then it reads them again.
+    /// Reads both clocks. If the thread was paused between the two, that would look like a jump, so it reads them
+    /// again.
     pub fn read(&self) -> ClockReading {
         loop {
             let (monotonic_ms, offset_ms) = (self.monotonic_ms(), self.hook.clock_offset_ms());

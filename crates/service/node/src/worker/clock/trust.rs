@@ -13,8 +13,8 @@
 use super::MonotonicMs;
 use gridsum_protocol::UnixMs;
 
-/// The largest step that is followed at once. One ahead ends admission that much early, so it must be a small part of
-/// the time to the cutoff.
+/// The largest step of the wall clock that is followed at once. A step ahead ends admission that much early, so this
+/// must be a small part of the time to the cutoff.
 pub const CLOCK_STEP_MS_MAX: u64 = 10_000;
 /// Two clocks agree if they are this close. It covers a message's time on its way.
 const AGREEMENT_MS: u64 = 5_000;
@@ -22,7 +22,8 @@ const AGREEMENT_MS: u64 = 5_000;
 const HOLD_MS: u64 = 15 * 60_000;
 /// At a start, a wall clock that shows an outage this short is believed at once.
 const OUTAGE_MS_FREE: u64 = 2 * 60_000;
-/// Beyond that it must hold for this fraction of the outage, so that a true outage is prolonged by little.
+/// After a longer outage, the wall clock must hold steady for the excess divided by this. So a true outage is made only
+/// a little longer.
 const OUTAGE_PER_HOLD: u64 = 30;
 
 /// Both clocks at one moment.
@@ -55,7 +56,7 @@ pub(super) struct ClockEvidence {
 pub(super) struct Trust {
     /// The last reading that was believed.
     trusted: Option<ClockReading>,
-    /// The first reading since the wall clock last moved.
+    /// The first reading since the wall clock last stepped. It shows how long the clock has held steady.
     holding: Option<ClockReading>,
 }
 
@@ -77,9 +78,11 @@ impl Trust {
         self.trusted.is_some() && self.time(now) == now.wall_ms
     }
 
-    /// Believes the wall clock, if it has been confirmed. This must be called often, to see whether it holds.
+    /// Believes the wall clock, if it has been confirmed. This must be called often, to see whether the clock holds
+    /// steady.
     ///
-    /// A small step too becomes the trusted time only by holding. Otherwise many of them would add up to a jump.
+    /// Even a small step becomes part of the trusted time only once it has held. Otherwise many small steps could add
+    /// up to a jump.
     pub fn review(&mut self, now: ClockReading, evidence: &ClockEvidence) {
         self.holding.take_if(|first| !now.agrees_with(*first));
         let held_ms = now.monotonic_ms.saturating_sub(self.holding.get_or_insert(now).monotonic_ms);
@@ -95,8 +98,8 @@ impl Trust {
         }
         let is_confirmed = !self.believes(now) && confirming >= evidence.witnesses;
         let has_held = held_ms >= hold_ms && (hold_ms == 0 || contradicting < evidence.witnesses);
-        // An empty disk cannot show that a clock is behind. So a time that was trusted before the first interval
-        // gives way to a wall clock that a start would believe at once.
+        // With an empty disk, a worker believes a clock that is far behind, since nothing contradicts it. So while the
+        // trusted time is before the first interval, it gives way to any wall clock that would be believed at a start.
         let is_too_early = self.trusted_ms(now.monotonic_ms).is_some_and(|ms| ms < evidence.first_opening_ms);
         let is_corrected =
             is_too_early && evidence.outage_ms <= OUTAGE_MS_FREE && contradicting < evidence.witnesses;

@@ -21,9 +21,10 @@ impl PartialTotals {
         self.0.get(&interval).map_or(0, |totals| totals.statements.len() / PIECE_STATEMENTS) as u32
     }
 
-    /// Takes a genuine piece if it is the next one. Returns the totals if it was their last.
+    /// Takes a verified piece, if it is the next one of its interval. Returns the totals if it was their last.
     ///
-    /// A liar can send genuine pieces of any interval unasked. The oldest intervals are kept, as they are needed first.
+    /// A liar can send genuine pieces of any interval unasked, so only [`TOTALS_WINDOW`] intervals are kept. Those are
+    /// the oldest, as they are needed first.
     pub fn add(&mut self, piece: TotalsPiece) -> Result<Option<Publication>, DropReason> {
         let interval = piece.interval();
         let is_rival = self.0.get(&interval).is_some_and(|it| it.signed.summary != piece.signed.summary);

@@ -30,7 +30,8 @@ pub(super) struct OpenRequest {
 }
 
 impl<E: Runtime> Reconfiguration<E> {
-    /// Each thing is asked of up to `f + 1` peers at once, and the next time of others first.
+    /// Asks peers for what is missing, with at most one request open at each. Each item is asked of up to `f + 1` peers
+    /// at once. The order of the peers rotates, so a retry goes to others first.
     pub(super) fn fetch(&mut self) {
         let (now, settled) = (self.services.monotonic_ms(), self.membership.configuration().settled);
         self.heard.retain(|_, (heard, _)| now.abs_diff(*heard) < SILENCE_MS);
@@ -68,13 +69,15 @@ impl<E: Runtime> Reconfiguration<E> {
         Ok(())
     }
 
+    /// Takes an amendment that a peer has sent. It is dropped unless it was asked for or is known to be adopted.
     pub(super) async fn take_amendment(
         &mut self,
         from: PublicKey,
         amendment: Arc<Amendment>,
     ) -> Result<(), DropReason> {
         let item = Some(MissingItem::Amendment(amendment.digest()));
-        // A quorum has checked the rows that it adopted, and a worker that catches up has many to read.
+        // The rows of an adopted amendment are not checked again. A quorum has checked them, and a worker that is
+        // catching up has many to read.
         if self.missing.and_then(|motion| self.next_missing_for(&motion)) == item {
             let history = self.membership.configuration().history;
             let newest = history.committee_chain().newest();
@@ -98,7 +101,8 @@ impl<E: Runtime> Reconfiguration<E> {
         amendment.or(self.pending.certificate(motion).is_none().then_some(MissingItem::Certificate(*motion)))
     }
 
-    /// An amendment that this worker lacks and a peer says that it has. What may be voted on comes first.
+    /// An amendment that this worker lacks and that a peer says it has. Those of motions that may come to a vote go
+    /// before those of the application.
     fn offered(&self, waiting: &Waiting, wanted: &[Motion]) -> Option<MissingItem> {
         let certified = waiting.certificates.iter().map(|certificate| &certificate.motion);
         let motions = certified.chain(waiting.backings.iter().map(|(motion, _)| motion));
@@ -110,6 +114,7 @@ impl<E: Runtime> Reconfiguration<E> {
         gaps.chain(applied).find(|digest| self.pending.get(digest).is_none()).map(MissingItem::Amendment)
     }
 
+    /// The message that supplies an item, if this worker has it.
     fn reply_to(&self, item: MissingItem) -> Option<AmendmentMessage> {
         let Configuration { history, .. } = self.membership.configuration();
         match item {

@@ -10,7 +10,8 @@ use gridsum_protocol::keys::PublicKey;
 use std::collections::BTreeMap;
 
 impl<E: Runtime> Reconfiguration<E> {
-    /// All that it names is on this worker's disk, so peers can ask it for the amendments.
+    /// Tells peers which changes wait here, with this worker's signatures and certificates. Every amendment that the
+    /// message names is on this worker's disk, so peers can ask for it.
     pub(super) fn tell_peers(&self) {
         self.on_offer.send_replace(self.pending.amendments().clone());
         let (head, votable) = (self.membership.configuration().history.next_place(), self.votable());
@@ -29,7 +30,8 @@ impl<E: Runtime> Reconfiguration<E> {
         }
     }
 
-    /// A peer that is an interval ahead or behind is not at fault, and is heard again in a moment.
+    /// Takes what a peer says is waiting there. Anything about another interval than the first unsettled one is
+    /// ignored. That is no fault, since the peer may be a little ahead or behind, and will repeat itself in a moment.
     pub(super) async fn hear(&mut self, from: PublicKey, mut waiting: Waiting) -> Result<(), DropReason> {
         if !waiting.is_within_limits() {
             return Err(DropReason::RefusedAmendment);
@@ -55,7 +57,8 @@ impl<E: Runtime> Reconfiguration<E> {
         outcome
     }
 
-    /// A certificate is on disk before its change is voted for, since the history needs it.
+    /// Verifies a certificate and keeps it. It is written to disk before its change is voted for, since the history
+    /// will need it.
     pub(super) async fn take_certificate(&mut self, certificate: Certificate) -> Result<(), DropReason> {
         let motion = certificate.motion;
         if !self.is_next(&motion) || self.pending.certificate(&motion).is_some() {
@@ -65,7 +68,8 @@ impl<E: Runtime> Reconfiguration<E> {
             .verify(&self.membership.committee_at(motion.interval))
             .or(Err(DropReason::RefusedAmendment))?;
         match self.store.add(&PendingRecord::Certificate(certificate.clone())).await {
-            // One that is adopted already is needed for no vote, and a full disk must not stop the history.
+            // If the change is already adopted, no vote rests on this write. The certificate is then used even if the
+            // write fails, so that a full disk does not keep the worker from following the history.
             Err(error) if self.missing != Some(motion) => self.raise(&error),
             _ => self.pending.certificates.push(certificate),
         }
@@ -84,8 +88,9 @@ impl<E: Runtime> Reconfiguration<E> {
 
     /// The motions whose amendments this worker keeps, and fetches if it lacks them.
     ///
-    /// Any certificate that liars could yet complete has `f + 1` honest signatures, which every worker hears. So it
-    /// fetches then, and is not left to start when the certificate appears at the cutoff.
+    /// These include every motion with `f + 1` signatures. Liars could complete such a certificate just before the
+    /// cutoff, and fetching only then would delay the totals. They cannot complete any other, and every worker hears
+    /// the honest signatures.
     pub(super) fn wanted_motions(&self) -> Vec<Motion> {
         let is_backed = |signed: &Certificate| {
             signed.backings.len()
@@ -97,7 +102,7 @@ impl<E: Runtime> Reconfiguration<E> {
         self.missing.into_iter().chain(certified).chain(own).chain(backed).collect()
     }
 
-    /// The signatures at hand, by motion. They may be too few.
+    /// The signatures at hand, gathered into one certificate for each motion. These may have fewer than a quorum.
     fn signatures(&self) -> Vec<Certificate> {
         let heard = self.heard.values().flat_map(|(_, waiting)| &waiting.backings);
         let mut by_change = BTreeMap::<_, (Motion, BTreeMap<Operator, Backing>)>::new();

@@ -1,4 +1,8 @@
-//! Taking changes, signing for them, putting them to the vote, and following what the totals adopt.
+//! Changes to the roster and the committee: taking them in, signing for them, putting them to the vote, and following
+//! what the totals adopt.
+//!
+//! A *run* is a chain of amendments that is adopted as one change. A *motion* proposes one run for one interval, and a
+//! *backing* is an operator's signature on a motion. A quorum of backings is a certificate.
 //!
 //! | step | file |
 //! |---|---|
@@ -47,7 +51,7 @@ use submission::{AmendmentRequest, SubmitterChannels};
 use tokio::sync::{mpsc, watch};
 
 const PERIOD: Duration = Duration::from_millis(250);
-/// How many intervals pass between two bookmarks.
+/// How many intervals pass between two writes of the bookmark, which records how far the totals have been read.
 const BOOKMARK_INTERVALS: Interval = 16;
 /// How many of peers' messages may wait, and how many amendments that were handed in.
 pub(super) const QUEUE_MAX: usize = 64;
@@ -61,19 +65,20 @@ pub(super) struct Reconfiguration<E: Runtime> {
     peers: watch::Sender<Peers>,
     /// The application, once all its amendments are at hand.
     applied: watch::Sender<Option<Arc<Applied>>>,
-    /// Since when they have been.
+    /// When the last of those amendments came.
     applied_since: UnixMs,
-    /// The last application that an honest operator was known to have grounds for, while it continues the history.
+    /// The last application that an honest operator is known to have confirmed. It is dropped once another change is
+    /// adopted in its place.
     confirmed: watch::Sender<Option<Arc<Applied>>>,
     store: AmendmentStore<E>,
     pending: PendingChanges,
-    /// The amendments that waited when peers were last told, from which the router answers them.
+    /// The pending amendments, as of the last message to peers. The router serves peers' requests from this copy.
     on_offer: watch::Sender<Amendments>,
-    /// What the next totals adopt, while its amendments or its certificate have yet to be fetched.
+    /// A motion that the next totals have adopted, while its amendments or its certificate have yet to be fetched.
     missing: Option<Motion>,
     /// This worker's own signatures for the first unsettled interval.
     signed: Vec<(Motion, Backing)>,
-    /// What each peer last said, and when. Only signatures that hold are kept.
+    /// What each peer last said was waiting, and when. Signatures that do not verify have been removed.
     heard: BTreeMap<PublicKey, (MonotonicMs, Waiting)>,
     /// The one request that is out with each peer.
     asked: BTreeMap<PublicKey, OpenRequest>,
@@ -123,7 +128,8 @@ impl<E: Runtime> Reconfiguration<E> {
         Ok(this)
     }
 
-    /// Peers and the utility have a queue each, and each turn serves both, so that neither can crowd out the other.
+    /// Runs for ever. Peers and the utility have a queue each, and each pass of the loop serves both, so that neither
+    /// can crowd out the other.
     pub async fn run(
         mut self,
         context: E,
@@ -187,12 +193,14 @@ impl<E: Runtime> Reconfiguration<E> {
             settled += 1;
             self.configuration.send_replace(Configuration { history: history.clone(), settled });
             if settled.is_multiple_of(BOOKMARK_INTERVALS) {
-                // Without it, the next start only reads more.
+                // A failure is harmless: without the bookmark, the next start only reads more totals.
                 let _ = self.store.mark(settled, &history).await;
             }
         }
     }
 
+    /// Returns the history with the change that these totals adopt. If its certificate or an amendment is not at hand,
+    /// this returns `None` and leaves the motion in `missing`, to be fetched.
     async fn adopt(&mut self, history: &History, last: Hash, proof: &SignedSummary) -> Option<Arc<History>> {
         let (mut history, interval) = (history.clone(), proof.summary.interval);
         let motion = *self.missing.insert(Motion { interval, head: history.next_place(), last });
@@ -204,7 +212,7 @@ impl<E: Runtime> Reconfiguration<E> {
         let (amendments, epoch) =
             (adoption.amendments.len(), history.committee_chain().newest().terms().epoch);
         tracing::info!(interval, amendments, epoch, holds_from = history.holds_from(&adoption), "adopted");
-        // What cannot be written is fetched again after the next start.
+        // An adoption that cannot be written is still followed, and is fetched again after the next start.
         self.store.adopt(&adoption).await.unwrap_or_else(|error| self.raise(&error));
         Some(Arc::new(history))
     }
@@ -216,7 +224,8 @@ impl<E: Runtime> Reconfiguration<E> {
         let Configuration { history, settled } = self.membership.configuration();
         let (head, utility) = (history.next_place(), history.committee_chain().newest().terms().utility);
         self.signed.retain(|(motion, _)| motion.interval == settled);
-        // After a start, the disk may know of fewer totals than it did when these were written.
+        // Certificates for later intervals are kept. After a start, the disk may hold fewer totals than it did when
+        // they were written.
         self.pending.certificates.retain(|certificate| certificate.motion.interval >= settled);
         self.pending.application.take_if(|application| {
             application.head != head
@@ -276,7 +285,8 @@ impl<E: Runtime> Reconfiguration<E> {
         Ok(())
     }
 
-    /// An amendment is on disk before it is signed or voted for, so whoever needs an adopted one can get it.
+    /// Checks an amendment, and writes it to disk. That comes before it is signed or voted for, so that whoever needs
+    /// an adopted amendment can get it.
     async fn admit_amendment(&mut self, amendment: Arc<Amendment>) -> Result<(), SubmitError> {
         if self.pending.get(&amendment.digest()) == Some(&amendment) {
             return Ok(());
@@ -301,9 +311,10 @@ impl<E: Runtime> Reconfiguration<E> {
         handled.unwrap_or_else(|why| self.services.metrics().note_drop(why));
     }
 
-    /// The certified changes that are on disk and would continue the history, with committees first.
+    /// The changes that this worker would vote for: those that are certified, are on disk and continue the history.
     ///
-    /// A handover is what revokes a stolen utility key, so the thief's rows must never keep it waiting.
+    /// Changes of committee come first. A handover is what revokes a stolen utility key, so the thief's rows must never
+    /// keep it waiting.
     fn votable(&self) -> Vec<Hash> {
         let Configuration { history, settled } = self.membership.configuration();
         let (mut committees, mut rows) = (Vec::new(), Vec::new());

@@ -10,12 +10,13 @@ use std::sync::Arc;
 /// Amendments, by digest.
 pub(in crate::worker) type Amendments = BTreeMap<Hash, Arc<Amendment>>;
 
-/// An amendment is kept only while something signed names it, which bounds them.
+/// The changes that wait. An amendment is kept only while a signed application or motion names it, which bounds their
+/// number.
 #[derive(Default)]
 pub(super) struct PendingChanges {
-    /// The newest that this worker has seen.
+    /// The newest application that this worker has seen.
     pub application: Option<Application>,
-    /// Those for the first unsettled interval. Each took `f + 1` honest operators to sign, so there are few.
+    /// The certificates for the first unsettled interval. Each took `f + 1` honest operators to sign, so there are few.
     pub certificates: Vec<Certificate>,
     amendments: Amendments,
 }
@@ -44,14 +45,16 @@ impl PendingChanges {
         run.iter().map(|amendment| amendment.digest()).eq(application.run.iter().copied()).then_some(run)
     }
 
-    /// The chain from `head` to `last`, or else the last amendment of it that is missing.
+    /// The run of amendments from `head` to `last`. If it is incomplete, the error is the digest of the newest one that
+    /// is missing.
     pub fn run(&self, head: Place, last: Hash) -> Result<Vec<Arc<Amendment>>, Hash> {
         let mut run: Vec<_> = self.leading_to(last, head).cloned().collect();
         run.reverse();
         match run.first() {
             None => Err(last),
             Some(first) if first.place() != head => Err(first.place().previous),
-            // A run that skipped a number would be refused only after it was adopted.
+            // Consecutive amendments must have consecutive places. Otherwise the history would refuse the run, but only
+            // after the totals had adopted it.
             Some(_) => match run.windows(2).find(|pair| pair[0].next_place() != pair[1].place()) {
                 Some(pair) => Err(pair[0].digest()),
                 None => Ok(run),

@@ -1,7 +1,7 @@
-//! Which changes are worth deriving pads for, and when enough workers have them for a lead worker to sign.
+//! Which changes are worth deriving pads for, and when enough workers have those pads for a lead worker to sign.
 //!
-//! What peers say here is unsigned, and none of it is needed for safety. A liar that claims pads only spares others
-//! the wait for it, and one that never claims them delays a change by a bounded time.
+//! What peers say here is unsigned, and none of it is needed for safety. A liar that falsely claims to have the pads
+//! only makes others stop waiting for it. One that never claims them delays a change by a bounded time.
 
 use super::{Applied, Reconfiguration};
 use crate::Runtime;
@@ -11,21 +11,24 @@ use gridsum_protocol::Hash;
 use gridsum_protocol::committee::{self, Committee};
 use std::sync::Arc;
 
-/// That a worker has on disk all the pads that a change needs.
+/// Says that a worker has on disk all the pads that a change needs.
 #[derive(Clone, Debug)]
 pub struct Preparation {
     /// The digest of the change's last amendment.
     pub change: Hash,
     /// The committee that will serve when the change first holds.
     pub committee: Arc<Committee>,
-    /// Whether it still waits for that committee's other members. It does for as long again as its own pads took.
+    /// Whether the worker still waits for that committee's other members to have their pads. It waits for as long as
+    /// its own took to derive.
     pub is_patient: bool,
 }
 
 impl<E: Runtime> Reconfiguration<E> {
-    /// Notes the application once its own operator has grounds for it, or `f + 1` others say that someone has.
+    /// Marks the application as confirmed, so that its pads are derived. That happens once this operator has grounds
+    /// for it, or `f + 1` others say that it is confirmed.
     ///
-    /// So an operator whose register lags derives the pads with the rest. It will have to serve the rows all the same.
+    /// So an operator whose register lags behind derives the pads at the same time as the rest. It will have to serve
+    /// the new rows if they are adopted without it.
     pub(super) fn note_confirmation(&self) {
         let history = self.membership.configuration().history;
         let (newest, is_next) = (history.committee_chain().newest(), |it: &Arc<Applied>| {
@@ -35,7 +38,8 @@ impl<E: Runtime> Reconfiguration<E> {
         let (applied, before) =
             (self.applied.borrow().clone().filter(is_next), self.confirmed.borrow().clone());
         let (Some(applied), Some(me)) = (applied, self.membership.place_in(newest)) else { return };
-        // Whether this operator's lead worker names an application, and how many other operators do.
+        // Returns whether this operator's lead worker says that an application is confirmed, and how many other
+        // operators do.
         let named_by = |applied: &Applied| {
             let digest = Some(applied.application.digest());
             let peers = neighbours(newest, me)
@@ -43,7 +47,8 @@ impl<E: Runtime> Reconfiguration<E> {
             let (own, others): (Vec<_>, Vec<_>) = peers.partition(|(peer, _)| peer.operator == me.operator);
             (me.slice > 0 && !own.is_empty(), others.len())
         };
-        // A run that is signed for may yet be adopted, so the utility cannot have its pads thrown away by replacing it.
+        // A run that has been signed for may yet be adopted. So it stays confirmed even if the utility replaces its
+        // application, or its pads would be thrown away.
         let is_kept = |before: Arc<Applied>| {
             before.application == applied.application
                 || named_by(&before).0
@@ -73,11 +78,14 @@ impl<E: Runtime> Reconfiguration<E> {
         prepared
     }
 
-    /// The changes that a lead worker of the committee in charge need wait no longer for.
+    /// The changes that a lead worker of the committee in charge may sign for, as far as pads are concerned.
     ///
-    /// Five signers may include two liars, so the two honest operators that did not sign may be needed for every ack.
-    /// Waiting for all would give each a veto, so they are waited for only for a time. But newcomers give no signature,
-    /// and if more than `f` of them are unready the next committee cannot work, so that is waited out.
+    /// It waits for every other member to have its pads. Five signers may include two liars, so the two honest
+    /// operators that did not sign may be needed for every ack. But waiting for ever would give each member a veto, so
+    /// the wait is limited.
+    ///
+    /// The exception is a committee with more than `f` newcomers that are not ready. It could not work, and newcomers
+    /// have no signature to withhold, so they are waited for without limit.
     pub(super) fn ready_changes(&self, in_charge: &Committee) -> Vec<Hash> {
         let me = self.membership.key().public();
         let is_ready = |Preparation { change, committee, is_patient }: &Preparation| {
@@ -92,6 +100,7 @@ impl<E: Runtime> Reconfiguration<E> {
         self.prepared().into_iter().filter(is_ready).map(|preparation| preparation.change).collect()
     }
 
+    /// Whether a worker's last message about waiting changes satisfies `holds`.
     fn has_said(&self, worker: &committee::Worker, holds: impl FnOnce(&Waiting) -> bool) -> bool {
         self.heard.get(&worker.link_key).is_some_and(|(_, waiting)| holds(waiting))
     }

@@ -11,7 +11,7 @@ use gridsum_protocol::amendment::{Amendment, Change};
 use gridsum_protocol::certificate::{Ground, Motion};
 use std::sync::Arc;
 
-/// That an operator has grounds for every row of an application, on the history that ends at its head.
+/// Says that an operator has grounds for every row of an application, given the history that the application follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Confirmation {
     /// The application's digest.
@@ -21,7 +21,8 @@ pub struct Confirmation {
 }
 
 impl<E: Runtime> Reconfiguration<E> {
-    /// Returns whether it has signed anything new.
+    /// Signs for each change that is ready, and that it has not signed for in this interval. Returns whether there was
+    /// any.
     pub(super) async fn sign(&mut self) -> bool {
         let Configuration { history, settled } = self.membership.configuration();
         let (committee_chain, head) = (history.committee_chain(), history.next_place());
@@ -55,11 +56,12 @@ impl<E: Runtime> Reconfiguration<E> {
         self.signed.len() > before
     }
 
-    /// The last amendment of the run to sign for now, if there is one.
+    /// The run of rows to sign for now, if there is one: the digest of its last amendment, and the grounds.
     ///
-    /// A signer must keep a run until its interval is settled, so it signs for one in each. It does so as the interval
-    /// opens, so that the utility can replace its application until then. A run that came after the close waits for the
-    /// next interval, since voters who are still fetching it at the cutoff would hold up the totals.
+    /// A signer must keep a run until its interval is settled, so it signs for only one run in each interval. It waits
+    /// until the interval opens, so that the utility can replace its application until then. A run that came after the
+    /// close waits for the next interval, since voters who are still fetching it at the cutoff would hold up the
+    /// totals.
     fn confirmed_rows(&self) -> Option<(Hash, Ground)> {
         let Configuration { history, settled } = self.membership.configuration();
         let schedule = history.committee_chain().trusted().schedule();

@@ -1,4 +1,4 @@
-//! Handing in an application, one amendment at a time.
+//! How the utility submits an application to a worker, one amendment at a time.
 
 use super::QUEUE_MAX;
 use crate::Runtime;
@@ -12,7 +12,7 @@ use gridsum_protocol::wire::{self, DecodeError};
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot, watch};
 
-/// A worker's way in for amendments.
+/// Submits amendments to the worker's reconfiguration task, and shows which application waits there.
 pub struct AmendmentSubmitter<E: Runtime> {
     services: Arc<Services<E>>,
     requests: mpsc::Sender<AmendmentRequest>,
@@ -28,18 +28,21 @@ impl<E: Runtime> AmendmentSubmitter<E> {
         (Self { services, requests, applied, confirmed: ends.confirmed.subscribe() }, ends)
     }
 
-    /// The application that waits here, if all its amendments have come. Another change may have taken its place.
+    /// The application that waits here, if all its amendments have come. It may be out of date, if another change has
+    /// been adopted in its place.
     pub fn applied(&self) -> Option<Arc<Applied>> {
         self.applied.borrow().clone()
     }
 
-    /// The last application that an honest operator has had grounds for. No other is worth deriving pads for.
+    /// The last application that at least one honest operator has confirmed. Pads are derived for no other.
     pub fn confirmed(&self) -> Option<Arc<Applied>> {
         self.confirmed.borrow().clone()
     }
 
-    /// Reads an amendment from anyone, and submits it. One is taken at a time, and parties take turns, so all that
-    /// strangers can put before the worker's own amendments is one check.
+    /// Decodes an amendment from anyone, and submits it. `party` identifies the sender.
+    ///
+    /// One amendment is handled at a time, and senders take turns. So strangers can delay the reconfiguration task's
+    /// own work by one check at most.
     pub(crate) async fn hand_in(
         &self,
         party: u64,
@@ -59,7 +62,8 @@ impl<E: Runtime> AmendmentSubmitter<E> {
             .unwrap_or(Ok(Err(SubmitError::Full)))
     }
 
-    /// Checks an application and one of its amendments, and puts them on disk to be spread and judged.
+    /// Checks an application and one of its amendments, and writes them to disk. They are then sent to peers, and
+    /// checked against the operator's register.
     pub async fn submit(&self, application: Application, amendment: Amendment) -> Result<(), SubmitError> {
         let (reply, outcome) = oneshot::channel();
         let request = AmendmentRequest { application, amendment: Arc::new(amendment), reply };
@@ -77,7 +81,7 @@ pub struct Applied {
     pub run: Vec<Arc<Amendment>>,
 }
 
-/// The other ends of a desk's channels.
+/// The reconfiguration task's ends of an [`AmendmentSubmitter`]'s channels.
 pub(in crate::worker) struct SubmitterChannels {
     pub(super) requests: mpsc::Receiver<AmendmentRequest>,
     pub(super) applied: watch::Sender<Option<Arc<Applied>>>,
@@ -94,13 +98,13 @@ pub(super) struct AmendmentRequest {
 /// Why a worker does not take an amendment.
 #[derive(Debug, thiserror::Error)]
 pub enum SubmitError {
-    /// No honest worker with the same history would.
+    /// The amendment or its application is invalid. Every honest worker with the same history would refuse it.
     #[error(transparent)]
     Refused(#[from] AmendmentError),
-    /// Worth trying again.
+    /// The worker is too busy. It is worth trying again.
     #[error("the node is busy; try again")]
     Full,
-    /// The disk.
+    /// It could not be written to the disk.
     #[error(transparent)]
     Store(#[from] StoreError),
 }

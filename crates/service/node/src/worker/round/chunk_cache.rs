@@ -1,4 +1,4 @@
-//! The chunks of reports that a round has stored last.
+//! A cache of the chunks of reports that a round has stored most recently.
 //!
 //! Unless there is a backlog, a report is verified within a second of its arrival. To read it back from the report log
 //! would cost a trip to another thread, a copy and a checksum.
@@ -6,7 +6,8 @@
 use gridsum_aggregator::{Chunk, ChunkId};
 use std::collections::BTreeMap;
 
-/// What the cache holds for each of the worker's meters. That is a thirtieth of a report, and so a second of the default window.
+/// The cache's size for each of the worker's meters. That is a thirtieth of a report, so the cache holds about one
+/// second's arrivals when they are spread over the default window of 30 s.
 const BYTES_PER_METER: usize = 24;
 
 pub(super) struct ChunkCache {

@@ -17,9 +17,10 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 
-/// How many events are taken in before the round's actions and jobs are seen to.
+/// How many events are handled in one *turn*, which is one pass of the driver's loop, before the round's actions and
+/// jobs are collected.
 const TURN_EVENTS: usize = 32;
-/// Turns that may wait for the disk. When they are used up the round waits too, and arrivals stay in their queue.
+/// How many turns' actions may wait for the writer. Beyond that the round waits too, and arrivals stay in their queue.
 const TURNS_UNWRITTEN_MAX: usize = 4096;
 
 /// Starts a round. Its task ends only if it cannot write, or must be sat out.
@@ -63,7 +64,7 @@ pub(in crate::worker) fn spawn<E: Runtime>(
         let wal = WriteAheadLog::open(context.child("wal"), interval, |entry| {
             entries += 1;
             match entry {
-                // Replaying takes one thread, so meanwhile the others rebuild the sums.
+                // The log is replayed on one thread. Meanwhile jobs on the other threads rebuild the running sums.
                 WalEntry::Record(record) => {
                     records += 1;
                     round.replay(record);
@@ -129,7 +130,8 @@ struct Driver<E: Runtime> {
     steps: Vec<WriterStep>,
     jobs: Jobs<E>,
     stopwatch: Stopwatch,
-    /// How far the time of day was ahead of the monotonic clock, as the round last heard.
+    /// How far the time of day was ahead of the monotonic clock when the round was last told. A change in it is a step
+    /// of the clock.
     clock_offset_ms: i64,
 }
 
@@ -162,8 +164,8 @@ impl<E: Runtime> Driver<E> {
             let now = self.now();
             self.jobs.start(|| self.round.poll_job(now));
             self.report_progress();
-            // A followed batch need only be on disk before the next action. So those wait for one, or for the tick, and
-            // one sync then serves the batches of all peers.
+            // A peer's batch that has been followed need only be on disk before the next action. So such records wait
+            // for another action or for the tick, and one sync then serves the batches of all peers.
             let can_wait =
                 |step: &_| !ticked && matches!(step, WriterStep::Act(Action::Record(Record::Followed(_))));
             if !self.steps.iter().all(can_wait) {
@@ -187,7 +189,8 @@ impl<E: Runtime> Driver<E> {
         now
     }
 
-    /// The watermark is read first, so all that it covers is in the queue.
+    /// Hands the round what has arrived, with the watermark. The watermark is read before the queue is emptied, so that
+    /// everything from before it is included.
     fn take_arrivals(&mut self) {
         let until = self.watermark.read(|| self.services.now());
         let mut all = Vec::new();

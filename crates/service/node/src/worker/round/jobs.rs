@@ -1,4 +1,4 @@
-//! A round's jobs, from the report log to the cores and back.
+//! Runs a round's jobs: reads the chunks that each needs, runs it on the verification threads, and returns its result.
 
 use super::chunk_cache::ChunkCache;
 use crate::Runtime;
@@ -25,7 +25,8 @@ pub(super) struct Jobs<E: Runtime> {
 
 impl<E: Runtime> Jobs<E> {
     pub fn new(context: E, services: Arc<Services<E>>, report_log: Arc<ReportLog<E>>, meters: usize) -> Self {
-        // A few more than there are cores, so that none idles while its next job is being read.
+        // The channel's capacity is the limit on running jobs. It is a little above the number of cores, so that none
+        // idles while its next job's chunks are being read.
         let (finish, finished) = mpsc::channel(services.cores.count() * 3 / 2 + 1);
         Self { context, services, report_log, cache: ChunkCache::new(meters), out: 0, finish, finished }
     }
@@ -41,7 +42,7 @@ impl<E: Runtime> Jobs<E> {
         self.cache.clear();
     }
 
-    /// Starts as many as there is room for.
+    /// Takes jobs from `next` and starts them, until the limit on running jobs is reached or there are no more.
     pub fn start(&mut self, mut next: impl FnMut() -> Option<Job>) {
         while self.out < self.finish.max_capacity()
             && let Some(job) = next()
@@ -51,7 +52,8 @@ impl<E: Runtime> Jobs<E> {
                 (self.services.clone(), self.report_log.clone(), self.finish.clone());
             let (mut chunks, missing) = self.cache.find(job.chunks());
             self.context.child("job").spawn(async move |context| {
-                // The round takes a report that its job was not given for lost, so a refused read is tried again.
+                // A read that the system refuses is tried again. If the job ran without that chunk, the round would
+                // treat its reports as lost.
                 let mut read = report_log.read(missing.clone()).await;
                 while let Err(error) = read {
                     services.round_alarm.raise(None, &error);
@@ -64,12 +66,12 @@ impl<E: Runtime> Jobs<E> {
         }
     }
 
-    /// Waits for one to finish.
+    /// Waits for a job to finish, and returns its result.
     pub async fn next(&mut self) -> Option<Done> {
         self.finished.recv().await.inspect(|_| self.out -= 1)
     }
 
-    /// One that has finished, if any has.
+    /// The result of a job that has finished, if any has.
     pub fn try_next(&mut self) -> Option<Done> {
         self.finished.try_recv().ok().inspect(|_| self.out -= 1)
     }

@@ -1,5 +1,5 @@
-//! One open interval. A `driver` feeds the state machine its events and starts its `jobs`, and a `writer` carries
-//! out its actions behind the disk and answers its `requests`.
+//! One open interval. The `driver` feeds the state machine its events, and starts its `jobs`. The `writer` carries out
+//! its actions once the writes before them are synced, and sends its answers to the open `requests`.
 
 mod chunk_cache;
 mod driver;
@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, watch};
 #[derive(Clone)]
 pub(super) struct Rounds(pub watch::Receiver<BTreeMap<Interval, Arc<RoundHandle>>>);
 
-/// The ways in to an open round.
+/// The channels and queues by which other parts reach an open round.
 pub(super) struct RoundHandle {
     pub seat: Arc<Seat>,
     pub events: mpsc::Sender<Event>,

@@ -1,14 +1,15 @@
-//! Where a round's answers go.
+//! Routes a round's answers back to the upload, forward or batch of datagrams that asked.
 
 use crate::worker::ingress::AnswerSender;
 use gridsum_aggregator::RequestId;
 use gridsum_protocol::answer::Answer;
 use std::collections::BTreeMap;
 
-/// The requests that have been handed to a round, each with how many answers are still to come.
+/// The requests that have been handed to a round, each with its channel and the number of answers that are still to
+/// come.
 ///
-/// A stalled round answers nobody, and senders that hang up could leave a channel here for each of their reports.
-/// So those are swept out whenever the count has doubled.
+/// A stalled round answers nobody, so the channels of senders that have hung up would pile up here. They are swept out
+/// whenever the number of requests has doubled.
 #[derive(Default)]
 pub(super) struct Requests {
     open: BTreeMap<RequestId, (AnswerSender, usize)>,
@@ -17,6 +18,7 @@ pub(super) struct Requests {
 }
 
 impl Requests {
+    /// Opens a request that is to get one answer for each of its `reports`.
     pub fn expect(&mut self, request: RequestId, answers: AnswerSender, reports: usize) {
         self.open.insert(request, (answers, reports));
         if self.open.len() > 2 * self.swept {
@@ -25,6 +27,7 @@ impl Requests {
         }
     }
 
+    /// Sends a request some of its answers, each with the position of its report in that request.
     pub fn answer(&mut self, request: RequestId, answers: Vec<(u16, Answer)>) {
         let Some((sender, remaining)) = self.open.get_mut(&request) else { return };
         *remaining = remaining.saturating_sub(answers.len());

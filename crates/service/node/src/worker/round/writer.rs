@@ -45,7 +45,10 @@ impl<E: Runtime> ActionWriter<E> {
         Self { seat, services, interval, report_log, engine, requests: Requests::default() }
     }
 
-    /// Takes all the turns that are waiting at once, so that a slow disk makes syncs larger and not later.
+    /// Runs until the driver has gone. `synced` is the number of entries in the write-ahead log.
+    ///
+    /// Each pass takes all the turns that are waiting, and syncs once for them. So a slow disk makes each sync cover
+    /// more, and no queue of syncs builds up.
     pub async fn run(
         mut self,
         (mut wal, mut synced): (WriteAheadLog<E>, u64),
@@ -75,8 +78,9 @@ impl<E: Runtime> ActionWriter<E> {
             }
             if !entries.is_empty() {
                 let _timer = self.services.metrics().sync_seconds.start_timer();
-                // A power cut may keep a write that was never synced. So no record is even written until the
-                // reports are safe, or a pass could outlive its report and leave this lane unsettled for ever.
+                // A power cut may keep a write that was never synced. So no record is even written until the reports
+                // are synced. Otherwise a pass could survive without its report, and leave this lane unsettled for
+                // ever.
                 if has_reports {
                     self.report_log.sync().await?;
                 }
@@ -87,8 +91,9 @@ impl<E: Runtime> ActionWriter<E> {
                 synced += entries.len() as u64;
                 self.services.round_alarm.clear();
             }
-            // A note at every sync would make each ack wait for two. These show an empty disk, and an old one that
-            // lacks the grounds for a vote or the decision.
+            // The participation record is updated only at the first write, before a vote and at the decision, since
+            // updating it every time would make each ack wait for two syncs. That is enough to detect an empty disk,
+            // and an old one that lacks the grounds for a vote or the decision.
             if participation.entries_needed(self.interval) == 0
                 || held_back.iter().any(leads_to_a_vote)
                 || entries.iter().any(|entry| matches!(entry, WalEntry::Record(Record::Decided(_))))
@@ -141,7 +146,8 @@ impl<E: Runtime> ActionWriter<E> {
         Some(self.seat.committee.worker(peer.operator, peer.slice)?.link_key)
     }
 
-    /// The engine never waits for the round, so this cannot wait for ever. It fails once the engine has stopped.
+    /// Sends the engine a command, which is dropped if the engine has stopped. The engine never waits for the round, so
+    /// this cannot deadlock.
     async fn command(&self, command: EngineCommand) {
         let _ = self.engine.send(command).await;
     }
