@@ -120,7 +120,9 @@ impl<E: Runtime> Worker<E> {
             approved: owners.approved,
             outbox: outbox.clone(),
         };
-        identity.seat.into_iter().for_each(|seat| membership_writer.take_seat(0, seat));
+        if let Some(seat) = identity.seat {
+            membership_writer.take_seat(0, seat);
+        }
         let services = Arc::new(Services {
             archive: Archive::open(context.child("archive")).await?,
             context: Arc::new(context.child("shared")),

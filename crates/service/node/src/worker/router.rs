@@ -168,7 +168,9 @@ impl<E: Runtime> Router<E> {
         to: PublicKey,
         reply: impl Future<Output = Option<Envelope>> + Send + 'static,
     ) -> Option<usize> {
-        let kind = BackgroundWork::CatchUp(u64::from_le_bytes(*to.0.first_chunk()?));
+        // The pool tells callers apart by a number, for which the first bytes of the peer's key serve.
+        let caller = u64::from_le_bytes(*to.0.first_chunk()?);
+        let kind = BackgroundWork::CatchUp(caller);
         let reply = self.services.background.run(kind, reply).await??;
         self.services.outbox.send([to], &reply);
         borsh::object_length(&reply).ok()

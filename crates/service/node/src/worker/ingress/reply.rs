@@ -63,12 +63,13 @@ impl<E: Runtime> Reply<E> {
         while !self.is_finished() {
             let deadline = self.began + HOLD;
             let answers = tokio::select! {
-                biased;
-                answers = self.answers.recv() => answers,
-                () = self.context.sleep_until(self.flush_at.unwrap_or(deadline)) => {
-                    (self.context.current() < deadline).then(Vec::new)
-                }
-            };
+                            biased;
+                            answers = self.answers.recv() => answers,
+                            () = self.context.sleep_until(self.flush_at.unwrap_or(deadline)) => {
+                                // Before the deadline it is only time to flush, with no new answers.
+            if self.context.current() < deadline { Some(Vec::new()) } else { None }
+                            }
+                        };
             match answers {
                 Some(answers) => {
                     for (position, answer) in answers {
@@ -94,7 +95,9 @@ impl<E: Runtime> Reply<E> {
     pub(super) fn try_next(&mut self) -> Vec<Frame> {
         let mut has_news = false;
         while let Ok(answers) = self.answers.try_recv() {
-            answers.into_iter().for_each(|(position, answer)| self.note(position, answer));
+            for (position, answer) in answers {
+                self.note(position, answer);
+            }
             has_news = true;
         }
         if has_news || self.flush_at.is_some() { self.flush() } else { Vec::new() }

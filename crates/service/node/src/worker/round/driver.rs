@@ -166,8 +166,9 @@ impl<E: Runtime> Driver<E> {
             self.report_progress();
             // A peer's batch that has been followed need only be on disk before the next action. So such records wait
             // for another action or for the tick, and one sync then serves the batches of all peers.
-            let can_wait =
-                |step: &_| !ticked && matches!(step, WriterStep::Act(Action::Record(Record::Followed(_))));
+            let can_wait = |step: &WriterStep| {
+                !ticked && matches!(step, WriterStep::Act(Action::Record(Record::Followed(_))))
+            };
             if !self.steps.iter().all(can_wait) {
                 // If the writer has gone, its own error is the one to report.
                 let _ = turns.send(std::mem::take(&mut self.steps)).await;

@@ -84,8 +84,11 @@ impl<E: Runtime> Ingress<E> {
             let asker = position.map_or(Asker::new(UNANSWERED, 0), |it| Asker::new(request, it));
             match (item.admit(&admission, relay, asker, on_time), position) {
                 (Ok(arrival), Some(_)) => arrivals.push(arrival),
-                (Ok(arrival), None) => unanswered
-                    .extend((arrival.report.is_some() || arrival.relaying.is_some()).then_some(arrival)),
+                (Ok(arrival), None) => {
+                    if arrival.report.is_some() || arrival.relaying.is_some() {
+                        unanswered.push(arrival);
+                    }
+                }
                 (Err(notice), _) => at_once.extend(position.map(|it| (it, Answer::Notice(notice)))),
             }
         }
