@@ -9,11 +9,12 @@ use tokio::sync::{Mutex, oneshot};
 /// The niceness of every thread whose work no open interval waits for.
 pub(crate) const NICENESS: i32 = 15;
 
-/// Each kind of work has one queue, and the use of one thread, so that no kind can crowd out another.
+/// The number of kinds of [`BackgroundWork`]. Each has its own queue and the use of one thread, so that no kind can
+/// crowd out another.
 const KINDS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
-/// A queue has this many places. Each caller has the use of one, chosen by its number.
+/// The number of places in a queue. A caller's number, modulo this, says which place it uses.
 const PLACES: usize = 64;
-/// Work that has not had its turn by then is given up.
+/// Work that has not started after this long is given up.
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A pool of threads for late meters' questions, peers that catch up, and the utility's amendments.
@@ -25,14 +26,14 @@ struct Threads {
     runtime: Handle,
 }
 
-/// Callers wait for the thread in order of arrival. Since each has only one place, they are served in turn, however
-/// much work one of them brings.
+/// A fair queue for one thread. A caller first locks its own place and then the thread, and both locks are granted in
+/// order of arrival. So each caller has only one piece of work in line for the thread, however much it brings.
 struct Queue {
     places: [Arc<Mutex<()>>; PLACES],
     thread: Arc<Mutex<()>>,
 }
 
-/// What is asked for, with the number of the caller.
+/// The kind of a piece of work. The number identifies the caller, so that callers can take turns.
 #[derive(Clone, Copy)]
 pub(crate) enum BackgroundWork {
     /// An upload's questions about a past interval.
@@ -58,7 +59,7 @@ impl BackgroundPool {
         Self(None)
     }
 
-    /// Returns `None` if the work's turn did not come in time.
+    /// Waits for the caller's turn, and runs the work. Returns `None` if the turn did not come in time.
     pub(crate) async fn run<T: Send + 'static>(
         &self,
         kind: BackgroundWork,
@@ -75,9 +76,9 @@ impl BackgroundPool {
         let turn = async { (place.lock_owned().await, queue.thread.clone().lock_owned().await) };
         let turn = tokio::time::timeout(TIMEOUT, turn).await.ok()?;
         let ((sender, receiver), runtime) = (oneshot::channel(), runtime.clone());
-        // The turn goes with the work, so that a caller who hangs up does not free the thread's place early.
+        // The locks move into the task, so that they are held until the work ends, even if the caller hangs up.
         pool.spawn(move || {
-            // A panic would abort the process, and one is to be expected when the runtime shuts down.
+            // A panic in the pool would abort the process, and one is to be expected when the runtime shuts down.
             let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| runtime.block_on(work)));
             drop(turn);
             let _ = sender.send(outcome.ok());

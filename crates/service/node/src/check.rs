@@ -111,7 +111,7 @@ fn serve_name(config: &Config, card: &Card, address: std::net::SocketAddr) -> an
     Ok(true)
 }
 
-/// Meters get no answer, as if nothing were there.
+/// Answers probes over UDP. Any other datagram is ignored, so that meters see no server there.
 async fn answer_probes(socket: UdpSocket) -> io::Result<()> {
     let mut datagram = [0; DATAGRAM_BYTES_MAX];
     loop {

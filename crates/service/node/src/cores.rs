@@ -1,4 +1,4 @@
-//! The threads that do the arithmetic.
+//! The thread pool that runs rounds' jobs, which is where all cryptography on reports is done.
 
 use std::num::NonZeroUsize;
 use tokio::sync::oneshot;
@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 pub struct Cores(Option<rayon::ThreadPool>);
 
 impl Cores {
-    /// Starts this many threads. They yield to the rest of the machine, so a backlog never keeps a socket from being read.
+    /// Starts this many threads. Their priority is low, so that a backlog never keeps a socket from being read.
     pub fn threads(count: NonZeroUsize) -> Result<Self, rayon::ThreadPoolBuildError> {
         Ok(Self(Some(pool("verify", count, 10)?)))
     }
@@ -40,7 +40,8 @@ pub(crate) fn pool(
     builder.start_handler(move |_| be_nice(niceness)).build()
 }
 
-/// Only Linux gives each thread its own priority. Where this fails, the threads simply compete as equals.
+/// Changes the calling thread's niceness. Only Linux gives each thread its own. Where this fails, the threads simply
+/// compete as equals.
 pub(crate) fn be_nice(_niceness: i32) {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(_niceness);

@@ -13,7 +13,7 @@ const FORMAT: u32 = 2;
 const LABEL: &str = "gridsum data, format ";
 /// The folders that hold pads and reports, which only the node's user may enter.
 const PRIVATE: [&str; 2] = ["pads", "store"];
-/// A process that was just killed takes a moment to let go.
+/// How long to wait for the lock. A process that has just been killed takes a moment to release it.
 const LOCK_WAIT: Duration = Duration::from_secs(3);
 
 /// Creates the folder if need be, and keeps other processes out of it until the result is dropped.
@@ -40,7 +40,7 @@ fn open_to_mirror(folder: &Path) -> io::Result<()> {
     fs::set_permissions(folder, Permissions::from_mode(0o710))
 }
 
-/// What [`claim`] would find, but for the lock. It changes nothing.
+/// Makes the checks of [`claim`] without taking the lock, and without changing anything.
 pub(crate) fn inspect(folder: &Path) -> anyhow::Result<()> {
     let inspect = || {
         let folder = std::path::absolute(folder)?;
@@ -53,7 +53,7 @@ pub(crate) fn inspect(folder: &Path) -> anyhow::Result<()> {
     inspect().with_context(|| format!("cannot use data_dir {}", folder.display()))
 }
 
-/// What is in one of its folders. A folder that is not there is empty, and one that cannot be read is not.
+/// Lists a folder. One that does not exist counts as empty, but one that cannot be read is an error.
 pub(crate) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     match folder.read_dir() {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
@@ -76,7 +76,7 @@ fn lock(folder: &Path) -> anyhow::Result<File> {
     }
 }
 
-/// Whether the label is there. One that names another format is an error.
+/// Whether the file holds this program's format label. A label that names another format is an error.
 fn has_format(path: &Path) -> anyhow::Result<bool> {
     let label = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),

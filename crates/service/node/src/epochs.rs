@@ -1,4 +1,5 @@
-//! Keeps a worker in seats as the roster and the committee change, and clears up behind it.
+//! Supplies a worker with its seats as the roster and the committee change, and erases the keys, pads and slices that
+//! it no longer needs.
 //!
 //! This is the part that needs the operator's own files. It has a thread of its own and works an interval
 //! ahead, so no round waits for it.
@@ -37,7 +38,7 @@ pub(crate) struct Epochs {
     preparer: Preparer,
     /// The coming committees that the operator had approved at the last look.
     approved: Vec<Arc<Committee>>,
-    /// By term.
+    /// Each seat, by the first interval of its term.
     seats: BTreeMap<Interval, PreparedSeat>,
     /// Whether the pads that the worker needs first are all at hand.
     pub pads_ready: Arc<AtomicBool>,
@@ -48,10 +49,11 @@ pub(crate) struct Epochs {
     noted_epoch: u32,
     /// Whether the data folder may hold a pad cache that no seat uses.
     unswept: bool,
-    /// Whether it may hold one of an epoch that is over, which cannot wait.
+    /// Whether it may hold a pad cache of an epoch that is over, which must be erased at once.
     sweep_now: bool,
-    /// Seats that were left while their caches might still be written.
+    /// The threads that were still deriving pads for a seat when it was dropped. They may yet write its cache.
     leaving: Vec<JoinHandle<bool>>,
+    /// The last error that was logged, so that it is not repeated at every step.
     complaint: Option<String>,
 }
 
@@ -108,7 +110,8 @@ impl Epochs {
         ))
     }
 
-    /// Seats the worker now, and then keeps it seated for as long as it lasts. The result is closed if that stops.
+    /// Gives the worker its first seats now, and then starts the thread that supplies the rest. The returned channel
+    /// closes if that thread stops.
     pub fn start(
         mut self,
         worker: &Arc<Worker<Context>>,
@@ -129,10 +132,12 @@ impl Epochs {
     }
 
     fn step(&mut self, worker: &Worker<Context>, membership_writer: &MembershipWriter) {
-        // This is read first, so that an epoch that it shows to be over has no seat left when it is swept.
+        // This is read first. Any epoch that it shows to be over has then lost its seats by the time that its files are
+        // erased below.
         let oldest_live = worker.membership.oldest_live();
-        // Pads pass from a change that waits to one that is adopted, and on to its seat. If an adoption fell between
-        // these readings, none of them would claim the pads, and they would be erased.
+        // A change's pads are kept while it waits, then while it is adopted, and then by its seat. If an adoption came
+        // between these reads, the pads would seem to belong to none of the three, and would be erased. So in that case
+        // this step is skipped.
         let (waiting, history) = (worker.amendments.confirmed(), &worker.membership.configuration().history);
         let needed = worker.membership.terms_needed(worker.now());
         if worker.membership.configuration().history.next_place() != history.next_place() {
@@ -144,7 +149,7 @@ impl Epochs {
             self.approved = approved.into_iter().map(Arc::new).collect();
             membership_writer.approve(self.approved.clone());
         }
-        // New seats take their pads from the old seats and from the preparer, so they come before either lets any go.
+        // New seats copy their pads from the old seats and from the preparer, so they are made before either drops any.
         let mut changes = ComingChange::runs(history, oldest_live, waiting.as_deref());
         changes.extend(self.approved.iter().filter_map(|next| ComingChange::handover(history, next)));
         let mut outcome = self.begin(&changes, &worker.membership, history);
@@ -202,10 +207,11 @@ impl Epochs {
         let from_seats = || self.seats.values().map(|old| pads::carry_over(&old.seat, &seat)).max();
         let carry_over = || from_seats().unwrap_or(0).max(self.preparer.carry_over(&seat));
         let carried = if cache.path(&self.data_dir).exists() { 0 } else { carry_over() };
-        // A round replays its log without pads, so after a restart the two are read side by side.
+        // The worker gets the seat before its pads are loaded. A round replays its log without pads, so after a restart
+        // the two run side by side.
         membership_writer.take_seat(term, seat.clone());
         let is_cached = cache.load(&self.data_dir, &seat);
-        // Until that is done reports are judged all the same, only more slowly.
+        // Until the pads are derived, reports are still verified, only more slowly.
         let derive = || {
             tracing::info!(meters, carried, "deriving the meters' pads");
             self.derivers.start(cache, &seat)
@@ -222,7 +228,7 @@ impl Epochs {
         Ok(())
     }
 
-    /// Begins on the pads of each change that is new. One whose secrets this worker lacks is left for later.
+    /// Starts to derive the pads for each change that is new. One whose secrets this worker lacks is left for later.
     fn begin(
         &mut self,
         changes: &[ComingChange],
@@ -240,10 +246,10 @@ impl Epochs {
         Ok(())
     }
 
-    /// The changes that wait and that this worker is ready for. It needs no pads for a committee that it is not in.
+    /// The waiting changes that this worker is ready for. It needs no pads for a committee that it is not in.
     ///
-    /// Rows wait while a handover's pads are being derived. Each adopted run adds to those, so a thief of the
-    /// utility's key could otherwise keep the handover from ever being ready.
+    /// No run of rows counts as ready while a handover's pads are being derived. Each adopted run adds to those pads,
+    /// so a thief of the utility's key could otherwise keep the handover from ever being ready.
     fn preparations(
         &self,
         changes: &[ComingChange],
@@ -268,7 +274,8 @@ impl Epochs {
         changes.iter().filter(waits).filter_map(preparation).collect()
     }
 
-    /// The caches to keep. That of an application is among them even before a restarted node has judged it again.
+    /// The pad caches to keep. That of the waiting application is among them, even before a restarted node has
+    /// confirmed it again.
     fn caches_in_use(&self, worker: &Worker<Context>, history: &History) -> Vec<PadCache> {
         let (newest, applied) = (history.committee_chain().newest(), worker.amendments.applied());
         let applied = applied.filter(|applied| applied.application.head == history.next_place());
@@ -281,7 +288,8 @@ impl Epochs {
         seated.chain(self.preparer.caches()).chain(waiting).collect()
     }
 
-    /// Erases the pad caches and slices that nothing uses. Within an epoch, each stays until the next one is written.
+    /// Erases the pad caches and slice files that nothing uses. Within an epoch this waits until the new ones are
+    /// written, but those of an epoch that is over go at once.
     fn sweep(&mut self, in_use: &[PadCache], is_seated: bool) -> anyhow::Result<()> {
         self.leaving.retain(|deriving| !deriving.is_finished());
         let is_quiet = is_seated && self.leaving.is_empty() && self.pads_ready.load(Ordering::Relaxed);

@@ -46,7 +46,7 @@ impl FirstRoster {
         self.with_file(|file| slice_roster::scan(file, changes, committee, slice))
     }
 
-    /// Reads all of it into memory, as only the judging of rows must.
+    /// Reads all of it into memory. Only the registrar needs that, to check new rows.
     pub fn read(&self) -> anyhow::Result<Roster> {
         let (path, roster) = (self.path.display(), files::read_roster(&self.path)?);
         ensure!(roster.digest() == self.digest, "{path} is not the roster that the committee file names");

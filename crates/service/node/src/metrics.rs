@@ -1,4 +1,5 @@
-//! What a worker counts as it goes. What can be looked up when asked is in `http::admin`.
+//! The metrics that a worker counts as events happen. Those that are read from its state at each scrape are in
+//! `http::admin`.
 //!
 //! No name, label or value is about a single meter.
 
@@ -169,7 +170,8 @@ impl Metrics {
         }
     }
 
-    /// Adding 0 makes the series exist, without which Prometheus would see no increase at the first proof.
+    /// Counts proofs against an operator. A count of 0 creates the series, without which Prometheus would see no
+    /// increase at the first proof.
     pub fn note_accusations(&self, operator: Operator, count: u64) {
         self.accusations.with_label_values(&[operator.to_string()]).inc_by(count);
     }

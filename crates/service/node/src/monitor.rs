@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 const PROBE_PERIOD: Duration = Duration::from_secs(60);
-/// After a failure, so that a repair shows at once.
+/// The time between probes after one has failed. It is short, so that a repair shows at once.
 const RETRY_PERIOD: Duration = Duration::from_secs(5);
 
 /// Runs for as long as the node serves. Each change is logged; the state itself is in the metrics.

@@ -73,7 +73,8 @@ impl Node {
     pub fn status(&self) -> Status {
         let (dropped, certificate_expires_ms) = (self.callers.dropped(), self.callers.certificate_expiry());
         let mut status = Status { dropped, certificate_expires_ms, ..self.worker.status() };
-        // These come first, as they do not end by themselves and may be the cause of the rest.
+        // An expired certificate and settings that contradict the card are reported ahead of any other trouble. They do
+        // not end by themselves, and may be the cause of the rest.
         let expired = certificate_expires_ms.filter(|expiry| expiry.has_passed(status.now_ms));
         let expired = expired.and_then(|expiry| expiry.warning(status.now_ms));
         let mismatch = self.card().and_then(|card| self.endpoint.matches(&card).err());

@@ -23,7 +23,7 @@ use std::thread::JoinHandle;
 use zeroize::Zeroizing;
 
 const BLOCK_METERS: usize = 4096;
-/// More would only wait for the file.
+/// The most threads that load a cache. More would only wait for the file.
 const LOADERS_MAX: usize = 8;
 
 /// A checksum, and the encoded pads of up to [`BLOCK_METERS`] meters.
@@ -71,7 +71,8 @@ impl PadCache {
     ) -> io::Result<()> {
         fs::create_dir_all(data_dir.join("pads"))?;
         let path = self.path(data_dir);
-        // A damaged cache, or half of one, still holds pads, and its blocks are out of reach once it is replaced.
+        // Any old cache or draft is erased first. Even a damaged one holds pads, and once it has been replaced its
+        // blocks can no longer be overwritten.
         for old in [&path, &path.with_extension("draft")] {
             erase(old).map_err(|error| io::Error::other(format!("{error:#}")))?;
         }
@@ -146,7 +147,8 @@ impl Derivers {
         Ok(Self { pool, data_dir, writing: Arc::default() })
     }
 
-    /// Starts a thread that derives every pad that the seat lacks, and writes the cache. It returns whether it did.
+    /// Starts a thread that derives every pad that the seat lacks, and writes the cache. The thread's result says
+    /// whether the cache was written.
     pub fn start(&self, cache: PadCache, seat: &Arc<Seat>) -> io::Result<JoinHandle<bool>> {
         let (derivers, seat) = (self.clone(), Arc::downgrade(seat));
         std::thread::Builder::new().spawn(move || {
@@ -162,8 +164,8 @@ impl Derivers {
         })
     }
 
-    /// Gives up, and returns `false`, if the seat is left meanwhile. The pool gets a block at a time, so a short job
-    /// never waits behind a whole epoch's.
+    /// Derives the pads, and writes the cache. It gives up, and returns `false`, if the seat is dropped meanwhile. The
+    /// pool is given one block at a time, so that a short job never waits behind a whole epoch's.
     fn rebuild(&self, cache: PadCache, seat: &Weak<Seat>) -> io::Result<bool> {
         let meters = seat.upgrade().map_or(0, |seat| seat.roster.meters().len());
         for start in (0..meters).step_by(BLOCK_METERS) {
@@ -197,7 +199,8 @@ pub(crate) fn carry_over(old: &Seat, new: &Seat) -> usize {
     new.roster.meters().iter().zip(0..).filter_map(carry).count()
 }
 
-/// Erases every other cache in a data folder, and every other draft. One that fails spares no other.
+/// Erases every cache and draft in a data folder but those in use. A failure on one file does not stop the others from
+/// being erased.
 pub(crate) fn erase_except(data_dir: &Path, in_use: &[PadCache]) -> anyhow::Result<()> {
     let paths = crate::data_dir::list(&data_dir.join("pads"))?;
     paths

@@ -44,7 +44,7 @@ impl Participation {
         gridsum_files::folder_of(&key_file).join(format!("worker-{slice}-{deployment}.participation"))
     }
 
-    /// Only a file that is not there means that the worker has never served.
+    /// Reads the record. A missing file means that the worker has never served. Any other failure is an error.
     pub(crate) fn open(file: PathBuf) -> anyhow::Result<Self> {
         let folder = gridsum_files::folder_of(&file);
         rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).with_context(|| {
@@ -67,7 +67,8 @@ impl Participation {
         Ok(Self { file: Some(file), saved: Arc::new(record.into()), writing: Arc::default() })
     }
 
-    /// How many entries an interval's log must have for the worker to go on with it.
+    /// How many entries an interval's log must have for the worker to go on with it. It is `u64::MAX` for an interval
+    /// that the worker has finished, and must never take part in again.
     pub(crate) fn entries_needed(&self, interval: Interval) -> u64 {
         let record = self.saved.lock();
         if interval < record.floor { u64::MAX } else { record.entries.get(&interval).copied().unwrap_or(0) }
@@ -89,7 +90,8 @@ impl Participation {
         self.saved.lock().entries.contains_key(&interval)
     }
 
-    /// Notes that an interval's log has this many entries on disk. Lines for intervals before `oldest_live` go.
+    /// Records that an interval's log has this many entries on disk. The lines for intervals before `oldest_live` are
+    /// removed, and the floor is raised past them.
     pub(crate) async fn note(
         &self,
         interval: Interval,
@@ -135,7 +137,7 @@ impl Participation {
 }
 
 impl RecordContents {
-    /// The hash of the rest comes first.
+    /// The file's contents: a checksum, and then the record.
     fn encode(&self) -> Vec<u8> {
         let bytes = wire::encode_versioned(self);
         [blake3::hash(&bytes).as_bytes(), &bytes[..]].concat()

@@ -1,13 +1,8 @@
 //! Derives the pads that a change will need before its operator signs for it, and keeps them until the change holds.
 //!
-//! A worker that meets a report without its pads derives them then, at ten times the cost of judging it, and in a burst
-//! that loses readings. How long deriving takes depends on the roster and on the machine, so no notice is sure to be
-//! long enough. A change therefore waits for the pads instead.
-//!
-//! | change | the pads that it needs |
-//! |---|---|
-//! | a committee | those of every meter that all adopted changes leave, under that committee's keys |
-//! | a run of rows | those of the meters that it enrols, under the newest committee's keys |
+//! A worker that meets a report without its pads derives them then, at ten times the cost of verifying it, and in a
+//! burst that loses readings. How long deriving takes depends on the roster and on the machine, so no notice is sure to
+//! be long enough. A change therefore waits for the pads instead.
 
 use crate::first_roster::FirstRoster;
 use crate::pads::{self, Derivers, PadCache};
@@ -37,7 +32,7 @@ pub(crate) struct ComingChange {
     pub digest: Hash,
     /// The committee whose keys its pads are made with.
     pub committee: Arc<Committee>,
-    /// Its rows, unless it is that committee itself.
+    /// The run of amendments, for a change of the roster. It is `None` for a handover to `committee`.
     pub run: Option<Vec<Arc<Amendment>>>,
 }
 
@@ -51,20 +46,21 @@ pub(crate) struct Preparer {
     dropped: Vec<(PadCache, Option<JoinHandle<bool>>)>,
 }
 
-/// The pads for one change. They are in a seat that no round uses, from which the real one takes them.
+/// The derivation of one change's pads. They are kept in a seat that no round uses, from which the real seat later
+/// copies them.
 struct PadJob {
     seat: Arc<Seat>,
     cache: PadCache,
     is_committee: bool,
     began: Instant,
-    /// Until when others are waited for, from when the pads were first on disk.
+    /// Until when this worker waits for others to have their pads too. It is set when its own are first on disk.
     patient_until: Option<Instant>,
     state: PadJobState,
 }
 
 enum PadJobState {
     Deriving(JoinHandle<bool>),
-    /// They could not be written then.
+    /// The pads could not be written at this time, and will be tried again.
     Failed(Instant),
     OnDisk,
 }
@@ -129,7 +125,7 @@ impl Preparer {
         let (committee, meters) =
             (Committee::clone(&change.committee), change.meters(history, first, self.slice)?);
         let seat = Arc::new(Seat::with_slice(committee, meters, secrets, self.slice)?);
-        // A committee's cache is the very one that its first seat will look for.
+        // A committee's cache has the name that its first seat will look for. A run's is named by the run.
         let whole = PadCache::of(&seat);
         let cache = change.run.as_ref().map_or(whole, |run| PadCache { roster: run_digest(run), ..whole });
         let state = if cache.load(&self.data_dir, &seat) {
@@ -141,7 +137,8 @@ impl Preparer {
             tracing::info!(epoch, meters, "deriving the pads for a change, which waits for them");
             PadJobState::Deriving(self.derivers.start(cache, &seat)?)
         };
-        // Rows that are adopted first give a handover another digest. They must not start its waiting afresh.
+        // A handover gets a new digest whenever rows are adopted before it. It keeps the times of its earlier job, so
+        // that such rows do not restart its wait.
         let is_earlier = |job: &&PadJob| is_committee && job.is_committee && job.cache.keyset == cache.keyset;
         let earlier = self.jobs.values().find(is_earlier);
         let (began, patient_until) = earlier.map_or((began, None), |job| (job.began, job.patient_until));
@@ -178,7 +175,7 @@ impl Preparer {
 
     /// Erases the caches of the jobs that were given up, so that no number of proposals can fill the disk.
     ///
-    /// One that is in use is remembered until it no longer is, unless another job has taken it over.
+    /// A cache that is still in use stays on the list, to be erased later, unless another job has taken it over.
     pub fn erase_dropped(&mut self, in_use: &[PadCache]) -> anyhow::Result<()> {
         let taken_over = Vec::from_iter(self.caches());
         let ended = self.dropped.extract_if(.., |(cache, thread)| {
@@ -191,10 +188,10 @@ impl Preparer {
     }
 }
 
-/// Stands for the roster in the name of a run's cache.
+/// A digest of all of a run's amendments, which takes the roster's place in the name of that run's cache.
 ///
-/// The last amendment's digest would not do. Once a run's beginning is adopted, its end is a run with the same last
-/// amendment and other meters, which would each be given another's pads.
+/// The last amendment's digest would not do. Once the beginning of a run is adopted, the rest is a run with the same
+/// last amendment and other meters. Each of those would be given another meter's pads.
 pub(crate) fn run_digest(run: &[Arc<Amendment>]) -> Hash {
     wire::digest("gridsum/1 run", &Vec::from_iter(run.iter().map(|amendment| amendment.digest())))
 }
@@ -202,7 +199,8 @@ pub(crate) fn run_digest(run: &[Arc<Amendment>]) -> Hash {
 impl PadJob {
     fn advance(&mut self, disk: &FolderGauge, derivers: &Derivers) -> anyhow::Result<()> {
         let now = Instant::now();
-        // Writing to a disk that is nearly full would take, each time, the room that open intervals need.
+        // A failed write is tried again only if the disk has room. Otherwise each attempt would take the room that open
+        // intervals need.
         let has_room = || room::suffices(disk, &[(Interval::MAX, self.seat.roster.meters().len())]);
         self.state = match std::mem::replace(&mut self.state, PadJobState::Failed(now)) {
             PadJobState::Deriving(thread) if thread.is_finished() => match thread.join() {

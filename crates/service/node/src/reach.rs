@@ -1,4 +1,5 @@
-//! Whether a worker is where its card says. Meters and peers know it by nothing else.
+//! Checks that a worker can be reached at the addresses on its card in the committee file, which are all that meters
+//! and peers know of it.
 //!
 //! Settings that contradict the card make the worker unready. A failed probe does not: a load balancer may route
 //! nothing to it until it is ready, and some networks do not let a machine reach its own public address.
@@ -15,7 +16,7 @@ use tokio::time::timeout;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Where a worker does listen.
+/// The ports and the scheme with which a worker listens, by its own settings.
 pub(crate) struct Endpoint {
     port: u16,
     upload_port: u16,
@@ -29,7 +30,7 @@ pub(crate) struct Endpoint {
 pub(crate) struct Probe {
     /// Its label in the metrics.
     pub path: &'static str,
-    /// Who goes that way, and where.
+    /// Words for the log that say who uses this way, and at which address.
     pub description: String,
     pub outcome: Result<(), String>,
 }

@@ -39,7 +39,7 @@ impl RegisterSource {
             Self::Url(url) => {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                 let register = runtime.block_on(download(url)).and_then(|csv| Register::parse(&csv[..]));
-                // The query may hold a secret, and this goes to the log.
+                // The URL's query is left out of the error, since it may hold a secret and the error is logged.
                 let shown = url.split_once('?').map_or(url.as_str(), |(path, _)| path);
                 register.with_context(|| format!("cannot use the register {shown}"))
             }

@@ -1,6 +1,7 @@
-//! Judges the utility's application by the operator's register and approvals, and tells the worker what to sign for.
+//! Checks the utility's application against the operator's register and approvals, and tells the worker what to sign
+//! for.
 //!
-//! Only a lead worker has one. It has a thread of its own, as judging two million rows takes many seconds.
+//! Only a lead worker does this. It has a thread of its own, as checking two million rows takes many seconds.
 
 use crate::Config;
 use crate::first_roster::FirstRoster;
@@ -28,7 +29,8 @@ pub(crate) struct Registrar {
     approvals: ApprovalFolder,
     first_roster: FirstRoster,
     data_dir: PathBuf,
-    /// The interval in which the register was last read.
+    /// The interval in which the register was last read. The outer `None` means that it has never been read, and the
+    /// inner one that no interval had opened yet.
     read_in: Option<Option<Interval>>,
     /// The register as it then was. It is large, so it is let go once that interval is over.
     register: Option<Register>,
@@ -105,8 +107,9 @@ impl Registrar {
         std::thread::Builder::new().name("registrar".into()).spawn(work).map(|_| stopped)
     }
 
-    /// It is read at the start, so that a mistake shows at once, and then while rows wait or until a failure is mended.
-    /// However often the utility applies, that is at most once an interval.
+    /// Reads the register, if that is due. It is read at the start, so that a mistake shows at once. After that it is
+    /// read only while rows wait or the last read failed, and at most once an interval, however often the utility
+    /// applies.
     fn read_register(&mut self, interval: Option<Interval>, is_needed: bool) {
         let Some(source) = self.source.as_ref().filter(|_| self.read_in != Some(interval)) else { return };
         self.register = None;
@@ -149,7 +152,8 @@ impl Registrar {
         let advice = review.and_then(|review| review.ceiling.advice());
         let error = error.or(Review::write(review, &self.data_dir).err()).map(|error| format!("{error:#}"));
 
-        // An application that another change has overtaken is judged only so that its rows can still be approved.
+        // An application whose place another change has taken is never signed for. It is checked only so that the
+        // operator can still review and approve its rows.
         let current = judged.filter(|(applied, _)| applied.application.head == history.next_place());
         let current = current.map(|(applied, judgement)| (applied.application.digest(), judgement));
         let confirmation = |(application, judgement): &(Hash, Judgement)| {

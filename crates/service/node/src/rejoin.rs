@@ -1,7 +1,8 @@
 //! How an operator makes its worker take part in an interval that it sits out.
 //!
 //! The request is an empty file in the data folder, so only whoever owns the node's files can make one. The worker
-//! removes the file once it has obeyed. It ignores requests from before its start: they were made for another loss.
+//! removes the file once it has obeyed. It ignores requests from before its start, since the disk may have lost more
+//! since they were made.
 
 use crate::worker::Worker;
 use crate::{Runtime, data_dir};

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 /// What an open interval takes for each meter: its report, its pass in every lane, and its place on the list.
 const ROUND_BYTES_PER_METER: u64 = 1_200;
-/// And whatever its size: the files' headers, the votes and the totals.
+/// What it takes besides, whatever the number of meters: the files' headers, the votes and the totals.
 const ROUND_BYTES_FIXED: u64 = 256 << 10;
 
 /// Measures the disk that the data folder is on.
@@ -31,7 +31,8 @@ pub(crate) struct FolderGauge(pub PathBuf);
 pub(crate) fn suffices(gauge: &dyn DiskGauge, rounds: &[(Interval, usize)]) -> bool {
     let Some(available) = gauge.available_bytes() else { return true };
     let whole = |meters: usize| ROUND_BYTES_FIXED + ROUND_BYTES_PER_METER * meters as u64;
-    // One that has outgrown the estimate still has its list and its totals to write.
+    // What an interval still needs. That is at least a tenth of the estimate, since one that has outgrown it still has
+    // its list and its totals to write.
     let rest = |&(interval, meters): &(Interval, usize)| {
         whole(meters).saturating_sub(gauge.used_bytes(interval)).max(whole(meters) / 10)
     };

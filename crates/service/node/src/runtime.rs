@@ -30,7 +30,7 @@ pub trait WallClock {
     fn wall_ms(&self) -> UnixMs;
 }
 
-/// Nothing steps this one.
+/// In the deterministic runtime nothing steps the clock, so it serves as the wall clock too.
 impl WallClock for deterministic::Context {
     fn wall_ms(&self) -> UnixMs {
         gridsum_clock::unix_ms(self.current())

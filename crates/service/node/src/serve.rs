@@ -36,7 +36,8 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
         .with_worker_threads((threads.get() / 2).clamp(2, 8))
         .with_max_blocking_threads(16)
         .with_read_write_timeout(Duration::from_secs(10))
-        // The engine panics when it cannot write. That must cost one round a restart, and not the process.
+        // The engine panics when it cannot write. Catching that means that only its round is restarted, and not the
+        // process.
         .with_catch_panics(true);
 
     runtime::Runner::new(runtime).start(async |context| {
@@ -50,7 +51,8 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
         let parts = Parts { identity, transport, cores, background, tuning, retention: config.retention, participation, disk, hook };
         let (worker, membership_writer, tasks) = Worker::start(context.child("worker"), parts).await?;
         let node = Node::new(worker.clone(), config, epochs.pads_ready.clone(), registrar.findings(), &listeners)?;
-        // What reaches the sockets while the pads are read is on time, though its round may open before it is read.
+        // Datagrams wait in the sockets while the pads are loaded, and a round may open before they are read. This
+        // stamp keeps that round from ending admission without them.
         let unread = worker.ingress.stamp();
         let seated = epochs.start(&worker, membership_writer.clone())?;
         let judging = registrar.start(&worker, membership_writer)?;
@@ -77,7 +79,7 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
             }
         });
         let stop = gridsum_http::stop_signal()?;
-        // Nothing that was promised is only in memory, so stopping owes callers no more than their last answers.
+        // All that has been promised is on disk, so a stop need only wait for the HTTP server to send its last answers.
         tokio::select! {
             served = tokio::spawn(listeners.serve(node, stop)) => served?.context("the HTTP server failed"),
             served = sockets.serve(context.child("udp"), &worker, unread) => served.context("a UDP socket failed"),

@@ -1,7 +1,9 @@
-//! A worker's copy of its own slice of a roster, so that starting costs it the same however many other slices there are.
+//! A worker's copy of its own slice of a roster, so that its time to start does not depend on how many other slices
+//! there are.
 //!
-//! A slice cannot be held against the roster's digest. So the worker writes the copy only after it has hashed the whole
-//! roster, and signs it with its operator's key. A copy that is damaged or planted is then the same as none.
+//! A slice cannot be checked against the roster's digest. So the worker writes the copy only after it has hashed the
+//! whole roster, and signs it with its operator's key. A copy that is damaged or planted fails that signature, and is
+//! ignored.
 
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,7 +19,7 @@ use std::path::{Path, PathBuf};
 const FOLDER: &str = "slices";
 const BUFFER_BYTES: usize = 256 << 10;
 
-/// Names one slice of one roster, by all that it follows from.
+/// Names one slice of one roster, by everything that determines its contents.
 #[derive(Clone, Copy, Debug, BorshSerialize)]
 pub struct SliceFile {
     first_roster: Hash,

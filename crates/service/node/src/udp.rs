@@ -13,18 +13,19 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// One socket takes in reports about as fast as this many cores judge them.
+/// One socket takes in reports about as fast as this many cores verify them.
 const CORES_PER_SOCKET: usize = 4;
 const SOCKETS_MAX: usize = 8;
-/// How long datagrams gather between reads. Waking for each would cost more than all else that is done with it.
-/// It is also how long a socket can delay the end of admission.
+/// How long a reader sleeps between reads, so that datagrams are read in batches. Waking for each would cost more than
+/// all else that is done with it. This is also how long a socket can delay the end of admission.
 const GATHER: Duration = Duration::from_millis(20);
-/// A socket whose buffer is small is read more often: before it could fill at the rate of a gigabit link.
+/// The rate of a gigabit link. A socket whose buffer would fill at that rate in less than [`GATHER`] is read more
+/// often.
 const LINK_BYTES_PER_US: usize = 125;
 /// While datagrams keep coming, those that have been read are handed on this often.
 const FLUSH: Duration = Duration::from_millis(5);
 
-/// Verifying can wait, and reading cannot: what overflows a socket's buffer is lost. So a reader gets a core first.
+/// Readers have a raised priority. Verification can wait, whereas datagrams that overflow a socket's buffer are lost.
 const READER_NICENESS: i32 = -10;
 
 /// Sockets that share one address.
@@ -36,7 +37,7 @@ impl Sockets {
         counts.bind_datagrams(address, cores.get().div_ceil(CORES_PER_SOCKET).min(SOCKETS_MAX)).map(Self)
     }
 
-    /// Serves until a socket fails. `unread` stands for what already waits in them.
+    /// Serves until a socket fails. `unread` is a stamp that covers the datagrams which already wait in the sockets.
     pub async fn serve(
         &self,
         context: Context,
@@ -64,7 +65,8 @@ impl Sockets {
     }
 }
 
-/// The kernel stamps each datagram as it arrives, so the time that it spends in the socket does not make it late.
+/// Reads one socket until it is stopped. The kernel stamps each datagram as it arrives, so the time that it spends in
+/// the socket does not make it late.
 fn read(
     socket: &Socket,
     worker: &Worker<Context>,

@@ -23,8 +23,9 @@ pub(crate) struct Calendars {
     published: Published,
     /// Only an operator's first worker has one, so that there is one record of what the operator has signed.
     signer: Option<Signer>,
-    /// By first interval. Each has this operator's signature, so there is at most one for each period of its file.
-    /// It is locked for as long as a calendar is taken in.
+    /// The calendars that do not have a quorum of signatures yet, by their first interval. Each has this operator's
+    /// signature, so there is at most one for each period of its standing file. The lock is held for all of
+    /// [`Self::take`].
     gathering: Mutex<BTreeMap<Interval, SignedCalendar>>,
 }
 
@@ -86,16 +87,18 @@ impl Calendars {
         Ok(CalendarOutcome { is_published: true, news: Some(signed) })
     }
 
-    /// What to tell peers again in one turn: one calendar that lacks signatures, and one that is published.
+    /// The calendars to send to peers again on the reminder with number `turn`: one that lacks signatures, and one that
+    /// is published.
     ///
-    /// Links lose messages, and a peer may have been away or lost its disk. In turn, it hears of every calendar.
+    /// Links lose messages, and a peer may have been away or lost its disk. The choice rotates, so each peer hears of
+    /// every calendar in the end.
     pub fn reminders(&self, turn: usize) -> impl Iterator<Item = SignedCalendar> + use<> {
         let gathering = in_turn(&self.gathering.lock(), turn);
         gathering.into_iter().chain(self.published.in_turn(turn))
     }
 }
 
-/// One approval for each member that has a true one among these.
+/// Picks from `offered` one approval that verifies for each member that has one.
 fn holding(offered: &[Approval], digest: &Hash, committee: &Committee) -> Vec<Approval> {
     let of_member =
         |key| offered.iter().find(|it| it.key == key && key.verify(digest, &it.signature)).copied();

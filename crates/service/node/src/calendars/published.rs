@@ -11,7 +11,8 @@ use std::io;
 use std::path::PathBuf;
 use tokio::sync::watch;
 
-/// A file for each calendar, named by its first interval. Readers verify them, so a damaged one is only passed over.
+/// The published calendars, with a file for each that is named by its first interval. Readers verify a calendar's
+/// signatures themselves, so a damaged file is merely skipped.
 pub(super) struct Published {
     folder: PathBuf,
     held: Mutex<BTreeMap<Interval, SignedCalendar>>,
@@ -19,7 +20,8 @@ pub(super) struct Published {
 }
 
 impl Published {
-    /// A file that cannot be read is an error. Passed over, it would let a rival take its calendar's place.
+    /// Reads the folder. A file that the system refuses to read is an error, since skipping it would let a rival
+    /// calendar take its place.
     pub fn open(folder: PathBuf) -> io::Result<Self> {
         let mut held = BTreeMap::new();
         for path in crate::data_dir::list(&folder)? {
@@ -42,7 +44,8 @@ impl Published {
         super::in_turn(&self.held.lock(), turn)
     }
 
-    /// Whether it has no copy of this calendar, or one that has lost its quorum, as after a handover.
+    /// Whether this calendar is still needed: there is no copy here, or the copy's signatures are no longer a quorum,
+    /// as after a handover. It fails if a rival calendar is published.
     pub fn lacks(&self, calendar: &Calendar, committee: &Committee) -> Result<bool, Refusal> {
         let held = self.held.lock();
         if let Some(rival) = held.values().find(|other| other.calendar.rivals(calendar)) {

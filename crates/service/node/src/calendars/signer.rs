@@ -11,14 +11,15 @@ use gridsum_protocol::{Interval, wire};
 use std::io;
 use std::path::PathBuf;
 
-/// A calendar cannot be withdrawn. Without this bound, the utility could make one approval hold for decades.
+/// How far ahead a period may start. A calendar cannot be withdrawn, so without this bound the utility could make one
+/// approval hold for decades.
 pub(super) const AHEAD_DAYS_MAX: u64 = 35;
 const DAY_MS: u64 = 86_400_000;
 
-/// Signs what the operator's standing file makes, and one calendar for any interval.
+/// Signs the calendars that the operator's standing file makes, and never two that cover the same interval.
 ///
-/// Two calendars for one interval can give a reading away. So each that it signs is first written to the key folder,
-/// where it outlasts the data folder.
+/// Two calendars for one interval can give a reading away. So each is written to the key folder before it is signed,
+/// where the record outlasts the data folder.
 pub(crate) struct Signer {
     pub key: SigningKey,
     pub keys: KeyFolder,
@@ -47,7 +48,7 @@ impl Signer {
         Ok(Approval::sign(calendar, &self.key))
     }
 
-    /// Nothing is taken from the proposal but the period that it is for.
+    /// Checks that a proposal is exactly the calendar that this operator's own files make for that period.
     fn check(&self, calendar: &Calendar, committee: &Committee, now: Interval) -> Result<(), Refusal> {
         if calendar.first.saturating_sub(now).saturating_mul(calendar.interval_ms) > AHEAD_DAYS_MAX * DAY_MS {
             return Err(Refusal::TooEarly);
@@ -64,7 +65,8 @@ impl Signer {
         if own == *calendar { Ok(()) } else { Err(Refusal::NotAsApproved) }
     }
 
-    /// A record that cannot be read stops all signing, since it may be a rival's.
+    /// The calendars that this operator has signed. A record that cannot be read stops all signing, since it may be
+    /// that of a rival calendar.
     fn signed_before(&self) -> io::Result<Vec<Calendar>> {
         let paths = crate::data_dir::list(&self.keys.signed_calendars())?;
         let records = paths.iter().filter(|path| path.extension().is_some_and(|it| it == "calendar"));

@@ -11,7 +11,7 @@ use commonware_cryptography::sha256::Digest;
 use gridsum_protocol::{ProposalDigest, keys};
 use tokio::sync::{mpsc, oneshot};
 
-/// What an instance asks or reports.
+/// A question or a report from the Simplex instance to the engine's task.
 pub(super) enum Signal {
     Lead(oneshot::Sender<Digest>),
     Examine(Examination),
@@ -20,7 +20,7 @@ pub(super) enum Signal {
     ViewEnded(Box<Certificate<Scheme, Digest>>),
 }
 
-/// A new proposal that awaits an opinion. With none, its leader loses the view when that times out.
+/// A new proposal on which Simplex awaits the round's opinion. If none is given, the view times out.
 pub(super) struct Examination {
     pub leader: keys::PublicKey,
     pub proposal: ProposalDigest,
@@ -72,7 +72,7 @@ impl Automaton for SimplexHooks {
 
 impl CertifiableAutomaton for SimplexHooks {}
 
-/// Rounds pass proposals around themselves.
+/// Simplex's hook for broadcasting a proposal does nothing, since rounds send proposals to each other themselves.
 impl Relay for SimplexHooks {
     type Digest = Digest;
     type PublicKey = PublicKey;
@@ -86,7 +86,8 @@ impl Relay for SimplexHooks {
 impl Reporter for SimplexHooks {
     type Activity = Activity<Scheme, Digest>;
 
-    /// A signal that finds no room is no loss, since the next view brings another.
+    /// Passes on finalizations and the ends of views. One is dropped if the queue is full, which is harmless, since the
+    /// next view brings another.
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         let signal = match activity {
             Activity::Finalization(finalization) => Signal::Finalized(Box::new(finalization)),

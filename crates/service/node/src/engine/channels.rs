@@ -88,8 +88,8 @@ impl commonware_p2p::Receiver for ChannelReceiver {
     }
 }
 
-/// Blocks nobody. A peer that lost its disk may vote twice once, and is needed again in the next interval;
-/// what a liar can cost is already bounded by its budget in the inbox.
+/// Ignores Simplex's requests to block a peer. One that has lost its disk may vote twice in one interval, and is needed
+/// again in the next. What a liar can cost is already bounded by its budget in the inbox.
 #[derive(Clone, Default)]
 pub(super) struct NeverBlock(Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>);
 

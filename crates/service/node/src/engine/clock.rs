@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tokio::sync::oneshot;
 
-/// Where the clock starts. Simplex looks back a few timeouts from the present.
+/// The time at which the clock starts. It is not zero, because Simplex subtracts a few timeouts from the present.
 const ORIGIN: Duration = Duration::from_secs(3_600);
 
 /// A clock that is moved by hand.
@@ -37,7 +37,8 @@ impl ManualClock {
         let Timers { now, sleepers } = &mut *self.0.lock();
         *now += by;
         sleepers.retain(|deadline, sleepers| {
-            // Dropping a sender wakes its sleeper. Simplex abandons a sleep at every message, and those go too.
+            // Dropping a sender wakes its sleeper. Simplex abandons a sleep at every message, so abandoned sleeps are
+            // removed too.
             sleepers.retain(|sleeper| deadline > now && !sleeper.is_closed());
             !sleepers.is_empty()
         });

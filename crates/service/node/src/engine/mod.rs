@@ -45,11 +45,13 @@ use std::time::{Duration, SystemTime};
 use timeouts::{Timeouts, VIEW_TIMEOUT};
 use tokio::sync::{mpsc, oneshot};
 
-/// A dead leader costs this long on ordinary links, and a stalling one a whole view, which is half as long again.
+/// How long a view waits for its leader's proposal on ordinary links, which is what a dead leader costs. A leader that
+/// proposes and then stalls costs a whole [`VIEW_TIMEOUT`].
 pub const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often Simplex's clock is moved.
 const TICK: Duration = Duration::from_millis(25);
-/// A later tick counts for only this much. A process that stood still has not been waiting for its peers.
+/// The most time that one tick counts for. A process that was paused has not been waiting for its peers, so the pause
+/// must not time a view out.
 const TICK_MAX: Duration = Duration::from_millis(250);
 const PING_PERIOD: Duration = Duration::from_millis(200);
 /// How many certificates are kept for peers that return. Simplex fetches any older ones that they need.
@@ -142,7 +144,8 @@ impl<E: Runtime> ConsensusEngine<E> {
         mut commands: mpsc::Receiver<EngineCommand>,
         round: mpsc::Sender<Event>,
     ) -> Result<(), Stopped> {
-        // The round may be waiting for its writer, and the writer for this task, so this task never waits.
+        // The round may be waiting for its writer, and the writer for this task. To avoid a deadlock this task never
+        // waits for the round, and keeps events here until the round's queue has room.
         let mut unsent = VecDeque::new();
         let mut tick = Box::pin(self.context.sleep(Duration::ZERO));
         loop {
@@ -173,7 +176,8 @@ impl<E: Runtime> ConsensusEngine<E> {
         Ok(())
     }
 
-    /// Moves Simplex's clock on, at the pace at which its fixed timeout for a view takes as long as a view should.
+    /// Advances Simplex's clock, and pings the peers when that is due. The clock runs slow by just enough that
+    /// Simplex's fixed timeout for a view lasts as long as [`Timeouts`] says that it should.
     fn tick(&mut self) {
         let now = self.context.current();
         let passed = self.last_tick.replace(now).and_then(|last| now.duration_since(last).ok());
@@ -246,20 +250,23 @@ impl<E: Runtime> ConsensusEngine<E> {
         }
     }
 
-    /// Simplex answers a refusal by voting to end the view at once.
+    /// Refuses the proposal under examination if its leader is a proven cheat. Simplex then votes to end the view at
+    /// once.
     fn reject_if_leader_is_refused(&mut self) {
         if let Some(asked) = self.examining.take_if(|asked| self.refused_leaders.contains(&asked.leader)) {
             let _ = asked.reply.send(false);
         }
     }
 
+    /// Verifies a peer's certificate of the decision, and returns the event that tells the round.
     fn check(&mut self, certificate: Bytes) -> Option<Event> {
         let finalization =
             Finalization::<Scheme, Digest>::decode_cfg(certificate, &self.participants.len()).ok()?;
         finalization.verify(&mut self.context, &self.scheme, &Sequential).then(|| decided(&finalization))
     }
 
-    /// Only a running engine answers a ping, so an echo shows that its sender is there to vote.
+    /// Answers a peer's ping, or takes its echo. Only a running engine answers, so an echo shows that its sender is
+    /// there to vote.
     fn measure(&mut self, from: PublicKey, channel: EngineChannel, bytes: Bytes) {
         match wire::decode::<u64>(&bytes) {
             Err(_) => self.outbox.metrics.note_drop(DropReason::Undecodable),
@@ -269,8 +276,9 @@ impl<E: Runtime> ConsensusEngine<E> {
         }
     }
 
-    /// A peer that has missed pings is sent the certificates of that time, newest first, since it cannot vote without them.
-    /// Simplex would tell it the view only after a timeout, and it might then ask the liars for the rest.
+    /// Records a peer's echo. If that peer has missed pings, it is sent the certificates of the views that ended
+    /// meanwhile, newest first, since it cannot vote without them. Simplex would tell it the view only after a timeout,
+    /// and it might then ask the liars for the rest.
     fn take_echo(&mut self, from: PublicKey, sent: Duration) {
         let before = self.timeouts.answered(&from);
         self.timeouts.note_echo(self.uptime, &from, sent);
@@ -303,7 +311,7 @@ impl<E: Runtime> ConsensusEngine<E> {
         let (application, signals) = SimplexHooks::new();
         let config = simplex::Config {
             scheme: self.scheme.clone(),
-            // The epoch shifts the order, so each interval has another first leader.
+            // The epoch shifts the rotation of leaders, so each interval has another first leader.
             epoch: Epoch::new(self.scope.interval),
             elector: RoundRobin::<Sha256>::default(),
             floor: Floor::Genesis(Digest(namespace(&self.scope).0)),

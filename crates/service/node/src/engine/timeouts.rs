@@ -12,15 +12,16 @@ use std::time::Duration;
 
 /// The shortest that a view is given. It allows for two syncs and three hops on ordinary links.
 pub(super) const VIEW_TIMEOUT: Duration = Duration::from_millis(750);
-/// A view takes three hops: into the view, the proposal, and the votes. Two round trips leave a fourth for the disks.
+/// The timeout is at least this many measured round trips. A view takes three one-way hops: entering the view, the
+/// proposal, and the votes. Two round trips leave a fourth hop's time for the disks.
 const ROUND_TRIPS_PER_VIEW: u32 = 2;
-/// What a view is given once the shortest have failed. That is enough for a needed peer a second away, whom liars can
-/// keep out of the measurement by answering sooner. And three such views still take under ten seconds.
+/// The timeout once several of the shortest views have failed. It is enough for a needed peer a second away, whom liars
+/// can keep out of the measurement by answering sooner. Three such views still take under ten seconds.
 const SLOW_VIEW_TIMEOUT: Duration = Duration::from_millis(2_500);
-/// Beyond that, a view is given one part in this many of the time waited, so that any network decides in the end.
+/// Later still, the timeout is the time waited divided by this, so that any network decides in the end.
 const WAIT_PARTS: u32 = 16;
-/// But it is given no more than one part in this many of the time since a peer returned, as the wait may have been for
-/// that peer. The wait itself is not forgotten, because a liar can pretend to return.
+/// That figure is capped at the time since any peer returned, divided by this, as the wait may have been for that peer.
+/// The wait itself is not forgotten, because a liar can pretend to return.
 const RETURN_PARTS: u32 = 4;
 /// The most that a view is given.
 const VIEW_TIMEOUT_MAX: Duration = Duration::from_secs(48);
@@ -41,8 +42,9 @@ struct PeerLag {
     /// When the newest ping that it has answered was sent. The time since then is its lag: a round trip if it is well,
     /// and growing if it is away.
     answered: Duration,
-    /// Its longest lag since it was last prompt.
+    /// Its longest lag since it last answered promptly.
     absence: Duration,
+    /// How long an absence must have been for the peer's next return to count.
     absence_needed: Duration,
     /// When it last caught up, or zero if it has not been behind.
     returned: Duration,
@@ -77,19 +79,22 @@ impl Timeouts {
         }
     }
 
-    /// Goes by the slowest of the `2f` promptest peers. There are that many honest ones, so liars cannot raise it.
+    /// The timeout that the measured lags call for. It goes by the slowest of the `2f` promptest peers. There are that
+    /// many honest ones, so liars cannot raise it.
     fn for_links(&self, now: Duration) -> Duration {
         let mut lags: Vec<_> = self.peers.values().map(|peer| now - peer.answered).collect();
         lags.sort_unstable();
         lags.into_iter().take(2 * self.faults).next_back().unwrap_or_default() * ROUND_TRIPS_PER_VIEW
     }
 
-    /// Liars can answer pings and withhold votes, so the measurement may be too low. Only time shows that it is.
+    /// The timeout that the time waited calls for. Liars can answer pings and withhold votes, which makes the measured
+    /// lags too low, and only the lack of a decision shows that.
     fn for_wait(&self, now: Duration) -> Duration {
         let mut since_returns: Vec<_> = self.peers.values().map(|peer| now - peer.returned).collect();
         since_returns.sort_unstable();
         let since_return = |rank: usize| since_returns.get(rank).copied().unwrap_or(now);
-        // The view under way, one for each liar, one for a peer that has just come back, and one that decides.
+        // How many views get the shortest timeout: the one under way, one for each liar, one for a peer that has just
+        // come back, and one that decides.
         let short_views = self.faults as u32 + 3;
         // The wait starts afresh when `f + 1` peers have returned, as they do when this operator was the one cut off.
         // Liars cannot stage that.

@@ -29,7 +29,7 @@ impl Envelope {
     }
 }
 
-/// A forwarded group costs a signature, and each of its members a few hashes.
+/// The same for a message about relaying. A forwarded group costs a signature, and each of its members a few hashes.
 fn relay_cost_us(message: &RelayMessage) -> u64 {
     let cost = match message {
         RelayMessage::Forward(forward) => {

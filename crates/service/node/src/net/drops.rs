@@ -1,7 +1,8 @@
 //! Why a peer's message is dropped before it reaches a round. A round has reasons of its own
 //! ([`gridsum_aggregator::Misbehaviour`]), and both are counted in one metric.
 
-/// Honest peers cause the first four too, as links delay messages and workers open rounds at different times.
+/// Why a message was dropped. The first four reasons are no sign of a liar, since links delay messages and workers open
+/// rounds at different times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum DropReason {
     /// The queue for this peer is full.

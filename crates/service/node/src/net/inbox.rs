@@ -18,14 +18,15 @@ const OPEN_BYTES_MAX: usize = 32 << 20;
 const RELAY_BYTES_MAX: usize = 16 << 20;
 const OTHER_BYTES_MAX: usize = 8 << 20;
 const QUEUE_MESSAGES_MAX: usize = 4096;
-/// A peer may keep a thread busy for one part in this many of the time...
+/// A peer's messages on one topic may keep a thread busy for one part in this many of the time.
 const BUDGET_SHARE: u32 = 6;
-/// ...or in this many as a relay, whose work is shared among several threads...
+/// The same for its messages about relaying, whose work is shared among several threads.
 const RELAY_BUDGET_SHARE: u32 = 2;
-/// ...averaged over this long.
+/// The time over which those shares are averaged, which sets how long a burst may be.
 const BUDGET_WINDOW: Duration = Duration::from_secs(3);
-/// How fast a peer is sent what it missed, and how fast from an interval's close to its totals, which need the link.
+/// How fast a peer is sent what it missed.
 const CATCH_UP_BYTES_PER_S: u32 = 32 << 20;
+/// The same between an interval's close and its totals, when the open round needs the link.
 const CATCH_UP_BUSY_BYTES_PER_S: u32 = 2 << 20;
 
 /// Hands what arrives from authenticated peers to a worker.
@@ -44,7 +45,8 @@ enum Topic {
 }
 
 impl Topic {
-    /// Goes by the kind of [`Envelope`] that the bytes claim to be, without decoding them.
+    /// Tells the topic from the [`Envelope`]'s variant tag, without decoding the rest: 0 is `Round`, 1 is `Engine`, and
+    /// 4 is `Relay`.
     fn of(bytes: &[u8]) -> Self {
         match bytes {
             [_version, 0 | 1, ..] => Self::OpenIntervals,
@@ -108,6 +110,7 @@ impl PeerQueue {
     }
 }
 
+/// Routes the messages of one peer's queue in order, no faster than that peer's budget allows.
 async fn drain<E: Runtime>(
     context: E,
     router: Arc<Router<E>>,
@@ -136,7 +139,8 @@ async fn drain<E: Runtime>(
     }
 }
 
-/// How far ahead of its allowance a peer is.
+/// A leaky bucket that limits the time spent on one of a peer's queues. Each message adds its cost times `share` to the
+/// debt, and real time pays the debt off.
 struct Budget {
     share: u32,
     debt: Duration,
@@ -144,13 +148,14 @@ struct Budget {
 }
 
 impl Budget {
-    /// Returns how long the message must wait.
+    /// Charges a message's cost, and returns how long it must wait, if the debt is over [`BUDGET_WINDOW`].
     fn spend(&mut self, now: SystemTime, cost_us: u64) -> Option<Duration> {
         let passed = now.duration_since(std::mem::replace(&mut self.last, now)).unwrap_or_default();
         self.debt = self.debt.saturating_sub(passed) + Duration::from_micros(cost_us) * self.share;
         self.debt.checked_sub(BUDGET_WINDOW)
     }
 
+    /// Charges the time that a reply of this length takes at the rate for catching up.
     fn note_reply(&mut self, bytes: usize, is_busy: bool) {
         let bytes_per_s = if is_busy { CATCH_UP_BUSY_BYTES_PER_S } else { CATCH_UP_BYTES_PER_S };
         self.debt += Duration::from_secs(bytes as u64) / bytes_per_s;

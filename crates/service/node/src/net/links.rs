@@ -29,14 +29,16 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Handshakes carry the time, and any is accepted: a node that starts with a wrong clock needs its links to learn so.
-/// A replayed handshake still fails, since its sender lacks the ephemeral key, and costs only what the rates allow.
+/// How far a handshake's timestamp may be from this worker's clock. There is no limit, since a node that starts with a
+/// wrong clock needs its links in order to find that out. A replayed handshake still fails, as its sender lacks the
+/// ephemeral key, and the rate limits bound its cost.
 const CLOCK_SKEW_MAX: Duration = Duration::from_millis(u64::MAX);
 /// A handshake takes two round trips.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(6);
-/// How long only the lower key dials: time for the other's last dial to fail, and for a whole handshake after that.
+/// The phase in which only the worker with the lower key dials. It is long enough for the other's last dial to fail,
+/// and for a whole handshake after that.
 const ONE_DIALS: Duration = DIAL_TIMEOUT.saturating_mul(2);
-/// How long both do: time to get round to every peer.
+/// The phase in which both dial. It is long enough to dial every peer once.
 const BOTH_DIAL: Duration = Duration::from_secs(2);
 
 /// A worker's connections to its peers.
@@ -59,9 +61,10 @@ pub struct Links<E> {
 }
 
 impl Links<Context> {
-    /// Listens on a real socket, whose screen comes to know the peers' addresses.
+    /// Listens on a real socket. The listener is told the peers' addresses, so that it lets them through ahead of
+    /// strangers.
     pub(crate) fn open(context: Context, key: &SigningKey, listen: SocketAddr) -> anyhow::Result<Self> {
-        // The network only panics, and later, if its port is taken.
+        // The port is tried here first, because the library would only panic, and later, if it were taken.
         drop(
             std::net::TcpListener::bind(listen)
                 .with_context(|| format!("cannot listen for peers on {listen}; change peer_listen"))?,
@@ -71,7 +74,7 @@ impl Links<Context> {
 }
 
 impl<E: Runtime + Network + Resolver> Links<E> {
-    /// Listens, for nobody so far.
+    /// Starts the network with no peers. It accepts no link until [`Self::admit`] names some.
     pub fn new(context: E, key: &SigningKey, listen: SocketAddr) -> Self {
         let signer = private_key(key);
         let me = signer.public_key();
@@ -140,7 +143,8 @@ impl<E: Runtime + Network + Resolver> Links<E> {
     pub async fn receive(&mut self) -> Option<(PublicKey, Bytes)> {
         loop {
             tokio::select! {
-                // In this order, a simulated run replays exactly and no flood of messages holds up the turns.
+                // The fixed order makes a simulated run replay exactly, and keeps a flood of messages from delaying the
+                // next phase of dialling.
                 biased;
                 _ = &mut self.network => return None,
                 () = &mut self.next_turn => self.take_turn(),
@@ -158,7 +162,7 @@ impl<E: Runtime + Network + Resolver> Links<E> {
         self.tell_directory();
     }
 
-    /// Links that are up stay up, whoever dialled.
+    /// Tells the library which peers to dial, and which only to accept. Links that are up stay up, whoever dialled.
     fn tell_directory(&mut self) {
         let (dialled, awaited): (Vec<_>, _) =
             self.peers.iter().cloned().partition(|(key, _)| self.dialling_all || self.me < *key);

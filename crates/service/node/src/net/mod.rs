@@ -125,7 +125,7 @@ pub enum EngineChannel {
 /// How a worker that was away gets what was published without it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ArchiveMessage {
-    /// Whose totals the sender has.
+    /// A heartbeat, which says which intervals' totals the sender has.
     Holdings {
         /// Every interval before this one.
         below: Interval,
@@ -224,12 +224,15 @@ impl Outbox {
         self.send_as(to, envelope, envelope);
     }
 
-    /// The fault hook is shown the whole batch, since it could do nothing with the short form.
+    /// Sends a new batch of this operator's lane in its compact form. The fault hook is shown the whole batch, since it
+    /// could do nothing with the compact one.
     pub fn announce(&self, to: impl IntoIterator<Item = PublicKey>, interval: Interval, batch: Batch) {
         let short = Envelope::Round(interval, Message::announcing(&batch));
         self.send_as(to, &Envelope::Round(interval, Message::Batches(vec![batch])), &short);
     }
 
+    /// Sends `envelope` to those peers for which the fault hook allows `meaning`. A reply to one peer goes through the
+    /// [`ReplyPacer`].
     fn send_as(&self, to: impl IntoIterator<Item = PublicKey>, meaning: &Envelope, envelope: &Envelope) {
         let mut to: Vec<_> = to.into_iter().collect();
         let is_reply = to.len() == 1 && envelope.is_reply();

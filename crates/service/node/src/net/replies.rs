@@ -18,13 +18,14 @@ use tokio::sync::Notify;
 
 /// By docs/scaling.md, a worker's link carries this much for each of its meters in one window.
 const LINK_BYTES_PER_METER: usize = 1_500;
-/// A peer's share however few the meters are.
+/// The smallest share that a peer has, however few the meters are.
 const SHARE_BYTES_PER_S_MIN: usize = 1 << 20;
 /// Urgent replies are short, and have a share of their own so that they never wait behind long ones.
 const URGENT_BYTES_PER_S: usize = 128 << 10;
 /// What a message takes on the link besides itself.
 const OVERHEAD_BYTES: usize = 100;
-/// More than an honest peer ever has on order. Further replies are dropped, as a full link would drop them.
+/// How many bytes of replies may wait for one peer. An honest one never asks for so much at once. Further replies are
+/// dropped, as a full link would drop them.
 const WAITING_BYTES_MAX: usize = 16 << 20;
 const TICKS_PER_S: usize = 50;
 /// A peer that has been quiet may have this many ticks' share at once.
@@ -40,13 +41,13 @@ pub(crate) struct ReplyPacer {
 
 struct PacerState {
     share_bytes_per_s: usize,
-    /// By peer and urgency. One that has paid for all that it was sent has none.
+    /// By peer and urgency. An account is removed once its debt is paid off.
     accounts: BTreeMap<(PublicKey, bool), Account>,
 }
 
 #[derive(Default)]
 struct Account {
-    /// What has been sent, less the peer's share of the time since.
+    /// The bytes that have been sent, less what the peer's share has paid off since.
     debt_bytes: usize,
     waiting: VecDeque<Bytes>,
     waiting_bytes: usize,
@@ -83,7 +84,8 @@ impl ReplyPacer {
         true
     }
 
-    /// Lets time pay off the accounts. It counts ticks, so a step of the clock does nothing to it.
+    /// Pays off each account's debt at every tick, and sends the replies that then fit. It counts ticks and never reads
+    /// a clock, so a step of the clock cannot affect it.
     pub async fn run(self: Arc<Self>, context: impl Runtime) {
         loop {
             self.has_accounts.notified().await;
@@ -121,9 +123,11 @@ fn tick_bytes(share_bytes_per_s: usize, urgent: bool) -> usize {
 }
 
 impl Envelope {
-    /// Whether this, sent to one peer alone, counts against that peer's share. All does but this worker's own requests,
-    /// which have a window of their own, and its tally. Nor does relaying: forwards have a window too, and the answers to one
-    /// are bounded by the time that its sender may take. So a new kind of message is paced unless it is listed here.
+    /// Whether this message, when it is sent to one peer alone, counts against that peer's share.
+    ///
+    /// The exceptions are listed, so that a new kind of message is paced by default. This worker's own requests and
+    /// forwards have congestion windows of their own. The answers to a forward are bounded by its sender's budget in
+    /// the inbox. A tally goes only to this operator's own lead.
     pub(super) fn is_reply(&self) -> bool {
         use Message::{Backfill, Fetch, Pull, Tally, WantIds};
         !matches!(

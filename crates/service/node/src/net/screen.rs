@@ -1,9 +1,10 @@
 //! Keeps strangers from using up the handshakes that peers need in order to link.
 //!
-//! The library for links has so many places for handshakes, first come, first served. It can admit listed addresses
-//! only, but then a peer that has a name, or dials from behind a NAT, could not connect at all. So it is given a
-//! runtime whose listener lets through a few calls a second for each peer, from the addresses at which that peer is
-//! dialled, and a trickle of the others. A liar can give its name any addresses, and still has only its own few.
+//! The library for links allows a fixed number of handshakes at once, first come, first served. It could be told to
+//! accept only listed addresses, but then a peer that is known by a DNS name, or dials from behind a NAT, could not
+//! connect at all. So it is given a listener that limits the rate of new connections. Each peer has a limit of its own,
+//! for the addresses at which it is dialled, and all other addresses share one. A liar can make its name resolve to any
+//! addresses, and still has only its own limit.
 
 use crate::runtime::Unscreened;
 use commonware_runtime::{Error, Listener};
@@ -15,14 +16,14 @@ use std::time::{Duration, Instant};
 
 /// How many handshakes may be under way. Each is an open file, for 5 s at most.
 pub(crate) const HANDSHAKES_MAX: u32 = 2048;
-/// So unfamiliar addresses hold a quarter of those places at most.
+/// The limit that unknown addresses share. It keeps them to a quarter of [`HANDSHAKES_MAX`].
 const STRANGER_CALLS_PER_S: u32 = HANDSHAKES_MAX / 4 / 6;
-/// So three liars hold little more than a third.
+/// The limit for each peer's addresses. It keeps three liars to little more than a third of [`HANDSHAKES_MAX`].
 const PEER_CALLS_PER_S: u32 = 40;
 /// How many of a name's addresses are remembered.
 const ADDRESSES_PER_PEER_MAX: usize = 16;
 
-/// The addresses of peers, by what their committee file says: a name, or the address itself.
+/// The IP addresses of each peer, by the host in its committee file, which is a name or an address.
 #[derive(Clone, Default)]
 pub(crate) struct KnownAddresses(Arc<Mutex<BTreeMap<String, KnownPeer>>>);
 
@@ -36,6 +37,7 @@ struct KnownPeer {
 #[derive(Default)]
 struct CallCounter(Option<(Instant, u32)>);
 
+/// A listener that drops new connections beyond those limits.
 pub(crate) struct Screen {
     inner: Unscreened,
     known_addresses: KnownAddresses,
@@ -43,7 +45,7 @@ pub(crate) struct Screen {
 }
 
 impl KnownAddresses {
-    /// Replaces what was known of this peer, and of no other.
+    /// Replaces the addresses that are known for one peer.
     pub fn set(&self, peer: &str, addresses: &[IpAddr]) {
         let addresses = addresses.iter().take(ADDRESSES_PER_PEER_MAX).map(IpAddr::to_canonical).collect();
         self.0.lock().entry(peer.into()).or_default().addresses = addresses;

@@ -12,14 +12,15 @@ use gridsum_protocol::{Hash, Interval, wire};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// Everything that was adopted is kept for good, since the roster is made from it.
+/// The files of waiting and adopted changes. Every adoption is kept for good, since the roster is derived from them.
 pub(crate) struct AmendmentStore<E> {
     adoptions: IntervalStore<E>,
-    /// In order of arrival.
+    /// One file for each [`PendingRecord`], numbered in order of arrival and not by interval.
     waiting: IntervalStore<E>,
     /// By [`PendingRecord::name`].
     files: BTreeMap<Hash, u64>,
-    /// One file, which spares a start from reading all totals since the last adoption.
+    /// One file that says how far the totals have been read, so that a start need not read all those since the last
+    /// adoption.
     bookmark: IntervalStore<E>,
 }
 
@@ -34,7 +35,8 @@ impl<E: Runtime> AmendmentStore<E> {
         })
     }
 
-    /// Extends a history as far as the disk is sound. Returns the interval before which it is complete.
+    /// Adds the stored adoptions to a history, up to the first that is damaged. Returns the interval before which the
+    /// history is then known to be complete.
     pub async fn replay(&self, history: &mut History) -> Result<Interval, StoreError> {
         for interval in self.adoptions.index(Clone::clone) {
             let adoption = self.adoptions.get::<Adoption>(interval).await?;
@@ -87,7 +89,8 @@ impl<E: Runtime> AmendmentStore<E> {
     }
 }
 
-/// One thing that waits. Each has a file of its own, so that no write can tear what a signature or a vote rests on.
+/// An amendment, application or certificate that waits. Each has a file of its own, so that a torn write cannot damage
+/// another, on which a signature or a vote may rest.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum PendingRecord {
     Amendment(Arc<Amendment>),

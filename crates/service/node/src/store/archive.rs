@@ -21,7 +21,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::watch;
 
 const PROBE_FOLDER: &str = "probe";
-/// More than the odd block that a full disk still has.
+/// The size of the test write in [`Archive::takes_writes`]. It is more than the few blocks that a full disk may still
+/// have free.
 const PROBE_BYTES: usize = 256 << 10;
 const TOTALS_CACHED: usize = 32;
 /// Enough for every operator and a sample of meters.
@@ -78,7 +79,8 @@ impl<E: Runtime> Archive<E> {
             evidence_changes: Mutex::default(),
             context,
         };
-        // A crash may have torn these files. Taken for whole, they would get the log that can redo them removed.
+        // A crash may have torn these files, so they are read now. If a torn one were taken to be whole, the
+        // write-ahead log from which it can be made again would be removed.
         for interval in archive.unfinished().await? {
             archive.read_totals(interval).await?;
             archive.lists.check(interval).await?;

@@ -7,7 +7,7 @@ use gridsum_protocol::wire::DecodeError;
 use gridsum_public::Damage;
 use std::collections::BTreeSet;
 
-/// Why a file gave no answer.
+/// Why a file could not be read.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum ReadError {
     #[error(transparent)]
@@ -58,7 +58,7 @@ pub(super) async fn remove(
     }
 }
 
-/// The refusal to write over a sound file of an unknown version.
+/// The error for a file that is sound but of an unknown version, and so must not be written over.
 pub(super) fn foreign(folder: &str, interval: Interval, version: u8) -> StoreError {
     StoreError::Foreign(format!("{folder}/{interval:016x}"), DecodeError::Version(version))
 }

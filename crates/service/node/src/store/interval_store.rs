@@ -11,7 +11,8 @@ use gridsum_protocol::{Interval, wire};
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::sync::Mutex;
 
-/// Each file starts with the hash of the rest, so one that is torn or damaged reads as absent.
+/// A checksummed file for each interval. Each starts with the hash of the rest, so one that is torn or damaged reads as
+/// absent.
 pub(crate) struct IntervalStore<E> {
     /// Locked while a file is open, since the runtime allows one handle to each.
     storage: Mutex<E>,
@@ -22,7 +23,8 @@ pub(crate) struct IntervalStore<E> {
 }
 
 impl<E: Runtime> IntervalStore<E> {
-    /// Checks the newest file, which is the one that a crash would tear, and that a newer program would write.
+    /// Opens the folder, and checks its newest file. That is the one which a crash would have torn, or which a newer
+    /// program would have written.
     pub async fn open(storage: E, name: &'static str) -> Result<Self, StoreError> {
         let intervals = files::scan(&storage, name).await?;
         let newest = intervals.last().copied();
@@ -66,7 +68,8 @@ impl<E: Runtime> IntervalStore<E> {
         Ok(())
     }
 
-    /// A file that turns out to be damaged leaves the index, so that it is fetched again. One that cannot be read stays.
+    /// Reads an interval's file. If it is damaged, it leaves the index, so that it is fetched again. If the system
+    /// refuses the read, that is an error, and it stays.
     pub async fn get<T: BorshDeserialize>(&self, interval: Interval) -> Result<Option<T>, StoreError> {
         self.read(interval, wire::decode).await
     }

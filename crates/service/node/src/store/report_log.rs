@@ -1,4 +1,7 @@
-//! An interval's reports: written once, and read by many jobs at a time.
+//! The report log: an append-only file of one interval's reports, which many jobs read at a time.
+//!
+//! Reports are written and read in *chunks* of up to 32. The file has no index. The write-ahead log records where each
+//! chunk is.
 
 use super::{RoundFolder, SECTION, StoreError, is_damage};
 use crate::Runtime;
@@ -13,10 +16,13 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use tokio::sync::RwLock;
 
+/// How many chunks one call of [`ReportLog::read`] reads concurrently.
 const READS_AT_ONCE: usize = 24;
 
 pub(crate) struct ReportLog<E: Runtime> {
-    /// `None` once a write has failed.
+    /// The file, as Commonware's journal of checksummed values that are read by offset. Its methods for writing consume
+    /// it, and return it only if they succeed. So each write takes it out of this slot and puts it back, and a failed
+    /// write leaves `None`.
     glob: RwLock<Option<Glob<E, Bytes>>>,
     chunks: Mutex<BTreeMap<ChunkId, ChunkPlace>>,
 }
@@ -40,6 +46,7 @@ impl<E: Runtime> ReportLog<E> {
         let config = Config {
             partition: RoundFolder::Reports.name(interval),
             compression: None,
+            // The lengths that a chunk may have when it is read back.
             codec_config: (..=1 << 20).into(),
             write_buffer: NZUsize!(1 << 20),
         };
@@ -85,7 +92,7 @@ impl<E: Runtime> ReportLog<E> {
         Ok(Extent { offset, size })
     }
 
-    /// Readers wait only for the buffer to be handed over, and not for the disk.
+    /// Syncs what has been appended. The lock is released before the disk is waited for, so readers are not held up.
     pub async fn sync(&self) -> Result<(), StoreError> {
         let mut slot = self.glob.write().await;
         let (glob, synced) = slot.take().ok_or_else(broken)?.start_sync(SECTION).await?;
@@ -94,7 +101,7 @@ impl<E: Runtime> ReportLog<E> {
         Ok(synced.await?)
     }
 
-    /// `None` if the chunk is damaged.
+    /// Reads the chunk at an extent. Returns `None` if it is damaged.
     pub async fn read_extent(&self, Extent { offset, size }: Extent) -> Result<Option<Chunk>, StoreError> {
         match self.glob.read().await.as_ref().ok_or_else(broken)?.get(SECTION, offset, size).await {
             Ok(bytes) => Ok(Some(Chunk(bytes))),

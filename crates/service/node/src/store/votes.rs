@@ -1,4 +1,4 @@
-//! The engine's own journal of its votes, as far as a node has to look after it.
+//! Checks the journal in which Simplex records its own votes, before Simplex opens it.
 
 use super::{RoundFolder, StoreError, is_damage};
 use crate::Runtime;
@@ -42,7 +42,7 @@ async fn read_through<E: Runtime>(context: E, interval: Interval) -> Result<(), 
     items.finish().map(drop)
 }
 
-/// Stands for any item. The pages' checksums are what is being checked.
+/// A type that decodes from any bytes. It lets the journal be read through for its pages' checksums alone.
 struct Anything;
 
 impl Read for Anything {

@@ -15,7 +15,8 @@ use gridsum_aggregator::{ChunkId, Record};
 use gridsum_protocol::wire::DecodeError;
 use gridsum_protocol::{Interval, wire};
 
-/// A write that fails takes the write-ahead log with it: only opening it again says what reached the disk.
+/// An open write-ahead log. Each write consumes it, and returns it only on success, since after a failure only opening
+/// it again shows what reached the disk.
 pub(crate) struct WriteAheadLog<E: Runtime>(Journal<E, Bytes>);
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -26,7 +27,8 @@ pub(crate) enum WalEntry {
 }
 
 impl<E: Runtime> WriteAheadLog<E> {
-    /// Opens the write-ahead log and reads it out. It is cut off at the first damage, which makes it an old disk.
+    /// Opens the write-ahead log, and calls `read` with each entry. A damaged log is cut off at the first damage, so
+    /// that it is like that of an old disk.
     pub async fn open(
         context: E,
         interval: Interval,
@@ -50,7 +52,8 @@ impl<E: Runtime> WriteAheadLog<E> {
                     RoundFolder::Wal.remove(&context, interval).await?;
                 }
                 let repaired = Journal::init_at_most(context.child("repaired"), config, SECTION, sound).await;
-                // What was read out is then no longer on disk, so the round must not go on from it.
+                // If the repair fails too, the entries that `read` was given are no longer on disk. So the log is
+                // removed and the error returned, lest the round go on from them.
                 if repaired.as_ref().is_err_and(is_damage) {
                     RoundFolder::Wal.remove(&context, interval).await?;
                 }
@@ -78,7 +81,8 @@ pub async fn records<E: Runtime>(context: E, interval: Interval) -> Result<Vec<R
     Ok(records)
 }
 
-/// Keeps `sound` at the end of the last entry that was read. The inner error is an entry of another version.
+/// Calls `read` with each entry, and keeps `sound` at the offset where the last good one ends. The inner error is for
+/// an entry of another version.
 async fn replay<E: Runtime>(
     context: E,
     config: Config<<Bytes as commonware_codec::Read>::Cfg>,
