@@ -152,7 +152,9 @@ impl<E: Runtime> ConsensusEngine<E> {
             let event = tokio::select! {
                 biased;
                 Ok(room) = round.reserve(), if !unsent.is_empty() => {
-                    unsent.pop_front().into_iter().zip([room]).for_each(|(event, room)| room.send(event));
+                    if let Some(event) = unsent.pop_front() {
+                        room.send(event);
+                    }
                     None
                 }
                 () = &mut tick, if self.instance.is_some() => {
