@@ -9,14 +9,17 @@ use std::process::ExitCode;
 pub struct Args {
     #[command(flatten)]
     trust: Trust,
-    /// Where to write it
+    /// Also write it to this file, in the binary form that firmware is given
     #[arg(long, value_name = "FILE")]
-    out: PathBuf,
+    out: Option<PathBuf>,
 }
 
 pub fn run(Args { trust, out }: Args) -> anyhow::Result<ExitCode> {
     let committee = trust.committee()?;
-    std::fs::write(&out, committee.encode()).with_context(|| format!("cannot write {}", out.display()))?;
-    println!("Wrote epoch {}, fingerprint {}.", committee.terms().epoch, committee.fingerprint());
+    if let Some(out) = out {
+        std::fs::write(&out, committee.encode())
+            .with_context(|| format!("cannot write {}", out.display()))?;
+    }
+    println!("Epoch {}, with fingerprint {}.", committee.terms().epoch, committee.fingerprint());
     Ok(ExitCode::SUCCESS)
 }

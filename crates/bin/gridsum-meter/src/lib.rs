@@ -36,7 +36,7 @@ pub enum Command {
     Request(payloads::RequestArgs),
     /// Verify the payloads of CoAP responses, and keep the receipt if they make one.
     Response(payloads::ResponseArgs),
-    /// Verify the committee file, and write it in the binary form that firmware is given.
+    /// Verify the committee file and print its fingerprint, or write it in the form that firmware is given.
     Committee(committee::Args),
 }
 
