@@ -99,8 +99,8 @@ pub enum Loss {
     /// Samples are missing.
     #[error("no sample came near its boundary")]
     Gap,
-    /// Times cannot be compared.
-    #[error("the clock was changed")]
+    /// Times cannot be compared, or the samples are too close together.
+    #[error("the clock was changed, or its two samples are too close together")]
     Clock,
     /// Uptimes cannot be compared.
     #[error("the machine has booted since it began, so its length cannot be checked")]

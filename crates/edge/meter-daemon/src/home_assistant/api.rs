@@ -103,7 +103,7 @@ impl<'a> ApiClient<'a> {
 /// Why a poll brought no values.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum ApiError {
-    #[error("{0}")]
+    #[error("{0}; unless Home Assistant is restarting, check the IP address, the port, and http or https")]
     Connection(String),
     #[error(
         "it refuses the token; make a long-lived access token on your profile's page, and restart this program"
@@ -115,7 +115,9 @@ pub(super) enum ApiError {
     Status(StatusCode),
     #[error("its answer is not a sensor's state; give Home Assistant's address, with no path")]
     NotHomeAssistant,
-    #[error("{0} is unavailable, or shows no number; check the meter's integration")]
+    #[error(
+        "{0} is unavailable, or shows no number; check the meter's integration, or leave out a sensor that has never counted"
+    )]
     Unavailable(String),
     #[error("{0} must be in {1}; check which sensor was given for what")]
     Unit(String, String),
