@@ -44,3 +44,34 @@ Browsers refuse the certificates that operators make themselves. The obvious adv
 site to every volunteer. A local proxy would be a new server to defend. So the page links to each operator, where the viewer accepts that one certificate. Totals rest on signatures either way.
 
 A node's page lost its history at each rotation because it started from the committee in charge, and can verify nothing from before the one that it trusts. It now starts from the first, which is as much the node's word.
+
+## A trial by the guides alone
+
+Someone who had read no code went from the packages to a dashboard, typing what the guides say. It was a rehearsal with seven operators, 65 made-up homes and intervals of 10 s, on a busy machine.
+
+| in a pilot | in the trial |
+|---|---|
+| ten machines | ten sets of namespaces, each over a throwaway copy of the root folder, with the packages installed by apt |
+| a release | `scripts/package --programs`, with debug builds that are not static |
+| systemd | a script that runs each unit's command with its user, groups, environment and folder's mode. No sandbox, and no timer |
+| a meter | made-up DSMR 5 telegrams over TCP, which count 2 Wh a second |
+| Home Assistant OS, set up by clicking | Home Assistant 2024.3.3 from PyPI, with its own DSMR integration and front end. Users, token, options and cards were set by its API |
+| a roll call by telephone | a script that carried the codes between seven terminals |
+
+It got there. Six totals in a row were 670, 668, 672, 668, 670 and 672 Wh, for a true 670 each. The home's receipt passed the audit, and Chromium showed the total on a dashboard.
+The meter and the dashboard carried on through a restart of Home Assistant and a rotation of the keys. These were the stumbles, the worst first:
+
+| what happened | why | the fix |
+|---|---|---|
+| Once the rotation's unit had started, no reader could get a new total, and the rotation could not finish. In a pilot that would hit all operators on the first of the month. | The unit shares the node's folder, and gave it the mode 700, which shuts the mirror out. systemd sets that mode at every start, but the tests' stand-in did not. | The unit has 710. The stand-in sets the mode, and the guides' test starts the unit. |
+| `kill $(jobs -p)` did not stop a made-up home. | It ends only the first process of a pipeline. | The meter is now the job itself. |
+| With DSMR's six sensors, the meter made no reading: "unavailable; check the meter's integration". | The integration shows a register at zero as unknown, which is common for export. | The message and the guide say to leave it out. Reading unknown as zero would also believe a sensor that has failed. |
+| Then: "no sample came near its boundary", which the guide did not list. | By default the integration updates every 30 to 31 s. | The guide names the setting and the message. |
+| A home is told to check the fingerprint, and not how. | Only the command for firmware printed it, and that needed `--out`. | `--out` is optional, and the guide has the step. |
+| "The clock was changed", when it was not. | The first sample after a restart came late, so the interval was too short. | The message names both causes. |
+| `https` for `http` gave "received corrupt message of type InvalidContentType". A missing port and a `.local` name got no advice either. | The library's error was passed on alone. | It says what to check. |
+| `gridsum status` found no `/etc/gridsum/authorities.pem`. | No step had the utility install the two files. | Step 5 does. |
+| The rehearsal and the audit each met "command not found". | They need the other package. | The guides say so. |
+| A first close "some minutes ahead" was refused. | It must be on a whole interval. | The guide gives a command for it. |
+
+The two worst were in lines that no test ran. The two about DSMR showed only with the real integration, since made-up sensors behave as their author expects.

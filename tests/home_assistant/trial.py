@@ -42,7 +42,7 @@ def main():
 
 
 def trial(folder):
-    enrol, play = blocks("pilot.md", "sh")[:2]
+    enrol, play = (block for block in blocks("pilot.md", "sh") if "for home in" in block)
     run(enrol)
     for name, number in METERS.items():
         run(f"gridsum-meter init --dir {name} --meter {number} --district North >>meters.csv")
