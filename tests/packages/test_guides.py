@@ -66,6 +66,9 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
     operators[0].run(TRUST)
     utility.run("cp epoch0/committee.toml .")
     assert "as --ca" in utility.run("gridsum totals --committee committee.toml", code=3)
+    (check_fingerprint,) = commands("docs/pilot.md", "Checking the committee file")
+    fingerprint = operators[0].shows("join.log", r"committee.toml, with fingerprint (\w+)")
+    assert fingerprint in utility.run(check_fingerprint)
     trusting = "export GRIDSUM_COMMITTEE=committee.toml GRIDSUM_CA=authorities.pem\n"
     change = f"{trusting}echo 99,Harbuor >slip.csv; gridsum roster change --enrol slip.csv --dry-run --utility-key"
     assert 'new district; is it "Harbour"?' in utility.run(f"{change} utility.key")
@@ -78,9 +81,10 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
         number = operator.shows("join.log", r"You are operator (\d)")
         tokens.append(f'{number} = "{(operator.home / "gateway.token").read_text().strip()}"\n')
     (utility.home / "tokens.toml").write_text("".join(tokens))
-    utility.run(start_gateway)
+    # Each service's section installs the committee file anew, so let the one before finish reading it.
+    utility.run(start_gateway + READY.replace("7390/readyz", "7300/healthz"))
     start_office, office_status = commands("docs/installing.md", "An office")
-    utility.run(start_office)
+    utility.run(start_office + READY.replace("7390", "7590"))
     utility.run(start_meter)
 
     interval = int(time.time() - first_close) // 2 + 2
@@ -92,6 +96,8 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
         utility.run(f"systemctl is-active gridsum-{service}")
     utility.run(office_status)
     for operator in (operators[0], operators[-1]):
+        # The monthly rotation shares the node's folder, and must leave it open to the mirror.
+        operator.run("systemctl start gridsum-rotate")
         check_what_the_mirror_may_open(operator)
 
 
