@@ -109,6 +109,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [A meter's clocks](meter-clocks.md): restarts, held-up telegrams, and a clock that is wrong for a moment.
 - [Wrong bills](wrong-bills.md): the office believed what meters said of themselves, and no price is right for merged bands.
 - [Attacking the estimate, the series and the export](attacking-the-series.md): a rival's statement on an invoice, and wrong figures that came with no warning.
+- [A margin that cannot be known](industrial-meters.md): three works among 5,000 homes, and why a signed count of them was not needed.
 - [Secrets in logs](secrets-in-logs.md): a search, and eight planted leaks.
 - Reviews by others than the authors: [cryptography](cryptography-review.md), [amendments and late changes](second-review.md),
   [a second implementation](second-implementation.md), [a newcomer](newcomer.md), and [outside readers of the code](outside-readers.md).

@@ -1,6 +1,6 @@
 # Attacking the estimate, the series and the export
 
-**Current.**
+**Current,** but the margin is now [withheld where meters may be industrial](industrial-meters.md).
 
 [The figures for a whole district](whole-districts.md) were attacked by someone who had not written them, as the utility, a stranger, colluding meters, and a reader who is given only the series or the export.
 One attack gave away a statement. The other findings were wrong figures that came with no warning. Each was shown against a real office or the Python client before it was mended.

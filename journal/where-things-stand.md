@@ -90,7 +90,7 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 - A wiped node beside two dead ones can hold up an interval until one of those returns.
 - A meter can sign twice for an interval if all its records are wiped or rolled back together.
 - Reconciliation is coarse where readings were missed: 0.5% of them leave room for a lie of about 2% of a district's energy.
-- The live estimate's margin [does not hold](whole-districts.md#the-live-estimate) in a district that mixes homes with industrial meters, and its row does not show that.
+- The live estimate has [no margin](industrial-meters.md) where meters may be industrial. The reader says where none is, and nothing checks that.
 - Restoring the office's database loses the statements that came after the backup.
 - A meter skips a period whose calendar comes after the next one's, and is estimated.
 - Report ids and proposals' digests share a type, several parts write the table of reports, and `seat`, `slice` and `slot` keep their names.

@@ -1,6 +1,6 @@
 # A figure for the whole district
 
-**Current,** but [an attack](attacking-the-series.md) has since changed the system's estimate, and added warnings to the series.
+**Current,** but [an attack](attacking-the-series.md) has since changed the system's estimate, and added warnings to the series. The margin is now [given only for homes](industrial-meters.md).
 
 A signed total is exact, and is short by whoever is missing. With 5% of meters silent it is 5% too low, so a grid operator could not use it, and settlement could not make it agree with the bills.
 Opening the late readings, or a revised total, gives a home away by subtraction. So both new figures had to be arithmetic on what is known already.

@@ -1,6 +1,7 @@
 """The API, the command and Python over a year of totals. Each must give the same answer, and none a short one."""
 
 import io
+import json
 import subprocess
 from datetime import UTC, date, datetime, timedelta
 from urllib.error import HTTPError
@@ -38,13 +39,16 @@ def run(past, *arguments):
     return subprocess.run(command, capture_output=True, text=True)
 
 
-def everywhere(past, per, start, end, districts=(), tz=TZ):
+def everywhere(past, per, start, end, districts=(), tz=TZ, homes_only=False):
     """Python's table, once the API and the command have given the same."""
     client, query = Client(past.file), {"from": start, "to": end, "tz": tz} | ({"per": per} if per else {})
     options = {"start": start, "end": end, "tz": tz}
-    read, options = (client.energy, options | {"per": per}) if per else (client.totals, options | {"estimates": True})
+    options |= {"per": per} if per else {"estimates": True, "homes_only": homes_only}
+    read = client.energy if per else client.totals
     table = read(districts or None, **options)
     arguments = [f"--{name}={value}" for name, value in (*query.items(), *(("district", each) for each in districts))]
+    if homes_only:
+        arguments, query = [*arguments, "--homes-only"], query | {"homes_only": "true"}
     printed = pd.read_csv(io.StringIO(run(past, "--csv", *arguments).stdout), dtype=str)
     for other in (printed, from_api(past, "/v1/energy.csv" if per else "/v1/totals.csv", districts, **query)):
         pd.testing.assert_frame_equal(table, other.astype(table.dtypes), check_exact=True)
@@ -52,11 +56,26 @@ def everywhere(past, per, start, end, districts=(), tz=TZ):
 
 
 def test_an_estimate_is_the_same_everywhere_and_never_stands_for_a_refusal(past):
-    table = everywhere(past, None, day(-19), day(-5))
+    table = everywhere(past, None, day(-19), day(-5), homes_only=True)
     scaled = table[table.estimate_wh > table.net_wh]
     assert scaled.district.isna().any() and (scaled.district == WELL).any() and (scaled.estimate_margin_wh > 0).all()
     assert table[table.net_wh.isna()].estimate_wh.isna().all()
     assert "estimate, not signed" in run(past).stdout
+
+
+def test_no_margin_is_stated_unless_the_reader_knows_that_no_meter_is_industrial(past):
+    table = everywhere(past, None, day(-6), day(-5))
+    scaled = table[table.estimate_wh > table.net_wh]
+    assert scaled.district.isna().any() and (scaled.district == WELL).any() and scaled.estimate_margin_wh.isna().all()
+    assert "± unknown" in run(past).stdout and "± unknown" not in run(past, "--homes-only").stdout
+
+    def margins(**query):
+        signed = requests.get(f"{past.page}/v1/signed-totals", params=query, timeout=60).json()["totals"][0]
+        with requests.get(f"{past.page}/v1/events", params=query, stream=True, timeout=60) as stream:
+            event = next(json.loads(line[5:]) for line in stream.iter_lines() if line.startswith(b"data:"))
+        return [row["estimate_margin_wh"] for row in (signed, event)]
+
+    assert margins(district=WELL) == [None, None] and all(margins(district=WELL, homes_only="true"))
 
 
 def test_an_area_is_the_sum_of_its_districts_and_is_refused_with_any_of_them(past, tmp_path):

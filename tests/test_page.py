@@ -67,16 +67,28 @@ def inflate(publication):
 def test_the_pages_estimates_are_the_apis_and_are_marked(page, past):
     page.goto(past.page)
     expect(page.locator(".system")).to_contain_text("Estimate, not signed")
-    rows = requests.get(f"{past.page}/v1/totals?last=288", timeout=60).json()["totals"]
+    rows = requests.get(f"{past.page}/v1/totals?last=288&homes_only=true", timeout=60).json()["totals"]
     estimate = """async (rows) => {
       const { estimate } = await import("/app/data/estimate.js");
       const total = (it) => ({ ...it, wh: it.net_wh, counted: it.counted_meters, enrolled: it.enrolled_meters });
       const totals = rows.map(total);
       const parts = (of) => totals.filter((it) => !of.district && it.district && it.interval === of.interval);
-      return totals.filter((it) => it.wh !== null).map((it) => estimate(it, parts(it)));
+      return totals.filter((it) => it.wh !== null).map((it) => estimate(it, parts(it), true));
     }"""
     in_page = [(it.get("wh"), it.get("marginWh")) for it in page.evaluate(estimate, rows)]
     assert in_page == [(it["estimate_wh"], it["estimate_margin_wh"]) for it in rows if it["net_wh"] is not None]
+
+
+def test_the_page_states_a_margin_only_for_the_total_that_is_said_to_be_of_homes(page, past):
+    page.goto(f"{past.page}/#district=District 003")
+    district = page.locator(".district")
+    expect(district).to_contain_text("± unknown")
+    district.get_by_label("no meter here is industrial").check()
+    expect(district).not_to_contain_text("± unknown")
+    expect(page.locator(".system")).to_contain_text("± unknown")
+    page.get_by_role("searchbox").fill("District 004")
+    expect(district).to_contain_text("District 004")
+    expect(district).to_contain_text("± unknown")
 
 
 def test_a_node_serves_the_page_over_plain_http_and_a_new_interval_arrives(page, committee):

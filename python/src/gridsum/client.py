@@ -102,6 +102,7 @@ class Client:
         tz: str | None = None,
         allow_gaps: bool = False,
         estimates: bool = False,
+        homes_only: bool = False,
     ) -> pd.DataFrame:
         """Signed totals, oldest first. With no arguments: every district's and the system's, for the latest interval.
 
@@ -118,6 +119,7 @@ class Client:
             tz: the time zone of a date, or of a time that has none, as in "Europe/Amsterdam".
             allow_gaps: leave out intervals for which no operator gives a verified total, unless that is all of them.
             estimates: add `estimate_wh`, for all enrolled meters, and `estimate_margin_wh`. Nobody has signed these.
+            homes_only: you know that no meter of these rows is industrial. Without that, a margin is not known.
 
         Raises:
             Invalid: the committee signed totals that break the rule of which sums are opened.
@@ -129,10 +131,10 @@ class Client:
         intervals = self._intervals(start_ms, end_ms, last)
         if estimates and scope == "system" and district is None:
             # The system's margin depends on its districts.
-            table = with_estimates(self._table(None, None, intervals, allow_gaps))
+            table = with_estimates(self._table(None, None, intervals, allow_gaps), homes_only)
             return table[table.district.isna()].reset_index(drop=True)
         table = self._table(district, scope, intervals, allow_gaps)
-        return with_estimates(table) if estimates else table
+        return with_estimates(table, homes_only) if estimates else table
 
     def energy(
         self,

@@ -12,7 +12,7 @@ _MARGIN_MIN_WH = 1500
 _MEAN_MAX_WH = 4096
 
 
-def with_estimates(table: pd.DataFrame) -> pd.DataFrame:
+def with_estimates(table: pd.DataFrame, homes_only: bool) -> pd.DataFrame:
     """Adds `estimate_wh` and `estimate_margin_wh`. A system's row needs the rows of all its districts."""
     counted, enrolled = table.counted_meters, table.enrolled_meters
     missing, is_low, is_system = enrolled - counted, 100 * counted < _LOW_PERCENT * enrolled, table.district.isna()
@@ -31,7 +31,9 @@ def with_estimates(table: pd.DataFrame) -> pd.DataFrame:
     by_chance = (_MARGIN_FACTOR * mean.abs()).clip(lower=_MARGIN_MIN_WH) * np.sqrt(missing * enrolled / counted)
     margin = np.ceil(by_chance) + of_districts(np.ceil((mean * missing).abs()), is_withheld)
     is_given = has_total & ~is_withheld
+    # A total does not show industrial meters, and one of those can use as much as a thousand homes.
+    has_margin = is_given & ((missing == 0) | homes_only)
     return table.assign(
         estimate_wh=table.net_wh + added.where(is_given).astype("Int64"),
-        estimate_margin_wh=margin.where(is_given).astype("Int64"),
+        estimate_margin_wh=margin.where(has_margin).astype("Int64"),
     )

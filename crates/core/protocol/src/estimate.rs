@@ -15,13 +15,29 @@ const MARGIN_MIN_WH: f64 = 1_500.0;
 /// the total, and it does not say whether they are the ones that are missing.
 const MEAN_MAX_WH: f64 = 4_096.0;
 
-/// The net energy of all enrolled meters, if a district has only homes, and the missing ones are like the others.
+/// What a reader knows of the meters that a total is for. The roster gives their classes, but a total does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Classes {
+    /// Some may be industrial. One of those can use as much as a thousand homes, so no margin can be given.
+    Unknown,
+    /// The reader has made sure that none is industrial.
+    HomesOnly,
+}
+
+impl Classes {
+    /// From the `homes_only` option, which the API and the command share.
+    pub fn new(homes_only: bool) -> Self {
+        if homes_only { Self::HomesOnly } else { Self::Unknown }
+    }
+}
+
+/// The net energy of all enrolled meters, if the missing ones are like the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Estimate {
     /// The total, with each district scaled by enrolled over counted meters.
     pub wh: i64,
-    /// The truth is within so much of it, at least 9 times in 10.
-    pub margin_wh: i64,
+    /// The truth is within so much of it, at least 9 times in 10. None if the missing meters may be industrial.
+    pub margin_wh: Option<i64>,
 }
 
 impl Estimate {
@@ -29,7 +45,11 @@ impl Estimate {
     ///
     /// There is no estimate of a refused total, of one that is not of homes, or in an outage, since homes in a
     /// power cut use nothing and scaling would invent their load.
-    pub fn of<'a>(total: &Statement, parts: impl IntoIterator<Item = &'a Statement>) -> Option<Self> {
+    pub fn of<'a>(
+        total: &Statement,
+        parts: impl IntoIterator<Item = &'a Statement>,
+        classes: Classes,
+    ) -> Option<Self> {
         let (wh, mean) = (total.wh()?, mean(total).filter(|&mean| !is_withheld(total, mean))?);
         let by_chance = (MARGIN_FACTOR * mean.abs()).max(MARGIN_MIN_WH)
             * (missing(total) * total.enrolled as f64 / total.counted as f64).sqrt();
@@ -48,7 +68,8 @@ impl Estimate {
             }
         }
         added += (mean * rest + 0.5).floor();
-        Some(Self { wh: wh.checked_add(added as i64)?, margin_wh: margin as i64 })
+        let margin_wh = (classes == Classes::HomesOnly || missing(total) == 0.0).then_some(margin as i64);
+        Some(Self { wh: wh.checked_add(added as i64)?, margin_wh })
     }
 }
 
@@ -77,13 +98,27 @@ mod tests {
     }
 
     fn estimate(total: &Statement, parts: &[Statement]) -> Option<(i64, i64)> {
-        Estimate::of(total, parts).map(|it| (it.wh, it.margin_wh))
+        Estimate::of(total, parts, Classes::HomesOnly).map(|it| (it.wh, it.margin_wh.unwrap()))
     }
 
     #[test]
     fn a_whole_total_is_its_own_estimate_and_a_short_one_is_scaled() {
         assert_eq!(estimate(&total(i64::MAX, 50, 50), &[]), Some((i64::MAX, 0)));
         assert_eq!(estimate(&total(-81_000, 81, 90), &[]), Some((-90_000, 9_487)));
+    }
+
+    /// Three of 5,000 meters are works of 1 MW, and one of them is among the 250 that are missing.
+    #[test]
+    fn a_total_that_may_hide_industrial_meters_gets_no_margin() {
+        let (mixed, truth_wh) = (total(4_748 * 500 + 2 * 250_000, 4_750, 5_000), 4_997 * 500 + 3 * 250_000);
+        let (wh, margin_wh) = estimate(&mixed, &[]).unwrap();
+        assert!(truth_wh - wh > 7 * margin_wh, "the margin for homes is far too narrow here");
+
+        assert_eq!(Estimate::of(&mixed, [], Classes::Unknown), Some(Estimate { wh, margin_wh: None }));
+        let system = Estimate::of(&mixed, [&mixed], Classes::Unknown);
+        assert_eq!(system, Some(Estimate { wh, margin_wh: None }));
+        let whole = Estimate::of(&total(truth_wh, 5_000, 5_000), [], Classes::Unknown);
+        assert_eq!(whole, Some(Estimate { wh: truth_wh, margin_wh: Some(0) }));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! A total as one row of a table, for people and spreadsheets. A row carries no proof.
 
-use crate::estimate::Estimate;
+use crate::estimate::{Classes, Estimate};
 use crate::roster::DISTRICT_NAME_MAX;
 use crate::schedule::Schedule;
 use crate::totals::{Outcome, Publication, Refusal, Statement};
@@ -31,11 +31,11 @@ pub struct Row {
     pub counted_meters: u64,
     /// How many are enrolled.
     pub enrolled_meters: u64,
-    /// An estimate, which nobody has signed, of the net energy of all enrolled meters. It takes the missing ones for
-    /// homes like the others, and is wrong for a district that mixes homes with industrial meters. None in an outage,
-    /// or where the load is plainly not that of homes.
+    /// An estimate, which nobody has signed, of the net energy of all enrolled meters. It takes the missing ones to
+    /// be like the others. None in an outage, or where the load is plainly not that of homes.
     pub estimate_wh: Option<i64>,
-    /// The truth is then within so many watt-hours of the estimate, at least 9 times in 10.
+    /// The truth is then within so many watt-hours of the estimate, at least 9 times in 10. That holds only where no
+    /// meter is industrial, which a total does not show. So if any are missing, it is given only with `homes_only`.
     pub estimate_margin_wh: Option<i64>,
 }
 
@@ -55,9 +55,14 @@ impl Row {
     ];
 
     /// Flattens one of a publication's statements.
-    pub fn new(schedule: &Schedule, publication: &Publication, statement: &Statement) -> Self {
+    pub fn new(
+        schedule: &Schedule,
+        publication: &Publication,
+        statement: &Statement,
+        classes: Classes,
+    ) -> Self {
         let parts = if statement.district.is_none() { publication.districts() } else { &[] };
-        Self::of_parts(schedule, publication.interval(), statement, parts)
+        Self::of_parts(schedule, publication.interval(), statement, parts, classes)
     }
 
     /// Flattens a total that covers these districts.
@@ -66,8 +71,9 @@ impl Row {
         interval: Interval,
         statement: &Statement,
         parts: impl IntoIterator<Item = &'a Statement>,
+        classes: Classes,
     ) -> Self {
-        let estimate = Estimate::of(statement, parts);
+        let estimate = Estimate::of(statement, parts, classes);
         Self {
             interval,
             start_utc: utc(schedule.start(interval)),
@@ -81,7 +87,7 @@ impl Row {
             counted_meters: statement.counted,
             enrolled_meters: statement.enrolled,
             estimate_wh: estimate.map(|it| it.wh),
-            estimate_margin_wh: estimate.map(|it| it.margin_wh),
+            estimate_margin_wh: estimate.and_then(|it| it.margin_wh),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Totals as they are published, as server-sent events.
 
-use crate::intervals::{Whose, signed_total};
+use crate::intervals::signed_total;
 use crate::selection::{find, no_district};
 use crate::service::Service;
 use crate::totals::SignedRow;
@@ -10,11 +10,24 @@ use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::{Stream, StreamExt, stream};
 use gridsum_protocol::Interval;
+use gridsum_protocol::estimate::Classes;
+use serde::Deserialize;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use utoipa::IntoParams;
 
 /// How far behind the latest interval a stream looks for totals that it has not sent: a day of quarter hours.
 const BACKLOG_MAX: Interval = 96;
+
+#[derive(Clone, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Subscription {
+    /// The district's name. Without it, the system.
+    district: Option<String>,
+    /// Give each estimate its margin. Say this only if the roster has no industrial meter there.
+    homes_only: Option<bool>,
+}
 
 /// Totals as they are published
 ///
@@ -22,13 +35,13 @@ const BACKLOG_MAX: Interval = 96;
 /// with the latest interval, or after the one in `Last-Event-ID` (at most 96 back).
 #[utoipa::path(
     get, path = "/v1/events", tag = "signed",
-    params(Whose, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "The last interval received.")),
+    params(Subscription, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "The last interval received.")),
     responses((status = OK, description = "An endless stream.", body = String, content_type = "text/event-stream")),
 )]
 pub async fn events(
     service: Service,
     headers: HeaderMap,
-    Query(whose): Query<Whose>,
+    Query(subscription): Query<Subscription>,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Problem> {
     let parse = |id: &axum::http::HeaderValue| {
         let received = id.to_str().ok().and_then(|id| id.parse::<Interval>().ok());
@@ -38,8 +51,7 @@ pub async fn events(
     let changes = service.archive.changes();
     let start = received.map_or(service.archive.latest().unwrap_or(0), |received| received.saturating_add(1));
 
-    let mut subscriber =
-        Subscriber { service, changes, district: whose.district, start, sent: BTreeSet::new() };
+    let mut subscriber = Subscriber { service, changes, subscription, start, sent: BTreeSet::new() };
     let first = subscriber.news().await?;
     // On any failure the stream ends, and the client connects again with the last id that it has.
     let later = stream::unfold(subscriber, async |mut subscriber| {
@@ -56,7 +68,7 @@ pub async fn events(
 struct Subscriber {
     service: Service,
     changes: stream::BoxStream<'static, ()>,
-    district: Option<String>,
+    subscription: Subscription,
     /// No earlier interval is sent.
     start: Interval,
     /// Those sent since then. After a partition, intervals may be published out of order.
@@ -74,8 +86,8 @@ impl Subscriber {
             if unsent.is_empty() {
                 break;
             }
-            let district = self.district.clone();
-            let next = self.service.read(move |archive| read(archive, &unsent, latest, district.as_deref()));
+            let subscription = self.subscription.clone();
+            let next = self.service.read(move |archive| read(archive, &unsent, latest, &subscription));
             let Some((interval, event)) = next.await? else { break };
             self.sent.insert(interval);
             if event.is_some() {
@@ -91,8 +103,10 @@ fn read(
     archive: &dyn Archive,
     intervals: &[Interval],
     latest: Interval,
-    district: Option<&str>,
+    subscription: &Subscription,
 ) -> Result<Option<(Interval, Option<Event>)>, Problem> {
+    let district = subscription.district.as_deref();
+    let classes = Classes::new(subscription.homes_only == Some(true));
     for &interval in intervals {
         let Some(publication) = find(archive, interval)? else { continue };
         let total = signed_total(&publication, district);
@@ -100,7 +114,7 @@ fn read(
             return Err(no_district(district.unwrap_or_default(), &publication));
         }
         let event = total.map(|total| {
-            let row = SignedRow::new(archive.committee().schedule(), &publication, total);
+            let row = SignedRow::new(archive.committee().schedule(), &publication, total, classes);
             Event::default().event("total").id(interval.to_string()).json_data(row)
         });
         return Ok(Some((interval, event.transpose().map_err(Problem::internal)?)));

@@ -4,6 +4,7 @@ use crate::{Archive, Missing, Problem};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use gridsum_protocol::Interval;
+use gridsum_protocol::estimate::Classes;
 use gridsum_protocol::period::{Moment, Per};
 use gridsum_protocol::row::{UnknownDistrict, utc};
 use gridsum_protocol::schedule::Schedule;
@@ -48,6 +49,8 @@ pub struct Selection {
     last: Option<NonZeroU32>,
     /// Leave out intervals that this worker lacks, where that would be an error: in CSV, and in sums.
     allow_gaps: Option<bool>,
+    /// Give each estimate its margin. Say this only if the roster has no industrial meter in any row that is asked for.
+    homes_only: Option<bool>,
 }
 
 /// Whose totals.
@@ -161,6 +164,10 @@ impl Selection {
 
     pub fn allows_gaps(&self) -> bool {
         self.allow_gaps == Some(true)
+    }
+
+    pub fn classes(&self) -> Classes {
+        Classes::new(self.homes_only == Some(true))
     }
 
     pub fn zone(&self) -> Result<TimeZone, Problem> {

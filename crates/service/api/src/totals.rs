@@ -9,6 +9,7 @@ use axum::http::Uri;
 use axum::http::header::{CONTENT_TYPE, LINK};
 use axum::response::{IntoResponse, Response};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::estimate::Classes;
 use gridsum_protocol::row::Row;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::totals::{Publication, SignedTotal};
@@ -38,7 +39,10 @@ pub async fn csv(service: Service, selection: Selection) -> Result<Response, Pro
     let schedule = *service.archive.committee().schedule();
     let rows = move |selection: &Selection, publication: Option<&Publication>| {
         let Some(publication) = publication else { return Vec::new() };
-        selection.among(publication).map(|each| Row::new(&schedule, publication, each)).collect()
+        selection
+            .among(publication)
+            .map(|each| Row::new(&schedule, publication, each, selection.classes()))
+            .collect()
     };
     whole::table(service, Format::Csv(&Row::COLUMNS), selection, rows).await
 }
@@ -79,7 +83,7 @@ pub async fn signed(service: Service, uri: Uri, mut selection: Selection) -> Res
     let answer = move |archive: &dyn Archive| {
         let schedule = *archive.committee().schedule();
         let item = |publication: &Publication, position| {
-            Some(SignedRow::new(&schedule, publication, publication.total(position)?))
+            Some(SignedRow::new(&schedule, publication, publication.total(position)?, selection.classes()))
         };
         let page = selection.page(archive, uri.path(), item)?;
         Ok((link(&page), Json(page)).into_response())
@@ -96,8 +100,8 @@ pub struct SignedRow {
 }
 
 impl SignedRow {
-    pub fn new(schedule: &Schedule, publication: &Publication, proof: SignedTotal) -> Self {
-        Self { row: Row::new(schedule, publication, &proof.statement), proof }
+    pub fn new(schedule: &Schedule, publication: &Publication, proof: SignedTotal, classes: Classes) -> Self {
+        Self { row: Row::new(schedule, publication, &proof.statement, classes), proof }
     }
 }
 
@@ -111,7 +115,8 @@ async fn table<R: IntoResponse>(
     let answer = move |archive: &dyn Archive| {
         let committee = archive.committee();
         let row = |publication: &Publication, position: usize| {
-            Some(Row::new(committee.schedule(), publication, publication.statements.get(position)?))
+            let total = publication.statements.get(position)?;
+            Some(Row::new(committee.schedule(), publication, total, selection.classes()))
         };
         let page = selection.page(archive, uri.path(), row)?;
         Ok((link(&page), render(page, &committee)?).into_response())

@@ -38,7 +38,8 @@ fn scenario() -> Scenario {
 fn total(running: &Running) -> (i64, u64) {
     let publication = running.publication(0);
     let schedule = running.testbed.committee().schedule();
-    let row = gridsum_protocol::row::Row::new(schedule, &publication, &publication.statements[0]);
+    let classes = gridsum_protocol::estimate::Classes::Unknown;
+    let row = gridsum_protocol::row::Row::new(schedule, &publication, &publication.statements[0], classes);
     (row.net_wh.unwrap(), row.counted_meters)
 }
 

@@ -2,12 +2,13 @@
 
 use crate::homes::{WEEK, honest, reading, statement};
 use crate::town;
-use crate::town::{NIGHT_AND_DAY, Town};
-use gridsum_protocol::estimate::Estimate;
+use crate::town::{INDUSTRIAL, NIGHT_AND_DAY, Town};
+use gridsum_protocol::estimate::{Classes, Estimate};
 use gridsum_protocol::{Interval, MeterId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::Deserialize;
+use std::collections::BTreeMap;
 
 const INTERVALS: usize = 676;
 const SWISS: &str =
@@ -174,8 +175,7 @@ fn on_real_homes_the_estimate_and_the_final_series_are_close_to_the_truth() {
     const HOMES: usize = 5000;
     let names = ["large homes more often", "random", "solar"];
     let districts = [0, 1, 2].map(|it| (names[it], (it * HOMES) as MeterId..((it + 1) * HOMES) as MeterId));
-    let rows = csv::Reader::from_path(SWISS).unwrap().into_deserialize::<(String, Vec<i64>)>();
-    let (week, mut rng) = (Vec::from_iter(rows.map(|row| row.unwrap().1)), StdRng::seed_from_u64(1));
+    let (week, mut rng) = (swiss_week(), StdRng::seed_from_u64(1));
     let mut home = |meter: usize| {
         let (column, shift) = (rng.random_range(0..week[0].len()), 96 * rng.random_range(0..7));
         let peak_wh = if meter / HOMES == 2 && rng.random_bool(0.4) { 1500.0 } else { 0.0 };
@@ -208,14 +208,13 @@ fn on_real_homes_the_estimate_and_the_final_series_are_close_to_the_truth() {
         let truths = Vec::from_iter(
             (0..INTERVALS).map(|at| homes[meters.clone()].iter().map(|wh| wh[at]).sum::<i64>()),
         );
-        let error_percent = |figures: Vec<i64>| {
-            let squares: f64 =
-                figures.iter().zip(&truths).map(|(wh, truth)| ((wh - truth) as f64).powi(2)).sum();
-            100.0 * (squares * INTERVALS as f64).sqrt() / truths.iter().map(|wh| wh.abs()).sum::<i64>() as f64
-        };
         let totals = served.publications.iter().map(|it| &it.statements[district]);
-        let estimates = Vec::from_iter(totals.clone().map(|total| Estimate::of(total, []).unwrap()));
-        let held = estimates.iter().zip(&truths).filter(|(it, truth)| (it.wh - *truth).abs() <= it.margin_wh);
+        let estimates =
+            Vec::from_iter(totals.clone().map(|total| Estimate::of(total, [], Classes::HomesOnly).unwrap()));
+        let held = estimates
+            .iter()
+            .zip(&truths)
+            .filter(|(it, truth)| (it.wh - *truth).abs() <= it.margin_wh.unwrap());
         let held = 100.0 * held.count() as f64 / INTERVALS as f64;
         let finals = finals(&points, names[district]).unwrap();
         let kwh = |figures: &[gridsum_protocol::billing::Figure]| {
@@ -225,7 +224,7 @@ fn on_real_homes_the_estimate_and_the_final_series_are_close_to_the_truth() {
         assert_eq!(finals.iter().sum::<i64>(), 1000 * stated_kwh);
         let [total, estimate, last] =
             [totals.map(|it| it.wh().unwrap()).collect(), estimates.iter().map(|it| it.wh).collect(), finals]
-                .map(error_percent);
+                .map(|figures: Vec<i64>| error_percent(&figures, &truths));
         println!(
             "{}: total {total:.2}%, estimate {estimate:.2}%, margin holds {held:.1}%, final {last:.2}%",
             names[district]
@@ -234,4 +233,63 @@ fn on_real_homes_the_estimate_and_the_final_series_are_close_to_the_truth() {
     };
     let [(_, _, large_final), (estimate, held, _), (_, solar_held, solar_final)] = [0, 1, 2].map(measure);
     assert!(estimate < 0.7 && held >= 90.0 && solar_held >= 90.0 && large_final < 1.5 && solar_final < 1.5);
+}
+
+/// As above, but three of the 5,000 meters are works that take a steady 1 MW.
+#[test]
+#[ignore = "needs ../shared/data"]
+fn with_three_works_among_real_homes_no_margin_is_stated_and_the_final_series_warns() {
+    let (homes, works) = (0..4997, INDUSTRIAL.start..INDUSTRIAL.start + 3);
+    let (week, mut rng) = (swiss_week(), StdRng::seed_from_u64(1));
+    let draw = |meter| {
+        let (column, shift) = (rng.random_range(0..week[0].len()), 96 * rng.random_range(0..7));
+        let wh = |at: usize| {
+            if works.contains(&meter) { 250_000 } else { week[(at + shift) % week.len()][column] }
+        };
+        (meter, Vec::from_iter((0..INTERVALS).map(|at| (wh(at), rng.random_bool(0.95)))))
+    };
+    let readings: BTreeMap<MeterId, Vec<(i64, bool)>> =
+        homes.clone().chain(works.clone()).map(draw).collect();
+    let truths = Vec::from_iter((0..INTERVALS).map(|at| readings.values().map(|it| it[at].0).sum::<i64>()));
+
+    let town = town(None, &[("Mixed", homes), ("Mixed", works)]);
+    let calendar = town.calendar("2025-10-20", "2025-10-26", NIGHT_AND_DAY);
+    town.publish(INTERVALS as Interval, |meter, at| {
+        let (wh, is_counted) = readings[&meter][at as usize];
+        is_counted.then_some(wh)
+    });
+    let state = |&meter| statement(&calendar, meter, WEEK, |at| readings[&meter][at as usize].0);
+    let (office, statements) = (town.open_office(), Vec::from_iter(readings.keys().map(state)));
+    statements.chunks(1000).for_each(|batch| town.send(&office, batch.to_vec()));
+    let ((points, caveats), served) = (series(&town, 0, ""), town.served.read().unwrap());
+
+    let totals = served.publications.iter().map(|it| &it.statements[0]);
+    let [stated, as_homes] = [Classes::Unknown, Classes::HomesOnly]
+        .map(|classes| Vec::from_iter(totals.clone().map(|total| Estimate::of(total, [], classes).unwrap())));
+    let holds = |(it, truth): &(&Estimate, &i64)| (it.wh - *truth).abs() <= it.margin_wh.unwrap();
+    let held = 100.0 * as_homes.iter().zip(&truths).filter(holds).count() as f64 / INTERVALS as f64;
+    let finals = finals(&points, "Mixed").unwrap();
+    let short_wh = truths.iter().sum::<i64>() - finals.iter().sum::<i64>();
+    let [total, estimate, last] =
+        [totals.map(|it| it.wh().unwrap()).collect(), stated.iter().map(|it| it.wh).collect(), finals]
+            .map(|figures: Vec<i64>| error_percent(&figures, &truths));
+    println!(
+        "total {total:.2}%, estimate {estimate:.2}%, margin for homes holds {held:.1}%, final {last:.2}%"
+    );
+    assert!(held < 50.0 && stated.iter().all(|it| it.margin_wh.is_none()));
+    // The statements are in whole kWh, and that is all that the period's sum is off by.
+    assert!(short_wh.abs() < 100_000, "{short_wh} Wh");
+    assert!(caveats.contains("has industrial meters"), "{caveats}");
+}
+
+/// Each interval's readings of the measured homes.
+fn swiss_week() -> Vec<Vec<i64>> {
+    let rows = csv::Reader::from_path(SWISS).unwrap().into_deserialize::<(String, Vec<i64>)>();
+    rows.map(|row| row.unwrap().1).collect()
+}
+
+/// The root mean square of the errors, as a share of the mean load.
+fn error_percent(figures: &[i64], truths: &[i64]) -> f64 {
+    let squares: f64 = figures.iter().zip(truths).map(|(wh, truth)| ((wh - truth) as f64).powi(2)).sum();
+    100.0 * (squares * INTERVALS as f64).sqrt() / truths.iter().map(|wh| wh.abs()).sum::<i64>() as f64
 }

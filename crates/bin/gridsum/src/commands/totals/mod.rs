@@ -8,6 +8,7 @@ use gridsum_client::now_ms;
 use gridsum_client::reader::{NoTotals, Reader, Which};
 use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::estimate::Classes;
 use gridsum_protocol::row::{Row, UnknownDistrict};
 use gridsum_protocol::totals::{Publication, Statement};
 use std::io::{self, Write};
@@ -29,6 +30,9 @@ pub struct Args {
     /// Print areas in place of districts. FILE is CSV with the columns district and area
     #[arg(long, value_name = "FILE", value_parser = Areas::read, conflicts_with = "district")]
     areas: Option<Areas>,
+    /// Give each estimate its margin. Say this only if the roster has no industrial meter in any row that is printed
+    #[arg(long, conflicts_with = "per")]
+    homes_only: bool,
     /// Go on to print each later interval as it is published
     #[arg(long)]
     follow: bool,
@@ -98,11 +102,13 @@ impl Args {
     ) -> anyhow::Result<Vec<u8>> {
         let interval = publication.interval();
         let signers: Vec<_> = publication.verify(committee)?.iter().collect();
-        let schedule = committee.schedule();
-        let of_area = |(total, parts)| Row::of_parts(schedule, interval, &total, parts);
+        let (schedule, classes) = (committee.schedule(), Classes::new(self.homes_only));
+        let of_area = |(total, parts)| Row::of_parts(schedule, interval, &total, parts, classes);
         let rows: Vec<_> = match &self.areas {
             Some(areas) => areas.totals(publication).into_iter().map(of_area).collect(),
-            None => self.among(publication).map(|total| Row::new(schedule, publication, total)).collect(),
+            None => {
+                self.among(publication).map(|total| Row::new(schedule, publication, total, classes)).collect()
+            }
         };
         let mut out = Vec::new();
         if self.json {
@@ -148,15 +154,15 @@ fn write_table(out: &mut impl Write, rows: &[Row], signers: &str) -> io::Result<
     )?;
     let name = |row: &Row| printable(row.district.as_deref());
     let width = rows.iter().map(|row| name(row).chars().count()).fold("district".len(), usize::max);
-    let (counts, estimate) =
-        ("  counted   enrolled", "estimate, not signed: if all are homes, and the missing typical");
+    let (counts, estimate) = ("  counted   enrolled", "estimate, not signed: if the missing are typical");
     writeln!(out, "{:width$}  {:>14}  {counts}  {estimate}", "district", "net Wh")?;
     for row in rows {
         let wh = row.net_wh.map_or("refused".into(), |wh| wh.to_string());
-        let remark = match (row.refusal, row.estimate_wh.zip(row.estimate_margin_wh)) {
-            (Some(reason), _) => reason.to_string(),
-            (None, Some((wh, margin_wh))) => format!("{wh} ± {margin_wh}"),
-            (None, None) => "withheld".into(),
+        let remark = match (row.refusal, row.estimate_wh, row.estimate_margin_wh) {
+            (Some(reason), ..) => reason.to_string(),
+            (None, Some(wh), Some(margin_wh)) => format!("{wh} ± {margin_wh}"),
+            (None, Some(wh), None) => format!("{wh} ± unknown"),
+            (None, None, _) => "withheld".into(),
         };
         writeln!(
             out,
@@ -164,6 +170,12 @@ fn write_table(out: &mut impl Write, rows: &[Row], signers: &str) -> io::Result<
             name(row),
             row.counted_meters,
             row.enrolled_meters
+        )?;
+    }
+    if rows.iter().any(|row| row.estimate_wh.is_some() && row.estimate_margin_wh.is_none()) {
+        writeln!(
+            out,
+            "\nA margin is known only where no meter is industrial. If that is so, add --homes-only."
         )?;
     }
     Ok(())

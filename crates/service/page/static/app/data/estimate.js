@@ -4,8 +4,11 @@ import { isLow } from "./outage.js";
 
 const [MARGIN_FACTOR, MARGIN_MIN_WH, MEAN_MAX_WH] = [3, 1500, 4096];
 
-/** `parts` are the system's districts. It gives `wh` and `marginWh`, or else the reason why it is `withheld`. */
-export function estimate(total, parts = []) {
+/**
+ * `parts` are the system's districts. It gives `wh` and `marginWh`, or else the reason why it is `withheld`.
+ * A total does not show industrial meters, so the margin is null unless the reader knows of `homesOnly`.
+ */
+export function estimate(total, parts = [], homesOnly = false) {
   const mean = meanOf(total);
   const withheld = whyWithheld(total, mean);
   if (withheld) return { withheld };
@@ -17,7 +20,7 @@ export function estimate(total, parts = []) {
     if (part.wh !== null) [added, rest] = [added + Math.floor(partAdded + 0.5), rest - missing(part)];
     if (whyWithheld(part, partMean)) marginWh += Math.ceil(Math.abs(partAdded));
   }
-  return { wh: Number(total.wh) + added + Math.floor(mean * rest + 0.5), marginWh };
+  return { wh: Number(total.wh) + added + Math.floor(mean * rest + 0.5), marginWh: homesOnly || missing(total) === 0 ? marginWh : null };
 }
 
 function whyWithheld(total, mean) {

@@ -1,6 +1,6 @@
 // Small parts that several panels use.
 
-import { html } from "../../vendor/preact.js";
+import { html, useState } from "../../vendor/preact.js";
 import { estimate } from "../data/estimate.js";
 import { Icon } from "./icon.js";
 import { count, power, scaled } from "./format.js";
@@ -34,16 +34,26 @@ export function Energy({ total, demo }) {
   `;
 }
 
-/** The load of all enrolled meters, if the total lacks some. `parts` are the system's districts. */
+/** The load of all enrolled meters, if the total lacks some. `parts` are the system's districts. Its margin waits for the reader's word. */
 export function Estimate({ total, parts, timeline }) {
+  const [homesOnly, setHomesOnly] = useState(false);
   if (total.wh === null || total.counted === total.enrolled) return null;
-  const { wh, marginWh, withheld } = estimate(total, parts);
+  const { wh, marginWh, withheld } = estimate(total, parts, homesOnly);
   const load = (wh) => power(timeline.watts({ wh }));
   return html`
     <${Fact} name="Estimate, not signed">
       ${withheld
         ? html`Withheld <small>${withheld}</small>`
-        : html`<i>≈ ${load(wh)} ± ${load(marginWh)}</i> <small>if all are homes, and the missing typical</small>`}
+        : html`
+            <i>≈ ${load(wh)} ± ${marginWh === null ? "unknown" : load(marginWh)}</i>
+            <small>if the missing are typical</small>
+            <small>
+              <label>
+                <input type="checkbox" checked=${homesOnly} onChange=${() => setHomesOnly(!homesOnly)} />
+                I know that no meter here is industrial
+              </label>
+            </small>
+          `}
     <//>
   `;
 }
