@@ -21,7 +21,7 @@ pub struct Job {
     pub(crate) rng: ChaCha20Rng,
 }
 
-/// What a job is to do. Each kind has its own kind of [`Outcome`].
+/// What a job is to do. Each kind has its own kind of [`JobOutcome`].
 pub(crate) enum Task {
     /// Check the signatures of reports from a peer.
     Receive { from: Operator, request: u32, reports: Vec<Bytes> },
@@ -42,14 +42,14 @@ pub(crate) enum Task {
 /// The result of a [`Job`].
 #[derive(Debug)]
 pub struct Done {
-    pub(crate) outcome: Outcome,
+    pub(crate) outcome: JobOutcome,
     /// The reports that could not be read from their chunks, or did not match their ids. They are left out of the
     /// outcome.
     pub(crate) unreadable: Vec<Located>,
 }
 
 #[derive(Debug)]
-pub(crate) enum Outcome {
+pub(crate) enum JobOutcome {
     Received { from: Operator, request: u32, reports: Vec<(Slot, Report)>, signed: Vec<bool> },
     Verified { findings: Vec<(Key, Finding)>, accumulator: Accumulator },
     Extracted(Vec<(Key, Option<Sum>)>),
@@ -75,15 +75,15 @@ impl Job {
                     reports.into_iter().filter_map(|bytes| screened(Report::decode(bytes).ok()?)).collect();
                 let signed =
                     authenticate(&seat, reports.iter().map(|(slot, report)| (*slot, report)), &mut rng);
-                Outcome::Received { from, request, reports, signed }
+                JobOutcome::Received { from, request, reports, signed }
             }
             Task::Verify(checks, mut accumulator) => {
                 let mut findings: Vec<_> =
                     unreadable.iter().map(|it| (it.key, Finding::Unreadable)).collect();
                 findings.extend(checks.run(loaded, &mut accumulator, &seat, &mut rng));
-                Outcome::Verified { findings, accumulator }
+                JobOutcome::Verified { findings, accumulator }
             }
-            Task::Extract(_) => Outcome::Extracted(extract_sums(&seat, &loaded)),
+            Task::Extract(_) => JobOutcome::Extracted(extract_sums(&seat, &loaded)),
             Task::Recount(_, mut accumulator) => {
                 let mut summed = Vec::with_capacity(loaded.len());
                 for ((key, sum), (located, _)) in extract_sums(&seat, &loaded).into_iter().zip(&loaded) {
@@ -92,15 +92,15 @@ impl Job {
                         summed.push(key);
                     }
                 }
-                Outcome::Recounted { summed, accumulator }
+                JobOutcome::Recounted { summed, accumulator }
             }
             Task::ProveConflict(_) => {
                 let stubs = loaded.first_chunk().map(|pair| pair.each_ref().map(|(_, report)| report.stub()));
-                Outcome::ConflictProved(stubs.map(|stubs| Evidence::TwoReadings(Box::new(stubs))))
+                JobOutcome::ConflictProved(stubs.map(|stubs| Evidence::TwoReadings(Box::new(stubs))))
             }
             Task::Serve { to, request, .. } => {
                 let reports = loaded.iter().map(|(_, report)| report.bytes().clone()).collect();
-                Outcome::Served { to, request, reports }
+                JobOutcome::Served { to, request, reports }
             }
         };
         Done { outcome, unreadable }

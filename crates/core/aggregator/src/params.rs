@@ -13,7 +13,7 @@ pub(crate) const SLACK_MS_MAX: u64 = 1_000;
 /// certificate has about time to get there.
 pub(crate) const SHORT_TICKS_LEAD_MS: u64 = 1_000;
 /// How much longer than its patience an operator waits to step in, while its peers have not had its own passes.
-pub(crate) const ECHO_MS_MAX: u64 = 4_000;
+pub(crate) const UNFOLLOWED_WAIT_MS: u64 = 4_000;
 /// How long before the cutoff a relay stops waiting for its peers, and verifies the reports that none has passed.
 pub(crate) const DEFERRED_LEAD_MS: u64 = 3_000;
 /// How many askers beyond the first may wait for the verdict on one meter: enough for a retry, a reboot and a second

@@ -5,7 +5,7 @@
 use crate::admission::Admission;
 use crate::agreement::Agreement;
 use crate::forced_seal::ForcedSeal;
-use crate::job::{Outcome, Task};
+use crate::job::{JobOutcome, Task};
 use crate::lanes::{Lane, LaneEvent, Lanes};
 use crate::losses::Losses;
 use crate::message::Status;
@@ -340,14 +340,14 @@ impl Round {
     /// Hands the result of a job to the part that asked for it.
     fn finish(&mut self, Done { outcome, unreadable }: Done) {
         match outcome {
-            Outcome::Received { from, request, reports, signed } => {
+            JobOutcome::Received { from, request, reports, signed } => {
                 let fetched =
                     self.sync.fetcher.take_fetched(from, reports, &signed, &self.table, &mut self.cx);
                 fetched.forged.iter().for_each(|&key| Verifier::note_forged(key, &mut self.table));
                 self.store(fetched.fresh, Origin::Peer);
                 self.with_sync(|sync, local| sync.finish_fetch(request, local));
             }
-            Outcome::Verified { findings, accumulator } => {
+            JobOutcome::Verified { findings, accumulator } => {
                 self.totals.accumulators.take_back(accumulator);
                 self.table.prefetch(findings.iter().map(|(key, _)| key.0));
                 for (key, finding) in findings {
@@ -358,13 +358,13 @@ impl Round {
                     }
                 }
             }
-            Outcome::Recounted { summed, accumulator } => {
+            JobOutcome::Recounted { summed, accumulator } => {
                 self.totals.take_recount(summed, accumulator, &mut self.table)
             }
-            Outcome::Extracted(weights) => self.totals.correct(weights, &mut self.table, &mut self.cx),
-            Outcome::ConflictProved(Some(evidence)) => self.cx.act(Action::Accuse(evidence)),
-            Outcome::ConflictProved(None) => {}
-            Outcome::Served { to, request, reports } => {
+            JobOutcome::Extracted(weights) => self.totals.correct(weights, &mut self.table, &mut self.cx),
+            JobOutcome::ConflictProved(Some(evidence)) => self.cx.act(Action::Accuse(evidence)),
+            JobOutcome::ConflictProved(None) => {}
+            JobOutcome::Served { to, request, reports } => {
                 self.with_sync(|sync, local| sync.send_reports(to, request, reports, local))
             }
         }

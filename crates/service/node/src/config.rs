@@ -61,7 +61,7 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// Who may upload and read.
     #[serde(default)]
-    pub access: Access,
+    pub access: AccessSettings,
     /// How much any caller may take.
     #[serde(default)]
     pub limits: Limits,
@@ -103,14 +103,14 @@ impl Config {
 /// Who may upload to the node, and who may read from its mirror.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Access {
+pub struct AccessSettings {
     /// Whether the mirror serves totals, lists and the status to those who have no token.
     pub anonymous_reads: bool,
     /// The holders of tokens, by name. Only they, and the utility, can upload.
     pub clients: BTreeMap<String, Client>,
 }
 
-impl Default for Access {
+impl Default for AccessSettings {
     fn default() -> Self {
         Self { anonymous_reads: true, clients: BTreeMap::new() }
     }

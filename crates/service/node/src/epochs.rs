@@ -6,7 +6,7 @@
 
 use crate::Config;
 use crate::first_roster::FirstRoster;
-use crate::pads::{self, Derivers, PadCache};
+use crate::pads::{self, PadCache, PadDerivers};
 use crate::preparer::{self, ComingChange, Preparer};
 use crate::runtime::Context;
 use crate::slice_file::{self, SliceFile};
@@ -34,7 +34,7 @@ pub(crate) struct Epochs {
     keys: KeyFolder,
     roster_file: FirstRoster,
     data_dir: PathBuf,
-    derivers: Derivers,
+    derivers: PadDerivers,
     preparer: Preparer,
     /// The coming committees that the operator had approved at the last look.
     approved: Vec<Arc<Committee>>,
@@ -86,7 +86,7 @@ impl Epochs {
         // A worker that has a copy of its slice has checked the whole roster before, and will at the next change.
         let has_slice = slice_file::list(&config.data_dir).is_ok_and(|copies| !copies.is_empty());
         if has_slice { roster_file.check_present() } else { roster_file.check() }?;
-        let derivers = Derivers::new(threads, config.data_dir.clone())?;
+        let derivers = PadDerivers::new(threads, config.data_dir.clone())?;
         let epochs = Self {
             keys,
             roster_file,

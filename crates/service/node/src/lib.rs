@@ -7,7 +7,7 @@
 //! - `publisher` writes the public folder, from which a mirror serves readers.
 //! - [`BackgroundPool`] has the threads for what no open interval waits for.
 //! - `epochs` gives the worker its keys, roster and [`pads`] for each term, and erases them afterwards.
-//! - `registrar` judges the rows that the utility applies for, by the operator's register and approvals.
+//! - `registrar` assesses the rows that the utility applies for, by the operator's register and approvals.
 //! - `calendars` signs the billing calendars that the operator's standing file makes, and keeps those that are published.
 //! - [`Participation`] remembers, outside the data folder, what the worker has taken part in. [`rejoin()`] overrides it.
 //! - `reach` finds out whether the worker is where its card says.
@@ -48,7 +48,7 @@ pub mod worker;
 
 pub use background::BackgroundPool;
 pub use check::{CheckResult, check};
-pub use config::{Access, Config, Retention};
+pub use config::{AccessSettings, Config, Retention};
 pub use cores::Cores;
 pub use engine::{LEADER_TIMEOUT, voting_scheme};
 pub use fault_hook::{FaultHook, NoFaults};

@@ -3,7 +3,7 @@
 //!
 //! No name, label or value is about a single meter.
 
-use crate::net::{DropReason, Traffic};
+use crate::net::{DropReason, TrafficKind};
 use gridsum_aggregator::{Counters, Misbehaviour, Phase};
 use gridsum_protocol::Operator;
 use gridsum_protocol::answer::{Answer, Notice, Verdict};
@@ -79,7 +79,7 @@ pub(crate) struct Metrics {
     pub publishing_errors: IntCounter,
     pub clock_unconfirmed: IntGauge,
     pub sync_seconds: Histogram,
-    received_bytes: [IntCounter; Traffic::LABELS.len()],
+    received_bytes: [IntCounter; TrafficKind::LABELS.len()],
     answers: [IntCounter; ANSWERS.len()],
     datagrams: [IntCounter; FATES.len()],
     drops: [IntCounter; DropReason::ALL.len()],
@@ -116,7 +116,7 @@ impl Metrics {
                 "Time to sync a round's writes, which every ack waits for.",
                 &[0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0],
             ),
-            received_bytes: Traffic::LABELS.map(|kind| received.with_label_values(&[kind])),
+            received_bytes: TrafficKind::LABELS.map(|kind| received.with_label_values(&[kind])),
             answers: ANSWERS.map(|answer| answers.with_label_values(&[answer])),
             datagrams: FATES.map(|fate| datagrams.with_label_values(&[fate])),
             drops: DropReason::ALL.map(|(_, why)| drops.with_label_values(&[why])),
@@ -147,7 +147,7 @@ impl Metrics {
         self.datagrams[fate as usize].inc();
     }
 
-    pub fn note_received(&self, kind: Traffic, bytes: usize) {
+    pub fn note_received(&self, kind: TrafficKind, bytes: usize) {
         self.received_bytes[kind as usize].inc_by(bytes as u64);
     }
 

@@ -5,7 +5,7 @@ use crate::calendars::{Calendars, Signer};
 use crate::first_roster::FirstRoster;
 use crate::http::Listeners;
 use crate::reach::{Endpoint, Probe};
-use crate::registrar::Findings;
+use crate::registrar::RegistrarStatus;
 use crate::runtime::Context;
 use crate::worker::Worker;
 use gridsum_ceremony::KeyFolder;
@@ -31,7 +31,7 @@ pub(crate) struct Node {
     pub calendar_turn: Arc<tokio::sync::Mutex<()>>,
     pub keys: KeyFolder,
     pub pads_ready: Arc<AtomicBool>,
-    pub findings: watch::Receiver<Findings>,
+    pub findings: watch::Receiver<RegistrarStatus>,
     pub data_dir: PathBuf,
     pub callers: Arc<Counts>,
     pub endpoint: Endpoint,
@@ -44,7 +44,7 @@ impl Node {
         worker: Arc<Worker<Context>>,
         config: &Config,
         pads_ready: Arc<AtomicBool>,
-        findings: watch::Receiver<Findings>,
+        findings: watch::Receiver<RegistrarStatus>,
         listeners: &Listeners,
     ) -> anyhow::Result<Arc<Self>> {
         let (first_roster, data_dir) =

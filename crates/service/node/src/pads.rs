@@ -134,14 +134,14 @@ impl PadCache {
 
 /// The threads that derive pads, in the time that all other work leaves.
 #[derive(Clone)]
-pub(crate) struct Derivers {
+pub(crate) struct PadDerivers {
     pool: Arc<ThreadPool>,
     data_dir: PathBuf,
     /// Two seats can have one cache, and must not write it at once.
     writing: Arc<Mutex<()>>,
 }
 
-impl Derivers {
+impl PadDerivers {
     pub fn new(threads: NonZeroUsize, data_dir: PathBuf) -> anyhow::Result<Self> {
         let pool = Arc::new(crate::cores::pool("pads", threads, 19)?);
         Ok(Self { pool, data_dir, writing: Arc::default() })

@@ -3,9 +3,14 @@
 //! A worker that meets a report without its pads derives them then, at ten times the cost of verifying it, and in a
 //! burst that loses readings. How long deriving takes depends on the roster and on the machine, so no notice is sure to
 //! be long enough. A change therefore waits for the pads instead.
+//!
+//! | change | the pads that it needs |
+//! |---|---|
+//! | a committee | those of every meter that all adopted changes leave, under that committee's keys |
+//! | a run of rows | those of the meters that it enrols, under the newest committee's keys |
 
 use crate::first_roster::FirstRoster;
-use crate::pads::{self, Derivers, PadCache};
+use crate::pads::{self, PadCache, PadDerivers};
 use crate::room::{self, FolderGauge};
 use crate::worker::{Applied, Preparation};
 use anyhow::Context as _;
@@ -39,7 +44,7 @@ pub(crate) struct ComingChange {
 pub(crate) struct Preparer {
     slice: Slice,
     data_dir: PathBuf,
-    derivers: Derivers,
+    derivers: PadDerivers,
     /// By the change's digest.
     jobs: BTreeMap<Hash, PadJob>,
     /// The caches of jobs that were given up, each with the thread that may still be writing it.
@@ -105,7 +110,7 @@ impl ComingChange {
 }
 
 impl Preparer {
-    pub fn new(slice: Slice, data_dir: PathBuf, derivers: Derivers) -> Self {
+    pub fn new(slice: Slice, data_dir: PathBuf, derivers: PadDerivers) -> Self {
         Self { slice, data_dir, derivers, jobs: BTreeMap::new(), dropped: Vec::new() }
     }
 
@@ -197,7 +202,7 @@ pub(crate) fn run_digest(run: &[Arc<Amendment>]) -> Hash {
 }
 
 impl PadJob {
-    fn advance(&mut self, disk: &FolderGauge, derivers: &Derivers) -> anyhow::Result<()> {
+    fn advance(&mut self, disk: &FolderGauge, derivers: &PadDerivers) -> anyhow::Result<()> {
         let now = Instant::now();
         // A failed write is tried again only if the disk has room. Otherwise each attempt would take the room that open
         // intervals need.
@@ -252,7 +257,7 @@ mod tests {
             let row = |meter| ("A", MeterSecret::random(&mut rand::rng()).enrolment(meter, Class::Household));
             let pieces = [1, 2].into_iter().flat_map(|meter| RosterChange::split(&[], [row(meter)]));
             let (_, run) = Application::sign(0, history.next_place(), pieces, &all.utility);
-            let derivers = Derivers::new(NonZeroUsize::MIN, folder.path().into()).unwrap();
+            let derivers = PadDerivers::new(NonZeroUsize::MIN, folder.path().into()).unwrap();
             let preparer = Preparer::new(0, folder.path().into(), derivers);
             let (secrets, run) = (all.operators[0].clone(), run.into_iter().map(Arc::new).collect());
             Self { preparer, secrets, history, run, folder }
@@ -293,7 +298,7 @@ mod tests {
         assert!(end == second);
     }
 
-    /// The utility can apply for a run again just as its job is given up, and then withdraw it before it is judged.
+    /// The utility can apply for a run again just as its job is given up, and then withdraw it before it is assessed.
     #[test]
     fn a_cache_that_an_application_kept_from_being_erased_goes_with_that_application() {
         let mut bench = Bench::new();

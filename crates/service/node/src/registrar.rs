@@ -14,7 +14,7 @@ use gridsum_protocol::application::Opinion;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
 use gridsum_protocol::{Hash, Interval, wire};
-use gridsum_register::{ApprovalFolder, Basis, Case, Judgement, Register, Review, judge};
+use gridsum_register::{ApprovalFolder, Assessment, Basis, Case, Register, Review, assess};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,25 +34,25 @@ pub(crate) struct Registrar {
     read_in: Option<Option<Interval>>,
     /// The register as it then was. It is large, so it is let go once that interval is over.
     register: Option<Register>,
-    /// What the last judgement was made from.
-    judged: Option<Inputs>,
-    findings: watch::Sender<Findings>,
+    /// What the last assessment was made from.
+    assessed: Option<Inputs>,
+    findings: watch::Sender<RegistrarStatus>,
 }
 
 /// What the registrar has found, for the utility and for the metrics.
 #[derive(Clone, Default)]
-pub(crate) struct Findings {
+pub(crate) struct RegistrarStatus {
     /// The encoded [`Opinion`] of the application that waits.
     pub opinion: Option<Bytes>,
     /// How many of its rows wait for a person.
     pub rows_waiting: usize,
     /// Why the register could not be read, the last time that it was tried.
     pub register_error: Option<String>,
-    /// Why the application could not be judged, or the review not written.
-    pub judging_error: Option<String>,
+    /// Why the application could not be assessed, or the review not written.
+    pub assessment_error: Option<String>,
 }
 
-/// When any of these changes, the application is judged again.
+/// When any of these changes, the application is assessed again.
 #[derive(PartialEq)]
 struct Inputs {
     application: Option<Hash>,
@@ -72,12 +72,12 @@ impl Registrar {
             data_dir: config.data_dir.clone(),
             read_in: None,
             register: None,
-            judged: None,
+            assessed: None,
             findings: watch::Sender::default(),
         })
     }
 
-    pub fn findings(&self) -> watch::Receiver<Findings> {
+    pub fn findings(&self) -> watch::Receiver<RegistrarStatus> {
         self.findings.subscribe()
     }
 
@@ -138,32 +138,32 @@ impl Registrar {
             interval,
             approvals: self.approvals.list().ok(),
         });
-        if inputs == self.judged {
+        if inputs == self.assessed {
             return;
         }
-        self.judged = inputs;
-        let (judged, error) = match applied.map(|applied| self.judge(applied, history)).transpose() {
-            Ok(judgement) => (applied.zip(judgement), None),
+        self.assessed = inputs;
+        let (assessed, error) = match applied.map(|applied| self.assess(applied, history)).transpose() {
+            Ok(assessment) => (applied.zip(assessment), None),
             Err(error) => (None, Some(error)),
         };
         let review =
-            judged.as_ref().map(|(_, judgement)| &judgement.review).filter(|it| it.rows_waiting() > 0);
+            assessed.as_ref().map(|(_, assessment)| &assessment.review).filter(|it| it.rows_waiting() > 0);
         let rows_waiting = review.map_or(0, Review::rows_waiting);
         let advice = review.and_then(|review| review.ceiling.advice());
         let error = error.or(Review::write(review, &self.data_dir).err()).map(|error| format!("{error:#}"));
 
         // An application whose place another change has taken is never signed for. It is checked only so that the
         // operator can still review and approve its rows.
-        let current = judged.filter(|(applied, _)| applied.application.head == history.next_place());
-        let current = current.map(|(applied, judgement)| (applied.application.digest(), judgement));
-        let confirmation = |(application, judgement): &(Hash, Judgement)| {
-            Some(Confirmation { application: *application, ground: judgement.ground? })
+        let current = assessed.filter(|(applied, _)| applied.application.head == history.next_place());
+        let current = current.map(|(applied, assessment)| (applied.application.digest(), assessment));
+        let confirmation = |(application, assessment): &(Hash, Assessment)| {
+            Some(Confirmation { application: *application, ground: assessment.ground? })
         };
         membership_writer.confirm(current.as_ref().and_then(confirmation));
         let opinion =
-            current.map(|(application, Judgement { objections, .. })| Opinion { application, objections });
+            current.map(|(application, Assessment { objections, .. })| Opinion { application, objections });
         self.findings.send_modify(|findings| {
-            if let Some(error) = error.as_ref().filter(|_| error != findings.judging_error) {
+            if let Some(error) = error.as_ref().filter(|_| error != findings.assessment_error) {
                 tracing::error!("{error}");
             }
             if rows_waiting > 0 && rows_waiting != findings.rows_waiting {
@@ -171,11 +171,11 @@ impl Registrar {
                 advice.iter().for_each(|advice| tracing::warn!("{advice}"));
             }
             findings.opinion = opinion.map(|opinion| wire::encode_versioned(&opinion).into());
-            (findings.rows_waiting, findings.judging_error) = (rows_waiting, error);
+            (findings.rows_waiting, findings.assessment_error) = (rows_waiting, error);
         });
     }
 
-    fn judge(&self, applied: &Applied, history: &History) -> anyhow::Result<Judgement> {
+    fn assess(&self, applied: &Applied, history: &History) -> anyhow::Result<Assessment> {
         let basis = match (&self.source, &self.register) {
             (Some(_), Some(register)) => Basis::Register(register),
             (Some(_), None) => Basis::UnreadableRegister,
@@ -199,8 +199,8 @@ impl Registrar {
             basis,
             rows_max: self.rows_max,
         };
-        let mut judgement = judge(&case, &run.collect::<Result<Vec<_>, _>>()?);
-        judgement.review.register_error = self.findings.borrow().register_error.clone();
-        Ok(judgement)
+        let mut assessment = assess(&case, &run.collect::<Result<Vec<_>, _>>()?);
+        assessment.review.register_error = self.findings.borrow().register_error.clone();
+        Ok(assessment)
     }
 }

@@ -55,7 +55,7 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
         // stamp keeps that round from ending admission without them.
         let unread = worker.ingress.stamp();
         let seated = epochs.start(&worker, membership_writer.clone())?;
-        let judging = registrar.start(&worker, membership_writer)?;
+        let assessing = registrar.start(&worker, membership_writer)?;
         let publishing = publisher::start(context.child("publisher"), node.clone());
         let engine = gridsum_crypto::Engine::fastest().name();
         tracing::info!(worker = config.worker, listen = %config.listen, engine, "serving");
@@ -87,7 +87,7 @@ pub fn serve(config: &Config, hook: Arc<dyn FaultHook>) -> anyhow::Result<()> {
             _ = receive => bail!("the links to peers failed"),
             _ = tasks => bail!("the worker cannot go on, and must be restarted; the log above says why"),
             _ = publishing => bail!("the task that writes the public folder failed"),
-            _ = judging => bail!("the thread that judges rows failed"),
+            _ = assessing => bail!("the thread that assesses rows failed"),
             _ = seated => bail!("the thread that prepares keys and rosters failed"),
         }
     })

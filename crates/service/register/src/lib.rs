@@ -1,6 +1,6 @@
 //! An operator's grounds for signing rows of the roster.
 //!
-//! The utility applies for rows, and a node [`judge`]s each. It signs by itself for what its operator's [`Register`]
+//! The utility applies for rows, and a node [`assess`]es each. It signs by itself for what its operator's [`Register`]
 //! confirms, within limits that hold whatever a register says. All else waits in a [`Review`] until a person gives
 //! an [`Approval`].
 //!
@@ -8,8 +8,8 @@
 
 mod allowance;
 mod approval;
+mod assessment;
 mod ceiling;
-mod judgement;
 mod register;
 mod review;
 pub mod roster_csv;
@@ -17,8 +17,8 @@ mod row;
 
 pub use allowance::{Allowance, UNATTENDED_PERCENT};
 pub use approval::{Approval, ApprovalFolder};
+pub use assessment::{Assessment, Basis, Case, assess};
 pub use ceiling::Ceiling;
-pub use judgement::{Basis, Case, Judgement, judge};
 pub use register::Register;
 pub use review::{Review, WaitingRow};
 pub use row::RowChange;

@@ -51,7 +51,7 @@ impl ProofOrder {
 mod tests {
     use super::*;
 
-    /// A meter's line, first operator first.
+    /// A meter's order, first operator first.
     fn order(threshold: Threshold, slot: Slot) -> Vec<(u8, Operator)> {
         let position = |operator| (ProofOrder::new(threshold, operator, 3).rank(slot).position, operator);
         let mut order: Vec<_> = threshold.operators().map(position).collect();
@@ -60,7 +60,7 @@ mod tests {
     }
 
     #[test]
-    fn every_line_has_one_operator_in_each_position() {
+    fn every_order_has_one_operator_in_each_position() {
         for (size, slot) in [4, 7, 10].into_iter().flat_map(|size| (0..1_000).map(move |slot| (size, slot))) {
             let order = order(Threshold::new(size).unwrap(), slot);
             assert!(order.iter().map(|&(position, _)| usize::from(position)).eq(0..size));

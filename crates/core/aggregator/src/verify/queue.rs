@@ -17,7 +17,7 @@
 
 use super::OWNER;
 use super::order::{ProofOrder, Rank};
-use crate::params::{ECHO_MS_MAX, JOB_REPORTS, SLACK_MS_MAX, SLACK_PARTS};
+use crate::params::{JOB_REPORTS, SLACK_MS_MAX, SLACK_PARTS, UNFOLLOWED_WAIT_MS};
 use crate::{Key, Table, Tuning, Uptime, Verification};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Interval, Operator, Threshold};
@@ -198,7 +198,7 @@ struct Tier {
     in_progress: VecDeque<(Key, Uptime)>,
     /// The reports that were queued before this time are due to be verified.
     due_before: Uptime,
-    /// Future values of `due_before`, in order. Each is applied within `patience_ms + SLACK_MS_MAX + ECHO_MS_MAX`,
+    /// Future values of `due_before`, in order. Each is applied within `patience_ms + SLACK_MS_MAX + UNFOLLOWED_WAIT_MS`,
     /// which bounds this queue.
     coming: VecDeque<Step>,
 }
@@ -207,7 +207,7 @@ struct Tier {
 struct Step {
     due_before: Uptime,
     /// When it is applied, if peers have followed this operator's lane as far as `entries`. Otherwise it waits
-    /// [`ECHO_MS_MAX`] longer.
+    /// [`UNFOLLOWED_WAIT_MS`] longer.
     at: Uptime,
     /// The length of this operator's lane when the step was scheduled.
     entries: u32,
@@ -233,7 +233,7 @@ impl Tier {
         }
         let has_come = |step: &mut Step| {
             let are_peers_behind = lane_progress.followed.is_some_and(|followed| followed < step.entries);
-            let extra_ms = if are_peers_behind { ECHO_MS_MAX } else { 0 };
+            let extra_ms = if are_peers_behind { UNFOLLOWED_WAIT_MS } else { 0 };
             step.at + extra_ms <= now
         };
         while let Some(step) = self.coming.pop_front_if(has_come) {
@@ -310,7 +310,7 @@ mod tests {
             queue.lane_progress = LaneProgress { attested: 5, followed: Some(followed) };
             run(&mut queue, &mut table, 100)[1].0
         });
-        assert_eq!((heard, unheard), (400, 400 + ECHO_MS_MAX));
+        assert_eq!((heard, unheard), (400, 400 + UNFOLLOWED_WAIT_MS));
     }
 
     #[test]

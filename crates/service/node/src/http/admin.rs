@@ -89,7 +89,7 @@ impl Snapshot {
 
     fn add_changes(&self, node: &Node, status: &Status) {
         let (findings, membership) = (node.findings.borrow().clone(), &node.worker.membership);
-        let fails = findings.register_error.is_some() || findings.judging_error.is_some();
+        let fails = findings.register_error.is_some() || findings.assessment_error.is_some();
         let help = "Whether the register, or another file that rows are judged by, cannot be used.";
         self.gauge("register_failing", help, fails.into());
         let help = "Rows that the utility has applied for, and that wait for this operator's approval.";

@@ -2,7 +2,7 @@
 //!
 //! A peer has a queue for each [`Topic`], so that neither its catching up nor the reports that it relays delay its votes.
 
-use super::{DropReason, Envelope, Traffic};
+use super::{DropReason, Envelope, TrafficKind};
 use crate::Runtime;
 use crate::worker::Router;
 use bytes::Bytes;
@@ -92,7 +92,7 @@ impl<E: Runtime> Inbox<E> {
         });
         let (metrics, length) = (self.router.metrics(), bytes.len());
         if !queue.push(bytes) {
-            metrics.note_received(Traffic::Other, length);
+            metrics.note_received(TrafficKind::Other, length);
             metrics.note_drop(DropReason::Overflow);
         }
     }
@@ -121,7 +121,9 @@ async fn drain<E: Runtime>(
     let mut budget = Budget { share: topic.budget_share(), debt: Duration::ZERO, last: context.current() };
     while let Some((bytes, _room)) = queue.recv().await {
         let envelope = Envelope::decode(&bytes);
-        router.metrics().note_received(envelope.as_ref().map_or(Traffic::Other, Traffic::of), bytes.len());
+        router
+            .metrics()
+            .note_received(envelope.as_ref().map_or(TrafficKind::Other, TrafficKind::of), bytes.len());
         let cost_us = bytes.len() as u64 / 1000 + envelope.as_ref().map_or(10, Envelope::cost_us);
         if let Some(excess) = budget.spend(context.current(), cost_us) {
             context.sleep(excess).await;

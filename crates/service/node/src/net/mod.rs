@@ -17,7 +17,7 @@ pub use inbox::Inbox;
 pub use links::Links;
 pub(crate) use totals_piece::PIECE_STATEMENTS;
 pub use totals_piece::TotalsPiece;
-pub(crate) use traffic::Traffic;
+pub(crate) use traffic::TrafficKind;
 
 use crate::FaultHook;
 use crate::metrics::Metrics;

@@ -5,7 +5,7 @@ use gridsum_aggregator::message::Message;
 
 /// The kinds of traffic that grow with the number of meters, and the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Traffic {
+pub(crate) enum TrafficKind {
     /// Batches that their authors send unasked.
     Lanes,
     /// Batches that were asked for.
@@ -22,7 +22,7 @@ pub(crate) enum Traffic {
     Other,
 }
 
-impl Traffic {
+impl TrafficKind {
     /// Their names in metrics, in order.
     pub const LABELS: [&str; 8] =
         ["lanes", "runs", "ids", "reports", "requests", "archive", "relayed", "other"];

@@ -17,7 +17,7 @@ pub(crate) struct AmendmentStore<E> {
     adoptions: IntervalStore<E>,
     /// One file for each [`PendingRecord`], numbered in order of arrival and not by interval.
     waiting: IntervalStore<E>,
-    /// By [`PendingRecord::name`].
+    /// The number of each file in `waiting`, by [`PendingRecord::name`].
     files: BTreeMap<Hash, u64>,
     /// One file that says how far the totals have been read, so that a start need not read all those since the last
     /// adoption.

@@ -9,14 +9,14 @@ use std::collections::BTreeSet;
 
 /// Why a file could not be read.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum ReadError {
+pub(super) enum FileReadError {
     #[error(transparent)]
     Disk(#[from] Error),
     #[error(transparent)]
     Format(#[from] DecodeError),
 }
 
-impl From<Damage> for ReadError {
+impl From<Damage> for FileReadError {
     fn from(damage: Damage) -> Self {
         match damage {
             Damage::Short => Self::Disk(Error::BlobInsufficientLength),
@@ -26,14 +26,14 @@ impl From<Damage> for ReadError {
     }
 }
 
-impl ReadError {
+impl FileReadError {
     /// Whether the system refused the read, so that the file may well be sound.
     pub fn is_refusal(&self) -> bool {
         matches!(self, Self::Disk(error) if !is_file_damage(error))
     }
 }
 
-pub(super) fn note_damage(folder: &str, interval: Interval, error: &ReadError) {
+pub(super) fn note_damage(folder: &str, interval: Interval, error: &FileReadError) {
     tracing::warn!(store = folder, interval, %error, "a file is damaged, and is treated as missing");
 }
 

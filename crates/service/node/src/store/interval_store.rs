@@ -1,7 +1,7 @@
 //! A folder of files, one for each interval, each written whole.
 
 use super::StoreError;
-use super::files::{self, ReadError};
+use super::files::{self, FileReadError};
 use crate::Runtime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -90,13 +90,13 @@ impl<E: Runtime> IntervalStore<E> {
                 Some((checksum, value)) if blake3::hash(value) == *checksum => {
                     Ok(decode(wire::after_version(value)?)?)
                 }
-                _ => Err(ReadError::Disk(Error::InvalidChecksum)),
+                _ => Err(FileReadError::Disk(Error::InvalidChecksum)),
             }
         };
         match read.await {
             Ok(value) => return Ok(Some(value)),
             Err(error) if error.is_refusal() => return Err(StoreError::unreadable(error)),
-            Err(ReadError::Format(DecodeError::Version(version))) => {
+            Err(FileReadError::Format(DecodeError::Version(version))) => {
                 self.foreign.lock().insert(interval, version);
             }
             Err(error) => files::note_damage(self.name, interval, &error),

@@ -4,7 +4,7 @@
 //! its answer, and waits for nobody.
 
 use super::StoreError;
-use super::files::{self, ReadError};
+use super::files::{self, FileReadError};
 use crate::Runtime;
 use bytes::Bytes;
 use commonware_runtime::{Blob, Error, ReadOptions, WriteOptions};
@@ -50,7 +50,7 @@ impl<E: Runtime> Lists<E> {
             };
             match open.await {
                 Ok(file) => drop(lists.kept.get_mut().insert(interval, KeptList::Disk(Arc::new(file)))),
-                Err(ReadError::Format(DecodeError::Version(version))) => {
+                Err(FileReadError::Format(DecodeError::Version(version))) => {
                     lists.foreign.insert(interval, version);
                 }
                 Err(error) if error.is_refusal() => return Err(StoreError::unreadable(error)),
@@ -192,7 +192,7 @@ impl<E: Runtime> Lists<E> {
         &self,
         interval: Interval,
         file: &Arc<ListFile<ListBlob<E::Blob>>>,
-        read: Result<T, ReadError>,
+        read: Result<T, FileReadError>,
     ) -> Result<T, NoList> {
         read.map_err(|error| {
             if error.is_refusal() {
@@ -234,9 +234,9 @@ async fn write<B: Blob>(blob: B, list: &List) -> Result<ListFile<ListBlob<B>>, E
 struct ListBlob<B>(B);
 
 impl<B: Blob> ReadAt for ListBlob<B> {
-    type Error = ReadError;
+    type Error = FileReadError;
 
-    async fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, ReadError> {
+    async fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, FileReadError> {
         Ok(self.0.read_at(offset, length, ReadOptions::default()).await?.coalesce().as_ref().to_vec())
     }
 }

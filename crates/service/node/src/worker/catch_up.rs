@@ -36,7 +36,7 @@ pub(super) struct CatchUp<E: Runtime> {
     services: Arc<Services<E>>,
     membership: Membership,
     heartbeats: Heartbeats,
-    /// What `heartbeats` shows.
+    /// The writing end of `heartbeats`.
     heard: watch::Sender<BTreeMap<PublicKey, Heartbeat>>,
     /// Who has been asked for which totals: when, and for which piece.
     asked: BTreeMap<(Interval, PublicKey), (MonotonicMs, u32)>,

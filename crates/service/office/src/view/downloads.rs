@@ -1,6 +1,6 @@
 //! A period's files. They are worked out afresh, so they are what the commands would print.
 
-use super::{Desk, failure};
+use super::{ViewState, failure};
 use crate::Settlement;
 use crate::settlement::{ALLOWANCE_DEFAULT, Bill};
 use axum::body::Body;
@@ -18,17 +18,17 @@ use std::sync::Arc;
 pub(super) const AT_ONCE: usize = 4;
 
 pub(super) async fn file(
-    State(desk): State<Arc<Desk>>,
+    State(state): State<Arc<ViewState>>,
     Path((day, name)): Path<(Date, String)>,
 ) -> Result<impl IntoResponse, Problem> {
     let busy = |_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "too many downloads; try again shortly");
-    let turn = desk.downloads.clone().try_acquire_owned().map_err(busy)?;
-    let (day, is_json) = (desk.first_day(day).await?, name.ends_with(".jsonl"));
-    let settlement = Settlement::open(&desk.store, Some(day)).await.map_err(failure)?;
+    let turn = state.downloads.clone().try_acquire_owned().map_err(busy)?;
+    let (day, is_json) = (state.first_day(day).await?, name.ends_with(".jsonl"));
+    let settlement = Settlement::open(&state.store, Some(day)).await.map_err(failure)?;
     let body = match name.as_str() {
         "reconciliation.csv" => balances(&settlement).await.map_err(failure)?.into(),
         "invoices.csv" | "invoices.jsonl" => {
-            let (tariff, (mut sender, chunks)) = (desk.tariff(&settlement).await?, mpsc::channel(1));
+            let (tariff, (mut sender, chunks)) = (state.tariff(&settlement).await?, mpsc::channel(1));
             // An error cuts the response off, so that half a file is not taken for the whole.
             tokio::spawn(async move {
                 let pages =

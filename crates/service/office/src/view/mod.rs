@@ -31,7 +31,7 @@ pub struct View {
     router: Router,
 }
 
-struct Desk {
+struct ViewState {
     store: Store,
     tariff: PathBuf,
     overviews: Overviews,
@@ -59,7 +59,7 @@ impl View {
             .route("/v1/periods/{day}", get(overview))
             .route("/v1/periods/{day}/meters/{meter}", get(bills))
             .route("/v1/periods/{day}/files/{name}", get(downloads::file))
-            .with_state(Arc::new(Desk { store, tariff, overviews: Overviews::default(), downloads }))
+            .with_state(Arc::new(ViewState { store, tariff, overviews: Overviews::default(), downloads }))
             .merge(gridsum_page::settlement_router())
             .layer(map_response(keep_private));
         if !needs_token {
@@ -79,7 +79,7 @@ impl View {
     }
 }
 
-impl Desk {
+impl ViewState {
     /// That of the period which includes this day.
     async fn first_day(&self, day: Date) -> Result<Date, Problem> {
         let periods = self.store.periods().await.map_err(failure)?;
@@ -93,21 +93,24 @@ impl Desk {
     }
 }
 
-async fn periods(State(desk): State<Arc<Desk>>) -> Result<Json<Vec<Progress>>, Problem> {
-    desk.store.progress().await.map(Json).map_err(failure)
+async fn periods(State(state): State<Arc<ViewState>>) -> Result<Json<Vec<Progress>>, Problem> {
+    state.store.progress().await.map(Json).map_err(failure)
 }
 
-async fn overview(State(desk): State<Arc<Desk>>, Path(day): Path<Date>) -> Result<Json<Overview>, Problem> {
-    Ok(Json(desk.settled(day).await?.overview.clone()))
+async fn overview(
+    State(state): State<Arc<ViewState>>,
+    Path(day): Path<Date>,
+) -> Result<Json<Overview>, Problem> {
+    Ok(Json(state.settled(day).await?.overview.clone()))
 }
 
 async fn bills(
-    State(desk): State<Arc<Desk>>,
+    State(state): State<Arc<ViewState>>,
     Path((day, meter)): Path<(Date, String)>,
 ) -> Result<Json<Vec<Bill>>, Problem> {
     let meter = meter.parse::<Label>().map_err(|why| Problem::bad_request(why.to_string()))?;
-    let settlement = &desk.settled(day).await?.settlement;
-    let bills = settlement.invoices_of(meter.0, &desk.tariff(settlement).await?).await.map_err(failure)?;
+    let settlement = &state.settled(day).await?.settlement;
+    let bills = settlement.invoices_of(meter.0, &state.tariff(settlement).await?).await.map_err(failure)?;
     match bills.is_empty() {
         true => Err(Problem::not_found(format!("meter {meter} was not enrolled during this period"))),
         false => Ok(Json(bills)),

@@ -1,6 +1,6 @@
 //! A period at a glance. Working it out reads every statement three times, so viewers share one and keep it a while.
 
-use super::{Desk, failure};
+use super::{ViewState, failure};
 use crate::settlement::{ALLOWANCE_DEFAULT, Balance, Basis, Bill, Summary, Tariffs};
 use crate::{Settlement, Store};
 use futures::TryStreamExt;
@@ -68,7 +68,7 @@ pub(super) struct Settled {
 #[derive(Default)]
 pub(super) struct Overviews(Arc<Mutex<BTreeMap<Date, Arc<Settled>>>>);
 
-impl Desk {
+impl ViewState {
     /// That of the period which includes a day. One is worked out at a time, and is finished even if its viewer leaves.
     pub(super) async fn settled(&self, day: Date) -> Result<Arc<Settled>, Problem> {
         let (day, mut kept) = (self.first_day(day).await?, self.overviews.0.clone().lock_owned().await);

@@ -11,7 +11,7 @@ fn an_approval_covers_its_rows_exactly_and_outlasts_other_changes() {
     let rows = [(1, Some(("Hill", OWN_KEYS))), (500, Some(("Annex", 2)))];
     operator.approve(&rows);
     operator.offer(Basis::UtilitysWord, &removals([2]));
-    assert_eq!(operator.judge(Basis::UnreadableRegister, &rows).ground, Some(Ground::Approval));
+    assert_eq!(operator.assess(Basis::UnreadableRegister, &rows).ground, Some(Ground::Approval));
     let altered = [(1, Some(("Annex", OWN_KEYS))), (500, Some(("Annex", 3)))];
     assert_eq!(operator.offer(Basis::Nothing, &altered), [Some(NoRegister); 2]);
 }
@@ -32,7 +32,7 @@ fn an_approval_renews_the_allowance_of_its_own_districts_alone() {
     let mut operator = Operator::new(&[("Harbour", 220), ("Hill", 220)]);
     let both = removals((0..40).chain(1000..1040));
     assert_eq!(signed_for(&operator.offer(Basis::UtilitysWord, &both)), 22);
-    assert_eq!(operator.judge(Basis::UtilitysWord, &both).review.districts["Harbour"], (209, 11));
+    assert_eq!(operator.assess(Basis::UtilitysWord, &both).review.districts["Harbour"], (209, 11));
     operator.approve(&removals([100]));
     operator.offer(Basis::Nothing, &removals([100]));
     let objections = operator.offer(Basis::UtilitysWord, &both);
@@ -59,7 +59,7 @@ fn the_utility_cannot_pick_a_small_district_out_of_an_approved_large_one() {
     let moves = Vec::from_iter((0..500).map(|meter| (meter, Some(("Annex", OWN_KEYS)))));
     operator.approve(&moves);
     assert_eq!(operator.offer(Basis::Nothing, &moves[..50]), [Some(PartOfApproval); 50]);
-    assert_eq!(operator.judge(Basis::Nothing, &moves[..50]).review.rows.len(), 50);
+    assert_eq!(operator.assess(Basis::Nothing, &moves[..50]).review.rows.len(), 50);
 
     // A later approval for the same district does not lower what the first one showed.
     operator.approve(&[(2000, Some(("Annex", 2)))]);
@@ -96,7 +96,7 @@ fn approvals_that_were_each_shown_alone_are_shown_again_together() {
 fn a_reviews_fingerprint_changes_with_its_rows_and_their_districts_alone() {
     let mut operator = Operator::new(&[("Harbour", 200), ("Hill", 200)]);
     let fingerprint =
-        |it: &Operator, meter| it.judge(Basis::Nothing, &removals([meter])).review.fingerprint();
+        |it: &Operator, meter| it.assess(Basis::Nothing, &removals([meter])).review.fingerprint();
     let shown = fingerprint(&operator, 1);
     assert_ne!(fingerprint(&operator, 2), shown);
     operator.offer(Basis::UtilitysWord, &removals([1000]));

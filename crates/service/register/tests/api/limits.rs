@@ -81,7 +81,7 @@ fn rows_that_five_others_signed_for_use_the_allowance_up() {
 fn a_run_with_padding_is_not_signed_for() {
     let (operator, good) = (Operator::new(&[("Harbour", 200)]), pieces(&removals([1])).remove(0));
     let empty_district = vec![Rows { name: "Harbour".into(), meters: Vec::new() }];
-    let signs = |run: &[RosterChange]| operator.judge_pieces(Basis::UtilitysWord, run).ground.is_some();
+    let signs = |run: &[RosterChange]| operator.assess_pieces(Basis::UtilitysWord, run).ground.is_some();
     assert!(!signs(&[]) && !signs(&[good.clone(), RosterChange::default()]));
     assert!(!signs(&[RosterChange { enrol: empty_district, ..good.clone() }]) && signs(&[good]));
 }
@@ -100,7 +100,7 @@ fn a_register_that_the_utility_feeds_cannot_grow_the_history_past_the_operators_
     let mut operator = Operator::new(&[("Harbour", 100)]);
     let additions =
         |meters: std::ops::Range<u64>| Vec::from_iter(meters.map(|it| (it, Some(("Harbour", 2)))));
-    assert_eq!(operator.judge(Basis::Nothing, &[]).review.ceiling.rows_max, 3_000_000);
+    assert_eq!(operator.assess(Basis::Nothing, &[]).review.ceiling.rows_max, 3_000_000);
     operator.rows_max = Some(110);
     assert_eq!(offer(&mut operator, &additions(500..512))[9..], [None, Some(OverCeiling), Some(OverCeiling)]);
 
@@ -108,7 +108,7 @@ fn a_register_that_the_utility_feeds_cannot_grow_the_history_past_the_operators_
     assert_eq!(offer(&mut operator, &removals([500])), [None]);
     assert_eq!(offer(&mut operator, &additions(0..1)), [Some(OverCeiling)]);
     operator.approve(&additions(510..512));
-    let review = operator.judge(Basis::Nothing, &additions(510..512)).review;
+    let review = operator.assess(Basis::Nothing, &additions(510..512)).review;
     assert_eq!((review.rows.len(), review.rows_waiting()), (0, 2));
     assert!(review.ceiling.advice().unwrap().contains("set `roster_rows_max` to 112 or more"));
 

@@ -1,4 +1,4 @@
-//! One honest operator, and the history that comes of what it signs for. The other four would judge alike.
+//! One honest operator, and the history that comes of what it signs for. The other four would decide alike.
 
 use gridsum_crypto::Point;
 use gridsum_protocol::MeterId;
@@ -7,7 +7,7 @@ use gridsum_protocol::application::Objection;
 use gridsum_protocol::cover::{COVERAGE_DEFAULT_PERCENT, METERS_MIN, Rule};
 use gridsum_protocol::registry::Registry;
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
-use gridsum_register::{Approval, Basis, Case, Judgement, Register, RowChange, judge};
+use gridsum_register::{Approval, Assessment, Basis, Case, Register, RowChange, assess};
 
 pub const RULE: Rule = Rule { meters_min: METERS_MIN, coverage_min_percent: COVERAGE_DEFAULT_PERCENT };
 
@@ -37,7 +37,7 @@ impl Operator {
         }
     }
 
-    pub fn judge_pieces(&self, basis: Basis, run: &[RosterChange]) -> Judgement {
+    pub fn assess_pieces(&self, basis: Basis, run: &[RosterChange]) -> Assessment {
         let adopted: Vec<_> = self.adopted.iter().collect();
         let case = Case {
             first: &self.first,
@@ -47,28 +47,32 @@ impl Operator {
             basis,
             rows_max: self.rows_max,
         };
-        judge(&case, &Vec::from_iter(run))
+        assess(&case, &Vec::from_iter(run))
     }
 
     /// Each row is a piece of its own, so that objections come in the order of the rows.
-    pub fn judge(&self, basis: Basis, rows: &[Row]) -> Judgement {
-        self.judge_pieces(basis, &pieces(rows))
+    pub fn assess(&self, basis: Basis, rows: &[Row]) -> Assessment {
+        self.assess_pieces(basis, &pieces(rows))
     }
 
     /// Adopts the rows that it would sign for, as the utility's command brings about. Returns its objections.
     pub fn offer(&mut self, basis: Basis, rows: &[Row]) -> Vec<Option<Objection>> {
-        let objections = self.judge(basis, rows).objections;
+        let objections = self.assess(basis, rows).objections;
         let confirmed = rows.iter().zip(&objections).filter(|(_, objection)| objection.is_none());
         let run = pieces(&confirmed.map(|(row, _)| *row).collect::<Vec<_>>());
         let run = RowChange::pack(run.iter().flat_map(RowChange::all_of));
-        assert_eq!(self.judge_pieces(basis, &run).ground.is_some(), !run.is_empty(), "its opinion was false");
+        assert_eq!(
+            self.assess_pieces(basis, &run).ground.is_some(),
+            !run.is_empty(),
+            "its opinion was false"
+        );
         self.adopted.extend(run.into_iter().map(Change::Roster));
         objections
     }
 
     /// A person approves all these rows.
     pub fn approve(&mut self, rows: &[Row]) {
-        self.approvals.push(self.judge(Basis::Nothing, rows).review.approval());
+        self.approvals.push(self.assess(Basis::Nothing, rows).review.approval());
     }
 
     pub fn roster(&self) -> Roster {

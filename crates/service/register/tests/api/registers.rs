@@ -63,8 +63,8 @@ fn a_register_is_refused_before_it_takes_many_times_its_size_in_memory() {
 fn a_signature_states_its_ground_and_there_is_none_by_default() {
     let (operator, rows) = (Operator::new(&[("Harbour", 200)]), [(500, Some(("Harbour", 2)))]);
     let verdict = |basis| -> Result<Ground, Option<Objection>> {
-        let judgement = operator.judge(basis, &rows);
-        judgement.ground.ok_or(judgement.objections[0])
+        let assessment = operator.assess(basis, &rows);
+        assessment.ground.ok_or(assessment.objections[0])
     };
     let register = register(&rows);
     assert_eq!(verdict(Basis::Register(&register)), Ok(Ground::Register));

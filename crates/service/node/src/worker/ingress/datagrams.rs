@@ -55,12 +55,12 @@ pub struct DatagramIntake<E: Runtime, A> {
 
 /// Requests about one interval.
 struct QuestionBatch<A> {
-    target: Target,
+    answerer: Answerer,
     questions: Vec<Question<A>>,
 }
 
 /// What will answer a batch: the interval's round, or its stored list once the round is gone.
-enum Target {
+enum Answerer {
     Round {
         admission: Arc<AdmissionQueue>,
         request: RequestId,
@@ -176,9 +176,10 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
         now: UnixMs,
     ) -> Result<DatagramFate, Notice> {
         let Incoming { credential, subject, .. } = incoming;
-        let QuestionBatch { target, questions } = batch(&mut self.batches, &self.ingress, subject.interval)?;
-        let (key, fate) = match target {
-            Target::Round { admission, request, arrivals, .. } => {
+        let QuestionBatch { answerer, questions } =
+            batch(&mut self.batches, &self.ingress, subject.interval)?;
+        let (key, fate) = match answerer {
+            Answerer::Round { admission, request, arrivals, .. } => {
                 let (entry, key) = incoming.check(&admission.seat)?;
                 let fate =
                     match admission.novelty(entry.slot, credential.counter, incoming.report.is_some(), now) {
@@ -200,7 +201,7 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
                 });
                 (Some(key), fate)
             }
-            Target::List { seat } => {
+            Answerer::List { seat } => {
                 let key = incoming.check_past(&self.ingress, seat.as_deref())?;
                 let is_within_limit = key.is_some() && self.lookups.take(subject.meter, now);
                 if !is_within_limit && !self.strangers.take(now) {
@@ -233,10 +234,10 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
     ) -> Result<DatagramFate, Notice> {
         let datagram::Relay { credential, subject, tickets, report } = request;
         let incoming = Incoming { credential, subject, report, ticketed: tickets.parcel_digest(&subject.id) };
-        let target = &mut batch(&mut self.batches, &self.ingress, subject.interval)?.target;
+        let answerer = &mut batch(&mut self.batches, &self.ingress, subject.interval)?.answerer;
         // Questions about an interval that has no round are not relayed. Each operator would have to read its list from
         // the disk, which is slow, and the meter gains nothing unless five of them do so in time.
-        let Target::Round { admission, relayed, .. } = target else {
+        let Answerer::Round { admission, relayed, .. } = answerer else {
             return self.sort_question(from, caller, incoming, now);
         };
         let (entry, key) = incoming.check(&admission.seat)?;
@@ -276,8 +277,8 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
 
     /// Submits a batch's arrivals to the round, and gives its questions to the responder. If the responder's queue is
     /// full, the meters hear nothing and ask again. Their reports are admitted all the same.
-    fn hand_over(&self, interval: Interval, QuestionBatch { mut target, questions }: QuestionBatch<A>) {
-        if let Target::Round { admission, relayed, .. } = &mut target {
+    fn hand_over(&self, interval: Interval, QuestionBatch { mut answerer, questions }: QuestionBatch<A>) {
+        if let Answerer::Round { admission, relayed, .. } = &mut answerer {
             admission.submit(Submission::unanswered(std::mem::take(relayed)));
         }
         if questions.is_empty() {
@@ -285,13 +286,13 @@ impl<E: Runtime, A: Copy> DatagramIntake<E, A> {
         }
         let (answers, answered) = mpsc::unbounded_channel();
         let questions = Questions::new(interval, questions, answered);
-        self.send_to_responder(match target {
-            Target::Round { admission, request, arrivals, .. } => {
+        self.send_to_responder(match answerer {
+            Answerer::Round { admission, request, arrivals, .. } => {
                 let _ = answers.send(self.ingress.services.outbox.hook.arrivals(interval, &arrivals));
                 admission.submit(Submission { request, arrivals, answers });
                 ResponderMessage::Open(questions, admission)
             }
-            Target::List { .. } => ResponderMessage::Past(questions, answers),
+            Answerer::List { .. } => ResponderMessage::Past(questions, answers),
         });
     }
 
@@ -322,12 +323,12 @@ fn batch<'a, E: Runtime, A>(
     Ok(match batches.entry(interval) {
         btree_map::Entry::Occupied(batch) => batch.into_mut(),
         btree_map::Entry::Vacant(place) => {
-            place.insert(QuestionBatch { target: Target::new(ingress, interval)?, questions: Vec::new() })
+            place.insert(QuestionBatch { answerer: Answerer::new(ingress, interval)?, questions: Vec::new() })
         }
     })
 }
 
-impl Target {
+impl Answerer {
     fn new<E: Runtime>(ingress: &Ingress<E>, interval: Interval) -> Result<Self, Notice> {
         Ok(match ingress.route(interval)? {
             Route::Round(admission) => Self::Round {

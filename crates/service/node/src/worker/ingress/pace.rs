@@ -50,7 +50,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_node_that_judges_slowly_says_so_until_its_backlog_is_gone() {
+    fn a_node_that_verifies_slowly_says_so_until_its_backlog_is_gone() {
         let mut pace = Throughput::default();
         let mut after = |now, arrived, backlog| {
             pace.note(now, arrived, backlog);

@@ -16,26 +16,26 @@ const NAP: Duration = Duration::from_millis(5);
 
 /// The shard's end. The threads end when it is dropped.
 pub(super) struct Verifiers {
-    desk: Arc<Mutex<Desk>>,
-    /// Given, but not yet on the desk.
+    queues: Arc<Mutex<SharedQueues>>,
+    /// Given, but not yet in the shared queues.
     outgoing: VecDeque<Box<Transmission>>,
     backlog: usize,
 }
 
 #[derive(Default)]
-struct Desk {
+struct SharedQueues {
     waiting: VecDeque<Box<Transmission>>,
     verified: VecDeque<Box<Transmission>>,
 }
 
 impl Verifiers {
     pub fn start(threads: usize, niceness: i32) -> io::Result<Self> {
-        let desk = Arc::default();
+        let queues = Arc::default();
         for _ in 0..threads {
-            let desk = Arc::downgrade(&desk);
-            std::thread::Builder::new().name("verify".into()).spawn(move || work(&desk, niceness))?;
+            let queues = Arc::downgrade(&queues);
+            std::thread::Builder::new().name("verify".into()).spawn(move || work(&queues, niceness))?;
         }
-        Ok(Self { desk, outgoing: VecDeque::new(), backlog: 0 })
+        Ok(Self { queues, outgoing: VecDeque::new(), backlog: 0 })
     }
 
     /// How many transmissions have been given and not yet taken back.
@@ -48,24 +48,24 @@ impl Verifiers {
         self.outgoing.push_back(transmission);
     }
 
-    /// Passes on what was given, and takes back at most this many. If the desk is in use, both wait for the next call.
+    /// Passes on what was given, and takes back at most this many. If the queues are in use, both wait for the next call.
     pub fn exchange(&mut self, most: usize) -> VecDeque<Box<Transmission>> {
-        let Ok(mut desk) = self.desk.try_lock() else { return VecDeque::new() };
-        desk.waiting.append(&mut self.outgoing);
-        let count = desk.verified.len().min(most);
+        let Ok(mut queues) = self.queues.try_lock() else { return VecDeque::new() };
+        queues.waiting.append(&mut self.outgoing);
+        let count = queues.verified.len().min(most);
         self.backlog -= count;
-        desk.verified.drain(..count).collect()
+        queues.verified.drain(..count).collect()
     }
 }
 
-fn work(desk: &Weak<Mutex<Desk>>, niceness: i32) {
+fn work(queues: &Weak<Mutex<SharedQueues>>, niceness: i32) {
     let _ = rustix::process::nice(niceness);
     let mut hand = VecDeque::new();
-    while let Some(desk) = desk.upgrade() {
-        if let Ok(mut desk) = desk.lock() {
-            desk.verified.append(&mut hand);
-            let count = desk.waiting.len().min(HANDFUL);
-            hand.extend(desk.waiting.drain(..count));
+    while let Some(queues) = queues.upgrade() {
+        if let Ok(mut queues) = queues.lock() {
+            queues.verified.append(&mut hand);
+            let count = queues.waiting.len().min(HANDFUL);
+            hand.extend(queues.waiting.drain(..count));
         }
         if hand.is_empty() {
             std::thread::sleep(NAP);

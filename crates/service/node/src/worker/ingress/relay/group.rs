@@ -24,14 +24,14 @@ pub(super) struct RelayedGroup<A> {
     pub unreceived: OperatorSet,
     /// Whether the cutoff has passed and the group is so old that it is no longer forwarded.
     pub is_stale: bool,
-    members: Vec<Member<A>>,
+    members: Vec<GroupMember<A>>,
     tree: merkle::Tree,
     /// Each signed verdict, with a bit mask of the members for which it counts. Only an operator's first verdict on a
     /// member counts.
     verdicts: Vec<(SignedVerdict, u32)>,
 }
 
-struct Member<A> {
+struct GroupMember<A> {
     meter: MeterId,
     id: ReportId,
     tickets: Tickets,
@@ -51,7 +51,7 @@ impl<A: Copy> RelayedGroup<A> {
         requests: impl Iterator<Item = RelayRequest<A>>,
         now_ms: u64,
     ) -> Self {
-        let member = |RelayRequest { question, tickets, report, .. }: RelayRequest<A>| Member {
+        let member = |RelayRequest { question, tickets, report, .. }: RelayRequest<A>| GroupMember {
             meter: question.meter,
             id: question.id,
             tickets,
@@ -83,7 +83,7 @@ impl<A: Copy> RelayedGroup<A> {
     /// A report is also left out if another relay's copy has come by now, since that relay has sent it to everyone. So
     /// when links are slow and meters go on to a second relay, the links get extra questions, but no extra reports.
     pub fn forward(&self, serial: u64, to: Operator, marks: Option<&RelayMarks>) -> ForwardedGroup {
-        let forwarded = |member: &Member<A>| match &member.report {
+        let forwarded = |member: &GroupMember<A>| match &member.report {
             Some((slot, report)) if marks.is_some_and(|marks| !marks.was_forwarded(*slot)) => {
                 Forwarded::Report(report.clone())
             }
@@ -157,7 +157,7 @@ impl<A: Copy> RelayedGroup<A> {
     /// Makes a member's receipt. One for a saved report has only acks. One for a rejection also has any acks, which
     /// show the meter that it need not ask those operators again.
     fn receipt(&self, position: usize) -> Receipt {
-        let Member { meter, id, votes, .. } = self.members[position];
+        let GroupMember { meter, id, votes, .. } = self.members[position];
         let is_saved = votes.outcome(self.committee.threshold()) == Some(Verdict::Saved);
         let counts = |(signed, counted): &&(SignedVerdict, u32)| {
             counted >> position & 1 == 1 && (!is_saved || signed.verdict == Verdict::Saved)

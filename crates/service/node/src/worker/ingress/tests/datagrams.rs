@@ -6,7 +6,7 @@ use gridsum_protocol::coap;
 use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject};
 use rand::{RngExt, SeedableRng};
 
-/// What each allowance gives at one moment.
+/// What each rate limit allows at one moment.
 const REPLAYS: usize = REPLAYS_PER_S as usize / 10;
 const HINTS: usize = HINTS_PER_S as usize / 10;
 const ATTACKER: usize = 99;
@@ -18,7 +18,7 @@ fn verdicts(responses: Vec<Response>) -> Vec<Verdict> {
 }
 
 #[test]
-fn replays_have_an_allowance_and_cost_first_reports_and_fresh_polls_nothing() {
+fn replays_have_a_rate_limit_and_cost_first_reports_and_fresh_polls_nothing() {
     play(async |mut rig| {
         let (replayed, other) = (rig.report(0, OPEN), rig.report(1, OPEN));
         rig.send(ATTACKER, &rig.copy(&replayed, 1), 10 * REPLAYS);
@@ -174,7 +174,7 @@ fn replays_about_a_past_interval_do_not_keep_a_late_meter_from_its_verdict() {
 }
 
 #[test]
-fn strangers_cannot_fill_the_responders_mailbox() {
+fn strangers_cannot_fill_the_responders_queue() {
     play(async |mut rig| {
         let (past, now) = (rig.poll(&rig.report(0, PAST), 1), rig.worker.now());
         for ms in 0..5_000 {

@@ -10,7 +10,7 @@ use gridsum_protocol::cover::Rule;
 use gridsum_protocol::roster::{DISTRICTS_MAX, METERS_MAX, Roster};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-/// All that a judgement rests on.
+/// All that an assessment rests on.
 pub struct Case<'a> {
     /// The first roster.
     pub first: &'a Roster,
@@ -41,7 +41,7 @@ pub enum Basis<'a> {
 
 /// What a node makes of a run of rows.
 #[derive(Debug)]
-pub struct Judgement {
+pub struct Assessment {
     /// Why it signs for the run, if it does.
     pub ground: Option<Ground>,
     /// For each row, why it would not. It would sign for a run of all the other rows.
@@ -50,8 +50,8 @@ pub struct Judgement {
     pub review: Review,
 }
 
-/// Judges each row against the roster that all adopted changes make.
-pub fn judge<'a>(case: &Case<'a>, run: &[&'a RosterChange]) -> Judgement {
+/// Assesses each row against the roster that all adopted changes make.
+pub fn assess<'a>(case: &Case<'a>, run: &[&'a RosterChange]) -> Assessment {
     let counts_additions = matches!(case.basis, Basis::UtilitysWord);
     let ledger = Ledger::replay(case.first, case.adopted, case.approvals, counts_additions);
     let meters = ledger.registry.sizes().values().sum();
@@ -74,7 +74,7 @@ pub fn judge<'a>(case: &Case<'a>, run: &[&'a RosterChange]) -> Judgement {
     };
     let signs = !run.is_empty() && !run.iter().any(is_padded) && objections.iter().all(Option::is_none);
     let review = Review::new(case.adopted.len() as u64, case.rule, waiting, &ledger, hearing.ceiling);
-    Judgement { ground: signs.then_some(ground), objections, review }
+    Assessment { ground: signs.then_some(ground), objections, review }
 }
 
 /// What the rows so far have used up.
