@@ -79,7 +79,9 @@ impl Config {
             *file = folder.join(&*file).to_string_lossy().into_owned();
         }
         config.spot_prices = config.spot_prices.map(|file| folder.join(file));
-        config.tls.iter_mut().for_each(|tls| tls.anchor(folder));
+        if let Some(tls) = &mut config.tls {
+            tls.anchor(folder);
+        }
         Ok(config)
     }
 

@@ -120,7 +120,10 @@ impl PadCache {
     }
 
     fn open_block(&self, index: u32, (checksum, bytes): PadBlock) -> Option<Vec<Vec<Pad>>> {
-        (checksum == self.checksum(index, &bytes)).then(|| wire::decode_versioned(&bytes).ok())?
+        if checksum != self.checksum(index, &bytes) {
+            return None;
+        }
+        wire::decode_versioned(&bytes).ok()
     }
 
     fn checksum(&self, index: u32, block: &[u8]) -> Hash {

@@ -111,8 +111,12 @@ impl Participation {
 
     /// Lets the worker take part in an interval whatever it has forgotten of it, unless it has seen its totals.
     pub(crate) async fn waive(&self, interval: Interval) -> Result<(), StoreError> {
-        self.change(move |record| record.entries.extend((interval >= record.floor).then_some((interval, 0))))
-            .await
+        self.change(move |record| {
+            if interval >= record.floor {
+                record.entries.insert(interval, 0);
+            }
+        })
+        .await
     }
 
     async fn change(

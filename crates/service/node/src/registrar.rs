@@ -168,7 +168,9 @@ impl Registrar {
             }
             if rows_waiting > 0 && rows_waiting != findings.rows_waiting {
                 tracing::warn!(rows_waiting, "rows wait for this operator; run `gridsum roster review`");
-                advice.iter().for_each(|advice| tracing::warn!("{advice}"));
+                if let Some(advice) = &advice {
+                    tracing::warn!("{advice}");
+                }
             }
             findings.opinion = opinion.map(|opinion| wire::encode_versioned(&opinion).into());
             (findings.rows_waiting, findings.assessment_error) = (rows_waiting, error);

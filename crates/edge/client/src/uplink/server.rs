@@ -80,7 +80,8 @@ impl Server {
     pub fn fall_back(&mut self, access: &Access) {
         let Some(url) = &self.url else { return };
         for query in self.queries.iter_mut().filter(|query| query.has_new_request && query.call.is_none()) {
-            if !(self.port.is_none() || self.prefers_http || query.is_overdue || query.is_refused) {
+            let needs_http = self.port.is_none() || self.prefers_http || query.is_overdue || query.is_refused;
+            if !needs_http {
                 continue;
             }
             query.has_new_request = false;

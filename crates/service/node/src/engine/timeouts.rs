@@ -73,7 +73,12 @@ impl Timeouts {
         };
         peer.absence = peer.absence.max(now - peer.answered);
         peer.answered = sent;
-        if now - sent < SLOW_VIEW_TIMEOUT && std::mem::take(&mut peer.absence) >= peer.absence_needed {
+        if now - sent >= SLOW_VIEW_TIMEOUT {
+            return;
+        }
+        // The peer is prompt again, which ends its absence. Only a long enough one counts as a return.
+        let absence = std::mem::take(&mut peer.absence);
+        if absence >= peer.absence_needed {
             peer.absence_needed = peer.absence_needed.saturating_mul(ABSENCE_GROWTH);
             peer.returned = now;
         }

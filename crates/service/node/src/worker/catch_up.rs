@@ -144,8 +144,10 @@ impl<E: Runtime> CatchUp<E> {
             ArchiveMessage::ListPiece { interval, after, entries } => {
                 let expected = |download: &mut ListDownload| {
                     let length = (download.length() - download.entries.len()).min(PIECE_ENTRIES);
-                    (download.from, download.totals.interval(), download.entries.len(), length)
-                        == (from, interval, after as usize, entries.len())
+                    download.from == from
+                        && download.totals.interval() == interval
+                        && download.entries.len() == after as usize
+                        && entries.len() == length
                 };
                 let mut download = self.download.take_if(expected).ok_or(DropReason::Unneeded)?;
                 download.entries.extend(entries);
@@ -237,7 +239,7 @@ impl<E: Runtime> CatchUp<E> {
             .missing_lists
             .iter_mut()
             .filter(|(_, due)| **due <= now)
-            .min_by_key(|(interval, due)| (**due, !**interval));
+            .min_by_key(|(interval, due)| (**due, std::cmp::Reverse(**interval)));
         let Some((&interval, due)) = next.filter(|_| self.download.is_none() && can_store) else { return };
         *due = now + RETRY_MS;
 

@@ -197,7 +197,9 @@ impl<E: Runtime> RoundSupervisor<E> {
                 (self.unfinished.contains_key(&interval), Some(interval) <= self.maybe_joined_through);
             if self.sitting_out.applies(interval, has_log, was_open) {
                 let can_rejoin = interval >= services.participation.floor() && !is_over(interval);
-                withheld.sitting_out.extend(can_rejoin.then_some(interval));
+                if can_rejoin {
+                    withheld.sitting_out.push(interval);
+                }
                 continue;
             }
             if !has_log && !self.has_room_for(interval) {

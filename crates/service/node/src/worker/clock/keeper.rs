@@ -60,7 +60,8 @@ impl<E: Runtime> Timekeeper<E> {
         };
         let ahead_ms = trusted_ms.map_or(0, |trusted_ms| now.wall_ms.wrapping_sub(trusted_ms).cast_signed());
         self.services.metrics().clock_unconfirmed.set(i64::from(!believed));
-        match (std::mem::replace(&mut self.believed, believed), believed, trusted_ms) {
+        let was_believed = std::mem::replace(&mut self.believed, believed);
+        match (was_believed, believed, trusted_ms) {
             (true, false, Some(_)) => {
                 tracing::warn!(
                     ahead_ms,

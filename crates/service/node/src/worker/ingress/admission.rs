@@ -117,10 +117,12 @@ impl AdmissionQueue {
 
     /// Classifies a meter's datagram, and records its counter if that is new. The ticket must have been checked.
     pub fn novelty(&self, slot: Slot, counter: u32, has_report: bool, now: UnixMs) -> Novelty {
-        let stretch = (now / POLL_SPACING_MS) as u32;
-        let next = u64::from(stretch) << u32::BITS | u64::from(counter);
-        let is_fresh =
-            |last: u64| last == 0 || (counter > last as u32 && stretch != (last >> u32::BITS) as u32);
+        let period = (now / POLL_SPACING_MS) as u32;
+        let next = u64::from(period) << u32::BITS | u64::from(counter);
+        let is_fresh = |last: u64| {
+            let (last_period, last_counter) = ((last >> u32::BITS) as u32, last as u32);
+            last == 0 || (counter > last_counter && period != last_period)
+        };
         let polled =
             self.polled[slot as usize].fetch_update(Relaxed, Relaxed, |last| is_fresh(last).then_some(next));
         match polled {

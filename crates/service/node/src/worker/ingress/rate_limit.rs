@@ -18,7 +18,9 @@ impl RateLimit {
 
     /// Counts one event, and returns whether it is within the limit.
     pub fn take(&mut self, now: UnixMs) -> bool {
-        if std::mem::replace(&mut self.tenth, now / 100) != now / 100 {
+        let tenth = now / 100;
+        if tenth != self.tenth {
+            self.tenth = tenth;
             self.taken = 0;
         }
         self.taken = self.taken.saturating_add(1);
@@ -42,7 +44,9 @@ impl PerMeterRateLimit {
 
     /// Counts one event for a meter, and returns whether it is within both limits.
     pub fn take(&mut self, meter: MeterId, now: UnixMs) -> bool {
-        if std::mem::replace(&mut self.second, now / 1000) != now / 1000 {
+        let second = now / 1000;
+        if second != self.second {
+            self.second = second;
             self.served.clear();
         }
         !self.served.contains(&meter) && self.total.take(now) && self.served.insert(meter)

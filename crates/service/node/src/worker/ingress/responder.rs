@@ -146,7 +146,8 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
             // A clock that is set back must not keep questions for ever.
             let age = now.duration_since(*since).unwrap_or(FOLLOW_UP);
             let is_due = !may_hear_more || age + 2 * PERIOD >= Duration::from_millis(HOLD_MS);
-            if is_due && !std::mem::replace(is_pending, true) {
+            if is_due && !*is_pending {
+                *is_pending = true;
                 let notice = if admission.is_some() { Notice::Pending } else { Notice::Busy };
                 let wait_ms = follow_up_ms(backlog_ms);
                 ingress.services.metrics().note_answers(Answer::Notice(notice), questions.open.len() as u32);
@@ -236,9 +237,10 @@ impl<A: Copy> Question<A> {
     /// What to send when the question is dropped without an answer: a last notice, if the meter is still owed a
     /// response.
     pub fn give_up(&self, backlog_ms: u64) -> Option<(A, Vec<u8>)> {
-        self.caller
-            .is_owed_response()
-            .then(|| self.notice(Notice::Pending, wait_ms(Notice::Pending, backlog_ms)))?
+        if !self.caller.is_owed_response() {
+            return None;
+        }
+        self.notice(Notice::Pending, wait_ms(Notice::Pending, backlog_ms))
     }
 
     fn notice_response(&self, notice: Notice, wait_ms: u16) -> Response {

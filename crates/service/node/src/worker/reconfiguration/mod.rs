@@ -322,7 +322,9 @@ impl<E: Runtime> Reconfiguration<E> {
             let is_next = interval == settled && head == history.next_place();
             match self.pending.run(head, last).ok().filter(|_| is_next).as_deref() {
                 Some([only]) if matches!(only.change(), Change::Committee(_)) => {
-                    committees.extend(history.committee_chain().is_newest_in_charge(settled).then_some(last));
+                    if history.committee_chain().is_newest_in_charge(settled) {
+                        committees.push(last);
+                    }
                 }
                 Some(_) => rows.push(last),
                 None => {}

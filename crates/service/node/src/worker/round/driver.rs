@@ -186,7 +186,8 @@ impl<E: Runtime> Driver<E> {
         let reading = self.services.clock.read();
         let now = self.services.clock.time_of(reading);
         let offset_ms = now.wrapping_sub(reading.monotonic_ms).cast_signed();
-        self.round.note_clock_step(offset_ms - std::mem::replace(&mut self.clock_offset_ms, offset_ms));
+        self.round.note_clock_step(offset_ms - self.clock_offset_ms);
+        self.clock_offset_ms = offset_ms;
         now
     }
 
