@@ -120,3 +120,40 @@ That is 3.7 obstacles in a hundred lines.
 
 The structure was never the trouble: each file has one job, and its first line says which. Of the 50 obstacles, about half are comments that give a reason without the fact that it is a reason for,
 or that lean on a pronoun. Most of the rest are everyday words in a private sense, and bare numbers or tuples.
+
+## What was changed
+
+The same reader then read the rest of the node (but for `http` and most tests), the aggregator's `verify` and `job.rs`, and the client's `uplink`, and mended the same kinds of thing there.
+No behaviour was meant to change. So the first reader is now an author, and only a second one can say whether it helped.
+
+Comments now say what a thing is before they say why. They name what a pronoun stood for, and say what a packed integer or a tuple holds.
+Expressions that hid an `if` in `extend`, `for_each` or `mem::replace` are written out. The glossary has gained the words that the code could not do without:
+*chunk*, *group*, *forward*, *frozen*, *run*, *motion*, *backing*, *term*, and *settled* as said of an interval.
+
+Older entries in this journal use the old names.
+
+| was | is |
+|---|---|
+| the `judge` threads | `verify` |
+| `judge` and `Judgement`, of rows | `assess`, `Assessment` |
+| `Allowance`, `Ration` | `RateLimit`, `PerMeterRateLimit` |
+| `Mail` | `ResponderMessage` |
+| `Seating` | `MembershipWriter` |
+| `Linger` | `RetirementTimer` |
+| `Contacts`, `Unintelligible` | `Heartbeats`, `VersionMismatch` |
+| `AmendmentDesk` | `AmendmentSubmitter` |
+| `Familiar`, `Forgiving`, `Depose` | `KnownAddresses`, `NeverBlock`, `RefuseLeader` |
+| a forward is `Taken` | `Received` |
+| `Lines`, `Standing`, `Turn`, `Echo` | `ProofOrder`, `Rank`, `Tier`, `LaneProgress` |
+| `weigh`, `Expose`, `excuse` | `extract_sums`, `ProveConflict`, `clear_due` |
+| `Means`, `News`, `Call`, `Port` | `Endpoints`, `DeviceEvent`, `HttpCall`, `UdpPort` |
+| `Notice::is_passing` | `is_transient` |
+
+Some things were left, and a second reader may well trip on them.
+
+- *Settled* has two meanings, one for a pass and one for an interval.
+- `Context`, `Record`, `Relay`, `Request`, `Transport` and `Worker` each still name different types in different crates.
+- *Patience* is still the word for a timeout in the aggregator's settings and the meter's.
+- The prefixes of assertions, such as `decision_has_a_quorum:`, name invariants of [the model](../formal/README.md), and the assertions do not say so.
+- Unrelated values are often bound in one `let` of a tuple. That slows a reader but stops none, so it was not counted.
+- Of the meter, and of the client outside `uplink`, only the two files that were drawn have been gone through.
