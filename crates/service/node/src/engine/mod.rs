@@ -46,7 +46,7 @@ use timeouts::{Timeouts, VIEW_TIMEOUT};
 use tokio::sync::{mpsc, oneshot};
 
 /// How long a view waits for its leader's proposal on ordinary links, which is what a dead leader costs. A leader that
-/// proposes and then stalls costs a whole [`VIEW_TIMEOUT`].
+/// proposes and then stalls costs a whole `VIEW_TIMEOUT`.
 pub const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often Simplex's clock is moved.
 const TICK: Duration = Duration::from_millis(25);

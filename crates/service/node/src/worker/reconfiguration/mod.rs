@@ -322,7 +322,8 @@ impl<E: Runtime> Reconfiguration<E> {
             let is_next = interval == settled && head == history.next_place();
             match self.pending.run(head, last).ok().filter(|_| is_next).as_deref() {
                 Some([only]) if matches!(only.change(), Change::Committee(_)) => {
-                    if history.committee_chain().is_newest_in_charge(settled) {
+                    let may_hand_over = history.committee_chain().is_newest_in_charge(settled);
+                    if may_hand_over {
                         committees.push(last);
                     }
                 }
