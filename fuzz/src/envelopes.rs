@@ -54,7 +54,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let signed = GroupSignature { serial: 1, interval: 0, count: 2, root, verdict, members: 3, signature };
     let others = [
         Envelope::Relay(RelayMessage::Forward(Forward { number: 1, interval: 0, groups })),
-        Envelope::Relay(RelayMessage::Taken(1)),
+        Envelope::Relay(RelayMessage::Received(1)),
         Envelope::Relay(RelayMessage::Verdicts(vec![signed])),
         Envelope::Engine(0, EngineChannel::Votes, vote.encode()),
         Envelope::Engine(0, EngineChannel::Certificates, Bytes::from(vec![1; 300])),
