@@ -14,6 +14,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::list::{List, Listed, PAGE_ENTRIES, page_leaves};
 use gridsum_protocol::wire;
 use gridsum_protocol::{Hash, MeterId, ReportId};
+use std::cmp::Reverse;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::ops::Range;
 
 /// The version, and the length of the rest of the head.
@@ -61,17 +63,16 @@ pub struct ListHead {
 /// Returns the head of a list's file, and the file's bytes about a megabyte at a time.
 pub fn encode_list(list: &List) -> (ListHead, Box<dyn Iterator<Item = Vec<u8>> + Send + '_>) {
     let districts = || list.districts().iter().map(|(_, entries)| &entries[..]);
-    let mut index: Vec<(MeterId, u32)> = districts().flatten().map(|listed| listed.meter).zip(0..).collect();
-    index.sort_unstable();
     let head = ListHead {
         counts: districts().map(|entries| entries.len() as u32).collect(),
-        fences: index.iter().step_by(RUN_POINTERS).map(|(meter, _)| *meter).collect(),
+        fences: index(list).step_by(RUN_POINTERS).map(|(meter, _)| meter).collect(),
     };
     let entries = districts().flat_map(|entries| entries.chunks(PAGE_ENTRIES)).map(wire::encode_each);
     let leaves = districts().map(|entries| wire::encode_each(&page_leaves(entries)));
-    let pointers = (0..index.len())
-        .step_by(RUN_POINTERS)
-        .map(move |start| wire::encode_each(index[start..].iter().take(RUN_POINTERS)));
+    let mut index = index(list).peekable();
+    let pointers = std::iter::from_fn(move || {
+        index.peek().is_some().then(|| wire::encode_each(&Vec::from_iter(index.by_ref().take(RUN_POINTERS))))
+    });
     let mut pieces = [head.encode()].into_iter().chain(entries).chain(leaves).chain(pointers);
     let mut unfinished = Some(Encoder::default());
     let runs = std::iter::from_fn(move || {
@@ -85,6 +86,30 @@ pub fn encode_list(list: &List) -> (ListHead, Box<dyn Iterator<Item = Vec<u8>> +
         Some(unfinished.take()?.finish_padded())
     });
     (head, Box::new(runs))
+}
+
+/// Every meter in order, with its position among the entries.
+///
+/// Each district is in order already, so they are merged. To sort a copy would take 16 bytes a meter, at the very moment when a
+/// worker's memory peaks.
+fn index(list: &List) -> impl Iterator<Item = (MeterId, u32)> {
+    let (mut districts, mut start) = (Vec::new(), 0);
+    for (_, entries) in list.districts() {
+        districts.push(entries.iter().map(|listed| listed.meter).zip(start..));
+        start += entries.len() as u32;
+    }
+    let firsts = districts.iter_mut().enumerate();
+    let mut heads: BinaryHeap<_> =
+        firsts.filter_map(|(at, rest)| Some(Reverse((rest.next()?, at)))).collect();
+    std::iter::from_fn(move || {
+        let mut head = heads.peek_mut()?;
+        let Reverse((lowest, at)) = *head;
+        match districts[at].next() {
+            Some(next) => *head = Reverse((next, at)),
+            None => _ = PeekMut::pop(head),
+        }
+        Some(lowest)
+    })
 }
 
 impl ListHead {
