@@ -134,6 +134,7 @@ impl TieredQueue {
                 None => tier.due_before = now + 1,
             }
             while tier.waiting.pop_front_if(|(key, _)| !wanted(table, *key)).is_some() {}
+            tier.shrink();
             while tier
                 .in_progress
                 .pop_front_if(|(key, _)| table[*key].verification != Verification::Pending)
@@ -214,6 +215,14 @@ struct Step {
 }
 
 impl Tier {
+    /// Gives back the memory that a backlog took, as it is worked off.
+    fn shrink(&mut self) {
+        let room = 2 * self.waiting.len().max(JOB_REPORTS);
+        if self.waiting.capacity() > 2 * room {
+            self.waiting.shrink_to(room);
+        }
+    }
+
     /// How many of the waiting reports are due. If they may not wait for peers, all are.
     fn due(&self, may_wait: bool) -> usize {
         if may_wait {
