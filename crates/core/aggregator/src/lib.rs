@@ -111,7 +111,6 @@ mod sync;
 mod totals;
 mod verify;
 
-pub use gridsum_protocol::slice_roster::SliceRoster;
 pub use interface::{
     Action, Arrival, Asker, Counted, Decision, Event, Origin, Peer, Record, Relaying, RequestId,
 };
@@ -122,7 +121,7 @@ pub use params::Tuning;
 pub use progress::{Counters, Phase, Progress};
 pub use reports::{Chunk, ChunkId};
 pub use round::Round;
-pub use seat::Seat;
+pub use seat::{Seat, ServedRoster};
 
 // What nearly every part is handed.
 use clock::{Clock, Uptime};

@@ -8,7 +8,7 @@ use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::lane::{Scope, Slot};
 use gridsum_protocol::report::Header;
 use gridsum_protocol::roster::Roster;
-use gridsum_protocol::slice_roster::SliceRoster;
+use gridsum_protocol::slice_roster::{ServedMeter, SliceRoster};
 use gridsum_protocol::{Interval, MeterId, Slice, Threshold};
 use std::sync::Arc;
 
@@ -21,11 +21,14 @@ pub struct Seat {
     /// Its operator's secrets.
     pub secrets: OperatorSecrets,
     /// The meters of its slice.
-    pub roster: Arc<SliceRoster>,
+    pub roster: Arc<ServedRoster>,
     /// The pads that it shares with them.
     pub keyring: Keyring,
     share_key: ShareKey,
 }
+
+/// A slice of the roster without its exchange keys. The [`Keyring`] has those, for as long as it needs them.
+pub type ServedRoster = SliceRoster<ServedMeter>;
 
 impl Seat {
     /// Checks that the secrets are a member's, and picks this worker's meters out of the roster.
@@ -50,7 +53,8 @@ impl Seat {
         if slice >= committee.slices() {
             return Err(CommitteeError::Rule("the committee file lists no worker with this number"));
         }
-        let (keyring, roster) = (Keyring::new(roster.meters().len()), Arc::new(roster));
+        let (roster, exchange_keys) = roster.split_off_exchange_keys();
+        let (roster, keyring) = (Arc::new(roster), Keyring::new(exchange_keys));
         let share_key = ShareKey::new(committee.threshold(), operator);
         Ok(Self { committee, me: Peer { operator, slice }, secrets, roster, keyring, share_key })
     }

@@ -200,6 +200,11 @@ impl Epochs {
         let copy = slice_file.and_then(|file| file.read(&self.data_dir, &secrets.signing.public()));
         let scanned = copy.is_none();
         let roster = copy.map_or_else(|| self.roster_file.scan(history, term, &committee, slice), Ok)?;
+        if let Some(file) = slice_file.filter(|_| scanned)
+            && let Err(error) = file.write(&self.data_dir, &roster, &secrets.signing)
+        {
+            tracing::warn!(%error, "cannot keep a copy of the slice, so the next start will scan the roster too");
+        }
         let seat = Arc::new(Seat::with_slice(committee, roster, secrets, slice)?);
         // A round verifies thousands of its peers' signatures. The tables for that take 5 MB, and go with the seat.
         seat.committee.prepare_keys();
@@ -219,11 +224,6 @@ impl Epochs {
         let deriving = (!is_cached).then(derive).transpose()?;
         let took_ms = began.elapsed().as_millis();
         tracing::info!(from = term, epoch, operator = %seat.me.operator, meters, scanned, took_ms, "seated");
-        if let Some(file) = slice_file.filter(|_| scanned)
-            && let Err(error) = file.write(&self.data_dir, &seat.roster, &seat.secrets.signing)
-        {
-            tracing::warn!(%error, "cannot keep a copy of the slice, so the next start will scan the roster too");
-        }
         self.seats.insert(term, PreparedSeat { seat, slice_file, deriving });
         Ok(())
     }

@@ -8,7 +8,7 @@ use gridsum_ceremony::files::erase;
 use gridsum_crypto::pad::Pad;
 use gridsum_files::Draft;
 use gridsum_protocol::lane::Slot;
-use gridsum_protocol::roster::Enrolment;
+use gridsum_protocol::slice_roster::ServedMeter;
 use gridsum_protocol::{Hash, Operator, Slice, wire};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
@@ -193,10 +193,10 @@ pub(crate) fn carry_over(old: &Seat, new: &Seat) -> usize {
     if old.committee.keyset() != new.committee.keyset() {
         return 0;
     }
-    let carry = |(meter, slot): (&Enrolment, Slot)| {
+    let carry = |(meter, slot): (&ServedMeter, Slot)| {
         let was = old.roster.slot(meter.meter)?;
         let pads = old.keyring.get(was)?;
-        (old.roster.meters()[was as usize].exchange_key == meter.exchange_key)
+        (old.roster.meter(was).exchange_fingerprint == meter.exchange_fingerprint)
             .then(|| new.keyring.restore(slot, pads.into()))
     };
     new.roster.meters().iter().zip(0..).filter_map(carry).count()
@@ -219,7 +219,7 @@ mod tests {
     use gridsum_crypto::pad::ExchangeSecret;
     use gridsum_protocol::Threshold;
     use gridsum_protocol::rehearsal::Rehearsal;
-    use gridsum_protocol::roster::{Class, Roster};
+    use gridsum_protocol::roster::{Class, Enrolment, Roster};
     use std::os::unix::fs::PermissionsExt;
 
     /// Makes the same seat each time, with no pads yet.
@@ -253,6 +253,22 @@ mod tests {
         fs::write(cache.path(folder.path()), bytes).unwrap();
         assert!(!cache.load(folder.path(), &seat) && seat.keyring.get(0).is_none());
         assert_eq!(sound(&seat), meters as usize - BLOCK_METERS);
+    }
+
+    #[test]
+    fn pads_are_carried_over_only_to_a_meter_whose_exchange_key_is_the_same() {
+        let old = seats(2)();
+        (0..2).for_each(|slot| old.warm(slot));
+        let key = ExchangeSecret::from_seed(&[1; 32]).public();
+        let mut other_key = key;
+        other_key.0[16] ^= 1;
+        let rows = [(1, key), (2, other_key)].map(|(meter, exchange_key)| {
+            ("a", Enrolment { meter, class: Class::Household, signing_key: key, exchange_key })
+        });
+        let new =
+            Seat::new(old.committee.clone(), &Roster::new(rows).unwrap(), old.secrets.clone(), 0).unwrap();
+        assert_eq!(carry_over(&old, &new), 1);
+        assert!(new.keyring.get(0) == old.keyring.get(0) && new.keyring.get(1).is_none());
     }
 
     /// Taking a share with the wrong number of pads would panic.

@@ -6,14 +6,14 @@
 
 use super::OWNER;
 use crate::params::DRAFT_STEP_METERS;
-use crate::{Key, SliceRoster, Table};
+use crate::{Key, ServedRoster, Table};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::list::{List, Listed, Part};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub(crate) struct Draft {
-    roster: Arc<SliceRoster>,
+    roster: Arc<ServedRoster>,
     districts: Vec<DistrictDraft>,
     /// Districts that have had new certificates since they were drawn.
     stale: BTreeSet<usize>,
@@ -28,7 +28,7 @@ struct DistrictDraft {
 }
 
 impl Draft {
-    pub fn new(roster: Arc<SliceRoster>) -> Self {
+    pub fn new(roster: Arc<ServedRoster>) -> Self {
         Self {
             districts: vec![DistrictDraft::default(); roster.districts().len()],
             roster,

@@ -15,7 +15,7 @@ use crate::lanes::Lanes;
 use crate::message::{Message, Status, Tally};
 use crate::params::{DRAFT_LEAD_MS, TALLY_RETRY_DISTRICTS};
 use crate::reports::{Key, ReportIndex, Table};
-use crate::{Action, Context, Counted, Misbehaviour, Peer, Phase, Seat, SliceRoster, Task, Uptime};
+use crate::{Action, Context, Counted, Misbehaviour, Peer, Phase, Seat, ServedRoster, Task, Uptime};
 use accumulator::Accumulators;
 use draft::Draft;
 use gridsum_protocol::lane::{Batch, Proposal};
@@ -36,7 +36,7 @@ const OWNER: Owner = Owner(());
 pub(crate) struct Totals {
     pub accumulators: Accumulators,
     recount: Recount,
-    roster: Arc<SliceRoster>,
+    roster: Arc<ServedRoster>,
     pub draft: Draft,
     /// From the decision on.
     reconciliation: Option<Reconciliation>,

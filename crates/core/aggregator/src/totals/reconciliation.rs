@@ -4,7 +4,7 @@ use super::{Accumulator, OWNER, Sum};
 use crate::message::{DistrictTally, Tally};
 use crate::params::JOB_REPORTS;
 use crate::reports::{Inclusion, Key, Table};
-use crate::{SliceRoster, Task};
+use crate::{ServedRoster, Task};
 use gridsum_protocol::Threshold;
 use gridsum_protocol::list::List;
 use std::sync::Arc;
@@ -52,7 +52,7 @@ impl Reconciliation {
     pub fn correct(
         &mut self,
         weights: Vec<(Key, Option<Sum>)>,
-        roster: &SliceRoster,
+        roster: &ServedRoster,
         table: &mut Table,
     ) -> u64 {
         let before = self.mismatched;

@@ -3,15 +3,17 @@ use crate::Origin;
 use crate::testing::{METERS, context, entry, store};
 use gridsum_crypto::{Point, Scalar, Share};
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
+use gridsum_protocol::slice_roster::SliceRoster;
 
 /// Meters 0 to 34 are in one district, and the rest in another.
-fn roster() -> Arc<SliceRoster> {
+fn roster() -> Arc<ServedRoster> {
     let enrol = |meter| {
         let key = Point([meter as u8 + 1; 32]);
         let enrolment = Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
         (if meter < 35 { "east" } else { "west" }, enrolment)
     };
-    SliceRoster::new(&Roster::new((0..METERS as u64).map(enrol)).unwrap(), |_| true).into()
+    let roster = Roster::new((0..METERS as u64).map(enrol)).unwrap();
+    SliceRoster::new(&roster, |_| true).split_off_exchange_keys().0.into()
 }
 
 fn sum(value: u64) -> Sum {

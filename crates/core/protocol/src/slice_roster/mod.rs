@@ -3,9 +3,11 @@
 mod district_hasher;
 mod reader;
 mod scan;
+mod served;
 
 pub use reader::ScanError;
 pub use scan::{check_file, scan};
+pub use served::{KeyFingerprint, ServedMeter};
 
 use crate::cover::Count;
 use crate::lane::Slot;
@@ -20,14 +22,26 @@ use std::ops::Range;
 
 /// The meters of one slice, in roster order, so that each district is one range of slots.
 #[derive(Clone, Debug)]
-pub struct SliceRoster {
+pub struct SliceRoster<R = Enrolment> {
     digest: Hash,
     districts: Vec<SliceDistrict>,
-    meters: Vec<Enrolment>,
+    meters: Vec<R>,
     /// Each slot, under the hash of its meter's number. Keeping the numbers here too would take three times the room.
     slots: HashTable<Slot>,
     /// The utility chooses the meters' numbers. If it knew their hashes, it could make each lookup search them all.
     hasher: RandomState,
+}
+
+/// What a slice holds for each meter: an [`Enrolment`], or a [`ServedMeter`].
+pub trait Row {
+    /// The meter's number.
+    fn number(&self) -> MeterId;
+}
+
+impl Row for Enrolment {
+    fn number(&self) -> MeterId {
+        self.meter
+    }
 }
 
 /// A district of the whole roster, which may have no meter in the slice.
@@ -57,36 +71,6 @@ impl SliceRoster {
         Self::assemble(roster.digest(), extents, meters).expect("a roster has no meter twice")
     }
 
-    /// The digest of the whole roster.
-    pub fn digest(&self) -> Hash {
-        self.digest
-    }
-
-    /// Every district of the roster, in the order of their statements.
-    pub fn districts(&self) -> &[SliceDistrict] {
-        &self.districts
-    }
-
-    /// The meters, by slot.
-    pub fn meters(&self) -> &[Enrolment] {
-        &self.meters
-    }
-
-    /// The meter in a slot, which must be one of this slice's.
-    pub fn meter(&self, slot: Slot) -> &Enrolment {
-        &self.meters[slot as usize]
-    }
-
-    /// Finds a meter.
-    pub fn slot(&self, meter: MeterId) -> Option<Slot> {
-        self.slots.find(self.hasher.hash_one(meter), |&slot| self.meter(slot).meter == meter).copied()
-    }
-
-    /// The index of a slot's district.
-    pub fn district_of(&self, slot: Slot) -> usize {
-        self.districts.partition_point(|district| district.slots.end <= slot)
-    }
-
     /// Puts a slice together, on the caller's word that the roster with this digest has it. The extents must cover the meters.
     ///
     /// A meter that is listed twice is in one slice both times, so the slices together check the whole roster for that.
@@ -109,6 +93,38 @@ impl SliceRoster {
             };
         }
         Ok(Self { digest, districts, meters, slots, hasher })
+    }
+}
+
+impl<R: Row> SliceRoster<R> {
+    /// The digest of the whole roster.
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    /// Every district of the roster, in the order of their statements.
+    pub fn districts(&self) -> &[SliceDistrict] {
+        &self.districts
+    }
+
+    /// The meters, by slot.
+    pub fn meters(&self) -> &[R] {
+        &self.meters
+    }
+
+    /// The meter in a slot, which must be one of this slice's.
+    pub fn meter(&self, slot: Slot) -> &R {
+        &self.meters[slot as usize]
+    }
+
+    /// Finds a meter.
+    pub fn slot(&self, meter: MeterId) -> Option<Slot> {
+        self.slots.find(self.hasher.hash_one(meter), |&slot| self.meter(slot).number() == meter).copied()
+    }
+
+    /// The index of a slot's district.
+    pub fn district_of(&self, slot: Slot) -> usize {
+        self.districts.partition_point(|district| district.slots.end <= slot)
     }
 }
 
