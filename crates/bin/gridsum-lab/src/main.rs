@@ -22,5 +22,6 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    gridsum::tune_allocator();
     gridsum_cli::exit(Cli::parse().command.run::<Cli>(commands::Command::run))
 }

@@ -2,6 +2,7 @@
 //!
 //! They are a library so that `gridsum-lab` can run the very same node and gateway.
 
+mod allocator;
 mod amending;
 mod areas;
 mod commands;
@@ -11,4 +12,5 @@ mod flapping;
 mod home;
 mod remote;
 
+pub use allocator::tune_allocator;
 pub use commands::Command;

@@ -19,5 +19,6 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    gridsum::tune_allocator();
     gridsum_cli::exit(Cli::parse().command.run::<Cli>(gridsum::Command::run))
 }
