@@ -47,6 +47,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Proofs on shares](proofs-on-shares.md): Prio3, tried and not taken, and a cheaper proof that waits for a review.
 - [The round's thread](the-round-thread.md), and the work after the decision.
 - [What the round costs](slower-ticks.md): slower ticks until the cutoff, and where a node's memory is.
+- [Six hundred bytes a meter](memory.md): shorter rows, and smaller pages in the allocator.
 - [Short lanes](short-lanes.md): passes that travel without their ids.
 - [Overload](overload.md): slow the senders, and refuse nobody.
 - [Timeouts that liars cannot inflate](timeouts.md): measure the links, and count time, not views.

@@ -85,4 +85,4 @@ We recorded a stack for each page that a node first touched, with 200,000 meters
 
 The second table is 130 to 165 bytes a meter at two million meters, and 50 to 65 at five million. We had expected reports waiting for verification to matter,
 but they wait on disk. A row of the table could go from 64 bytes to 48, but it would then straddle cache lines, for 3% of the total.
-More than half of what grows is the pads.
+More than half of what grows is the pads. [A later entry](memory.md) shortens the roster's rows, and finds most of what does not grow.
