@@ -47,7 +47,9 @@ async fn no_operator_gets_a_connection_and_no_forged_hint_ends_a_report_before_i
         for left_ms in [4_000, 60_000] {
             let mut trial = Trial::new([manner; 7], None, left_ms);
             assert_eq!(trial.connected_by(left_ms).await, [0u8; 0], "{manner:?}");
-            let were_asked = matches!(manner, Closed) || trial.servers.iter().all(|it| it.was_asked);
+            // With little time left a meter sends to all at once. Otherwise it asks relays until it has enough.
+            let asked = trial.servers.iter().filter(|it| it.was_asked).count();
+            let were_asked = matches!(manner, Closed) || asked >= if left_ms == 4_000 { 7 } else { 3 };
             assert!(were_asked, "an operator had no chance to play its part");
         }
     }

@@ -18,7 +18,11 @@ use anyhow::Context;
 use archive::Mirror;
 use gridsum_http::Server;
 use gridsum_public::Folder;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
+
+/// The most threads that take new connections. Readers get a quarter as many, and more of either would only cost memory.
+const THREADS_MAX: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
 /// Serves until it is told to stop, with SIGTERM or SIGINT. It listens only once the node has written an index.
 pub fn serve(config: &Config) -> anyhow::Result<()> {
@@ -29,6 +33,7 @@ pub fn serve(config: &Config) -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let stop = gridsum_http::stop_signal()?;
         let server = Server::bind(config.listen, settings).context("cannot serve on `listen`")?;
+        let server = server.with_threads(std::thread::available_parallelism()?.min(THREADS_MAX));
         tracing::info!(url = server.url()?, "serving readers");
         Ok(server.serve(routes::router(Arc::new(Mirror::new(folder, snapshots)))?, stop).await?)
     })
