@@ -51,12 +51,7 @@ impl Report {
 
     /// Reads `version || header || signature || proof`.
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
-        let mut rest = wire::after_version(&bytes)?;
-        let (header, signature): (Header, _) = wire::take(&mut rest)?;
-        if rest.len() != header.class.width().proof_bytes() {
-            return Err(DecodeError::Malformed("the range proof has the wrong length".into()));
-        }
-        let hidden = header.hidden(rest);
+        let (header, hidden, signature) = read_parts(&bytes)?;
         let digest = header.stub(hidden, signature).digest();
         Ok(Self { header, hidden, signature, digest, id: id(&digest, &signature), bytes })
     }
@@ -92,6 +87,17 @@ impl Report {
     }
 }
 
+/// A report's header, the hash of its hidden part, and its signature.
+fn read_parts(bytes: &[u8]) -> Result<(Header, Hash, schnorr::Signature), DecodeError> {
+    let mut rest = wire::after_version(bytes)?;
+    let (header, signature): (Header, _) = wire::take(&mut rest)?;
+    if rest.len() != header.class.width().proof_bytes() {
+        return Err(DecodeError::Malformed("the range proof has the wrong length".into()));
+    }
+    let hidden = header.hidden(rest);
+    Ok((header, hidden, signature))
+}
+
 impl fmt::Debug for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Report").field(&self.stub()).finish()
@@ -123,6 +129,11 @@ pub struct Stub {
 impl Stub {
     /// The length of its encoding.
     pub const BYTES: usize = 149;
+
+    /// The stub of an encoded report. This spares the two hashes that [`Report::decode`] spends on the report's id.
+    pub fn of_encoded(report: &[u8]) -> Result<Self, DecodeError> {
+        read_parts(report).map(|(header, hidden, signature)| header.stub(hidden, signature))
+    }
 
     /// The id of the report.
     pub fn id(&self) -> ReportId {

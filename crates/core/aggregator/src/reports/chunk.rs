@@ -1,7 +1,7 @@
 //! Reports on disk. A round remembers only where each one is, so a backlog costs disk and not memory.
 
 use bytes::Bytes;
-use gridsum_protocol::report::Report;
+use gridsum_protocol::report::{Report, Stub};
 use std::num::NonZeroU32;
 
 /// The most reports in a chunk: few enough that reading a chunk for one report is cheap.
@@ -26,13 +26,23 @@ impl Chunk {
 
     /// The report at a position, if the chunk has a well-formed one there.
     pub fn report(&self, position: usize) -> Option<Report> {
+        Report::decode(self.0.slice_ref(self.encoded().nth(position)?)).ok()
+    }
+
+    /// The stubs of the reports whose positions are the set bits of `members`, if all of them are there and well-formed.
+    pub fn stubs(&self, members: u32) -> Option<Vec<Stub>> {
+        let wanted = self.encoded().zip(0..u32::BITS).filter(|(_, position)| members >> position & 1 == 1);
+        let stubs: Vec<_> = wanted.map(|(report, _)| Stub::of_encoded(report).ok()).collect::<Option<_>>()?;
+        (stubs.len() == members.count_ones() as usize).then_some(stubs)
+    }
+
+    fn encoded(&self) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.0[..];
-        let mut reports = std::iter::from_fn(|| {
+        std::iter::from_fn(move || {
             let (length, after) = rest.split_first_chunk()?;
             rest = after;
             rest.split_off(..usize::from(u16::from_le_bytes(*length)))
-        });
-        Report::decode(self.0.slice_ref(reports.nth(position)?)).ok()
+        })
     }
 }
 

@@ -3,12 +3,16 @@
 use super::interval_store::IntervalStore;
 use super::{Extent, ReportLog, StoreError};
 use crate::Runtime;
+use futures::future::join_all;
 use gridsum_protocol::Interval;
 use gridsum_protocol::report::Stub;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+
+/// Few enough to leave most of the runtime's threads for files to the open rounds.
+const READS_AT_ONCE: usize = 4;
 
 /// For each chunk of a report log that has listed reports: where it is, and which those are.
 type ListedChunks = Vec<(Extent, u32)>;
@@ -62,11 +66,12 @@ impl<E: Runtime> Reports<E> {
             open.ok_or_else(|| StoreError::unreadable("the report log is not open"))?;
         let wanted = listed.get(chunks.start..chunks.end.min(listed.len())).unwrap_or_default();
         let mut stubs = Vec::new();
-        for &(extent, members) in wanted {
-            let Some(chunk) = report_log.read_extent(extent).await? else { return Ok(None) };
-            for position in (0..u32::BITS as usize).filter(|position| members >> position & 1 == 1) {
-                let Some(report) = chunk.report(position) else { return Ok(None) };
-                stubs.push(report.stub());
+        // Each read is handed to another thread. With several under way, neither thread is woken for each.
+        for wanted in wanted.chunks(READS_AT_ONCE) {
+            let chunks = join_all(wanted.iter().map(|(extent, _)| report_log.read_extent(*extent))).await;
+            for (chunk, (_, members)) in chunks.into_iter().zip(wanted) {
+                let Some(more) = chunk?.and_then(|chunk| chunk.stubs(*members)) else { return Ok(None) };
+                stubs.extend(more);
             }
         }
         Ok(Some(stubs))
