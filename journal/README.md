@@ -70,6 +70,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Packages](packages.md): the same bytes twice, guides that are run, and a version for peers' messages.
 - [The door](the-door.md): keeping strangers from using up a node.
 - [Strangers](strangers.md): two sides that share nothing, and no queue that is first come, first served.
+- [The mirror](mirror.md): no anonymous HTTP beside the keys, and why plain serving passed the siege and was not taken.
 - [Dialling](dialling.md): one of each pair calls.
 - [Disks](disks.md): three things look like a damaged file.
 - [One owner in the node](one-owner-in-the-node.md): views that can only read, and the names that changed.

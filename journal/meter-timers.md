@@ -1,6 +1,6 @@
 # When a meter sends, sends again, and gives up on UDP
 
-**Partly replaced.** The window stands. [Relaying](relaying.md) changed the timers, and [one sender for every meter](one-device.md) the turn to HTTP.
+**Partly replaced.** The window stands. [Relaying](relaying.md) changed the timers, and [one sender for every meter](one-device.md) the turn to HTTP, which is now [only towards gateways](mirror.md).
 
 Whatever one meter does, two million do in the same minute. So each timer was judged twice: does this meter get through, and what
 happens to a server if all of them do the same?

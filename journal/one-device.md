@@ -1,6 +1,6 @@
 # One sender for every meter
 
-**Current.**
+**Partly replaced.** One sender stands. A meter now turns to HTTP [only towards a gateway or the office](mirror.md).
 
 `gridsum-meter` had a sender of its own, beside the `Device` that firmware runs. Both chose routes, retried, followed handovers and went to the office, and they had drifted apart: only one moved on at once from a closed
 port, and only the other asked for handovers at a boot. With the default route about to change, that would have been written twice again.

@@ -1,6 +1,6 @@
 # An attack from outside
 
-**Partly replaced.** Vetting and credit stand. The limits on the utility's key are gone, since [it changes nothing without five operators](certified-changes.md).
+**Partly replaced.** Vetting stands. Credit is gone, since [a node takes uploads only with a token](mirror.md). The limits on the utility's key are gone, since [it changes nothing without five operators](certified-changes.md).
 
 Someone who had not written the system attacked it, from its documents, its source and running committees. The attacker could be the
 utility, a gateway, a hacked meter, or strangers on thousands of addresses. A win was to read a home, keep readings out, stop the totals, take a

@@ -1,6 +1,6 @@
 # The reading API: what is signed, and what is merely convenient
 
-**Partly replaced.** What is signed, and what is not, stands. The rule for "latest" now [fails closed](staleness.md), and [other bounds](strangers.md) have replaced the limit on downloads.
+**Partly replaced.** What is signed, and what is not, stands. The rule for "latest" now [fails closed](staleness.md), and [other bounds](strangers.md) have replaced the limit on downloads. It is now served by [another process](mirror.md).
 
 **Problem.** Analysts want a flat table. But a table is one operator's word, and that operator may lie.
 

@@ -1,6 +1,6 @@
 # Strangers: two sides, and no queue that is first come, first served
 
-**Current.**
+**Partly replaced.** The fair server stands, for the mirror and the gateway. The node [no longer answers strangers](mirror.md), and its second runtime and folder are gone.
 
 **Problem.** Two attacks from one anonymous address, run against `a3596da` with seven nodes and 10,000 meters:
 

@@ -1,6 +1,6 @@
 # Keeping strangers from using up a node, at no cost to the burst
 
-**Partly replaced.** Tokens and TLS stand. Quotas and the first pools of memory gave way to [other bounds](strangers.md), and the authority's key is [now kept](silent-outages.md#an-authority-that-is-kept).
+**Partly replaced.** Tokens and TLS stand, and a node now [answers no stranger](mirror.md). Quotas and the first pools of memory gave way to [other bounds](strangers.md), and the authority's key is [now kept](silent-outages.md#an-authority-that-is-kept).
 
 A node may get 14 million single-report requests in an interval. Whatever guards the door runs for each of them, and the
 gateway needs the same guards. So there is one crate, `server`, under both, and its rule was no lock and no timer reset for

@@ -42,7 +42,7 @@ pub enum Step {
 pub struct Prepare {
     /// A folder with scenario.toml, meters.csv and readings.csv
     scenario_dir: PathBuf,
-    /// Every worker's HOST[:PORT[:PEER_PORT]], operator 1's workers first. The ports default to 7400 and 7401
+    /// Every worker's HOST[:PORT[:PEER_PORT[:UPLOAD_PORT]]], operator 1's workers first. The ports default to 7400, 7401 and 8401
     #[arg(long, value_delimiter = ',', required = true)]
     hosts: Vec<Host>,
     /// Which of --hosts this is, counted from 0
