@@ -20,7 +20,7 @@ Unless a figure says otherwise, it is from an otherwise idle virtual machine wit
 | of those, the benchmarking library Criterion | 18 | `commonware-runtime` depends on it with no feature to turn it off. It took 35 of the release build's 2,760 core-seconds, and the program has none of its symbols. |
 | of those, OpenTelemetry | 9 | The same holds of its dependency. |
 | `sqlx`, for the office | 25 | No. |
-| Unicode tables for host names, through `url` | 21 | **Yes.** An operator's card already allows only ASCII. Any other URL must now be written that way too, with `xn--`. |
+| Unicode tables for host names, through `url` | 20 | **Yes.** An operator's card already allows only ASCII. Any other URL must now be written that way too, with `xn--`. |
 | `rcgen` and `x509-parser`, for certificates | 20 | No. |
 
 We could have patched in an empty stand-in for Criterion, or forked the runtime. Either is code to keep in step with each release of Commonware, for under 2% of the build.
@@ -45,7 +45,7 @@ Each row is one cold build of `gridsum-lab`. Those of one column ran at the same
 | level 0, but 3 for hashes and signatures | 811 | | |
 
 We expected level 1 to be enough, and it missed the aim by far. With a list of what to optimise, totals on two cores came up to 8 s after the cutoff, which is when the page calls them stale. With
-a list of what *not* to optimise they came within 4.7 s, and a crate that is added later is fast enough by default. So we took that, with four units for each crate. One unit is cheaper, but leaves most cores idle.
+a list of what *not* to optimise they came within 4.7 s, and a crate that is added later is fast enough by default. So we took that, cut to 24 crates, and with four units for each crate. One unit is cheaper, but leaves most cores idle.
 
 | cold builds, taking turns | core-seconds | on 32 cores | disk |
 |---|--:|--:|--:|

@@ -1,6 +1,6 @@
 # Who checks each proof
 
-**Current.** Against its last paragraph, signatures are now skipped in the same way, since [tickets](tickets.md) keep junk out.
+**Current.** Signatures, which it says are always checked, are now skipped as proofs are, since [tickets](tickets.md) keep junk out.
 
 ## The problem
 
