@@ -1,5 +1,7 @@
 # Outside readers
 
+**A record** of trials by outside readers, and of what was mended after them.
+
 Those who wrote the code cannot tell whether it can be read. So an engineer who knows distributed systems and applied cryptography, and had never seen gridsum,
 read ten source files drawn at random and noted all that they could not follow. This page has the method, so that the test can be repeated, and the results.
 
