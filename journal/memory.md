@@ -46,7 +46,9 @@ transparent huge pages all of such a page is resident, however little of it is u
 | all of them, with slices of 32 KiB | 364, 368 | 18.9, 18.0 |
 | **all of them, with slices of 16 KiB** | **323, 341** | 19.2, 18.2 |
 
-This has three prices.
+In a later run, at a load of about 100, three nodes of the earlier build peaked at 430 to 449 MiB, and took 16.7 to 16.8 s of CPU. Four with all the changes peaked at 289 to 295 MiB, and took 16.5 to 17.0 s.
+
+The smaller slices have three prices.
 
 - It is set in `.cargo/config.toml`, so a build from outside this folder lacks it. It is for x86 alone, since a slice must hold one of the kernel's pages, and those can be 64 KiB on ARM.
 - A full chunk of reports takes 22 KB, and is now rounded up to 32 KiB. So the chunk cache takes up to 20 MiB more at two million meters.
@@ -64,7 +66,7 @@ Each row is compared with a node of the same run that lacked only that setting.
 | huge pages for the large tables only | 451, for 454 | eight times the page faults |
 | threads that tidy their pages ten times as often | 424, for 424 | no gain |
 
-We had expected the allocator's settings at run time to do most of it. With the default slices, none of these reached half of what smaller slices gave.
+We had expected the allocator's settings at run time to do most of it. The best of them, no huge pages and a delay of 0.1 s, saved 68 MiB, for twenty times the page faults.
 
 **Not tried.** The pads are 240 of the remaining bytes. Reading them from their file would only move them to the page cache. Their 16 bytes of padding could be halved, for a second kind of table.
 The links' mailboxes take 30 MiB from the start, since they are sized for the largest committee.
