@@ -55,6 +55,8 @@ pub struct Relayed {
     passed_over: OperatorSet,
     /// The time during which the report is sent to all operators, unless a quorum have shown that they have it.
     last_resort: RangeInclusive<UnixMs>,
+    /// Whether the meter has seen that time end. A copy that fell due in it, while the meter was held up, is never sent.
+    is_past_cutoff: bool,
 }
 
 impl Relayed {
@@ -91,11 +93,13 @@ impl Relayed {
             silences: 0,
             passed_over: OperatorSet::default(),
             last_resort: times.cutoff - last_resort_ms..=times.cutoff,
+            is_past_cutoff: false,
         }
     }
 
     /// The next datagram that is due, and whom it is for.
     pub fn poll_transmit(&mut self, now: UnixMs) -> Option<(Operator, Vec<u8>)> {
+        self.is_past_cutoff = now > self.times.cutoff;
         if self.is_last_resort(now) {
             let transmit = self.direct.poll_transmit_to(self.unreached(), now)?;
             (self.asked, self.due) = (now, now + TURN_MS_MIN);
@@ -185,7 +189,7 @@ impl Relayed {
     }
 
     fn is_last_resort(&self, time: UnixMs) -> bool {
-        self.last_resort.contains(&time) && !self.direct.is_safe()
+        self.last_resort.contains(&time) && !self.is_past_cutoff && !self.direct.is_safe()
     }
 
     /// How long the latest relay has to bring the receipt.

@@ -228,3 +228,16 @@ fn forged_hints_do_not_stop_a_meter_that_three_operators_have_answered() {
     assert!(hints > 0);
     assert_proves(&meter, &world, Verdict::Saved);
 }
+
+/// A timeout that stays in the past would keep a meter's processor busy until it had its receipt.
+#[test]
+fn a_meter_that_is_held_up_across_the_cutoff_is_not_woken_for_what_it_can_no_longer_send() {
+    let world = World::new(7);
+    for held_from in (CUTOFF - 9_000..CUTOFF).step_by(100) {
+        let mut meter = world.relayed(CLOSE);
+        Link::GOOD.run(&mut meter, CLOSE..held_from, |_, _, _| None);
+        let now = CUTOFF + 1;
+        while meter.poll_transmit(now).is_some() {}
+        assert!(meter.poll_timeout() > Some(now), "held up from {} ms before the cutoff", CUTOFF - held_from);
+    }
+}

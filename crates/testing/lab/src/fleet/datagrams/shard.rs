@@ -173,7 +173,8 @@ impl Shard {
             None => self.fates.end(transmission.send, transmission.votes(), transmission.answered_ms),
             // Waking early does no harm, so a timer is set again only to bring it forward.
             Some(due) => {
-                let slot = transmission.slot;
+                // A timer in the past would come first again and again, and keep all other meters waiting.
+                let (slot, due) = (transmission.slot, due.max(now));
                 let armed = armed.filter(|armed| *armed <= due).unwrap_or_else(|| {
                     self.timers.push(Reverse((due, slot)));
                     due
