@@ -82,3 +82,6 @@ and every claim is proved with it. One invariant had to say more: a lost report,
 
 At first the replay supplied the action for any damaged operator that had restarted. A review found that less strict than before, since it would excuse a lane that ended too early. So the simulator now records
 whose files were damaged with writes unsynced, and only those operators may find a report again.
+
+The replay fails if no run takes some action, and seed 221 was the only one that took this. When the round's ticks changed, none of the 300 did. Another lucky seed would have lasted until the next
+such change, so the case is now staged (`Plan::bad_cache`): an operator that is cut off has its reports damaged during a slow sync, ends its lane, and loses power. Each of its ten seeds takes the action 9 to 12 times.

@@ -14,6 +14,7 @@ from .steps import Refused, Replay
 SEEDS = [
     (range(200), []),
     (range(200, 240), ["--lose-reports"]),
+    (range(10), ["--bad-cache"]),
     (range(9_000_000_000, 9_000_000_030), []),
     (range(9_000_000_030, 9_000_000_060), ["--lose-reports"]),
 ]

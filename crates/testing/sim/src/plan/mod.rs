@@ -2,6 +2,7 @@
 
 mod accidents;
 mod attacks;
+mod bad_cache;
 mod burn;
 mod changes;
 mod faults;
