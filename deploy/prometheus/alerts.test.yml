@@ -391,7 +391,8 @@ tests:
       - {series: 'gridsum_office_without_calendar_seconds{instance="a"}', values: 3196000+60x20}
       - {series: 'gridsum_office_called_seconds{instance="a"}', values: 85600+60x20}
       - {series: 'gridsum_office_called_meters{instance="a"}', values: 100x20}
-      - {series: 'gridsum_office_stating_meters{instance="a"}', values: 89x17 90x3}
+      - {series: 'gridsum_office_stating_meters{instance="a"}', values: 100x20}
+      - {series: 'gridsum_office_believed_meters{instance="a"}', values: 89x17 90x3}
     alert_rule_test:
       - {alertname: GridsumOfficeDown, eval_time: 10m}
       - {alertname: GridsumOfficeBehind, eval_time: 10m}
@@ -424,5 +425,5 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: ticket}
             exp_annotations:
-              summary: "A day after the call, over a tenth of the meters have sent no statement."
+              summary: "A day after the call, over a tenth of the meters have sent no statement that can be billed."
               runbook: Statements do not come
