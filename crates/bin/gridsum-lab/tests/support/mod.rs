@@ -151,6 +151,9 @@ impl Running {
                 RunningFleet::launch(fleet, testbed.committee().clone(), route(&testbed)).unwrap();
             (testbed, running_fleet)
         });
+        // Nodes that were slow to start are given a late time zero, and take no reports until shortly before it.
+        let opening = testbed.committee().schedule().opening(0);
+        std::thread::sleep(Duration::from_millis(opening.saturating_sub(gridsum_client::now_ms())));
         let reader = Reader::new(testbed.committee().clone(), &Access::default()).unwrap();
         Self { running_fleet, testbed, keys, reader, runtime, folder, _turn: turn }
     }
