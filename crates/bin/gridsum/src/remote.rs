@@ -68,10 +68,16 @@ impl Connection {
 
     /// The whole history, and a reader of the committee that is in charge now.
     pub async fn history(&self) -> anyhow::Result<(Reader, History)> {
+        let (reader, empty) = self.empty_history().await?;
+        let history = reader.complete(empty).await.context("cannot fetch the history")?;
+        Ok((reader, history))
+    }
+
+    /// The same reader, and a history with no amendment yet.
+    pub async fn empty_history(&self) -> anyhow::Result<(Reader, History)> {
         let reader = self.reader()?.follow().await;
         let first = reader.first_committee().await.context("cannot fetch the first committee file")?;
-        let history = reader.complete(History::new(first)).await.context("cannot fetch the history")?;
-        Ok((reader, history))
+        Ok((reader, History::new(first)))
     }
 }
 

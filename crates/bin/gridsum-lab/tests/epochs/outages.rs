@@ -115,3 +115,12 @@ fn hand_over_to_newcomers_who_then_vanish(it: &mut Deployment, new: &Committee) 
 fn is_erased(it: &Deployment, operator: usize) -> bool {
     it.files(&format!("op{operator}/keys"), "epoch-0").iter().all(|name| !name.ends_with(".key"))
 }
+
+#[test]
+fn waiting_for_a_handover_needs_no_quorum_to_begin() {
+    let meters = (1..=60).map(|meter| row(meter, "Harbour", meter)).collect();
+    let mut it = Deployment::found(&[1, 2, 3, 4], meters, "--interval 4s --cutoff 1s --notice 5");
+    it.ceremony("epoch1", &[1, 2, 3, 5], 1, "--after epoch0");
+    let said = it.run(3, "epoch wait epoch1/committee.toml --wait 1");
+    assert!(said.contains("not adopted yet"), "{said}");
+}

@@ -57,7 +57,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 async fn wait(next: &Committee, waiting: &Waiting) -> anyhow::Result<ExitCode> {
-    let (reader, mut history) = waiting.connection.history().await?;
+    // An adoption proves itself, so the wait goes on while too few operators are up to show that a history is complete.
+    let (reader, mut history) = waiting.connection.empty_history().await?;
+    reader.grow(&mut history).await;
     eprintln!("Waiting for a quorum to sign for it, and to adopt it with an interval's totals.");
     let handover = |history: &History| history.committee_chain().handover(next.terms().epoch).cloned();
     anyhow::ensure!(
