@@ -126,3 +126,42 @@ The third check covers the switch to relays, [certified changes](certified-chang
 | `pruning-takes-a-live-ledger` | Its seed stood for another plan, and a node that finds its log gone now sits out. | The mutant switches that safeguard off too. Three of 84 seeds of `new_roster` catch it. Its seed passes if only the safeguards are off. |
 
 Each of the 66 was then played once more with its seed. With the narrower `rejoin`, the first 300 seeds with a handover pass, and call it once.
+
+## The mirror, tokens and slower ticks
+
+The fourth check covers what changed after `e467a3e`: the [mirror](../docs/mirror.md), uploads only with a token, slower ticks, spaced jobs, and changes that wait for their pads. It was by someone who wrote none of them,
+by reading the differences and the 21 names that had gone. The checker, the campaign and its scenarios have not changed.
+
+**Result.** **Three changes were weaker, and are mended.** All three pass as mended, so none hid a bug. One more is a little weaker, and is left so.
+
+| test | what it no longer noticed | now |
+|---|---|---|
+| `forged_notices_do_not_keep_a_meter_from_http`, deleted when meters stopped connecting to operators | A meter still turns to HTTP for its gateway, and no test forged answers on the way there. | It is back, with the same times. The forgeries are in the operators' names, the gateway's, or both. |
+| `a_reading_goes_by_udp_and_through_a_gateway…` | Every meter that used HTTP was told to. The old test's meters got their receipts by turning to it themselves. | One meter finds its gateway's UDP port closed, and another has every datagram dropped. Both must get a receipt in one run, with default settings. |
+| `a_peer_whose_replies_are_slow…` | It switched the slow ticks off, so it tested a setting that no node has. | It has the default settings, and its bench ticks only as often as each round asks. The limits are the same. |
+
+**Left weaker.** `responses_that_are_never_taken…` showed that its attack struck by the node's count of displaced connections. A mirror has no metrics, so it now takes any closed connection for that.
+Its bounds on memory and files are the same, and cover both processes. The HTTP library's own test in `limits/crowds.rs` still pins the count.
+
+The other tests on the round's bench still tick every 20 ms, as a node does only near the cutoff. All 104 were played once with the true periods, and 103 passed.
+The other is the test of the periods themselves: its restarted node had caught up, and so rightly ticked slowly.
+
+| test | verdict |
+|---|---|
+| `a_wholly_new_committee_can_start…`, `a_utility_that_looks_only_after…` | As strict. A handover now waits for its newcomers' pads, so they run until it is adopted. Then they are killed and their folders put back, which is where the old tests began. |
+| The example of seven operators | The cutoff is 3 s where it was 2, and the notice 14 s where it was 15. Intervals come three times as often, none may be missed, and it now checks invoices. Its test plays two weeks of the three. |
+| The simulator's even seeds, with jobs spaced as in a real node | As strict: the judge and the deadlines are the same, and odd seeds keep the old spacing. But many seeds now stand for other runs, and six mutants needed new ones. |
+| The simulator's stand-in for readiness | As strict: its workers were prepared at once before, too. So waiting for pads is not simulated, and only `epochs/pads.rs` tests it. |
+| `tests/mutants.toml` | Every mutant remains, with the same rules. The edits follow their code. |
+| The replay's staged `bad_cache` | Stricter: ten more runs, and none fewer. |
+| `a_link_is_behind_too_while_three_lanes…`, `a_link_that_is_too_full_for_three_lanes…` | Rightly changed: lateness is now a time, and not a count of batches. The first pins the edge to a millisecond, and the second waits that second out and has the same limits. |
+| `a_lane_that_passes_or_fails_one_meter_twice…` | Its lost step is obsolete. It put an operator's own fail in the table before it was in the lane, and now only the lanes can write that field. |
+| `signed_reports_that_must_not_count` | As strict: exactly the same three findings, in any order. |
+| The two tests of `verify/queue.rs` | Rightly changed with their rules. Both still pin exact times, and have more cases. |
+| The uplink's other tests of turning to HTTP | Obsolete: a meter connects to no operator, which one test demands for every manner of theirs. The times for a silent or closed server are now demanded of the gateway. A meter with no gateway, whose datagrams are all dropped, is no longer counted. |
+| The four tests of credit, and the demand for it in `a_crowd_that_keeps_every_connection_busy…` | Obsolete with their code. `quotas.rs`, the tests of `quota/screen.rs` and `a_gateway_that_stalls_its_whole_quota…` ask the same of tokens. |
+| The HTTP floods, `a_stream_of_false_amendments…`, `questions_about_past_intervals…` | As strict. The attackers were given a token, so they get as far as before. The last two now check that they struck. |
+| The siege, as a test and as a script | Stricter: it attacks each mirror and each port for uploads. |
+| Tests that read a status, or look for a file | As strict. They allow for the mirror's copy being a moment old, or follow the file to its new folder. |
+| `a_removed_operator_and_its_epochs_reports_are_refused` | Its case of HTTP straight to an operator is obsolete. |
+| The tests of liars, lossy paths and floods | Stricter: they check that their faults struck. |

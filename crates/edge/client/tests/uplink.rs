@@ -69,6 +69,17 @@ async fn a_silent_gateway_gets_a_connection_with_a_third_of_the_time_left_but_no
 }
 
 #[tokio::test]
+async fn forged_notices_do_not_keep_a_meter_from_http() {
+    for (operators, gateway) in [(Impersonated, Impersonated), (Impersonated, Silent), (Forging, Silent)] {
+        for left_ms in [15_000, 30_000, 60_000] {
+            let mut trial = Trial::new([operators; 7], Some(gateway), left_ms);
+            let connected = trial.connected_by(left_ms / 3 * 2).await;
+            assert_eq!(connected, [GATEWAY], "{operators:?}, {gateway:?}, {left_ms} ms");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_gateway_whose_port_is_closed_gets_a_connection_at_once() {
     assert_eq!(Trial::new([Closed; 7], Some(Closed), 60_000).connected_by(1_000).await, [GATEWAY]);
 }

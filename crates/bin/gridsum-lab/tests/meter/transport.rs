@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use tokio::net::UdpSocket;
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 /// What the firewall does to each of these meters' datagrams. It passes all others'.
 const DROPPED: MeterId = 51;
+const DROPPED_EVEN_FOR_ITS_GATEWAY: MeterId = 52;
 const ANSWERED_WITH_FORGED_HINTS: MeterId = 53;
 const DROPPED_FOR_ITS_FIRST_RELAY: MeterId = 54;
 
@@ -39,15 +40,23 @@ fn a_reading_goes_by_udp_and_through_a_gateway_where_that_is_blocked() {
     assert!(said.contains("operator 7: over UDP: Connection refused"), "{said}");
     let (_gateway, gateway) = crate::gateway::start(&running, "");
     let by_http = &*format!("--gateway {gateway} --transport http");
-    submit(60, 0, by_http);
+    // A meter must turn to HTTP by itself, whether its datagrams are refused or lost.
+    let (behind_closed_port, _) = tcp_only_proxy(&running, &gateway);
+    let (behind_firewall, _swallows_datagrams) = tcp_only_proxy(&running, &gateway);
+    submit(60, 0, &format!("--gateway {behind_closed_port}"));
+    let by_itself = &*format!("--gateway {behind_firewall}");
     assert!(submit(63, 3, "--transport http").0.contains("name a --gateway"));
 
     let firewall = Firewall::start(&running);
     let cutoff = running.testbed.committee().schedule().cutoff(0);
     std::thread::scope(|scope| {
-        for (meter, options, acks_by_http) in
-            [(61, "", 0), (62, "--transport udp", 0), (63, by_http, 5), (DROPPED_FOR_ITS_FIRST_RELAY, "", 0)]
-        {
+        for (meter, options, acks_by_http) in [
+            (61, "", 0),
+            (62, "--transport udp", 0),
+            (63, by_http, 5),
+            (DROPPED_EVEN_FOR_ITS_GATEWAY, by_itself, 5),
+            (DROPPED_FOR_ITS_FIRST_RELAY, "", 0),
+        ] {
             let firewall = &firewall;
             scope.spawn(move || {
                 let (receipt, seen) = (submit(meter, 0, options).1.receipt(), firewall.lock());
@@ -70,7 +79,25 @@ fn a_reading_goes_by_udp_and_through_a_gateway_where_that_is_blocked() {
     assert!(firewall.lock().first(63).is_none());
     let first = firewall.lock().first(61).unwrap();
     assert!(first.is_for_relay || first.at_ms + RELAYING_MS_MIN > cutoff);
-    assert_eq!(total(&running), (OTHERS_WH + 8 * 1000, 58));
+    assert_eq!(total(&running), (OTHERS_WH + 9 * 1000, 59));
+}
+
+/// Returns a URL whose TCP port leads to a gateway, and a socket that holds its UDP port and is never read.
+fn tcp_only_proxy(running: &Running, gateway: &str) -> (String, std::net::UdpSocket) {
+    let gateway: SocketAddr = gateway.trim_start_matches("http://").parse().unwrap();
+    let (listener, udp) = loop {
+        let listener = running.runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        if let Ok(udp) = std::net::UdpSocket::bind(listener.local_addr().unwrap()) {
+            break (listener, udp);
+        }
+    };
+    running.runtime.spawn(async move {
+        while let Ok((mut outside, _)) = listener.accept().await {
+            let mut inside = TcpStream::connect(gateway).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut outside, &mut inside).await });
+        }
+    });
+    (format!("http://{}", udp.local_addr().unwrap()), udp)
 }
 
 fn a_run_waits_for_its_moment_in_the_window(running: &Running, firewall: &Mutex<Firewall>) {
@@ -141,7 +168,7 @@ impl Firewall {
             seen.lock().requests.push(Seen { meter, operator, at_ms: now_ms(), is_for_relay });
             let is_first_asked = seen.lock().first(meter).unwrap().operator == operator;
             match meter {
-                DROPPED => {}
+                DROPPED | DROPPED_EVEN_FOR_ITS_GATEWAY => {}
                 DROPPED_FOR_ITS_FIRST_RELAY if is_first_asked => {}
                 ANSWERED_WITH_FORGED_HINTS => {
                     let hint = caller.respond(&Response::Hint { notice: Notice::UnknownMeter, wait_ms: 0 });

@@ -32,6 +32,8 @@ pub struct Bench {
     pub now: u64,
     /// Says whether a message from one operator to another arrives.
     pub link: fn(u8, u8, &Message) -> bool,
+    /// Whether each round ticks only as often as it asks to, as in a node. Otherwise all ticks are the short ones.
+    pub keeps_tick_periods: bool,
     pub in_flight: VecDeque<(Peer, Peer, Message)>,
     uploads: Vec<Vec<ReportId>>,
     proposal: Option<ProposalDigest>,
@@ -115,6 +117,7 @@ impl Bench {
             nodes,
             now: 0,
             link: |_, _, _| true,
+            keeps_tick_periods: false,
             in_flight,
             uploads: Vec::new(),
             proposal: None,
@@ -234,12 +237,20 @@ impl Bench {
                 self.tell(to.operator.0, Event::Message(from, message));
             }
             for &operator in ALL {
+                if self.keeps_tick_periods && !self.is_tick_due(operator) {
+                    continue;
+                }
                 let behind_ms = self.node(operator).slow_ms + self.node(operator).unread_ms;
                 self.tell(operator, Event::Arrived(Vec::new(), CLOSE_MS + self.now - behind_ms));
                 self.tell(operator, Event::Tick);
             }
             self.agree();
         }
+    }
+
+    fn is_tick_due(&self, operator: u8) -> bool {
+        let round = self.nodes[Operator(operator).index()].round.as_ref();
+        round.is_some_and(|round| self.now.is_multiple_of(round.tick_ms()))
     }
 
     fn agree(&mut self) {

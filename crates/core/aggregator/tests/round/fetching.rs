@@ -2,7 +2,7 @@
 
 use crate::bench::{Bench, CUTOFF_MS};
 use gridsum_aggregator::message::{Message, Status};
-use gridsum_aggregator::{Event, Misbehaviour, Peer, Tuning};
+use gridsum_aggregator::{Event, Misbehaviour, Peer};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::{Operator, OperatorSet};
@@ -87,9 +87,9 @@ fn until_the_cutoff_fetching_leaves_the_link_to_the_meters() {
 #[test]
 fn a_peer_whose_replies_are_slow_is_given_as_long_again_before_it_is_asked_for_its_lane() {
     let pulls_in_6_s = |reply_ms| {
-        // What a reply has shown fades with each tick, and the bench's ticks are always the short ones.
-        let tuning = Tuning { relaxed_tick_ms: Tuning::default().tick_ms, ..Tuning::default() };
-        let mut bench = Bench::new(&[100]).tuned(tuning);
+        let mut bench = Bench::new(&[100]);
+        // What a reply has shown fades with each tick, by the period that the round believes it to have.
+        bench.keeps_tick_periods = true;
         bench.link = |from, to, message| {
             from <= 2 && to <= 2 && !matches!(message, Message::Pull { .. } | Message::Ids { .. })
         };
