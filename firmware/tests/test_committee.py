@@ -85,6 +85,7 @@ def test_a_reading_is_saved_and_found_by_the_audit_before_and_after_a_handover(t
         with (town.folder / f"operator{i}" / "node.toml").open("a") as config:
             config.write("threads = 1\n")
         town.start(f"operator{i}", f"gridsum node --config operator{i}/node.toml")
+        town.start(f"mirror{i}", f"gridsum mirror --config operator{i}/node.toml")
     samples = (f"{first_close + k * INTERVAL_S},{k + 1},0\n" for k in range(-1, PATIENCE_S // INTERVAL_S))
     registers = "time,import_wh,export_wh\n" + "".join(samples)
     for m in range(1, OTHERS + 1):
