@@ -143,6 +143,9 @@ by reading the differences and the 21 names that had gone. The checker, the camp
 **Left weaker.** `responses_that_are_never_taken…` showed that its attack struck by the node's count of displaced connections. A mirror has no metrics, so it now takes any closed connection for that.
 Its bounds on memory and files are the same, and cover both processes. The HTTP library's own test in `limits/crowds.rs` still pins the count.
 
+**A test that failed by chance.** On a busy machine `a_reading_goes_by_udp…` failed 3 times in 8, with a closed UDP port that did not refuse. We first blamed the load, but it failed as often with priority,
+and never in a network namespace of its own. The lab's proxies took TCP ports from the kernel, whose numbers other programs held for UDP. They now reserve both.
+
 The other tests on the round's bench still tick every 20 ms, as a node does only near the cutoff. All 104 were played once with the true periods, and 103 passed.
 The other is the test of the periods themselves: its restarted node had caught up, and so rightly ticked slowly.
 

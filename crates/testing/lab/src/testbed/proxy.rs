@@ -2,6 +2,7 @@
 //!
 //! Meters' datagrams go around the proxies, and their senders act the faults out: see [`crate::fleet::Network`].
 
+use super::Port;
 use crate::scenario::{Fault, FaultKind};
 use bytes::{Bytes, BytesMut};
 use gridsum_protocol::{Operator, Slice};
@@ -60,18 +61,24 @@ impl Link {
 pub(super) struct Proxies {
     active: watch::Receiver<Vec<Fault>>,
     tasks: JoinSet<()>,
+    ports: Vec<Port>,
 }
 
 impl Proxies {
     /// `active` holds the faults that are in force.
     pub fn new(active: watch::Receiver<Vec<Fault>>) -> Self {
-        Self { active, tasks: JoinSet::new() }
+        Self { active, tasks: JoinSet::new(), ports: Vec::new() }
     }
 
     /// Returns the address that leads to `target` through this link.
     pub async fn open(&mut self, link: Link, target: SocketAddr) -> io::Result<SocketAddr> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        // The way from meters becomes a worker's URL, to which datagrams are sent too. A port that the kernel picks for
+        // TCP may be another program's for UDP.
+        let port = link.from.is_none().then(Port::reserve).transpose().map_err(io::Error::other)?;
+        let listener =
+            TcpListener::bind(port.as_ref().map_or((Ipv4Addr::LOCALHOST, 0).into(), Port::address)).await?;
         let address = listener.local_addr()?;
+        self.ports.extend(port);
         self.tasks.spawn(Proxy { link, target, active: self.active.clone() }.serve(listener));
         Ok(address)
     }
