@@ -5,7 +5,7 @@
 #include "storage.h"
 
 // Enough to follow a handover to seven operators with up to four workers each.
-#define HANDOVER_BYTES_MAX 5120
+#define HANDOVER_BYTES_MAX 6144
 
 #define LOGGED(call, expression) (log_begin(), log_call(call, expression))
 

@@ -51,14 +51,14 @@ def bloated_handovers(honest, committee):
     def member(name=b"", workers=()):
         return u32(len(name)) + name + bytes(32) + sequence(workers)
 
-    worker = bytes(32) + (u32(1) + b"x") * 2
+    worker = bytes(32) + (u32(1) + b"x") * 3
     yield handover(signatures=room // 64)
     yield handover(keys=room // 32)
     yield handover(endorsements=room // 65)
     yield handover(members=[member()] * (room // 40))
     yield handover(members=[member(b"x" * room)])
-    yield handover(members=[member(workers=[worker] * (room // 42))])
-    yield handover(members=[member(b"x", [worker])] * (room // 83))
+    yield handover(members=[member(workers=[worker] * (room // 47))])
+    yield handover(members=[member(b"x", [worker])] * (room // 88))
     yield honest + bytes(HANDOVER_BYTES_MAX)
 
 

@@ -191,8 +191,8 @@ typedef struct GridsumConfig {
   const uint8_t *committee;
   // Its length.
   size_t committee_bytes;
-  // The longest handover to a new committee that the meter can follow. Seven operators' takes 2.6 kB with one
-  // worker each, and about 0.7 kB for each further one. Leave room: this decides whether it outlives a change.
+  // The longest handover to a new committee that the meter can follow. Seven operators' takes 3.1 kB with one
+  // worker each, and about 0.8 kB for each further one. Leave room: this decides whether it outlives a change.
   size_t handover_bytes_max;
   // Tried in order, before the operators. Null if there are none.
   const struct GridsumAddress *gateways;

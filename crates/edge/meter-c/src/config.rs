@@ -48,8 +48,8 @@ pub struct GridsumConfig {
     pub committee: *const u8,
     /// Its length.
     pub committee_bytes: usize,
-    /// The longest handover to a new committee that the meter can follow. Seven operators' takes 2.6 kB with one
-    /// worker each, and about 0.7 kB for each further one. Leave room: this decides whether it outlives a change.
+    /// The longest handover to a new committee that the meter can follow. Seven operators' takes 3.1 kB with one
+    /// worker each, and about 0.8 kB for each further one. Leave room: this decides whether it outlives a change.
     pub handover_bytes_max: usize,
     /// Tried in order, before the operators. Null if there are none.
     pub gateways: *const GridsumAddress,
