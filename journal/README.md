@@ -46,6 +46,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Junk at the cutoff](junk-at-the-cutoff.md): what a hacked tenth costs, and its best answer to the cure.
 - [Proofs on shares](proofs-on-shares.md): Prio3, tried and not taken, and a cheaper proof that waits for a review.
 - [The round's thread](the-round-thread.md), and the work after the decision.
+- [Five million meters on a machine](five-million.md): fewer wake-ups, a backlog that fed itself, and a meter that spun.
 - [What the round costs](slower-ticks.md): slower ticks until the cutoff, and where a node's memory is.
 - [Six hundred bytes a meter](memory.md): shorter rows, and smaller pages in the allocator.
 - [Short lanes](short-lanes.md): passes that travel without their ids.

@@ -144,7 +144,9 @@ No reading was lost. The nodes took 16 s for the rows' pads, and 42 to 151 s for
 **The record still fails its check,** for another reason. In the new roster's first interval all 300,000 readings were saved, but the totals came 106 s after the cutoff. That roster's pads had been on disk for 49 s.
 For about a minute the nodes hardly ran: even one that had finished all its pads could not answer its own health check in 5 s. An unrelated rehearsal with 2,000 meters had its totals 2 to 4 s late in the same minute, where they
 otherwise took 0.1 s. So we think that the machine was overloaded from outside. But some nodes were still deriving the next epoch's pads then, and the driver was making reports, and this run cannot clear either.
-It was not repeated. Two million on separate machines are still to run.
+It was not repeated on that machine.
+
+**Two million on separate machines** then [lost nothing](../docs/performance.md#changes-under-load), and no total was more than 51 ms later than without changes. There, too, nodes derived pads during a burst.
 
 ## The ceiling
 
