@@ -3,7 +3,7 @@
 **A record** of trials by outside readers, and of what was mended after them.
 
 Those who wrote the code cannot tell whether it can be read. So an engineer who knows distributed systems and applied cryptography, and had never seen gridsum,
-read ten source files drawn at random and noted all that they could not follow. This page has the method, so that the test can be repeated, and the results.
+read ten source files drawn at random and noted all that they could not follow. [A second](#the-second-reading) did so after the mending. This page has the method, so that the test can be repeated, and the results.
 
 ## How to repeat it
 
@@ -159,3 +159,90 @@ Some things were left, and a second reader may well trip on them.
 - The prefixes of assertions, such as `decision_has_a_quorum:`, name invariants of [the model](../formal/README.md), and the assertions do not say so.
 - Unrelated values are often bound in one `let` of a tuple. That slows a reader but stops none, so it was not counted.
 - Of the meter, and of the client outside `uplink`, only the two files that were drawn have been gone through.
+
+## The second reading
+
+Another reader, also new to gridsum, read commit `80d4e7c`. The seed was `second-reader-7741`, and the draw was from 213 files. The counts and ratings were written down
+before this reader saw any of this page but the method, or opened any other source file.
+
+| file | lines | obstacles | rating |
+|---|--:|--:|--:|
+| `node/src/reach.rs` | 109 | 0 | 5 |
+| `node/src/engine/application.rs` | 101 | 1 | 4 |
+| `node/src/worker/catch_up.rs` | 305 | 2 | 4 |
+| `aggregator/src/sync/lanes/serving.rs` | 47 | 4 | 3 |
+| `client/src/survey/gateways.rs` | 65 | 1 | 4 |
+| `client/src/reader/freshness.rs` | 59 | 2 | 4 |
+| `client/src/uploader/config.rs` | 84 | 1 | 4 |
+| `aggregator/src/admission/waiters.rs` | 85 | 1 | 4 |
+| `aggregator/src/sync/reports/congestion.rs` | 41 | 0 | 5 |
+| `node/src/worker/ingress/mod.rs` | 167 | 1 | 4 |
+| all | 1,063 | 13 | 4.1 on average |
+
+**`reach.rs`** compares a worker's ports and scheme with its card, and calls its own addresses as a reader, a meter, a peer and a gateway would. Nothing was unclear.
+
+**`application.rs`** hands Simplex's questions to the engine's task. It answers by itself for a block that only has to repeat its parent's proposal.
+
+1. The empty `impl CertifiableAutomaton`: what does it agree to?
+
+**`catch_up.rs`** sends heartbeats, and fetches missed totals from up to three peers, piece by piece. It then fetches each missing list from one peer at a time, and checks it against the totals.
+
+1. What `below`, a bound on the totals held, does in `mismatches(below, now)`.
+2. `heartbeats.recent(interval, now)`, and the `.1` of its triples.
+
+**`serving.rs`** answers a peer's request for batches, without the ids that the peer can find elsewhere, and its request for the ids of a compact batch.
+
+1. "as the order allows": a sequence, or a command?
+2. *Run*, which the glossary has for amendments.
+3. `batch.restore(table)`: from what, and to what?
+4. `Misbehaviour::Unanswerable`, for a request that is answered: is the peer blamed?
+
+**`gateways.rs`** asks each gateway for its status, without a token, and turns the answer into a list of faults.
+
+1. The `Duration::ZERO` in `Body::open`.
+
+**`freshness.rs`** asks all operators for their latest totals. It takes the newest if that fits the reader's clock and three answers are fresh.
+
+1. The 0 in `sources(0)`.
+2. `earliest_succession`.
+
+**`config.rs`** has the uploader's limits on batching, memory and retries, and the options for sending one report.
+
+1. `Uploader::relay`, where the glossary's *relay* is an operator.
+
+**`waiters.rs`** keeps those who wait for a verdict, the first in the table and a few more for each meter beside it, and collects their answers for the next tick.
+
+1. `table.update(slot, ..)`: when, and how often, is the closure called?
+
+**`congestion.rs`** calls a link congested if, in the last period, overtaken reports came at more than a fraction of the peak rate. Nothing was unclear.
+
+**`ingress/mod.rs`** sends a question to its interval's round, or else answers it from the archived list on a background thread, or else says why it cannot.
+
+1. `configuration().horizon()`.
+
+### The two readings compared
+
+| | files | lines | obstacles | in a hundred lines | mean rating |
+|---|--:|--:|--:|--:|--:|
+| the first reading | 10 | 1,346 | 50 | 3.7 | 3.6 |
+| the second | 10 | 1,063 | 13 | 1.2 | 4.1 |
+| of those, the node's files, which the first reader had mended | 4 | 682 | 4 | 0.6 | 4.25 |
+| and the others, unchanged since the first reading | 6 | 381 | 9 | 2.4 | 4.0 |
+
+This suggests that the mending helped, and does not prove it. The readers differ, the draws share no file, and the samples are small. Even the unchanged files scored better than the first draw,
+so some of the gap is due to the reader or to luck. The second draw also had no unit tests, and nothing of the relay or the meter.
+
+The kind of obstacle differs too. About half of the first reader's were comments. Only one of the second's was, and nearly all the rest were names or arguments that are defined in another file.
+Both readers tripped on the `Duration::ZERO` in `Body::open`, at different calls.
+
+### What was changed, and what is open
+
+Each of the 13 now has a comment where it stood, and no code was changed. For seven of them the comment only explains what a better name or type would make plain, so these are open.
+
+- `Body::open` takes a bare duration, and `Reader::sources` a bare 0 for the lead's slice.
+- `Heartbeats::recent` returns triples.
+- *Run* means batches as well as amendments, and `Order` is a request's limits.
+- `Misbehaviour` includes reasons that honest peers cause.
+- `Uploader::relay` is a third meaning of *relay*.
+
+One more thing is open, which was not counted since its meaning is plain. `SendOptions` calls sending to everyone "an honest meter's" default, while [the protocol's meter](../docs/protocol.md#relaying) sends to one relay.

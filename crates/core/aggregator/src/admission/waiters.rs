@@ -48,6 +48,7 @@ impl Waiters {
 
     /// Answers those of a meter's waiters for whom there now is a final answer.
     pub fn review(&mut self, slot: Slot, table: &mut Table, stage: Stage, cx: &Context) {
+        // The closure is called for each of the meter's candidates, which are its reports that the table knows of.
         table.update(slot, |table, key| {
             if let Some(asker) = table[key].waiter
                 && let Some(answer) = final_answer(&table[key].entry(), stage, table, cx)

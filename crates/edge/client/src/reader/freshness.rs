@@ -24,6 +24,7 @@ impl Reader {
         let count_fresh = |answers: &[T], now| {
             answers.iter().filter(|answer| committee_chain.freshness(interval(answer)).contains(&now)).count()
         };
+        // The sources are each operator's worker for slice 0, which is its lead and signs the totals.
         let mut running: FuturesUnordered<_> = self.sources(0).map(read).collect();
         let (mut answers, mut errors, mut now) = (Vec::new(), Vec::new(), now_ms());
         while count_fresh(&answers, now) < threshold.quorum()
@@ -50,6 +51,9 @@ impl Reader {
     }
 
     /// Refuses an interval that may belong to a committee which this reader was kept from learning of.
+    ///
+    /// That is possible if too few operators have said that the newest known committee has no successor. A successor
+    /// could be in charge from `earliest_succession`, one notice period after that committee's first interval.
     pub(super) fn check_epoch(&self, interval: Interval) -> Result<(), Stale> {
         if self.may_lack_epochs && interval >= self.committee_chain.earliest_succession() {
             return Err(Stale::Epoch { epoch: self.committee_chain.newest().terms().epoch });

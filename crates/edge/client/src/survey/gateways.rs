@@ -34,6 +34,7 @@ impl GatewayHealth {
             access.anonymous().client()?.build().map_err(|error| AccessError::Client(error.to_string()))?;
         let ask = async |url: &String| {
             let request = http.get(format!("{}/v1/status", url.trim_end_matches('/')));
+            // The duration is how long the server may hold the request before it answers. A status needs no such wait.
             let answer = async { Body::open(request, Duration::ZERO, STATUS_BYTES_MAX).await?.json().await };
             let (status, faults) = match timeout(PATIENCE, answer).await {
                 Ok(Ok(status)) => (Some(GatewayStatus::clone(&status)), faults(&status, schedule)),

@@ -20,7 +20,9 @@ pub struct UploaderConfig {
     pub straggler_grace: Duration,
     /// The most bytes of such requests to hold for one operator. This is what a paused operator costs.
     pub straggler_bytes_max: usize,
-    /// The most reports that [`Uploader::relay`](super::Uploader::relay) holds, at about 2 kB each with their senders' state.
+    /// The most reports that [`Uploader::relay`](super::Uploader::relay) holds at once. A gateway calls that method to
+    /// upload a meter's report, so this is not an operator's relaying. Each report takes about 2 kB, with what is kept
+    /// about its sender.
     pub relayed_reports_max: usize,
     /// How long it goes on retrying one of those reports.
     pub relay_patience: Duration,

@@ -70,6 +70,7 @@ impl Automaton for SimplexHooks {
     }
 }
 
+/// Simplex lets an application veto a block after a quorum has voted for it. This keeps the default, which never does.
 impl CertifiableAutomaton for SimplexHooks {}
 
 /// Simplex's hook for broadcasting a proposal does nothing, since rounds send proposals to each other themselves.

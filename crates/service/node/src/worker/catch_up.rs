@@ -121,6 +121,7 @@ impl<E: Runtime> CatchUp<E> {
         if self.complained_ms.is_some_and(|last| now.abs_diff(last) < COMPLAINT_MS) {
             return;
         }
+        // `below` is the first interval whose totals this worker lacks. It picks the committee that is checked.
         for mismatch in self.heartbeats.mismatches(below, now) {
             self.complained_ms = Some(now);
             tracing::error!("{mismatch}");
@@ -243,6 +244,8 @@ impl<E: Runtime> CatchUp<E> {
         let Some((&interval, due)) = next.filter(|_| self.download.is_none() && can_store) else { return };
         *due = now + RETRY_MS;
 
+        // These are the peers in the interval's committee that sent a heartbeat lately. Each comes as its place in
+        // the committee, its link key and that heartbeat.
         let mut holders = self.heartbeats.recent(interval, now);
         holders.retain(|(peer, _, heartbeat)| {
             peer.slice == membership.slice() && heartbeat.held.contains(interval)

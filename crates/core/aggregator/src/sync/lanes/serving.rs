@@ -7,7 +7,11 @@ use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::Entry;
 use gridsum_protocol::{Operator, ReportId};
 
-/// Sends as many of these batches as the order allows. If there are none it says so, and the peer can turn to another.
+/// Answers a peer's request with a run, here meaning consecutive batches of one lane in one message. `order` is the
+/// part of the request that says how many bytes the peer wants, and whether it wants every id.
+///
+/// If there are no batches the run is empty, so that the peer can turn to another. The request is then counted as
+/// `Unanswerable`, which is no sign of a fault: honest peers cause it too.
 ///
 /// Unless the peer wants every id, those of reports with `f + 1` passes are left out. Such a report is in an honest
 /// lane, from which the peer will know it. A liar's inventions are not, so their ids are sent.
@@ -20,6 +24,7 @@ pub(in crate::sync) fn send_run<'a>(
 ) -> Handled {
     let passes = |entry: &Entry| table.find(entry).map_or(0, |key| table[key].passes.len());
     let is_known = |entry: &Entry| !order.whole && passes(entry) >= cx.threshold.witnesses();
+    // A known batch holds keys into the table in place of ids. `restore` makes it again as its author signed it.
     let batches = run(batches.map(|batch| Form::new(batch.restore(table), is_known)), order);
     let handled = ensure(!batches.is_empty(), Misbehaviour::Unanswerable);
     cx.send(to, Message::Run { request: order.request, batches });

@@ -151,6 +151,9 @@ impl<E: Runtime> Ingress<E> {
     }
 
     /// The notice that says why an interval has neither a round nor a list here.
+    ///
+    /// The horizon is the first interval whose committee is not yet certain. Only before it can this worker be sure
+    /// that it does not serve an interval.
     fn notice_without_round(&self, interval: Interval) -> Notice {
         if self.membership.opening(interval) > self.services.now() {
             Notice::Future
