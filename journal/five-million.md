@@ -42,7 +42,7 @@ We kept ticks and gathering at 100 ms and jobs 200 ms apart. A receipt then take
 
 ## At high rates there is no hot spot left
 
-A profile of the slowest machine, at 67,000 readings a second, before the stubs were written out for the mirror:
+A profile of a slow machine, at 67,000 readings a second, before the stubs were written out for the mirror:
 
 | part | µs a reading |
 |---|--:|
@@ -52,6 +52,17 @@ A profile of the slowest machine, at 67,000 readings a second, before the stubs 
 | the kernel for those: fresh pages 3, switching 2, and the rest | 7 |
 | the relay's thread | 3 |
 | meters' datagrams, in and out | 2.5 |
+
+**The must of 0.8 was missed.** With 800,000 meters in 12 s, three machines gave 0.82 to 0.89 partway through this work, and we expected the later changes to close the gap.
+They did not: on the final code and two million meters, three alternated pairs gave [0.90, 0.99 and 0.97](../docs/performance.md#against-version-02). We compared too seldom to say what each later change cost. What we know:
+
+| since then | effect |
+|---|---|
+| Stubs are written for every interval, for the mirror. Version 0.2 cut them only when an auditor asked. | 3 to 4.5 µs, or 7% |
+| With slow ticks, passes come later, and operators step in for each other more often. | 6 to 8% more proofs than the least, about 1 µs |
+| The allocator gives memory back sooner. | None that we could see: one run with a delay of 2 s took 2% less, which is within the noise. |
+
+The next things to try are to keep a report's stub from when it is verified, where its hashes are at hand, and to stop hashing each report a second time in its job.
 
 Over half is verifying, of which every operator must check every share, and three of seven each proof. The aim of 0.6 would need a cheaper proof, such as [the one that must not ship yet](proofs-on-shares.md).
 

@@ -26,6 +26,11 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 | Replays and liars kept receipts from meters, or multiplied a relay's work. | [an attack](attacking-relays.md) |
 | The utility read a home with part of an approved move, and three lesser holes. | [an attack](attacking-changes.md) |
 | It read a home by leaving it behind in a renamed district, and five lesser holes. | [another](attacking-changes-again.md) |
+| The utility could leave a home alone in a district that an approval emptied, and five lesser holes. | [a second attack](attacking-changes-again.md) |
+| A rotation did not wait for the nodes' pads, and lost readings. | [a run under load](certified-changes.md#waiting-for-the-pads) |
+| A backlog fed itself through relays, and a meter that was held up across the cutoff spun. | [five and twenty million meters](five-million.md) |
+| A silent meter's invoice gave a lone peer's statement away, and eight figures were wrong in silence. | [an attack](attacking-the-series.md) |
+| The monthly rotation locked the mirror out. | [a newcomer's trial](home-assistant.md) |
 | Forged notices kept a meter from turning to HTTP, and eleven changed tests were weaker than the old. | [reviews](replaced-tests.md) |
 
 | in version 0.1, or while 0.2 was built | found by |
@@ -61,22 +66,29 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 | bytes from peers into a narrow node, for a reading | 100 | 190 under `phantom`, whose liars push most of them unasked; 60 under `ambush` |
 | wait for a receipt in the sharp burst with two liars, p99 | 35 s | 28.2, 28.7 and 43.7 s |
 | the same from 400 machines: with no faults, and with one liar and one node down | 20 s, 35 s | 25.9 s, 44.9 s |
-| a rotation under load loses no reading | at two million | not shown; at 300,000 [none is lost now that a change waits for its pads](certified-changes.md#waiting-for-the-pads), but one total was 106 s late on an overloaded machine |
+| an operator's CPU for a reading at 67,000 a second, against version 0.2 | 0.8 | [0.90, 0.99, 0.97](five-million.md#at-high-rates-there-is-no-hot-spot-left) |
+| memory for each of two million meters | 600 B | 588 to 598 at most nodes, and up to 628 at one or two in each run |
+| a worker's start with a roster of 20 million, against one of 2 | 1.2 | 0.8 at a restart, but 8.6 s against 0.9 when it must scan the roster |
+| kinds of thread in a node | 8 | [10](mirror.md#what-is-left) |
+| cutoff to last total with the mirror, against version 0.2 | 1.05 | 0.93, 1.02, 1.15 |
 | useful part of a link of a half, and a quarter, of the size | 70% | 48%, 55% |
 
 [Performance](../docs/performance.md) and [porting](../docs/porting.md) list the aims that were missed.
 
 ## Not run
 
-- `scripts/full-links`, and the campaign with three workers or on any path but relays. Their results are of version 0.2.
-- Several workers with millions of meters, since version 0.1. Twenty million meters are a projection.
-- A stall that fills the disk at full size. The 70 GB are calculated.
+- `scripts/full-links` and the campaign on any path but relays, and the campaign with three workers. Their results are of version 0.2.
+- A sharp burst with more than two million meters for each worker, and an audit of twenty million.
+- A stall that fills the disk at full size. The disks in the sizing table are calculated.
 - A million seeds of the simulator, and long runs of the fuzzers.
 - The units under systemd, the image under Docker, the workflows on a forge, and any physical meter.
 
 ## Still open
 
 - **Two liars can make the totals miss the deadline if an honest operator is over 1.2 s away,** each way. [At 1.5 s they took 82 s](timeouts.md#what-is-left) of the 60 allowed.
+- **A node that shares a busy filesystem restarts slowly.** Its storage library syncs the whole filesystem as it starts. Beside heavy builds, restarts took 13 to 18 s, and two campaign runs of 46 then told on-time readings `late`. That cause is inferred, and was not traced.
+- With five million meters a worker and two operators away, [most receipts come only after the cutoff](five-million.md#twenty-million).
+- If an approval shrinks a district to a few homes, [the utility chooses which stay](attacking-changes-again.md). Two liars can also lengthen a handover by two sevenths, which firmware with a small buffer cannot follow.
 - Through relays, the deadline is not expected to hold on [a link of under a fifth of the size](relaying.md#what-is-not-good-yet).
 - A stranger who can overtake meters' datagrams with copies can [delay their receipts](attacking-relays.md#what-is-left), though the readings count.
 - A register that the utility feeds is no safeguard, though [a ceiling](certified-changes.md#the-ceiling) now keeps it from growing a node without bound.
@@ -93,5 +105,5 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 - The live estimate has [no margin](industrial-meters.md) where meters may be industrial. The reader says where none is, and nothing checks that.
 - Restoring the office's database loses the statements that came after the backup.
 - A meter skips a period whose calendar comes after the next one's, and is estimated.
-- Report ids and proposals' digests share a type, several parts write the table of reports, and `seat`, `slice` and `slot` keep their names.
+- Meters' numbers, intervals and times are all `u64`. Some type names still have [several meanings](outside-readers.md), and `seat`, `slice` and `slot` keep their names.
 - There has been no outside audit. Our curve arithmetic, our verifier and the ceremony's roll call need one.
