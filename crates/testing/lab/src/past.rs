@@ -79,7 +79,10 @@ impl Past {
         let count = |district: u32| {
             let size = if district == 0 { 42 } else { 4000 + u64::from(district) * 617 % 2000 };
             let is_dark = district == 1 && day % 3 == 0 && (48..56).contains(&quarter);
-            let counted = if is_dark { size / 10 } else { size - rng.random_range(0..=size / 100) };
+            // A large district always misses a meter, so that it has an estimate at whatever time it is looked at.
+            let missing_max = size / 100;
+            let counted =
+                if is_dark { size / 10 } else { size - rng.random_range(missing_max.min(1)..=missing_max) };
             Count { counted, enrolled: size }
         };
         let counts: Vec<_> = (0..self.districts).map(count).collect();
