@@ -96,3 +96,19 @@ These were judged by reading, and by playing seeds with the programs of `d208022
 Beside these, `timeouts-leap` and `pruning-takes-a-live-ledger` [have no seed that catches them](../docs/simulator.md#does-it-catch-anything). Their kept seeds guard nothing, which is weaker than at `d208022`.
 
 Both weaknesses have since been mended. The test plays seeds 0 to 399, and every mutant has a seed that catches it.
+
+## Again, after the slower ticks, the slices and the mirror
+
+Someone who wrote none of that code listed the promises, chose the faults and wrote a judge of the records. There were three runs of commit `a63d6ef`, each with two million meters in a sharp burst, some of them late or hostile, and with real cuts of the power.
+In each, the judge found every promise kept and `gridsum-lab check` passed. No saved reading was lost, no total was wrong, and no living meter's early reading went uncounted.
+
+| faults | cutoff to totals | wait for a receipt: p99, longest |
+|---|--:|--:|
+| Two operators are split off, and three disks are slow. All seven lose power at 7 s, and two their disks. Three lose it again at 26 s, and all as they publish. | 0.9 s | 72, 163 s |
+| One operator lies. Another loses power at 2.5 s, is split off for 29 s, and loses power again just before the cutoff. | 1.0 s | 28, 112 s |
+| Two workers each, and two liars. Three operators lose power at 5 s, and one's slices are damaged. A partition lasts 15 s. All lose power in the vote, and three as they write stubs. | 15 s | 36, 175 s |
+
+**The first run missed its aim.** It was meant to show that receipts which rest on three slow disks survive the cut. But no receipt had been given by 7 s, so the judge marked the run as spoilt. It was not repeated, and we did not find out why the slow disks gave none so soon.
+The other two runs had 29,152 and 150,567 readings saved before their first cut.
+
+The last few meters still wait minutes for their receipts. The check does not cover P4, old disks or wrong clocks.

@@ -97,7 +97,7 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 - One campaign run of version 0.2 failed. Through gateways on an overloaded machine, [2,176 readings sent just before the cutoff were told `late`](fault-campaign.md#on-the-final-code). It has since been [traced to waits for a core](late-through-gateways.md), which are now shorter. The run at full size has not been repeated.
 - **Whoever can cut the power of a home's neighbours** can [read that home in a total](attacking-bills.md), since they truly use nothing.
 - Whoever sets a meter's clock can blank its bill, or get one day's figures. Invented moves give weekly ones.
-- After a stall, the last few hundred receipts of two million [come up to 85 s after the totals](fault-check-relayed.md).
+- After a stall, the last few hundred receipts of two million [come up to 103 s after the totals](fault-check-relayed.md).
 - A reading that has no ack is lost if its meter has died and no honest node wrote it down.
 - A wiped node beside two dead ones can hold up an interval until one of those returns.
 - A meter can sign twice for an interval if all its records are wiped or rolled back together.
