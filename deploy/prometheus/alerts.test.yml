@@ -70,6 +70,43 @@ tests:
               summary: "3 rows of the roster wait for this operator's approval."
               runbook: Rows wait
 
+  - name: a Prometheus that stores no more scrapes says so
+    interval: 30s
+    input_series:
+      - {series: 'up{job="gridsum",instance="a"}', values: 1x10}
+      - {series: 'up{job="gridsum-office",instance="b"}', values: 1x10}
+    alert_rule_test:
+      - {alertname: GridsumBlind, eval_time: 6m}
+      - alertname: GridsumBlind
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: page, job: gridsum}
+            exp_annotations:
+              summary: "Prometheus has stored no scrape for two minutes. Its disk may be full, and so may the node's."
+              runbook: A full disk
+      - {alertname: GridsumOfficeBlind, eval_time: 15m}
+      - alertname: GridsumOfficeBlind
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: gridsum-office}
+            exp_annotations:
+              summary: "Prometheus has stored no scrape of the office for a quarter of an hour. Its disk may be full."
+              runbook: The office is not watched
+
+  - name: one failure to write the public folder does not page, and a run of them does
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_publishing_errors_total{instance="a"}', values: 0 1x7 241+240x6}
+    alert_rule_test:
+      - {alertname: GridsumNotPublishing, eval_time: 5m}
+      - alertname: GridsumNotPublishing
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "The node cannot write its public folder, so its mirror serves no new totals."
+              runbook: A full disk
+
   - name: a restart does not page, and an outage does
     interval: 1m
     input_series:

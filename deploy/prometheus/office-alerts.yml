@@ -11,6 +11,15 @@ groups:
           summary: "The office is down, cannot read its database, or has no roster."
           runbook: The office is not ready
 
+      - alert: GridsumOfficeBlind
+        # A Prometheus whose disk is full stores no scrape, so no other rule fires.
+        expr: absent_over_time(up{job="gridsum-office"}[5m])
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Prometheus has stored no scrape of the office for a quarter of an hour. Its disk may be full."
+          runbook: The office is not watched
+
       - alert: GridsumOfficeBehind
         expr: gridsum_office_totals_age_seconds > 2 * 3600
         for: 15m

@@ -83,7 +83,8 @@ impl Archive for Mirror {
         if let Some(totals) = self.cached(interval) {
             return Ok(totals);
         }
-        let totals = self.folder.value(Item::Totals(interval)).map_err(|error| missing(error, false))?;
+        // The index has them, so a file that is gone is damage, and no ground to deny them.
+        let totals = self.folder.value(Item::Totals(interval))?;
         let (totals, (_, cache)) = (Arc::<Publication>::new(totals), &mut *self.cache.lock());
         cache.insert(interval, totals.clone());
         if cache.len() > TOTALS_CACHED {

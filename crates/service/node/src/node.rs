@@ -31,6 +31,8 @@ pub(crate) struct Node {
     pub calendar_turn: Arc<tokio::sync::Mutex<()>>,
     pub keys: KeyFolder,
     pub pads_ready: Arc<AtomicBool>,
+    /// Whether the last attempt to bring the public folder up to date worked.
+    pub is_publishing: AtomicBool,
     pub findings: watch::Receiver<RegistrarStatus>,
     pub data_dir: PathBuf,
     pub callers: Arc<Counts>,
@@ -62,6 +64,7 @@ impl Node {
             calendar_turn: Arc::default(),
             keys,
             pads_ready,
+            is_publishing: AtomicBool::new(true),
             findings,
             data_dir,
             callers: listeners.callers(),
@@ -81,6 +84,10 @@ impl Node {
         status.trouble = expired.or(mismatch).or(status.trouble);
         if !self.pads_ready.load(Ordering::Relaxed) {
             status.trouble.get_or_insert("deriving the meters' pads".into());
+        }
+        if !self.is_publishing.load(Ordering::Relaxed) {
+            let trouble = "it cannot write its public folder, so its mirror serves nothing new; see the log";
+            status.trouble.get_or_insert(trouble.into());
         }
         status
     }

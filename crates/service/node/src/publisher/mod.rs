@@ -8,6 +8,7 @@
 
 mod bulk;
 mod documents;
+mod scrub;
 
 use crate::node::Node;
 use crate::runtime::Context;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::sync::Notify;
 
@@ -43,6 +45,10 @@ struct Written {
     totals: Held,
     stubs: BTreeSet<Interval>,
     adoptions: u32,
+    lists: BTreeSet<Interval>,
+    /// The committee chain, the calendars and the evidence, and whether one of them has to be written again.
+    documents: Vec<Item>,
+    has_damaged_document: bool,
 }
 
 struct Publisher {
@@ -50,7 +56,7 @@ struct Publisher {
     /// The index as it is to be, and as it was last written.
     index: Index,
     index_written: Option<Index>,
-    lists: BTreeSet<Interval>,
+    is_chain_written: bool,
     documents: Documents,
 }
 
@@ -62,7 +68,9 @@ pub(crate) fn start(context: Context, node: Arc<Node>) -> Handle<()> {
         let mut alarm = Alarm::default();
         // On a full disk even the folders cannot be made, and the node must run all the same.
         let publisher = loop {
-            match alarm.note(&shared.node, Publisher::open(shared.clone())) {
+            let opened = Publisher::open(shared.clone());
+            shared.node.is_publishing.store(opened.is_ok(), Ordering::Relaxed);
+            match alarm.note(&shared.node, opened) {
                 Some(publisher) => break publisher,
                 None => context.sleep(PERIOD).await,
             }
@@ -92,14 +100,15 @@ impl Publisher {
         let index =
             Index { slice: membership.slice(), link_key: membership.link_key().0, ..Index::default() };
         let documents = Documents::new(&shared.node);
-        Ok(Self { shared, index, index_written: None, lists: BTreeSet::new(), documents })
+        Ok(Self { shared, index, index_written: None, is_chain_written: false, documents })
     }
 
     async fn run(mut self, context: &Context, mut alarm: Alarm) -> ! {
         let (shared, node) = (self.shared.clone(), self.shared.node.clone());
         let (mut held, mut calendars) = (node.worker.archive().held(), node.calendars.changes());
         loop {
-            alarm.note(&node, self.pass().await);
+            let passed = alarm.note(&node, self.pass().await);
+            node.is_publishing.store(passed.is_some(), Ordering::Relaxed);
             tokio::select! {
                 Ok(()) = held.changed() => {}
                 Ok(()) = calendars.changed() => {}
@@ -113,6 +122,9 @@ impl Publisher {
     /// mirror takes a fresh status to mean that what the folder lacks does not exist.
     async fn pass(&mut self) -> io::Result<()> {
         let shared = self.shared.clone();
+        if std::mem::take(&mut shared.written.lock().has_damaged_document) {
+            (self.documents, self.is_chain_written) = (Documents::new(&shared.node), false);
+        }
         // This comes first because it makes room, which the rest may need.
         let pruned = self.remove_old_lists();
         let totals = self.write_totals().await;
@@ -146,23 +158,23 @@ impl Publisher {
     fn write_committee_chain(&mut self) -> io::Result<()> {
         let history = self.shared.node.worker.membership.configuration().history;
         let newest = history.committee_chain().newest().fingerprint();
-        if self.index.newest_committee != newest {
+        if self.index.newest_committee != newest || !self.is_chain_written {
             self.shared
                 .folder
                 .write_value(Item::CommitteeChain, &CommitteeChainFile::of(history.committee_chain()))?;
-            self.index.newest_committee = newest;
+            (self.index.newest_committee, self.is_chain_written) = (newest, true);
         }
         self.index.adoptions = history.adoptions().len() as u32;
         Ok(())
     }
 
     /// A list can be drawn up before its totals are signed, and is not public until they are.
-    fn link_lists(&mut self) -> io::Result<()> {
-        let Shared { node, folder, .. } = &*self.shared;
+    fn link_lists(&self) -> io::Result<()> {
+        let Shared { node, folder, written, .. } = &*self.shared;
         for interval in self.pending_lists() {
             if node.worker.archive().lists().is_saved(interval) {
                 folder.link(Item::List(interval), &crate::store::list_path(&node.data_dir, interval))?;
-                self.lists.insert(interval);
+                written.lock().lists.insert(interval);
             }
         }
         Ok(())
@@ -170,19 +182,18 @@ impl Publisher {
 
     fn pending_lists(&self) -> BTreeSet<Interval> {
         let archive = self.shared.node.worker.archive();
-        let unlinked =
-            archive.lists().intervals().into_iter().filter(|interval| !self.lists.contains(interval));
+        let linked = self.shared.written.lock().lists.clone();
+        let unlinked = archive.lists().intervals().into_iter().filter(|interval| !linked.contains(interval));
         unlinked.filter(|interval| archive.is_published(*interval)).collect()
     }
 
     /// Removes the links to lists that the archive has pruned, or has found damaged.
-    fn remove_old_lists(&mut self) -> io::Result<()> {
+    fn remove_old_lists(&self) -> io::Result<()> {
         let lists = self.shared.node.worker.archive().lists();
-        for interval in
-            Vec::from_iter(self.lists.iter().copied().filter(|interval| !lists.is_saved(*interval)))
-        {
+        let linked = self.shared.written.lock().lists.clone();
+        for interval in linked.into_iter().filter(|interval| !lists.is_saved(*interval)) {
             self.shared.folder.remove(Item::List(interval))?;
-            self.lists.remove(&interval);
+            self.shared.written.lock().lists.remove(&interval);
         }
         Ok(())
     }
@@ -197,6 +208,9 @@ impl Publisher {
         if self.index_written.as_ref() != Some(&self.index) {
             folder.write_value(Item::Index, &self.index)?;
             self.index_written = Some(self.index.clone());
+            let calendars = self.index.calendars.iter().copied().map(Item::Calendar);
+            let evidence = self.index.evidence.iter().copied().map(Item::Evidence);
+            written.lock().documents = calendars.chain(evidence).chain([Item::CommitteeChain]).collect();
         }
         Ok(())
     }
@@ -205,9 +219,9 @@ impl Publisher {
 impl Shared {
     /// The published intervals whose reports the worker has, and whose stubs are not yet written.
     fn pending_stubs(&self) -> BTreeSet<Interval> {
-        let (archive, (_, floor)) = (self.node.worker.archive(), self.node.worker.floors());
+        let (worker, archive) = (&self.node.worker, self.node.worker.archive());
         let mut intervals = archive.intervals_with_reports();
-        intervals.retain(|interval| *interval >= floor && archive.is_published(*interval));
+        intervals.retain(|interval| !worker.are_reports_pruned(*interval) && archive.is_published(*interval));
         let written = self.written.lock();
         intervals.into_iter().filter(|interval| !written.stubs.contains(interval)).collect()
     }

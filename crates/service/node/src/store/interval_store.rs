@@ -114,8 +114,8 @@ impl<E: Runtime> IntervalStore<E> {
         self.delete(&*self.storage.lock().await, interval).await
     }
 
-    pub async fn remove_below(&self, floor: Interval) -> Result<(), StoreError> {
-        for interval in self.index(|intervals| intervals.range(..floor).copied().collect::<Vec<_>>()) {
+    pub async fn remove_if(&self, is_old: impl Fn(Interval) -> bool) -> Result<(), StoreError> {
+        for interval in self.index(Clone::clone).into_iter().filter(|interval| is_old(*interval)) {
             self.remove(interval).await?;
         }
         Ok(())

@@ -123,7 +123,7 @@ impl<E: Runtime> Lists<E> {
     }
 
     /// Looks for damage throughout a list, and forgets the list if there is any.
-    pub(super) async fn check(&self, interval: Interval) -> Result<(), StoreError> {
+    pub(crate) async fn check(&self, interval: Interval) -> Result<(), StoreError> {
         let Ok(KeptList::Disk(file)) = self.get(interval) else { return Ok(()) };
         match file.check().await {
             Err(error) if error.is_refusal() => return Err(StoreError::unreadable(error)),
@@ -158,18 +158,21 @@ impl<E: Runtime> Lists<E> {
     }
 
     /// Goes by the folder, where a file that was found damaged still takes room.
-    pub(super) async fn remove_below(&self, floor: Interval) -> Result<(), StoreError> {
-        if self.kept.read().range(..floor).next().is_none() {
+    pub(super) async fn remove_if(&self, is_old: impl Fn(Interval) -> bool) -> Result<(), StoreError> {
+        if !self.intervals().into_iter().any(&is_old) {
             return Ok(());
         }
-        for &interval in files::scan(&self.storage, FOLDER).await?.range(..floor) {
+        let mut old = files::scan(&self.storage, FOLDER).await?;
+        old.extend(self.intervals());
+        old.retain(|interval| is_old(*interval));
+        for &interval in &old {
             if !self.foreign.contains_key(&interval) {
                 files::remove(&self.storage, FOLDER, interval).await?;
             }
         }
         // Closing a file that is unlinked frees its blocks, which is too slow to do under the lock.
-        let old: Vec<_> = self.kept.write().extract_if(..floor, |_, _| true).collect();
-        drop(old);
+        let files: Vec<_> = self.kept.write().extract_if(.., |interval, _| old.contains(interval)).collect();
+        drop(files);
         Ok(())
     }
 

@@ -9,8 +9,10 @@
 
 mod amendments;
 mod archive;
+mod evidence;
 mod files;
 mod interval_store;
+mod late;
 mod lists;
 mod report_log;
 mod reports;

@@ -115,10 +115,10 @@ impl<E: Runtime> Reports<E> {
         self.store.remove(interval).await
     }
 
-    pub async fn remove_below(&self, floor: Interval) -> Result<(), StoreError> {
-        let old: Vec<_> = self.kept.lock().extract_if(..floor, |_, _| true).collect();
+    pub async fn remove_if(&self, is_old: impl Fn(Interval) -> bool) -> Result<(), StoreError> {
+        let old: Vec<_> = self.kept.lock().extract_if(.., |interval, _| is_old(*interval)).collect();
         drop(old);
-        self.store.remove_below(floor).await
+        self.store.remove_if(is_old).await
     }
 
     /// A write that fails leaves a report log unreadable until it is opened again.

@@ -225,8 +225,7 @@ impl<E: Runtime> CatchUp<E> {
     async fn ask_for_list(&mut self) {
         let (services, membership, now) = (&self.services, &self.membership, self.services.monotonic_ms());
         self.download.take_if(|download| now.abs_diff(download.asked_ms) >= 2 * RETRY_MS);
-        let held = services.archive.held().borrow().clone();
-        let kept = (services.archive.lists_floor(&services.retention)..held.below).chain(held.others);
+        let kept = services.archive.lists_to_keep(&services.retention);
         let served = |interval| membership.place_in(&membership.committee_at(interval)).is_some();
         let due =
             |interval| (interval, self.missing_lists.get(&interval).copied().unwrap_or(now + OWN_LIST_MS));

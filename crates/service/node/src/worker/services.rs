@@ -46,7 +46,7 @@ impl<E: Runtime> Services<E> {
 
     /// Whether an interval is too old for its list to be kept.
     pub fn is_pruned(&self, interval: Interval) -> bool {
-        interval < self.archive.lists_floor(&self.retention)
+        self.archive.is_list_pruned(interval, &self.retention)
     }
 }
 

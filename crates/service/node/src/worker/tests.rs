@@ -19,7 +19,8 @@ use gridsum_protocol::amendment::{RUN_AMENDMENTS_MAX, RosterChange};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::application::Application;
 use gridsum_protocol::certificate::{Certificate, Motion};
-use gridsum_protocol::keys::Signature;
+use gridsum_protocol::evidence::Evidence;
+use gridsum_protocol::keys::{Endorsement, Signature};
 use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::list::{Listed, Part};
@@ -277,6 +278,13 @@ impl Prober {
         let forged = Certificate { motion, backings: Vec::new() };
         self.send(Envelope::Amendment(AmendmentMessage::Certificate(forged)));
     }
+}
+
+/// Its signatures are blank, since the store checks none.
+pub(crate) fn proof_against(operator: u8) -> Evidence {
+    let by = Endorsement { operator: Operator(operator), signature: Signature([0; 64]) };
+    let summary = unsigned_totals().signed.summary;
+    Evidence::TwoRoots(Box::new([(summary.clone(), by), (summary, by)]))
 }
 
 fn list_piece(meter: u64) -> Envelope {

@@ -1,0 +1,101 @@
+//! Looks for damage in the public folder, round and round. A mirror finds it first, but cannot tell its node.
+
+use super::Shared;
+use gridsum_protocol::Interval;
+use gridsum_public::Item;
+use std::io;
+use std::time::{Duration, Instant};
+
+/// How many files of totals are checked in one pass after a start. A year of them takes nine minutes.
+const TOTALS_PER_FIRST_PASS: usize = 16;
+/// How fast the other files are read, on average. Two days' lists of two million meters take under six hours.
+const BYTES_PER_MS: u64 = 1_000;
+
+pub(super) struct Scrub {
+    /// The totals before this interval are yet to be checked, this time round.
+    unchecked_below: Interval,
+    totals_per_pass: usize,
+    /// The other files that are, and when the next may be.
+    others: Vec<Item>,
+    next_other: Instant,
+}
+
+impl Scrub {
+    /// Totals are written without a sync, so a power cut may have torn some. The first time round is therefore quick.
+    pub fn new(shared: &Shared) -> Self {
+        Self {
+            unchecked_below: end_of_totals(shared),
+            totals_per_pass: TOTALS_PER_FIRST_PASS,
+            others: Vec::new(),
+            next_other: Instant::now(),
+        }
+    }
+
+    pub async fn pass(&mut self, shared: &Shared) -> io::Result<()> {
+        let totals = self.check_totals(shared);
+        totals.and(self.check_another(shared).await)
+    }
+
+    /// The publisher writes again those that are taken out of `written`.
+    fn check_totals(&mut self, shared: &Shared) -> io::Result<()> {
+        if self.unchecked_below == 0 {
+            (self.unchecked_below, self.totals_per_pass) = (end_of_totals(shared), 1);
+        }
+        for interval in (0..self.unchecked_below).rev().take(self.totals_per_pass) {
+            self.unchecked_below = interval;
+            let is_written = shared.written.lock().totals.contains(interval);
+            if is_written && !shared.folder.is_sound(Item::Totals(interval))? {
+                note_damage(Item::Totals(interval));
+                shared.written.lock().totals.remove(interval);
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_another(&mut self, shared: &Shared) -> io::Result<()> {
+        if Instant::now() < self.next_other {
+            return Ok(());
+        }
+        let Some(item) = self.others.pop() else {
+            self.others = others(shared);
+            return Ok(());
+        };
+        let size = shared.folder.path(item).metadata().map(|about| about.len());
+        self.next_other = Instant::now() + Duration::from_millis(size.as_ref().unwrap_or(&0) / BYTES_PER_MS);
+        let is_sound = match item {
+            // The link is to the archive's own file. If that is damaged, the archive drops it and fetches another.
+            Item::List(interval) => {
+                let lists = shared.node.worker.archive().lists();
+                lists.check(interval).await.map_err(io::Error::other)?;
+                size.is_ok() || !lists.is_saved(interval) || !shared.written.lock().lists.contains(&interval)
+            }
+            _ => shared.folder.is_sound(item)?,
+        };
+        if !is_sound {
+            note_damage(item);
+            let mut written = shared.written.lock();
+            match item {
+                Item::List(interval) => _ = written.lists.remove(&interval),
+                Item::Adoption(number) => written.adoptions = written.adoptions.min(number),
+                _ => written.has_damaged_document = true,
+            }
+        }
+        Ok(())
+    }
+}
+
+fn end_of_totals(shared: &Shared) -> Interval {
+    shared.written.lock().totals.latest().map_or(0, |latest| latest + 1)
+}
+
+/// Stubs are left out, since they are not a copy of anything.
+fn others(shared: &Shared) -> Vec<Item> {
+    let written = shared.written.lock();
+    let lists = written.lists.iter().copied().map(Item::List);
+    let adoptions = (0..written.adoptions).map(Item::Adoption);
+    written.documents.iter().copied().chain(adoptions).chain(lists).collect()
+}
+
+fn note_damage(item: Item) {
+    tracing::warn!(?item, "a file in the public folder is damaged or gone, and is written again");
+}
