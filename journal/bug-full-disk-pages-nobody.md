@@ -8,6 +8,6 @@
 
 **Fix.** `GridsumBlind` pages on the absence of `up`, for nodes and gateways, which share a job. `GridsumOfficeBlind` does the like for the office.
 
-**Test.** The case "a Prometheus that stores no more scrapes says so" of `promtool_accepts_the_alert_rules_and_their_tests`.
+**Test.** The case "a Prometheus that stores no more scrapes says so" of `promtool_accepts_the_alert_rules_and_their_tests`. In the first reproduction, the real Prometheus now fires `GridsumBlind`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The node is not ready while its last pass over the folder has failed, and says why. `GridsumNotPublishing` pages after three minutes of errors, which covers stubs too.
 
-**Test.** `a_node_that_cannot_write_its_public_folder_is_not_ready`, and a case of `promtool_accepts_the_alert_rules_and_their_tests`.
+**Test.** `a_node_that_cannot_write_its_public_folder_is_not_ready`, and a case of `promtool_accepts_the_alert_rules_and_their_tests`. In the first reproduction the node is now unready, and the alert fires.
 
 **Cost.** None. Such a node still acks and votes.
