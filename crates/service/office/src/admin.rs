@@ -58,7 +58,7 @@ async fn survey(intake: &Intake) -> anyhow::Result<Vec<(&'static str, &'static s
     let seconds_since = |interval| now.saturating_sub(schedule.start(interval)) / 1000;
     let mut periods = store.periods().await?;
     // A calendar that names another key brings this office no statement, so it is as good as missing.
-    periods.retain(|period| period.calendar.office == intake.secret.public());
+    periods.retain(|period| intake.secret_of(period).is_some());
     let covered_until = periods.last().map_or(0, |period| period.calendar.period().end);
     let mut gauges = vec![
         (

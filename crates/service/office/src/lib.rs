@@ -7,6 +7,7 @@
 //! export, reconciliation, final series and losses, and a [`View`] shows them in a browser.
 
 mod admin;
+mod calls;
 mod follow;
 mod intake;
 mod moves;

@@ -11,7 +11,7 @@ use gridsum_client::uplink::{OfficeLink, Transport};
 use gridsum_crypto::{pad::ExchangeSecret, schnorr};
 use gridsum_protocol::amendment::{Amendment, Change, RosterChange};
 use gridsum_protocol::billing::{
-    Approval, Calendar, OfficeSecret, Request, Response, SignedCalendar, Statement,
+    Approval, Calendar, Enquiry, OfficeSecret, Request, Response, SignedCalendar, Statement,
 };
 use gridsum_protocol::certificate::Motion;
 use gridsum_protocol::committee::Committee;
@@ -235,6 +235,15 @@ impl Town {
 
     pub fn post(&self, office: &Office, requests: &[Request]) -> Vec<Response> {
         self.runtime.block_on(office.link.post(requests)).unwrap()
+    }
+
+    /// The calendar that a meter is called for, if its enquiry has a nonce that is made from `salt`.
+    pub fn called_for(&self, office: &Office, meter: MeterId, from: Interval, salt: u8) -> Option<Hash> {
+        let enquiry = Enquiry { meter, from, nonce: [salt; 16] };
+        let Response::Call(sealed) = self.post(office, &[Request::Enquiry(enquiry)]).remove(0) else {
+            return None;
+        };
+        Some(sealed.open(&exchange_secret(meter)).unwrap().call.calendar)
     }
 
     pub fn is_receipt(&self, request: &Request, response: &Response) -> bool {

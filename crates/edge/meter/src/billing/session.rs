@@ -82,7 +82,17 @@ impl BillingSession {
             (Request::Enquiry(_), Response::Wait) => {}
             (Request::Enquiry(enquiry), Response::Call(sealed)) => {
                 let call = sealed.open(&meter.exchange_secret()).ok_or(BillingError::Forged)?;
-                self.download = Some(Download { enquiry, call, bytes: Vec::new() });
+                // An office that has lost statements calls again. Their calendar is not fetched a second time, since
+                // its signatures may not have outlasted a handover.
+                let mut answered = meter.answered().map_err(Declined::from)?;
+                match answered.forget_receipts(call.call.calendar) {
+                    Some(office) if call.verify(&enquiry, &office) => {
+                        meter.keep(&answered).map_err(Declined::from)?;
+                        self.tried_until = 0;
+                    }
+                    Some(_) => return Err(BillingError::Forged),
+                    None => self.download = Some(Download { enquiry, call, bytes: Vec::new() }),
+                }
             }
             (Request::Piece { index, .. }, Response::Piece { count, bytes }) => {
                 let mut download = self.download.take().ok_or(BillingError::Forged)?;
@@ -98,8 +108,17 @@ impl BillingSession {
                 download.bytes.extend_from_slice(&bytes);
                 if is_last {
                     self.tried_until = 0;
+                    let from = download.enquiry.from;
                     let (signed, moves) = download.finish()?;
+                    // The office lacks a period that this meter is past, and of which it holds nothing.
+                    if signed.calendar.period().end <= from {
+                        return Ok(());
+                    }
                     meter.verify_calendar(now, &signed).map_err(Declined::from)?;
+                    if !meter.answered().map_err(Declined::from)?.has_room(&signed.calendar, moves.len() + 1)
+                    {
+                        return Err(Declined::Full.into());
+                    }
                     meter.storage().keep_calendar(&signed).map_err(Declined::from)?;
                     return Ok(meter.answer_verified(now, &signed.calendar, &moves)?);
                 }

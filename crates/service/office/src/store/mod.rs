@@ -9,30 +9,34 @@ mod meters;
 mod periods;
 mod statements;
 mod totals;
+mod warnings;
 mod writer;
 
 pub use clock::Clock;
 pub(crate) use enrolments::{Assessment, overlap};
 pub use periods::{Period, Progress};
+pub(crate) use statements::Stated;
 
 use anyhow::{Context, ensure};
 use gridsum_protocol::{Hash, MeterId};
 use sqlx::any::AnyPoolOptions;
-use sqlx::{AnyPool, AssertSqlSafe, Executor};
+use sqlx::{AnyPool, AssertSqlSafe, Connection, Executor};
 use std::os::unix::{ffi::OsStrExt, fs::OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-const SCHEMA_VERSION: &str = "2";
+const SCHEMA_VERSION: &str = "3";
 const CONNECTIONS_MAX: u32 = 8;
+/// A connection to PostgreSQL that is given back, and does not answer within this time, is closed.
+const RELEASE_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// A handle to the database. Clones share their connections.
 #[derive(Clone)]
 pub struct Store {
     pool: AnyPool,
     engine: Engine,
-    /// Writers of this process queue here, and not in SQLite's lock, which they would have to poll.
+    /// On SQLite, writers of this process queue here, and not in its lock, which they would have to poll.
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -79,6 +83,20 @@ impl Store {
         self.setting("deployment").await?.context("no office has run on this database")
     }
 
+    /// Gives up on PostgreSQL after so long. If its machine fails without a reset, nothing else ends the wait.
+    pub(crate) async fn within<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        match self.engine {
+            Engine::Sqlite => work.await,
+            Engine::Postgres => {
+                tokio::time::timeout(limit, work).await.context("the database does not answer")?
+            }
+        }
+    }
+
     /// For queries of the views.
     pub fn pool(&self) -> &AnyPool {
         &self.pool
@@ -95,6 +113,16 @@ impl Store {
         let options = AnyPoolOptions::new().max_connections(CONNECTIONS_MAX);
         let options = options.acquire_timeout(Duration::from_secs(20)).after_connect(move |connection, _| {
             Box::pin(async move { connection.execute(engine.session()).await.map(drop) })
+        });
+        // The pool's own check has no time limit, so each silent connection would keep its place for ever.
+        let options = options.after_release(move |connection, _| {
+            Box::pin(async move {
+                if engine == Engine::Postgres {
+                    let answer = tokio::time::timeout(RELEASE_TIME_MAX, connection.ping()).await;
+                    answer.map_err(std::io::Error::from)??;
+                }
+                Ok(true)
+            })
         });
         let pool = options.connect(&url).await;
         let pool = pool.with_context(|| format!("cannot open the database {name}; check --database"))?;
@@ -126,7 +154,8 @@ impl Engine {
         if is_url { Self::Postgres } else { Self::Sqlite }
     }
 
-    /// A receipt follows a commit, so a commit must wait for the disk whatever the defaults are.
+    /// A receipt follows a commit, so a commit must wait for the disk and any standby, whatever the defaults are.
+    /// The server does not notice that a client has given up on a lock, so it ends such a wait itself.
     fn session(self) -> &'static str {
         match self {
             Self::Sqlite => {
@@ -134,8 +163,9 @@ impl Engine {
                  PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768; PRAGMA journal_size_limit = 134217728"
             }
             Self::Postgres => {
-                "SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off';
-                 SET idle_in_transaction_session_timeout = '2min'"
+                "SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') <> 'remote_apply';
+                 SET idle_in_transaction_session_timeout = '2min'; SET lock_timeout = '2min';
+                 SET client_min_messages = warning"
             }
         }
     }

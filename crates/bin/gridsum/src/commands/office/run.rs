@@ -20,6 +20,9 @@ pub struct Args {
     /// The office's key, from `gridsum key office`
     #[arg(long, value_name = "FILE", env = "GRIDSUM_OFFICE_KEY")]
     office_key: PathBuf,
+    /// A key that the office had before, for the calendars that still name it. May be given several times
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_FORMER_KEY")]
+    former_key: Vec<PathBuf>,
     /// Where meters and gateways reach the office, by CoAP over UDP and by HTTP
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "0.0.0.0:7400")]
     listen: SocketAddr,
@@ -46,16 +49,20 @@ pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
     }
     let (reader, secret) =
         (args.connection.reader()?, OfficeSecret::new(read_secrets(&args.office_key)?.signing));
+    let mut secrets = vec![Arc::new(secret)];
+    for path in &args.former_key {
+        secrets.push(Arc::new(OfficeSecret::new(read_secrets(path)?.signing)));
+    }
     let mut settings: Settings = gridsum_http::load(args.config.as_deref(), "GRIDSUM_OFFICE_HTTP_")?;
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
 
-    tokio::spawn(check_key(reader.clone(), secret.public(), args.office_key));
+    tokio::spawn(check_key(reader.clone(), secrets[0].public(), args.office_key));
     let store = Store::create(database).await?;
     store.claim(reader.committee().terms().first_roster).await?;
     let intake = Intake {
         store: store.clone(),
-        secret: Arc::new(secret),
+        secrets,
         schedule: *reader.committee().schedule(),
         call_after_intervals: args.call_after.into(),
     };

@@ -1,0 +1,108 @@
+//! Which period a meter is called for: the next that it has not answered for, or one whose statements the office lacks.
+//!
+//! A meter keeps its last statements, and sends them again when it is called again. The office cannot tell that its
+//! database was restored, so it always goes by what the database holds, and not only by what the meter says.
+
+use crate::Intake;
+use crate::moves::Moves;
+use crate::store::{Period, Stated};
+use gridsum_protocol::UnixMs;
+use gridsum_protocol::billing::{Call, Enquiry, Refusal, Response};
+use rayon::prelude::*;
+use tokio::task::spawn_blocking;
+
+/// A meter keeps six statements, so no more periods than that can be called for again.
+const RECALLED_PERIODS_MAX: usize = 6;
+/// A new statement can push an old one out of the meter, so the old go first. But the meter may be unable to answer
+/// for them, so one enquiry in so many is given to the period that is due.
+const DUE_TURN: u8 = 4;
+/// A period from before the meter seems to have been fitted is called for in one enquiry of so many.
+const UNLIKELY_TURN: u8 = 16;
+/// No calendar fits between two periods that are at most so many days apart.
+const HOLE_DAYS_MAX: usize = 6;
+
+impl Intake {
+    /// The response to each enquiry, or none if all are to wait.
+    pub(crate) async fn calls(
+        &self,
+        enquiries: Vec<Enquiry>,
+        periods: &[Period],
+        now: UnixMs,
+    ) -> anyhow::Result<Vec<Response>> {
+        // No statement can be opened for a calendar that names another key, so no meter must wait for one.
+        let called = Vec::from_iter(periods.iter().filter(|period| self.is_called(period, now)));
+        let recent = &called[called.len().saturating_sub(RECALLED_PERIODS_MAX)..];
+        let stated = self.store.stated(recent, enquiries.iter().map(|it| it.meter)).await?;
+        let lacking = |enquiry: &Enquiry| lacking(recent, &stated, enquiry);
+        let is_due = |it: &Enquiry| called.last().is_some_and(|last| last.calendar.period().end > it.from);
+        // Nearly all enquiries come when nothing is due, and those need no further look-up.
+        let meters = enquiries.iter().filter(|it| is_due(it) || !lacking(it).is_empty());
+        let meters = Vec::from_iter(meters.map(|it| it.meter));
+        if meters.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (rows, moves) = (self.store.enrolments(&meters).await?, Moves::of(&self.store, &meters).await?);
+        let call = |&enquiry: &Enquiry| {
+            let Some(rows) = rows.get(&enquiry.meter) else {
+                return if is_due(&enquiry) { Err(Refusal::UnknownMeter) } else { Ok(None) };
+            };
+            let can_state = |period: &&Period| rows.to_call(period).is_some();
+            let pending = called.iter().copied().filter(|period| period.calendar.period().end > enquiry.from);
+            let due =
+                { pending }.find(can_state).filter(|it| !self.waits_for_earlier(it, periods, &enquiry, now));
+            // The nonce is the meter's own, and differs in each session. So each period gets its turn.
+            let again = Vec::from_iter(lacking(&enquiry).into_iter().filter(can_state));
+            let again = again.get(usize::from(enquiry.nonce[0]) % again.len().max(1)).copied();
+            let chosen =
+                if enquiry.nonce[1] % DUE_TURN == DUE_TURN - 1 { due.or(again) } else { again.or(due) };
+            Ok(chosen.and_then(|period| {
+                let call = Call { calendar: period.digest, moves: moves.to_call(enquiry.meter, period) };
+                Some((self.secret_of(period)?.clone(), enquiry, call, rows.to_call(period)?.exchange_key))
+            }))
+        };
+        let calls = Vec::from_iter(enquiries.iter().map(call));
+        let sign = || {
+            let signed = calls.into_par_iter().map(|call| match call {
+                Ok(Some((secret, enquiry, call, key))) => secret
+                    .call(&enquiry, call, &key)
+                    .map_or(Response::Refused(Refusal::UnknownMeter), Response::Call),
+                Ok(None) => Response::Wait,
+                Err(why) => Response::Refused(why),
+            });
+            signed.collect()
+        };
+        Ok(spawn_blocking(sign).await?)
+    }
+
+    /// A meter never goes back. So a call that would take it past days without a calendar is put off for the length
+    /// of a period. After that, those days are given up.
+    fn waits_for_earlier(&self, period: &Period, periods: &[Period], enquiry: &Enquiry, now: UnixMs) -> bool {
+        let intervals = period.calendar.period();
+        let ends = periods.iter().map(|it| it.calendar.period().end).filter(|&end| end <= intervals.start);
+        let hole_max = period.calendar.midnight(HOLE_DAYS_MAX) - intervals.start;
+        let given_up = self.call_interval(period).saturating_add(intervals.end - intervals.start);
+        ends.max().is_some_and(|end| intervals.start - end > hole_max && enquiry.from < intervals.start)
+            && now < self.schedule.start(given_up)
+    }
+}
+
+/// The periods that the meter is past, and that the office does not hold in full.
+///
+/// A meter that was enrolled before it was fitted is past periods that it never stated. Those come before its first
+/// statement, which has unmetered time. That is no proof, so they are left out of most enquiries and not of all.
+fn lacking<'a>(recent: &[&'a Period], stated: &Stated, enquiry: &Enquiry) -> Vec<&'a Period> {
+    let held = |period: &Period| stated.get(&(period.key(), enquiry.meter));
+    let first_held = recent.iter().find_map(|period| Some((period.calendar.period(), held(period)?)));
+    let unlikely_until = match first_held {
+        Some((period, held)) if held.metered_intervals < period.end - period.start => period.start,
+        None if recent.iter().all(|period| period.calendar.period().end != enquiry.from) => enquiry.from,
+        _ => 0,
+    };
+    let is_lacking = |period: &&Period| {
+        let end = period.calendar.period().end;
+        end <= enquiry.from
+            && (end > unlikely_until || enquiry.nonce[2].is_multiple_of(UNLIKELY_TURN))
+            && held(period).is_none_or(|held| held.days < period.calendar.days.len() as u64)
+    };
+    recent.iter().copied().filter(is_lacking).collect()
+}
