@@ -67,10 +67,16 @@ fn check(path: &Path, all: &[(IssuedStatement, Calendar)], json: bool) -> anyhow
         if wrong.is_empty() {
             let (total, currency) = (invoice.total, invoice.currency.escape_debug());
             let added = invoice.lines.iter().filter(|line| line.estimated == Some(Estimated::Energy));
+            let energy = match invoice.stay == answer.statement.stay {
+                true => "this energy".into(),
+                false => {
+                    format!("the share of this energy for {} to {}", invoice.first_day, invoice.last_day)
+                }
+            };
             match added.fold(0u64, |sum, line| sum.saturating_add(line.kwh)) {
-                0 => println!("The invoice bills just this energy, and adds up to {total} {currency}."),
+                0 => println!("The invoice bills just {energy}, and adds up to {total} {currency}."),
                 kwh => println!(
-                    "The invoice bills this energy and an estimate of {kwh} kWh for the unmetered intervals, \
+                    "The invoice bills {energy} and an estimate of {kwh} kWh for the unmetered intervals, \
                      and adds up to {total} {currency}."
                 ),
             }

@@ -167,7 +167,7 @@ typedef struct GridsumAddress {
   uint16_t port;
 } GridsumAddress;
 
-// Records 0 to 2, or to 67 if the meter bills, that outlast a power cut. Each has a checksum of its own, so damage is noticed.
+// Records 0 to 2, or to 68 if the meter bills, that outlast a power cut. Each has a checksum of its own, so damage is noticed.
 typedef struct GridsumStorage {
   // Handed to both callbacks. It must stay valid until `gridsum_close`.
   void *context;

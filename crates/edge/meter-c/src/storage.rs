@@ -13,7 +13,7 @@ pub const GRIDSUM_RECORD_FAILED: i32 = -2;
 pub const GRIDSUM_RECORD_SPENT: u8 = 1;
 const _: () = assert!(GRIDSUM_RECORD_SPENT == Record::Spent.number());
 
-/// Records 0 to 2, or to 67 if the meter bills, that outlast a power cut. Each has a checksum of its own, so damage is noticed.
+/// Records 0 to 2, or to 68 if the meter bills, that outlast a power cut. Each has a checksum of its own, so damage is noticed.
 #[repr(C)]
 #[derive(Clone, Copy)]
 pub struct GridsumStorage {

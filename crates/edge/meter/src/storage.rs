@@ -52,6 +52,8 @@ pub enum Record {
     /// One of the [`Self::PAGES`] pages of the load profile, if the meter bills. The newest page also repeats how far
     /// statements have been made.
     Page(u8),
+    /// A second copy of the last few statements, since none can be made again.
+    StatementsCopy,
 }
 
 impl Record {
@@ -63,6 +65,7 @@ impl Record {
         [Self::Outbox, Self::Spent, Self::Epochs, Self::Statements]
             .into_iter()
             .chain((0..Self::PAGES).map(Self::Page))
+            .chain([Self::StatementsCopy])
     }
 
     /// Its position among [`Self::all`].
@@ -73,6 +76,7 @@ impl Record {
             Self::Epochs => 2,
             Self::Statements => 3,
             Self::Page(page) => page.saturating_add(4),
+            Self::StatementsCopy => Self::PAGES + 4,
         }
     }
 }

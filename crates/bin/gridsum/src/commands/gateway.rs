@@ -29,6 +29,9 @@ pub struct Args {
     /// Relay meters' statements to the utility's office at this URL
     #[arg(long, value_name = "URL", env = "GRIDSUM_OFFICE")]
     office: Option<String>,
+    /// A file with the token that the office gave this gateway, if it takes uploads only with one
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_OFFICE_TOKEN_FILE", requires = "office")]
+    office_token_file: Option<PathBuf>,
     /// The most reports that may wait for a final answer. Half as many receipts are kept
     #[arg(long, value_name = "N", env = "GRIDSUM_REPORTS_MAX", default_value_t = 500_000)]
     #[arg(value_parser = value_parser!(u32).range(1..=1 << 28))]
@@ -53,7 +56,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         args.tokens.is_some() || committee.has_lab_keys(),
         "operators take uploads only with a token; ask each for one, and name their file with --tokens"
     );
-    let office = args.office.as_ref().map(|url| OfficeLink::new(url, Transport::Http, &access));
+    let mut office = args.office.as_ref().map(|url| OfficeLink::new(url, Transport::Http, &access));
+    if let Some(path) = &args.office_token_file {
+        let token = std::fs::read_to_string(path)
+            .map_err(|error| anyhow::anyhow!("cannot read {}: {error}", path.display()))?;
+        office = office.map(|link| link?.with_token(token.trim()));
+    }
     let office = office.transpose().map_err(|error| anyhow::anyhow!("cannot use --office: {error}"))?;
     let batching = Batching { linger: Duration::from_millis(args.linger_ms.into()), ..Batching::default() };
     let (relayed_reports_max, relay_patience) =

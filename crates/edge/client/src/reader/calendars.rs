@@ -47,9 +47,27 @@ impl Reader {
         signed: &SignedCalendar,
         utility: &SigningKey,
     ) -> Result<Unanswered, Unanswered> {
+        self.post_calendar("calendars", signed, utility).await
+    }
+
+    /// Asks every operator whether it would sign a calendar, and has none sign it. It is an error unless a quorum would.
+    pub async fn try_calendar(
+        &self,
+        signed: &SignedCalendar,
+        utility: &SigningKey,
+    ) -> Result<(), Unanswered> {
+        self.post_calendar("calendars?dry_run=true", signed, utility).await.map(drop)
+    }
+
+    async fn post_calendar(
+        &self,
+        path: &str,
+        signed: &SignedCalendar,
+        utility: &SigningKey,
+    ) -> Result<Unanswered, Unanswered> {
         let post = |source: WorkerSource| async move {
             let post = async {
-                let request = source.post("calendars", utility)?;
+                let request = source.post(path, utility)?;
                 Body::open(request.body(wire::encode_versioned(signed)), Duration::ZERO, 0).await
             };
             source.blame(post).await.err()

@@ -2,10 +2,11 @@
 
 use super::port::UdpPort;
 use super::route::{Endpoints, Transport};
-use crate::access::Access;
+use crate::access::{Access, bearer};
 use crate::reader::body::Body;
 use gridsum_protocol::billing::{Request, Response, batch};
 use gridsum_protocol::{coap, datagram};
+use reqwest::header::{AUTHORIZATION, HeaderValue};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -17,16 +18,27 @@ const TIMEOUTS_S: [u64; 3] = [2, 4, 8];
 pub struct OfficeLink {
     url: String,
     udp: Option<String>,
+    authorization: Option<HeaderValue>,
     http: Option<(reqwest::Client, String)>,
 }
 
 impl OfficeLink {
-    /// Checks the URL. The link sends no token with its requests.
+    /// Checks the URL. The token of `access` is the operators', so the link does not send it.
     pub fn new(url: &str, transport: Transport, access: &Access) -> Result<Self, String> {
         let Endpoints { udp, http } = Endpoints::new(url, transport).map_err(|error| error.to_string())?;
         let client = access.anonymous().client().map_err(|error| error.to_string())?;
         let client = client.build().map_err(|error| error.to_string())?;
-        Ok(Self { url: url.into(), udp, http: http.map(|base| (client, base + batch::PATH)) })
+        Ok(Self {
+            url: url.into(),
+            udp,
+            authorization: None,
+            http: http.map(|base| (client, base + batch::PATH)),
+        })
+    }
+
+    /// Shows this token with each request by HTTP. It must be one that the office gave.
+    pub fn with_token(self, token: &str) -> Result<Self, String> {
+        Ok(Self { authorization: Some(bearer(token).map_err(|error| error.to_string())?), ..self })
     }
 
     /// The URL, as it was given to [`Self::new`].
@@ -48,7 +60,8 @@ impl OfficeLink {
     /// Sends up to [`batch::REQUESTS_MAX`] requests in one HTTP call, and returns a response to each.
     pub async fn post(&self, requests: &[Request]) -> Result<Vec<Response>, String> {
         let (client, url) = self.http.as_ref().ok_or("it has no HTTP address")?;
-        let request = client.post(url).body(batch::encode(requests));
+        let headers = self.authorization.iter().map(|value| (AUTHORIZATION, value.clone())).collect();
+        let request = client.post(url).headers(headers).body(batch::encode(requests));
         let bytes_max = 5 + requests.iter().map(Request::response_bytes_max).sum::<usize>();
         let bytes = async { Body::open(request, Duration::ZERO, bytes_max).await?.all().await };
         let bytes = bytes.await.map_err(|failure| failure.to_string())?;

@@ -4,7 +4,7 @@ use super::{Node, Problem};
 use crate::calendars::Refusal;
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::StatusCode;
 use gridsum_http::TokenHolder;
 use gridsum_protocol::billing::{CALENDAR_BYTES_MAX, SignedCalendar};
@@ -19,9 +19,11 @@ const REMINDER_PERIOD: Duration = Duration::from_secs(10);
 /// Takes a billing calendar that the utility has signed. A 202 means that it lacks a quorum, and a 204 that it has one.
 ///
 /// The node signs it too if its operator's standing file makes the same, and passes it to its peers.
+/// With `?dry_run=true` it only says whether it would, by a 202.
 pub(super) async fn submit(
     State(node): State<Arc<Node>>,
     Extension(caller): Extension<TokenHolder>,
+    RawQuery(query): RawQuery,
     body: Body,
 ) -> Result<StatusCode, Problem> {
     let signed: SignedCalendar =
@@ -31,7 +33,8 @@ pub(super) async fn submit(
     // Bytes that the utility has not signed get no thread, and no line in the log.
     signed.verify_proposal(&committee).map_err(|error| problem(&error.into()))?;
     let first_interval = signed.calendar.first;
-    let is_published = take(&node, signed).await.map_err(|refusal| {
+    let is_dry_run = query.as_deref() == Some("dry_run=true");
+    let is_published = take(&node, signed, is_dry_run).await.map_err(|refusal| {
         let cause = std::error::Error::source(&refusal).map(ToString::to_string);
         tracing::warn!(first_interval, cause, "a calendar is refused: {refusal}");
         problem(&refusal)
@@ -46,7 +49,7 @@ pub(super) async fn exchange(node: Arc<Node>) -> ! {
     loop {
         tokio::select! {
             signed = node.worker.calendars.receive() => if let Some(signed) = signed
-                && let Err(refusal) = take(&node, signed).await
+                && let Err(refusal) = take(&node, signed, false).await
             {
                 tracing::debug!("a peer's calendar is refused: {refusal}");
             },
@@ -61,12 +64,15 @@ pub(super) async fn exchange(node: Arc<Node>) -> ! {
 }
 
 /// Returns whether it is published. Callers take turns, so that together they hold one thread.
-async fn take(node: &Arc<Node>, signed: SignedCalendar) -> Result<bool, Refusal> {
+async fn take(node: &Arc<Node>, signed: SignedCalendar, is_dry_run: bool) -> Result<bool, Refusal> {
     let (turn, node) = (node.calendar_turn.clone().lock_owned().await, node.clone());
     let take = move || {
         let (_turn, committee) =
             (turn, node.worker.membership.configuration().history.committee_chain().newest().clone());
         let now = node.worker.membership.last_opened(node.worker.now()).unwrap_or(0);
+        if is_dry_run {
+            return node.calendars.consider(&signed, &committee, now).map(|()| false);
+        }
         let taken = node.calendars.take(signed, &committee, now)?;
         taken.news.iter().for_each(|news| node.worker.calendars.broadcast(news));
         Ok(taken.is_published)

@@ -63,13 +63,7 @@ impl Settlement {
         let mut pages = self.accounts();
         while let Some(page) = pages.try_next().await? {
             for account in &page {
-                for mut usage in self.usage(account).await? {
-                    // With no prices to go by, it always matters that energy may be in the wrong band.
-                    if usage.basis == Basis::Statement
-                        && usage.statement.and_then(|it| self.spread(it)).is_some()
-                    {
-                        usage.basis = Basis::Spread;
-                    }
+                for usage in self.usage(account).await? {
                     take(account, usage)?;
                 }
             }

@@ -19,7 +19,7 @@ pub use contracts::Tariffs;
 pub use invoices::{Basis, Bill, CsvRow};
 pub use losses::Loss;
 pub use reconciliation::{ALLOWANCE_DEFAULT, Balance, Verdict};
-pub use series::{Caveat, Point, Series};
+pub use series::{Caveat, Point, Series, Source};
 pub use summary::Summary;
 
 use crate::store::{Period, Store};

@@ -26,7 +26,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-const SCHEMA_VERSION: &str = "3";
+const SCHEMA_VERSION: &str = "2";
+/// For statements that were taken before the office knew that their key had been replaced. They are only evidence.
+/// It is apart from the schema, so that a backup which lacks it can be restored.
+const SUPERSEDED: &str = "CREATE TABLE IF NOT EXISTS superseded_statements
+                          (period BIGINT NOT NULL, meter BIGINT NOT NULL, statement BYTEA NOT NULL)";
 const CONNECTIONS_MAX: u32 = 8;
 /// A connection to PostgreSQL that is given back, and does not answer within this time, is closed.
 const RELEASE_TIME_MAX: Duration = Duration::from_secs(5);
@@ -57,6 +61,7 @@ impl Store {
             writer.sql().execute(AssertSqlSafe(schema)).await.context("cannot create the office's tables")?;
             writer.set("schema", SCHEMA_VERSION).await?;
         }
+        writer.sql().execute(AssertSqlSafe(SUPERSEDED.replace("BYTEA", store.engine.blob()))).await?;
         writer.commit().await?;
         store.checked().await
     }

@@ -78,13 +78,6 @@ CREATE TABLE statements (
     PRIMARY KEY (period, meter, from_day)
 );
 
--- Statements that were taken before the office knew that their key had been replaced. They are only evidence.
-CREATE TABLE superseded_statements (
-    period    BIGINT NOT NULL,
-    meter     BIGINT NOT NULL,
-    statement BYTEA NOT NULL
-);
-
 CREATE VIEW totals_by_interval AS
 SELECT interval_number, start_utc, start_local, local_day, NULLIF(district, '') AS district,
        net_wh, refusal, counted_meters, enrolled_meters,

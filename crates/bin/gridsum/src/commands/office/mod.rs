@@ -7,7 +7,6 @@ mod series;
 mod table;
 mod view;
 
-use anstream::println;
 use gridsum_office::settlement::{ALLOWANCE_DEFAULT, Verdict};
 use gridsum_office::{BadRow, Settlement, Store};
 use jiff::civil::Date;
@@ -65,7 +64,7 @@ enum Command {
         #[command(flatten)]
         format: Format,
     },
-    /// Compare what feeders delivered to each district with what is billed there.
+    /// Compare what feeders delivered to each district with what is billed there. Exits with 1 if too few have stated.
     Losses {
         /// CSV with the columns district, feeder, start, end and kwh
         feeders: PathBuf,
@@ -112,7 +111,7 @@ pub fn run(Args { command, database }: Args) -> anyhow::Result<ExitCode> {
             Command::Moves { file, undo } => {
                 let (good, bad) =
                     gridsum_office::record_moves(&Store::open(&database).await?, &file, undo).await?;
-                println!("{} {good} move(s).", if undo { "Forgot" } else { "Recorded" });
+                table::print(&format!("{} {good} move(s).\n", if undo { "Forgot" } else { "Recorded" }))?;
                 Ok(report(&bad))
             }
             Command::Reconcile { period, allowance, format } => {
@@ -125,7 +124,8 @@ pub fn run(Args { command, database }: Args) -> anyhow::Result<ExitCode> {
                 let (losses, bad) =
                     settlement.losses(&settlement.reconcile(ALLOWANCE_DEFAULT).await?, &feeders)?;
                 format.print(&losses, table::loss)?;
-                Ok(report(&bad))
+                let code = report(&bad);
+                Ok(if losses.iter().any(|it| it.awaits_statements) { ExitCode::FAILURE } else { code })
             }
         }
     })

@@ -1,0 +1,13 @@
+# apportioned-invoice-called-wrong: a right share failed the home's check
+
+**Fixed.** After a move in a period's first or last six days, both right invoices failed the home's check.
+
+**How it showed.** It said that they were for other days.
+
+**Cause.** The check wanted the statement's own stay.
+
+**Fix.** It works out the share with the function that the office uses, and says which days the share is for.
+
+**Test.** `a_right_share_of_a_statement_passes_its_homes_check`. It is the first reproduction, and fails without the fix.
+
+**Cost.** None.

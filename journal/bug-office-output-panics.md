@@ -1,0 +1,13 @@
+# office-output-panics: the office's commands panicked on a full disk
+
+**Fixed.** `gridsum office reconcile` and `status` panicked, with exit code 101, if their output could not be written.
+
+**How it showed.** Their output was sent to a full disk. `losses` and `moves` did the same.
+
+**Cause.** They printed with `println!`.
+
+**Fix.** They give the error, and exit with 3.
+
+**Test.** `a_command_whose_output_cannot_be_written_says_so`. It is the first reproduction, and fails without the fix.
+
+**Cost.** None.

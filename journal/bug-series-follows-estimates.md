@@ -1,0 +1,13 @@
+# series-follows-estimates: the series overruled a complete total
+
+**Fixed.** The final series changed totals that had counted every meter, by the error of the bills' estimates.
+
+**How it showed.** A signed 30,400 Wh became 41,387, with exit code 0.
+
+**Cause.** Whatever the bills had beyond the totals was spread over all intervals.
+
+**Fix.** A complete total is its own final figure. What the bills have beyond it, and the estimates' error in every interval, is in `residual_wh`. Each row says what it rests on, in `basis`, and what casts doubt on its district, in `caveats`.
+
+**Test.** `estimates_do_not_overrule_a_total_that_counted_every_meter`. It is the first reproduction, and fails without the fix.
+
+**Cost.** The series has three more columns. It is now `final_wh` and `residual_wh` together that add up to the bills.
