@@ -6,7 +6,7 @@
 
 **Cause.** The loss was worked out whatever it rested on.
 
-**Fix.** A district gets no figure until more than half of its meters have stated, and the exit code is then 1. The table shows how much is estimated.
+**Fix.** A district gets no figure while most of its meters have not stated, and the exit code is then 1. The table shows how much is estimated.
 
 **Test.** `a_period_without_statements_has_no_figure_for_its_losses`. It is the first reproduction, and fails without the fix.
 

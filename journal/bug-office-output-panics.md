@@ -2,11 +2,11 @@
 
 **Fixed.** `gridsum office reconcile` and `status` panicked, with exit code 101, if their output could not be written.
 
-**How it showed.** Their output was sent to a full disk. `losses` and `moves` did the same.
+**How it showed.** Their output was sent to a full disk. Most other commands of the three programs did the same.
 
 **Cause.** They printed with `println!`.
 
-**Fix.** They give the error, and exit with 3.
+**Fix.** The three programs turn that one panic into an error, and exit with 3 (`unprinted.rs`).
 
 **Test.** `a_command_whose_output_cannot_be_written_says_so`. It is the first reproduction, and fails without the fix.
 

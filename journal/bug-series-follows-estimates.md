@@ -8,6 +8,6 @@
 
 **Fix.** A complete total is its own final figure. What the bills have beyond it, and the estimates' error in every interval, is in `residual_wh`. Each row says what it rests on, in `basis`, and what casts doubt on its district, in `caveats`.
 
-**Test.** `estimates_do_not_overrule_a_total_that_counted_every_meter`. It is the first reproduction, and fails without the fix.
+**Test.** `estimates_do_not_overrule_a_total_that_counted_every_meter`. It is the first reproduction, and fails without the fix. `each_figure_of_a_random_town_is_right_or_marked_and_nobody_is_accused` has all such cases at once.
 
 **Cost.** The series has three more columns. It is now `final_wh` and `residual_wh` together that add up to the bills.

@@ -5,6 +5,7 @@ mod log;
 mod manuals;
 mod sending;
 mod trust;
+mod unprinted;
 
 pub use credentials::{read_ca, read_tokens};
 pub use log::Log;

@@ -31,7 +31,7 @@ impl<C: clap::Subcommand> WithManuals<C> {
         run: impl FnOnce(C) -> anyhow::Result<ExitCode>,
     ) -> anyhow::Result<ExitCode> {
         match self {
-            Self::Own(command) => return run(command),
+            Self::Own(command) => return crate::unprinted::as_error(|| run(command)),
             Self::Completions { shell } => {
                 // The library panics if it cannot write, so it is given memory.
                 let (mut program, mut script) = (Program::command(), Vec::new());

@@ -7,6 +7,7 @@ mod series;
 mod table;
 mod view;
 
+use anstream::println;
 use gridsum_office::settlement::{ALLOWANCE_DEFAULT, Verdict};
 use gridsum_office::{BadRow, Settlement, Store};
 use jiff::civil::Date;
@@ -111,7 +112,7 @@ pub fn run(Args { command, database }: Args) -> anyhow::Result<ExitCode> {
             Command::Moves { file, undo } => {
                 let (good, bad) =
                     gridsum_office::record_moves(&Store::open(&database).await?, &file, undo).await?;
-                table::print(&format!("{} {good} move(s).\n", if undo { "Forgot" } else { "Recorded" }))?;
+                println!("{} {good} move(s).", if undo { "Forgot" } else { "Recorded" });
                 Ok(report(&bad))
             }
             Command::Reconcile { period, allowance, format } => {

@@ -1,10 +1,9 @@
 //! The office's reports as a table, as CSV or as JSON.
 
-use anyhow::Context;
+use anstream::{print, println};
 use gridsum_office::settlement::{Balance, Loss, Verdict};
 use gridsum_office::store::Progress;
 use serde::Serialize;
-use std::io::{self, Write};
 
 /// One row's cells, each with the title of its column.
 type Cells = Vec<(&'static str, String)>;
@@ -21,50 +20,37 @@ pub struct Format {
 
 impl Format {
     pub fn print<T: Serialize>(&self, rows: &[T], cells: fn(&T) -> Cells) -> anyhow::Result<()> {
-        let mut text = String::new();
         if self.json {
             for row in rows {
-                text += &(serde_json::to_string(row)? + "\n");
+                println!("{}", serde_json::to_string(row)?);
             }
         } else if self.csv {
             let mut csv = csv::Writer::from_writer(Vec::new());
             rows.iter().try_for_each(|row| csv.serialize(row))?;
-            text = String::from_utf8(csv.into_inner()?)?;
+            print!("{}", String::from_utf8(csv.into_inner()?)?);
         } else {
-            text = table(&Vec::from_iter(rows.iter().map(cells)));
+            print_table(&Vec::from_iter(rows.iter().map(cells)));
         }
-        print(&text)
-    }
-}
-
-/// Unlike `print!`, it does not panic if the disk is full. A reader that has gone, like `head`, is no error.
-pub fn print(text: &str) -> anyhow::Result<()> {
-    let mut out = anstream::stdout().lock();
-    match out.write_all(text.as_bytes()).and_then(|()| out.flush()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        written => written.context("cannot write the output"),
+        Ok(())
     }
 }
 
 /// The first and the last column are words, and the others are aligned as numbers.
-fn table(rows: &[Cells]) -> String {
-    let Some(first) = rows.first() else { return "There is nothing to show yet.\n".into() };
+fn print_table(rows: &[Cells]) {
+    let Some(first) = rows.first() else { return println!("There is nothing to show yet.") };
     let mut lines = vec![Vec::from_iter(first.iter().map(|(title, _)| title.to_string()))];
     lines.extend(
         rows.iter().map(|row| row.iter().map(|(_, cell)| cell.replace(char::is_control, " ")).collect()),
     );
     let width = |column: usize| lines.iter().map(|line| line[column].chars().count()).max().unwrap_or(0);
     let widths = Vec::from_iter((0..first.len()).map(width));
-    let mut text = String::new();
     for line in &lines {
         let pad = |(column, (cell, &width)): (usize, (&String, &usize))| match column {
             _ if column == 0 || column + 1 == widths.len() => format!("{cell:width$}"),
             _ => format!("{cell:>width$}"),
         };
-        text += Vec::from_iter(line.iter().zip(&widths).enumerate().map(pad)).join("  ").trim_end();
-        text.push('\n');
+        println!("{}", Vec::from_iter(line.iter().zip(&widths).enumerate().map(pad)).join("  ").trim_end());
     }
-    text
 }
 
 pub fn progress(it: &Progress) -> Cells {
