@@ -1,5 +1,6 @@
 """The audit works out the roster from the amendments, and does not take it on the committee's word."""
 
+import pandas as pd
 import pytest
 import requests
 from fraud import Amendments, Interval
@@ -76,6 +77,21 @@ def test_a_committee_cannot_sign_a_roster_that_suits_it():
     interval.system.update(enrolled=56)
     assert interval.audit().passed
     assert interval.audit().grounds == tuple((0, operator, "register") for operator in range(1, 6))
+
+
+@pytest.mark.parametrize("meter_class", MeterClass)
+def test_a_margin_is_given_only_where_the_roster_has_no_industrial_meter(meter_class):
+    interval = Interval(notice_intervals=1)
+    interval.amendments.change(enrol=[("Harbour", invented(100)._replace(meter_class=meter_class))])
+    interval.roster = roster_of(interval.amendments).digest.hex()
+    interval.harbour.update(enrolled=53)
+    interval.system.update(enrolled=56)
+    client = Client(interval.cabal.committee, session=serving(interval.bodies()))
+    start, end = (pd.Timestamp(client.committee.terms.schedule.start_ms(k), unit="ms", tz="UTC") for k in (5, 6))
+    table = client.totals(start=start, end=end, estimates=True, homes_only=True)
+    estimated = table[table.estimate_wh.notna()]
+    assert "Harbour" in set(estimated.district.dropna())
+    assert (estimated.estimate_margin_wh.notna() == (meter_class is MeterClass.HOUSEHOLD)).all()
 
 
 def test_an_amendment_holds_only_after_its_notice():

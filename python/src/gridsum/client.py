@@ -16,7 +16,7 @@ from .audit import Audit, Auditor
 from .committee import Committee
 from .epochs import Epochs
 from .errors import Invalid, Unavailable, UnknownDistrict, require
-from .estimates import with_estimates
+from .estimates import with_estimates, with_industry
 from .periods import Per, Time, add_up, around, to_ms, zone_named
 from .receipt import Receipt
 from .source import COMMITTEE_BYTES_MAX, Source
@@ -119,7 +119,7 @@ class Client:
             tz: the time zone of a date, or of a time that has none, as in "Europe/Amsterdam".
             allow_gaps: leave out intervals for which no operator gives a verified total, unless that is all of them.
             estimates: add `estimate_wh`, for all enrolled meters, and `estimate_margin_wh`. Nobody has signed these.
-            homes_only: you know that no meter of these rows is industrial. Without that, a margin is not known.
+            homes_only: fetch the roster, and give a margin in each row that has no industrial meter.
 
         Raises:
             Invalid: the committee signed totals that break the rule of which sums are opened.
@@ -131,10 +131,20 @@ class Client:
         intervals = self._intervals(start_ms, end_ms, last)
         if estimates and scope == "system" and district is None:
             # The system's margin depends on its districts.
-            table = with_estimates(self._table(None, None, intervals, allow_gaps), homes_only)
+            table = self._with_estimates(self._table(None, None, intervals, allow_gaps), homes_only)
             return table[table.district.isna()].reset_index(drop=True)
         table = self._table(district, scope, intervals, allow_gaps)
-        return with_estimates(table, homes_only) if estimates else table
+        return self._with_estimates(table, homes_only) if estimates else table
+
+    def _with_estimates(self, table: pd.DataFrame, homes_only: bool) -> pd.DataFrame:
+        if not homes_only or table.empty:
+            return with_estimates(table, False)
+        first, last = int(table.interval.min()), int(table.interval.max())
+        history = self._source.history(last)
+        roster = self._source.roster(self._source.publication(first), history)
+        mixed = with_industry(roster, history.holding(last)[len(history.holding(first)) :])
+        is_mixed = table.district.isin(mixed) | (table.district.isna() & bool(mixed))
+        return with_estimates(table, ~is_mixed)
 
     def energy(
         self,

@@ -3,8 +3,14 @@
 It is arithmetic on rows that have been verified. Nobody signs an estimate.
 """
 
+from collections.abc import Iterable
+from itertools import chain
+
 import numpy as np
 import pandas as pd
+
+from .amendments import Amendment, RosterChange
+from .roster import MeterClass, Roster
 
 _LOW_PERCENT = 90
 _MARGIN_FACTOR = 3
@@ -12,7 +18,14 @@ _MARGIN_MIN_WH = 1500
 _MEAN_MAX_WH = 4096
 
 
-def with_estimates(table: pd.DataFrame, homes_only: bool) -> pd.DataFrame:
+def with_industry(roster: Roster, later: Iterable[Amendment]) -> set[str]:
+    """The districts that have an industrial meter in a roster, or get one by these amendments."""
+    rows = ((district.name, row) for district in roster.districts for row in district.meters.values())
+    added = (row for each in later if isinstance(each.change, RosterChange) for row in each.change.enrol)
+    return {name for name, row in chain(rows, added) if row.meter_class is MeterClass.INDUSTRIAL}
+
+
+def with_estimates(table: pd.DataFrame, homes_only: "bool | pd.Series[bool]") -> pd.DataFrame:
     """Adds `estimate_wh` and `estimate_margin_wh`. A system's row needs the rows of all its districts."""
     counted, enrolled = table.counted_meters, table.enrolled_meters
     missing, is_low, is_system = enrolled - counted, 100 * counted < _LOW_PERCENT * enrolled, table.district.isna()

@@ -121,7 +121,7 @@ mod tests {
         assert_eq!(whole, Some(Estimate { wh: truth_wh, margin_wh: Some(0) }));
     }
 
-    /// The API, Python and the page have only the total. Its reader has said that there are only homes, and is wrong.
+    /// The API and the page have only the total. Its reader has said that there are only homes, and is wrong.
     #[test]
     #[should_panic(expected = "known issue: margin-on-readers-word")]
     fn a_margin_is_right_or_withheld_whatever_its_reader_says() {

@@ -15,6 +15,7 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::keys::{Endorsement, OperatorSecrets};
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::{Rehearsal, lab_utility};
+use gridsum_protocol::roster::{Class, Enrolment, Roster};
 use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
 use gridsum_protocol::{Hash, Interval, MeterId, Operator, Slice, Threshold};
 use rand::{RngExt, SeedableRng};
@@ -33,6 +34,8 @@ pub struct Past {
     committee: Arc<Committee>,
     signers: Vec<OperatorSecrets>,
     districts: u32,
+    /// One home stands for each district, which tells readers that none has an industrial meter.
+    roster: Roster,
     gap: Option<Interval>,
 }
 
@@ -48,14 +51,23 @@ impl Past {
             let place = places[usize::from(operator.0) - 1];
             (place.to_string(), format!("http://{place}"))
         };
-        let mut rehearsal = Rehearsal::new(threshold, 1, Hash::default(), addresses, &mut rand::rng());
+        let names = Vec::from_iter((1..=districts).map(name));
+        let key = gridsum_crypto::pad::ExchangeSecret::from_seed(&[0; 32]).public();
+        let home = |meter| Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
+        let roster = Roster::new(names.iter().map(String::as_str).zip((1..).map(home)))?;
+        let mut rehearsal = Rehearsal::new(threshold, 1, roster.digest(), addresses, &mut rand::rng());
         let first_day = (now_ms() / DAY_MS).saturating_sub(days.into());
         rehearsal.terms.schedule.first_close_ms = first_day * DAY_MS + rehearsal.terms.schedule.interval_ms;
         rehearsal.terms.utility = lab_utility().public();
         let committee = Arc::new(rehearsal.sign()?);
 
-        let past =
-            Arc::new(Self { committee: committee.clone(), signers: rehearsal.operators, districts, gap });
+        let past = Arc::new(Self {
+            committee: committee.clone(),
+            signers: rehearsal.operators,
+            districts,
+            roster,
+            gap,
+        });
         let next = past.clone();
         let status = move || {
             let next = next.latest().map_or(0, |latest| latest + 1);
@@ -96,8 +108,7 @@ impl Past {
             let wh = (count.counted as f64 * home_wh * rng.random_range(0.9..1.1)) as i64;
             system_wh += if matches!(fate, Fate::Withheld(_)) { 0 } else { wh };
             let list = vec![Part { count: count.counted as u32, root: Hash::default() }];
-            let name = format!("District {number:03}");
-            statements.push(Statement::new(Some(&name), outcome(wh, fate.refusal()), count, list));
+            statements.push(Statement::new(Some(&name(number)), outcome(wh, fate.refusal()), count, list));
         }
         statements.push(Statement::new(
             None,
@@ -107,6 +118,10 @@ impl Past {
         ));
         statements
     }
+}
+
+fn name(district: u32) -> String {
+    format!("District {district:03}")
 }
 
 impl Archive for Past {
@@ -137,7 +152,7 @@ impl Archive for Past {
             committee: self.committee.fingerprint(),
             epoch: 0,
             interval,
-            roster: Hash::default(),
+            roster: self.roster.digest(),
             amendment: None,
             statements: statements.len() as u32,
             root: Statement::root(&statements),
@@ -156,8 +171,9 @@ impl Archive for Past {
         Err(Missing::Absent)
     }
 
-    fn roster(&self, _: &Hash) -> Result<Pieces, Missing> {
-        Err(Missing::Pruned)
+    fn roster(&self, digest: &Hash) -> Result<Pieces, Missing> {
+        let bytes = (*digest == self.roster.digest()).then(|| self.roster.encode()).ok_or(Missing::Absent)?;
+        Ok(Box::new(std::iter::once(Ok(bytes))))
     }
 
     fn entries(&self, _: Interval, _: Range<usize>) -> Result<Vec<Listed>, Missing> {
