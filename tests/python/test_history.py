@@ -9,7 +9,7 @@ from gridsum.amendments import Adoption
 from gridsum.history import History
 from gridsum.registry import derive
 from gridsum.roster import DISTRICTS_MAX, Enrolment, MeterClass, Roster
-from support import Cabal, Network, history, serving, vector
+from support import Cabal, Network, history, serving, set_clock, vector
 
 FIRST = Roster.decode(bytes.fromhex(vector("roster")["bytes"]))
 ROWS = FIRST.districts[0].meters
@@ -80,12 +80,14 @@ def test_a_committee_cannot_sign_a_roster_that_suits_it():
 
 
 @pytest.mark.parametrize("meter_class", MeterClass)
-def test_a_margin_is_given_only_where_the_roster_has_no_industrial_meter(meter_class):
+def test_a_margin_is_given_only_where_the_roster_has_no_industrial_meter(meter_class, monkeypatch):
+    set_clock(monkeypatch, 100)
     interval = Interval(notice_intervals=1)
-    interval.amendments.change(enrol=[("Harbour", invented(100)._replace(meter_class=meter_class))])
+    (works,) = (row for row in ROWS.values() if row.meter_class is MeterClass.INDUSTRIAL)
+    interval.amendments.change(enrol=[("Harbour", works._replace(meter_class=meter_class))])
     interval.roster = roster_of(interval.amendments).digest.hex()
-    interval.harbour.update(enrolled=53)
-    interval.system.update(enrolled=56)
+    for statement in (interval.harbour, interval.system):
+        statement["outcome"].update(wh=51 * 500)
     client = Client(interval.cabal.committee, session=serving(interval.bodies()))
     start, end = (pd.Timestamp(client.committee.terms.schedule.start_ms(k), unit="ms", tz="UTC") for k in (5, 6))
     table = client.totals(start=start, end=end, estimates=True, homes_only=True)
