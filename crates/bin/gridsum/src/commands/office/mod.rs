@@ -65,7 +65,7 @@ enum Command {
         #[command(flatten)]
         format: Format,
     },
-    /// Compare what feeders delivered to each district with what is billed there.
+    /// Compare what feeders delivered to each district with what is billed there. Exits with 1 if too few have stated.
     Losses {
         /// CSV with the columns district, feeder, start, end and kwh
         feeders: PathBuf,
@@ -125,7 +125,8 @@ pub fn run(Args { command, database }: Args) -> anyhow::Result<ExitCode> {
                 let (losses, bad) =
                     settlement.losses(&settlement.reconcile(ALLOWANCE_DEFAULT).await?, &feeders)?;
                 format.print(&losses, table::loss)?;
-                Ok(report(&bad))
+                let code = report(&bad);
+                Ok(if losses.iter().any(|it| it.awaits_statements) { ExitCode::FAILURE } else { code })
             }
         }
     })

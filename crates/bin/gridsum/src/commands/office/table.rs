@@ -93,6 +93,8 @@ pub fn loss(it: &Loss) -> Cells {
         ("district", it.district.clone()),
         ("fed kWh", kwh(it.fed_wh)),
         ("billed", kwh(it.billed_wh)),
+        ("estimated", kwh(it.estimated_wh)),
+        ("carried", kwh(it.carried_wh)),
         ("lost", kwh(it.loss_wh)),
         ("%", it.loss_percent.map_or("-".into(), |percent| percent.to_string())),
         ("", it.lacking.clone().unwrap_or_default()),
