@@ -15,6 +15,7 @@ mod authority;
 mod counts;
 mod drops;
 mod fair;
+mod http2;
 mod listener;
 mod precedence;
 mod problem;

@@ -30,11 +30,15 @@ pub enum Refusal {
     Evicted,
     #[error("the TLS handshake failed")]
     Handshake,
+    #[error(
+        "HTTP/2 is served without trailers, with a request's headers in one frame, and with few changes of settings"
+    )]
+    Frames,
 }
 
 impl Refusal {
     /// Every kind with its name in metrics, in the order of the variants.
-    pub const ALL: [(Self, &str); 11] = [
+    pub const ALL: [(Self, &str); 12] = [
         (Self::NoToken, "no_token"),
         (Self::BadToken, "bad_token"),
         (Self::ReadOnly, "read_only"),
@@ -46,6 +50,7 @@ impl Refusal {
         (Self::Connections, "connections"),
         (Self::Evicted, "evicted"),
         (Self::Handshake, "handshake"),
+        (Self::Frames, "frames"),
     ];
 
     fn status(self) -> StatusCode {
@@ -55,7 +60,7 @@ impl Refusal {
             Self::Connections | Self::Evicted => StatusCode::TOO_MANY_REQUESTS,
             Self::TooLong => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TooSlow => StatusCode::REQUEST_TIMEOUT,
-            Self::CutOff | Self::Handshake => StatusCode::BAD_REQUEST,
+            Self::CutOff | Self::Handshake | Self::Frames => StatusCode::BAD_REQUEST,
             Self::NoRoom | Self::Displaced => StatusCode::SERVICE_UNAVAILABLE,
         }
     }

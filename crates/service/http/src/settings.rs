@@ -72,7 +72,8 @@ pub struct Client {
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// Open connections. Near this many, addresses with more than eight lose their idlest. If none has, new ones
-    /// wait, and the silent are closed. Readers may have a quarter of them, and 4,096 at most.
+    /// wait, and the silent are closed. Readers may have a quarter of them, and 4,096 at most, and
+    /// readers with tokens as many again. A mirror takes 16,384 at most.
     pub connections: NonZeroU32,
     /// Open connections from one IPv4 address or IPv6 /64. More are closed at once.
     pub connections_per_address: NonZeroU32,

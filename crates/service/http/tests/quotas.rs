@@ -2,10 +2,13 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
+mod raw;
+
 use axum::body::Body;
 use axum::routing::post;
 use axum::{Extension, Router};
 use gridsum_http::{Application, Client, Counts, Limits, QuotaServer, Refusal, TokenHash, TokenHolder};
+use raw::{Link, frame};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -119,9 +122,6 @@ async fn a_client_that_stalls_all_its_memory_and_connections_takes_none_of_anoth
 
 /// A request on each of so many streams, on a connection that gives no window for any response.
 fn unanswerable_requests(token: Option<&str>, count: u32) -> Vec<u8> {
-    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
-        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
-    };
     // These are indices into HPACK's static table: POST, http, the path `/`, the authority, and authorization.
     let mut headers = vec![0x83, 0x86, 0x84, 0x01, 1, b'a'];
     if let Some(value) = token.map(|token| format!("Bearer {token}")) {
@@ -158,4 +158,83 @@ async fn responses_that_a_client_never_takes_stay_charged_to_it() {
     press(&it, unanswerable_requests(Some("north"), 60_000)).await;
     assert!(it.handled.load(Relaxed) <= 8 * MIB / 4096, "{} were handled", it.handled.load(Relaxed));
     assert!(it.counts.refusals(Refusal::NoRoom) > 4096);
+}
+
+async fn link(it: &Running) -> Link {
+    Link::open(TcpStream::connect(&it.address).await.unwrap()).await
+}
+
+#[tokio::test]
+async fn trailers_split_headers_and_endless_settings_end_a_connection() {
+    let it = Running::start();
+    let trailers = link(&it).await.survives_trailers().await;
+    let split = link(&it).await.survives_split_headers().await;
+    assert_eq!([trailers, split, link(&it).await.survives_endless_settings().await], [false; 3]);
+}
+
+/// The token may keep 9 MiB in tables.
+#[tokio::test]
+async fn what_http_2_keeps_after_a_request_stays_charged_until_the_connection_closes() {
+    let it = Running::start();
+    for is_peak in [true, false, true] {
+        let mut survivors = Vec::new();
+        for _ in 0..10 {
+            let mut link = link(&it).await;
+            let survives = match is_peak {
+                true => link.survives_a_peak_of(1000).await,
+                false => link.survives_scattered_hosts().await,
+            };
+            survivors.extend(survives.then_some(link));
+        }
+        assert!((3..=6).contains(&survivors.len()), "{}", survivors.len());
+        drop(survivors);
+        it.until(|it| it.counts.connections() == 0).await;
+    }
+}
+
+/// Which token's request each handler had, in order. The server's one thread is held until all of them are in its sockets.
+async fn order_of_handling(busy_connections: usize, requests_each: usize) -> Vec<u64> {
+    let (order, gate) = (Arc::new(parking_lot::Mutex::new(Vec::new())), Arc::new(std::sync::Barrier::new(2)));
+    let (noted, held) = (order.clone(), gate.clone());
+    let note = async move |Extension(holder): Extension<TokenHolder>| noted.lock().push(holder.number());
+    let hold = async move || _ = [held.wait(), held.wait()];
+    let router = Router::new().route("/", post(note).put(hold));
+    let (server, is_utility) = (bind(256).unwrap(), Box::new(|_: &[u8]| false));
+    let (address, counts) = (server.url().replace("http://", ""), server.counts());
+    tokio::spawn(server.serve(Application { router, name: "n".into(), is_utility }, std::future::pending()));
+    let it = Running { address, counts, handled: Arc::default() };
+
+    let (mut honest, mut busy) = (it.begin("south", 0).await, Vec::new());
+    assert!(honest.read(&mut [0; 1024]).await.unwrap() > 0);
+    for _ in 0..busy_connections {
+        busy.push(link(&it).await);
+    }
+    let mut holder = TcpStream::connect(&it.address).await.unwrap();
+    holder.write_all(b"PUT / HTTP/1.1\r\nhost: a\r\nauthorization: Bearer north\r\n\r\n").await.unwrap();
+    gate.wait();
+    order.lock().clear();
+    let post = [b"\x83", &raw::REQUEST[1..]].concat();
+    for link in &mut busy {
+        let burst = Vec::from_iter((0..requests_each).flat_map(|_| link.request(&post)));
+        link.socket.write_all(&burst).await.unwrap();
+    }
+    honest.write_all(b"POST / HTTP/1.1\r\nhost: a\r\nauthorization: Bearer south\r\n\r\n").await.unwrap();
+    gate.wait();
+    let refused = || it.counts.refusals(Refusal::NoRoom);
+    it.until(|_| order.lock().len() > busy_connections * requests_each || refused() > 0).await;
+    order.lock().clone()
+}
+
+/// Turns are counted, and not timed. Each of the 200 connections has ten turns' worth of requests.
+#[tokio::test]
+async fn a_token_with_many_busy_connections_gets_only_a_few_turns_ahead_of_another() {
+    let order = order_of_handling(200, 160).await;
+    let ahead = order.iter().position(|token| *token != order[order.len() - 1]).unwrap();
+    assert!(ahead < 1600, "{ahead} requests went ahead");
+}
+
+/// The share holds 20,000 of these requests, and each is over once it is handled.
+#[tokio::test]
+async fn a_burst_of_requests_is_handled_as_it_is_read_and_does_not_pile_up() {
+    assert_eq!(order_of_handling(100, 400).await.len(), 100 * 400 + 1);
 }

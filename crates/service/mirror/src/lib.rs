@@ -18,15 +18,18 @@ use anyhow::Context;
 use archive::Mirror;
 use gridsum_http::Server;
 use gridsum_public::Folder;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 
 /// The most threads that take new connections. Readers get a quarter as many, and more of either would only cost memory.
 const THREADS_MAX: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+/// Four times the readers' places. A mirror takes no uploads, so more would only lend their buffers to a crowd.
+const CONNECTIONS_MAX: NonZeroU32 = NonZeroU32::new(16_384).unwrap();
 
 /// Serves until it is told to stop, with SIGTERM or SIGINT. It listens only once the node has written an index.
 pub fn serve(config: &Config) -> anyhow::Result<()> {
-    let settings = config.server_settings();
+    let mut settings = config.server_settings();
+    settings.limits.connections = settings.limits.connections.min(CONNECTIONS_MAX);
     settings.tls.iter().try_for_each(|tls| tls.expiry().map(drop))?;
     let folder = Folder::at(config.data_dir.join(gridsum_public::FOLDER_NAME));
     let snapshots = watcher::start(folder.clone()).context("cannot follow the public folder")?;

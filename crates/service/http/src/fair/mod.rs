@@ -52,7 +52,8 @@ const FEW_READING_CONNECTIONS: usize = 2;
 /// How long a new connection is safe from eviction, which is time for a handshake and an upload. To keep
 /// a full server's queue full, a crowd must open 15,000 connections a second.
 const STAY_MIN: Duration = Duration::from_secs(3);
-/// Readers may have one connection in this many. There is also a cap, at a number whose buffers take 400 MiB at worst.
+/// Readers without a token may have one connection in this many, and those with one as many again.
+/// There is also a cap, at a number whose buffers take 400 MiB at worst.
 const READER_SHARES: usize = 4;
 const READERS_MAX: usize = 4096;
 /// Readers get one thread for this many that uploads have.
@@ -120,8 +121,9 @@ impl Server {
         let connections = ConnectionTable::new(places, FEW_CONNECTIONS, STAY_MIN, counts.clone());
         // Nothing makes a reader wait for a place, so none can be promised a stay.
         let readers_max = (places / READER_SHARES).clamp(2, READERS_MAX);
-        let readers =
-            ConnectionTable::new(readers_max, FEW_READING_CONNECTIONS, Duration::ZERO, counts.clone());
+        let readers = [(); 2].map(|()| {
+            ConnectionTable::new(readers_max, FEW_READING_CONNECTIONS, Duration::ZERO, counts.clone())
+        });
         let shared = Arc::new(Shared::new(router, access_control, settings.limits, readers, counts.clone()));
         let (mut stop, mut maintenance, mut sessions) = (pin!(stop), interval(MAINTENANCE_PERIOD), 0);
         let mut rounds = interval(ROOM_PERIOD);

@@ -31,6 +31,7 @@ pub(crate) struct ReadBudget {
     is_backed_up: AtomicBool,
     /// Whether a read was put off, and so nothing will wake the connection for it.
     is_wanted: AtomicBool,
+    written: AtomicUsize,
 }
 
 impl ReadBudget {
@@ -56,7 +57,15 @@ impl ReadBudget {
         outcome
     }
 
+    /// Whether so many bytes have been written since this last returned true.
+    pub fn has_written(&self, bytes: usize) -> bool {
+        self.written.fetch_update(Relaxed, Relaxed, |written| (written >= bytes).then_some(0)).is_ok()
+    }
+
     fn note_write(&self, outcome: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        if let Poll::Ready(Ok(bytes)) = outcome {
+            self.written.fetch_add(bytes, Relaxed);
+        }
         match outcome {
             Poll::Ready(Ok(bytes)) if self.is_backed_up.load(Relaxed) => {
                 self.bytes.fetch_add(bytes / WRITTEN_PER_READ, Relaxed);

@@ -1,6 +1,7 @@
 //! A response's body, counted until its bytes have left the process.
 
 use super::memory::{Claim, Payload};
+use crate::http2::Slot;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
@@ -22,6 +23,7 @@ pub(crate) struct Counted {
     body: Body,
     rest: Bytes,
     request: Arc<Claim>,
+    slot: Slot,
     unsent: Weak<Claim>,
     open: OpenClaim,
 }
@@ -30,12 +32,12 @@ pub(crate) struct Counted {
 struct Chunk {
     bytes: Bytes,
     _payload: Payload,
-    _request: Arc<Claim>,
+    _request: (Arc<Claim>, Slot),
 }
 
 impl Counted {
-    pub fn new(body: Body, request: Arc<Claim>, open: OpenClaim) -> Self {
-        let mut counted = Self { body, rest: Bytes::new(), request, unsent: Weak::new(), open };
+    pub fn new(body: Body, request: Arc<Claim>, slot: Slot, open: OpenClaim) -> Self {
+        let mut counted = Self { body, rest: Bytes::new(), request, slot, unsent: Weak::new(), open };
         // A body that was built whole takes its memory now, and the library may never ask for it.
         if counted.body.size_hint().exact().is_some() {
             let _ = counted.refill(&mut Context::from_waker(std::task::Waker::noop()));
@@ -50,7 +52,11 @@ impl Counted {
             self.unsent = Arc::downgrade(&unsent);
             let mut payload = Payload::new(unsent);
             payload.grow(CHUNK_BYTES + bytes.len());
-            self.rest = Bytes::from_owner(Chunk { bytes, _payload: payload, _request: self.request.clone() });
+            self.rest = Bytes::from_owner(Chunk {
+                bytes,
+                _payload: payload,
+                _request: (self.request.clone(), self.slot.clone()),
+            });
             Ok(())
         }))
     }

@@ -43,6 +43,10 @@ impl Session {
         first_step.schedule();
     }
 
+    pub fn party(&self) -> Party {
+        *self.party.lock()
+    }
+
     pub fn charge_to(&self, party: Party) {
         *self.party.lock() = party;
     }

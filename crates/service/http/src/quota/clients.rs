@@ -1,5 +1,8 @@
 //! Who may call, and each one's fixed share.
 
+use super::turns::Turns;
+use crate::http2::SLOT_BYTES;
+use crate::request::REQUEST_BYTES;
 use crate::{Client, Counts, Refusal, TokenHash, token};
 use anyhow::ensure;
 use axum::body::{Body, HttpBody};
@@ -32,7 +35,10 @@ pub(super) struct Quota {
     pub connections_max: usize,
     pub connections: Arc<Semaphore>,
     pub refusals: Arc<Semaphore>,
+    pub turns: Turns,
     bytes: Arc<Semaphore>,
+    /// For what HTTP/2's tables keep until their connections close. It has room for all requests and refusals at once.
+    table_bytes: Arc<Semaphore>,
 }
 
 pub(super) enum Clients {
@@ -92,9 +98,23 @@ impl Quota {
     fn new(number: u64, bytes: usize) -> Arc<Self> {
         let (semaphore, connections_max) =
             (|permits| Arc::new(Semaphore::new(permits)), bytes / BYTES_PER_CONNECTION);
+        let table_bytes = semaphore((bytes / REQUEST_BYTES + REFUSALS_MAX) * SLOT_BYTES);
         let (connections, refusals, bytes) =
             (semaphore(connections_max), semaphore(REFUSALS_MAX), semaphore(bytes));
-        Arc::new(Self { number, connections_max, connections, refusals, bytes })
+        Arc::new(Self {
+            number,
+            connections_max,
+            connections,
+            refusals,
+            turns: Turns::default(),
+            bytes,
+            table_bytes,
+        })
+    }
+
+    /// Takes bytes for a connection's tables, until the result is dropped.
+    pub fn charge_tables(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.table_bytes.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()
     }
 
     /// Takes bytes from the share, until the result is dropped. Nothing waits for room: a body that waited would fill its

@@ -1,8 +1,8 @@
 //! A server for a few known clients, which is the only kind that a node runs.
 //!
 //! Every request needs a token, and each token has a fixed share of connections and memory. A client that stalls or
-//! floods fills its own share and no other, so nothing is scheduled and nothing is taken back: this is hyper on Tokio,
-//! with a semaphore for each limit.
+//! floods fills its own share and no other, so nothing is taken back: this is hyper on Tokio, with a semaphore for
+//! each limit. One of those, in `turns`, shares the threads.
 //!
 //! A token shows only in a request, so a connection starts on *probation*. `screen` bounds how many are, and `stream`
 //! bounds how much of what they send is read.
@@ -11,6 +11,7 @@ mod clients;
 mod connection;
 mod screen;
 mod stream;
+mod turns;
 
 pub use clients::{Payload, TokenHolder};
 

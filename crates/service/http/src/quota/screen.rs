@@ -5,6 +5,7 @@
 //! Newcomers therefore push out the oldest on probation, and are not turned away by them: a flood has to keep up the
 //! full rate, and cannot simply sit in the places.
 
+use super::turns::Turns;
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -35,6 +36,7 @@ struct Class {
     arrivals_total: usize,
     /// A token's addresses, oldest first.
     addresses: VecDeque<u64>,
+    turns: Turns,
 }
 
 impl Screen {
@@ -87,6 +89,11 @@ impl Screen {
         }
     }
 
+    /// The turns that a connection from this address takes while it is on probation.
+    pub fn turns(&mut self, address: u64) -> Turns {
+        self.class_of(address).turns.clone()
+    }
+
     fn class_of(&mut self, address: u64) -> &mut Class {
         let token = self.token_by_address.get(&address);
         token.and_then(|token| self.familiar.get_mut(token)).unwrap_or(&mut self.strangers)
@@ -95,8 +102,16 @@ impl Screen {
 
 impl Class {
     fn new(places: usize) -> Self {
-        let (on_probation, arrivals, addresses) = Default::default();
-        Self { places, on_probation, period_start: Instant::now(), arrivals, arrivals_total: 0, addresses }
+        let (on_probation, arrivals, addresses, turns) = Default::default();
+        Self {
+            places,
+            on_probation,
+            period_start: Instant::now(),
+            arrivals,
+            arrivals_total: 0,
+            addresses,
+            turns,
+        }
     }
 }
 

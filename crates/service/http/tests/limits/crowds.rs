@@ -195,3 +195,39 @@ async fn headers_that_are_too_long_are_refused() {
     let words = last_words(ask(&stage, 0, &format!("/{}", "a".repeat(40_000))).await).await;
     assert!(words.is_empty() || words.starts_with("HTTP/1.1 431"), "{words}");
 }
+
+/// Readers have 100 places here, and the crowd brings 300 connections that wait.
+#[tokio::test]
+async fn a_crowd_of_newcomers_cuts_no_download_that_is_moving() {
+    let endless = || futures::stream::repeat_with(|| std::io::Result::Ok(vec![0; 16 << 10]));
+    let routes = Router::new().route("/endless", get(async move || axum::body::Body::from_stream(endless())));
+    let stage = Stage::with("[limits]\nconnections = 400", routes.route("/", get(async || ())));
+    let (mut download, mut crowd) = (ask(&stage, 2000, "/endless").await, Vec::new());
+    for host in 0..300 {
+        // That is more than all the buffers on the way hold.
+        download.read_exact(&mut vec![0; MIB / 4]).await.expect("the download goes on");
+        crowd.push(ask(&stage, host, "/").await);
+        assert!(crowd[usize::from(host)].read(&mut [0; 1024]).await.unwrap() > 0);
+    }
+    assert!(stage.counts.refusals(Refusal::Evicted) >= 200);
+}
+
+#[tokio::test]
+async fn a_crowd_without_tokens_cuts_off_no_reader_that_has_one() {
+    let (access, client) = crate::client();
+    let settings = format!("[limits]\nconnections = 400\n[access]\nanonymous_reads = false\n{client}");
+    let stage = Stage::with(&settings, Router::new().route("/", get(async || ())));
+    let request =
+        format!("GET / HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {}\r\n\r\n", access.token.unwrap());
+    let (mut reader, mut crowd) = (stage.connect_from(2000).await, Vec::new());
+    for host in 0..300 {
+        if host % 299 == 0 {
+            reader.write_all(request.as_bytes()).await.unwrap();
+            let mut response = [0; 1024];
+            assert!(reader.read(&mut response).await.is_ok() && response.starts_with(b"HTTP/1.1 200"));
+        }
+        crowd.push(ask(&stage, host, "/").await);
+        assert!(crowd[usize::from(host)].read(&mut [0; 1024]).await.unwrap() > 0);
+    }
+    assert!(stage.counts.refusals(Refusal::Evicted) >= 200);
+}
