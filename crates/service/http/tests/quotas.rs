@@ -11,8 +11,8 @@ use gridsum_http::{Application, Client, Counts, Limits, QuotaServer, Refusal, To
 use raw::{Link, frame};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -192,49 +192,58 @@ async fn what_http_2_keeps_after_a_request_stays_charged_until_the_connection_cl
     }
 }
 
-/// Which token's request each handler had, in order. The server's one thread is held until all of them are in its sockets.
-async fn order_of_handling(busy_connections: usize, requests_each: usize) -> Vec<u64> {
-    let (order, gate) = (Arc::new(parking_lot::Mutex::new(Vec::new())), Arc::new(std::sync::Barrier::new(2)));
-    let (noted, held) = (order.clone(), gate.clone());
-    let note = async move |Extension(holder): Extension<TokenHolder>| noted.lock().push(holder.number());
+/// The utility sends bursts on many connections, and `south` one request among them. The server's one thread is held until
+/// all are in its sockets. Returns how many of the utility's were read before `south`'s was handled, and how many refused.
+async fn read_ahead_and_refused(connections: usize, requests_each: usize) -> (usize, u64) {
+    let (read, gate) = (Arc::<AtomicUsize>::default(), Arc::new(std::sync::Barrier::new(2)));
+    let (counted, seen, held, ahead) = (read.clone(), read.clone(), gate.clone(), Arc::new(OnceLock::new()));
+    let noted = ahead.clone();
+    let note = async move || _ = noted.set(seen.load(Relaxed));
     let hold = async move || _ = [held.wait(), held.wait()];
-    let router = Router::new().route("/", post(note).put(hold));
-    let (server, is_utility) = (bind(256).unwrap(), Box::new(|_: &[u8]| false));
+    let router = Router::new().route("/", post(async || ()).put(hold).patch(note));
+    // This is asked as soon as a request is parsed.
+    let is_utility = Box::new(move |_: &[u8]| counted.fetch_add(1, Relaxed) < usize::MAX);
+    let server = bind(48).unwrap();
     let (address, counts) = (server.url().replace("http://", ""), server.counts());
     tokio::spawn(server.serve(Application { router, name: "n".into(), is_utility }, std::future::pending()));
     let it = Running { address, counts, handled: Arc::default() };
 
-    let (mut honest, mut busy) = (it.begin("south", 0).await, Vec::new());
+    let post = b"\x83\x86\x84\x0f\x08\x0eBearer utility";
+    let (mut busy, mut honest) = (Vec::new(), it.begin("south", 0).await);
     assert!(honest.read(&mut [0; 1024]).await.unwrap() > 0);
-    for _ in 0..busy_connections {
-        busy.push(link(&it).await);
+    for _ in 0..connections {
+        busy.push(Link::open_with(TcpStream::connect(&it.address).await.unwrap(), post).await);
     }
+    let head = |method| format!("{method} / HTTP/1.1\r\nhost: a\r\nauthorization: Bearer south\r\n\r\n");
     let mut holder = TcpStream::connect(&it.address).await.unwrap();
-    holder.write_all(b"PUT / HTTP/1.1\r\nhost: a\r\nauthorization: Bearer north\r\n\r\n").await.unwrap();
+    holder.write_all(head("PUT").as_bytes()).await.unwrap();
     gate.wait();
-    order.lock().clear();
-    let post = [b"\x83", &raw::REQUEST[1..]].concat();
-    for link in &mut busy {
-        let burst = Vec::from_iter((0..requests_each).flat_map(|_| link.request(&post)));
+    read.store(0, Relaxed);
+    for (index, link) in busy.iter_mut().enumerate() {
+        if index == connections / 2 {
+            honest.write_all(head("PATCH").as_bytes()).await.unwrap();
+        }
+        let burst = Vec::from_iter((0..requests_each).flat_map(|_| link.request(post)));
         link.socket.write_all(&burst).await.unwrap();
     }
-    honest.write_all(b"POST / HTTP/1.1\r\nhost: a\r\nauthorization: Bearer south\r\n\r\n").await.unwrap();
     gate.wait();
     let refused = || it.counts.refusals(Refusal::NoRoom);
-    it.until(|_| order.lock().len() > busy_connections * requests_each || refused() > 0).await;
-    order.lock().clone()
+    it.until(|_| {
+        ahead.get().is_some() && (read.load(Relaxed) == connections * requests_each || refused() > 0)
+    })
+    .await;
+    (*ahead.get().unwrap(), refused())
 }
 
-/// Turns are counted, and not timed. Each of the 200 connections has ten turns' worth of requests.
+/// Requests are counted, and not timed. One turn for each connection ahead of the honest one would read 1,600.
 #[tokio::test]
 async fn a_token_with_many_busy_connections_gets_only_a_few_turns_ahead_of_another() {
-    let order = order_of_handling(200, 160).await;
-    let ahead = order.iter().position(|token| *token != order[order.len() - 1]).unwrap();
-    assert!(ahead < 1600, "{ahead} requests went ahead");
+    let (ahead, _) = read_ahead_and_refused(200, 160).await;
+    assert!(ahead < 1200, "{ahead} requests went ahead");
 }
 
-/// The share holds 20,000 of these requests, and each is over once it is handled.
+/// The share holds 6,000 of these requests, and each is over once it is handled.
 #[tokio::test]
 async fn a_burst_of_requests_is_handled_as_it_is_read_and_does_not_pile_up() {
-    assert_eq!(order_of_handling(100, 400).await.len(), 100 * 400 + 1);
+    assert_eq!(read_ahead_and_refused(100, 400).await.1, 0);
 }

@@ -77,6 +77,10 @@ impl Fixture {
 
     /// The one large district exports `interval` Wh, and so does the system.
     pub fn publish(&self, interval: Interval) {
+        self.publish_with_more_districts(interval, 0);
+    }
+
+    pub fn publish_with_more_districts(&self, interval: Interval, more: usize) {
         let published = Outcome::Published { wh: -interval.cast_signed(), blinding: [0; 32] };
         let district = |((name, count), list): ((&str, usize), &Vec<Listed>)| Statement {
             district: Some(name.into()),
@@ -87,8 +91,15 @@ impl Fixture {
         };
         let system =
             Statement { district: None, outcome: published, counted: 1200, enrolled: 6000, list: vec![] };
-        let statements: Vec<_> =
-            DISTRICTS.into_iter().zip(&self.lists).map(district).chain([system]).collect();
+        let more =
+            (0..more).map(|number| Statement { district: Some(format!("Z{number:04}")), ..system.clone() });
+        let statements: Vec<_> = DISTRICTS
+            .into_iter()
+            .zip(&self.lists)
+            .map(district)
+            .chain(more)
+            .chain([system.clone()])
+            .collect();
         let summary = Summary {
             committee: self.committee.fingerprint(),
             epoch: 0,
@@ -184,7 +195,7 @@ impl Archive for Fixture {
 }
 
 #[derive(Clone)]
-pub struct Client(Router);
+pub struct Client(pub Router);
 
 impl Client {
     pub async fn send(&self, request: axum::http::request::Builder) -> Response {

@@ -133,3 +133,26 @@ async fn signed_rows_verify() {
         }
     }
 }
+
+/// A party may hold 256 KiB here, and loses its connection at 384. The longer table alone would fit.
+#[tokio::test]
+async fn a_request_for_energy_is_charged_for_its_running_sums() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    for (districts, displaced) in [(100, 0), (1800, 1)] {
+        let (fixture, client) = Fixture::new([]);
+        fixture.publish_with_more_districts(0, districts);
+        let limits =
+            gridsum_http::Limits { read_memory_mib: std::num::NonZeroU32::MIN, ..Default::default() };
+        let settings = gridsum_http::Settings { limits, ..Default::default() };
+        let server = gridsum_http::Server::bind(([127, 0, 0, 1], 0).into(), settings).unwrap();
+        let (address, counts) = (server.url().unwrap().replace("http://", ""), server.counts());
+        tokio::spawn(server.serve(client.0, std::future::pending()));
+        let (mut socket, mut response) = (tokio::net::TcpStream::connect(address).await.unwrap(), Vec::new());
+        let request = "GET /v1/energy.csv?tz=UTC&from=2027-01-01&allow_gaps=true HTTP/1.0\r\n\r\n";
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let _ = socket.read_to_end(&mut response).await;
+        assert_eq!(counts.refusals(gridsum_http::Refusal::Displaced), displaced);
+        assert!(displaced > 0 || String::from_utf8_lossy(&response).contains("Z0099"));
+    }
+}

@@ -4,6 +4,8 @@ use super::header_table::HeaderTable;
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEAD_BYTES: usize = 9;
+/// The library ends a connection that announces a longer one.
+const PAYLOAD_BYTES_MAX: usize = 16 << 10;
 const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
 const END_HEADERS: u8 = 0x04;
@@ -37,7 +39,8 @@ pub(super) struct Frames {
     block: Option<Vec<u8>>,
     stream_max: u32,
     settings: usize,
-    pub header_table: HeaderTable,
+    payload_max: usize,
+    header_table: HeaderTable,
 }
 
 impl Frames {
@@ -47,6 +50,11 @@ impl Frames {
             true => usize::MAX,
             false => PREFACE.len() - self.greeted + self.payload_left + HEAD_BYTES - self.head_filled,
         }
+    }
+
+    /// What the buffers for reading may hold. They grow to twice the longest frame, and stay so.
+    pub fn buffer_bytes(&self) -> usize {
+        2 * self.payload_max + self.header_table.bytes_kept
     }
 
     /// Takes the next bytes of the connection, and returns how many frames begin in them.
@@ -81,6 +89,7 @@ impl Frames {
         let [high, middle, low, kind, flags, stream @ ..] = self.head;
         let stream = u32::from_be_bytes(stream) & (u32::MAX >> 1);
         self.payload_left = u32::from_be_bytes([0, high, middle, low]) as usize;
+        self.payload_max = self.payload_max.max(self.payload_left.min(PAYLOAD_BYTES_MAX));
         self.header_table.note_read(HEAD_BYTES + self.payload_left);
         self.block = (kind == HEADERS).then(Vec::new);
         match kind {

@@ -19,7 +19,7 @@ const FRAMES_PER_TURN: usize = 16;
 /// What the library's tables take for one request. They never shrink, so it stays until the connection closes.
 pub(crate) const SLOT_BYTES: usize = 1536;
 /// So much is counted among the buffers that every connection has.
-const FREE_BYTES: usize = 32 << 10;
+const FREE_BYTES: usize = 8 << 10;
 
 /// What a connection may still read in this turn, and what the library keeps for it after its requests have ended.
 #[derive(Default)]
@@ -28,7 +28,7 @@ pub(crate) struct Account {
     /// Each open request holds a clone.
     open: Slot,
     open_max: AtomicUsize,
-    header_table_bytes_max: AtomicUsize,
+    buffer_bytes_max: AtomicUsize,
     charged: AtomicUsize,
 }
 
@@ -48,7 +48,7 @@ impl Account {
 
     /// How many more bytes the connection is to be charged until it closes. Each is returned once.
     pub fn take_growth(&self) -> usize {
-        let kept = SLOT_BYTES * self.open_max.load(Relaxed) + self.header_table_bytes_max.load(Relaxed);
+        let kept = SLOT_BYTES * self.open_max.load(Relaxed) + self.buffer_bytes_max.load(Relaxed);
         let due = kept.saturating_sub(FREE_BYTES);
         due.saturating_sub(self.charged.fetch_max(due, Relaxed))
     }

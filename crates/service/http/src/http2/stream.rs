@@ -44,7 +44,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for CheckedStream<S> {
             io::Error::new(io::ErrorKind::InvalidData, needless)
         })?;
         account.frames_left.store(frames_left.saturating_sub(begun), Relaxed);
-        account.header_table_bytes_max.fetch_max(frames.header_table.bytes_kept, Relaxed);
+        account.buffer_bytes_max.fetch_max(frames.buffer_bytes(), Relaxed);
         let length = part.filled().len();
         buffer.advance(length);
         Poll::Ready(Ok(()))

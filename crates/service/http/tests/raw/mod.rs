@@ -13,7 +13,7 @@ const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 const ACK: u8 = 1;
 /// Indices into HPACK's static table: GET, http, the path `/`; and then the token `north`.
-pub const REQUEST: &[u8] = b"\x82\x86\x84\x0f\x08\x0cBearer north";
+const REQUEST: &[u8] = b"\x82\x86\x84\x0f\x08\x0cBearer north";
 
 pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
@@ -27,10 +27,14 @@ pub struct Link {
 
 impl Link {
     pub async fn open(socket: TcpStream) -> Self {
+        Self::open_with(socket, REQUEST).await
+    }
+
+    pub async fn open_with(socket: TcpStream, fields: &[u8]) -> Self {
         let mut link = Self { socket, stream: 1 };
         let greeting =
             [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0])];
-        let request = link.request(REQUEST);
+        let request = link.request(fields);
         assert!(link.survives(&[greeting.concat(), request].concat()).await);
         link
     }
