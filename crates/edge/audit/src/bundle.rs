@@ -5,7 +5,7 @@
 //! list, any number of runs of stubs, an empty run, and its evidence. It needs no checksum, because
 //! the audit checks all of it against the committee's signatures.
 
-use crate::{Audit, Claims};
+use crate::{Audit, Claims, EvidenceError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
@@ -66,6 +66,10 @@ pub fn audit(
     let interval = publication.interval();
     let mut audit = Audit::new(committee, publication, claims);
     audit.add_history(&history);
+    if is_trusted {
+        input.seek(SeekFrom::Start(roster_start))?;
+        audit.judge_other_intervals(&history, input.by_ref().take(roster_bytes))?;
+    }
     for slice in 0..committee.slices() {
         input.seek(SeekFrom::Start(roster_start))?;
         let changes = history.amendments_at(interval).map(|amendment| amendment.change());
@@ -160,6 +164,9 @@ pub enum BundleError {
         /// How.
         reason: String,
     },
+    /// The evidence that the auditor brought.
+    #[error(transparent)]
+    Evidence(#[from] EvidenceError),
     /// The file itself.
     #[error(transparent)]
     Io(#[from] io::Error),

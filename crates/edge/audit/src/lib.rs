@@ -50,5 +50,5 @@ pub mod online;
 mod statements;
 mod sums;
 
-pub use audit::{Audit, Claims, Conclusion, Offence, Receipted, SliceAudit};
+pub use audit::{Audit, Claims, Conclusion, EvidenceError, Offence, Receipted, SliceAudit};
 pub use finding::{FINDINGS_MAX, Finding, Flaw, Subject};

@@ -247,7 +247,7 @@ pub fn in_system(flaw: Flaw) -> Finding {
     Finding::Statement(Subject::System, flaw)
 }
 
-fn class(meter: MeterId) -> Class {
+pub fn class(meter: MeterId) -> Class {
     if meter == self::meter(0, 7) { Class::Industrial } else { Class::Household }
 }
 
@@ -255,7 +255,7 @@ fn reading(meter: MeterId) -> i64 {
     if class(meter) == Class::Industrial { -1_000_000 } else { (meter % 997) as i64 - 200 }
 }
 
-fn secret(meter: MeterId) -> MeterSecret {
+pub fn secret(meter: MeterId) -> MeterSecret {
     MeterSecret::random(&mut ChaCha20Rng::seed_from_u64(meter))
 }
 
