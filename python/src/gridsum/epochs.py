@@ -51,11 +51,20 @@ class Epochs:
         return keys.pop() if len(keys) == 1 else None
 
     def follow(self, handover: "Handover") -> None:
+        self._reigns.append((self.check(handover), handover.committee))
+
+    def check(self, handover: "Handover") -> int:
+        """The first interval of the committee that a handover from the newest brings."""
         first, committee = self._reigns[-1]
         handover.verify(committee)
         adopted = handover.adoption.summary.interval
         require(adopted >= first, "the handover was adopted by a committee that was not in charge yet")
-        self._reigns.append((adopted + committee.terms.notice_intervals, handover.committee))
+        return adopted + committee.terms.notice_intervals
+
+    def contradicts(self, committee: Committee) -> bool:
+        """Whether another committee is known for the same epoch."""
+        known = (each for _, each in self._reigns if each.terms.epoch == committee.terms.epoch)
+        return any(each.fingerprint != committee.fingerprint for each in known)
 
     def _last_closed(self) -> int:
         return self.newest.terms.schedule.last_closed(clock.now_ms())

@@ -21,6 +21,7 @@ from requests.adapters import HTTPAdapter
 _HEADER_BYTES_MAX = 2**16
 _CHUNKING_DIVISOR = 8
 _ERROR_BYTES_MAX = 4096
+TOO_LONG = "the answer is too long"
 
 
 class Abandoned(Exception):
@@ -51,7 +52,7 @@ class Fetcher:
             while chunk := response.raw.read(2**16):
                 body += chunk
                 if len(body) > bytes_max:
-                    raise Abandoned("the answer is too long")
+                    raise Abandoned(TOO_LONG)
             return response.status_code, bytes(body)
 
 
@@ -82,7 +83,7 @@ class Limit:
     def spend(self, count: int) -> None:
         self._bytes_left -= count
         if self._bytes_left < 0:
-            raise Abandoned("the answer is too long")
+            raise Abandoned(TOO_LONG)
         if self._is_cancelled:
             raise Abandoned("the answer is no longer needed")
 

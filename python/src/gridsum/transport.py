@@ -55,6 +55,7 @@ class Transport:
         self._token_for = token_for
         self._timeout_s = timeout_s
         self._ranks: dict[str, float] = {}
+        self._spent_s: dict[str, float] = {}
 
     def first(self, urls: Sequence[str], request: Request, verify: Callable[[bytes], T]) -> T:
         """What `verify` makes of the first answer for which it does not raise `Invalid`."""
@@ -122,6 +123,13 @@ class Transport:
     def distrust(self, url: str, request: Request, error: Invalid) -> None:
         log.warning("%s gave a wrong answer to %s: %s", url, request.path, error)
         self._demote(url)
+
+    def charge(self, url: str, seconds: float) -> None:
+        """In a long run of requests, one that always answers just before the next is asked must not set the pace."""
+        self._spent_s[url] = self._spent_s.get(url, 0) + seconds
+        if self._spent_s[url] >= _HEDGE_S:
+            self._spent_s[url] = 0
+            self._demote(url)
 
     def _demote(self, url: str) -> None:
         self._ranks[url] = max(self._ranks.copy().values()) + 1

@@ -50,7 +50,7 @@ impl HandoverFollower {
     }
 
     async fn learn(&self, urls: impl Fn(&Committee) -> Vec<String>) -> bool {
-        let (followed, _) = follow(&self.http, self.committee_chain(), urls).await;
+        let followed = follow(&self.http, self.committee_chain(), urls).await;
         let mut known = self.committee_chain.lock();
         let is_new = followed.newest().terms().epoch > known.newest().terms().epoch;
         if is_new {
@@ -60,23 +60,18 @@ impl HandoverFollower {
     }
 }
 
-/// Extends a committee chain for as long as any of `urls` has the next handover. Returns the chain, and how many
-/// servers said that no further handover exists.
-pub(crate) async fn follow(
+/// Extends a committee chain for as long as any of `urls` has the next handover.
+async fn follow(
     http: &reqwest::Client,
     mut committee_chain: Arc<CommitteeChain>,
     urls: impl Fn(&Committee) -> Vec<String>,
-) -> (Arc<CommitteeChain>, usize) {
+) -> Arc<CommitteeChain> {
     loop {
-        let mut denials = 0;
-        match tokio::time::timeout(
-            TIMEOUT,
-            next(http, &committee_chain, urls(committee_chain.newest()), &mut denials),
-        )
-        .await
+        match tokio::time::timeout(TIMEOUT, next(http, &committee_chain, urls(committee_chain.newest())))
+            .await
         {
             Ok(Some(longer)) => committee_chain = Arc::new(longer),
-            _ => return (committee_chain, denials),
+            _ => return committee_chain,
         }
     }
 }
@@ -90,22 +85,29 @@ async fn next(
     http: &reqwest::Client,
     committee_chain: &CommitteeChain,
     urls: Vec<String>,
-    denials: &mut usize,
 ) -> Option<CommitteeChain> {
-    let epoch = committee_chain.newest().terms().epoch.checked_add(1)?;
-    let fetch = |url: String| async move {
-        let request = http.get(format!("{}/v1/epochs/{epoch}", url.trim_end_matches('/')));
-        let long_poll = Duration::ZERO;
-        let handover = Body::open(request, long_poll, HANDOVER_BYTES_MAX).await?.json().await?;
-        let mut longer = committee_chain.clone();
-        longer.extend(handover).map(|()| longer).map_err(Failure::wrong)
-    };
-    let mut running: FuturesUnordered<_> = urls.into_iter().map(fetch).collect();
-    while *denials < committee_chain.newest().threshold().quorum() {
+    let mut running: FuturesUnordered<_> =
+        urls.into_iter().map(|url| fetch_handover(http, committee_chain, url)).collect();
+    let mut denials = 0;
+    while denials < committee_chain.newest().threshold().quorum() {
         match running.next().await? {
             Ok(longer) => return Some(longer),
-            Err(failure) => *denials += usize::from(matches!(failure, Failure::Absent(_))),
+            Err(failure) => denials += usize::from(matches!(failure, Failure::Absent(_))),
         }
     }
     None
+}
+
+/// The chain with the next epoch, as one server has it.
+pub(crate) async fn fetch_handover(
+    http: &reqwest::Client,
+    committee_chain: &CommitteeChain,
+    url: String,
+) -> Result<CommitteeChain, Failure> {
+    let epoch = u64::from(committee_chain.newest().terms().epoch) + 1;
+    let request = http.get(format!("{}/v1/epochs/{epoch}", url.trim_end_matches('/')));
+    let long_poll = Duration::ZERO;
+    let handover = Body::open(request, long_poll, HANDOVER_BYTES_MAX).await?.json().await?;
+    let mut longer = committee_chain.clone();
+    longer.extend(handover).map(|()| longer).map_err(Failure::wrong)
 }

@@ -1,0 +1,69 @@
+//! Following the committee into later epochs, as a reader must.
+//!
+//! Whoever holds retired keys can sign a handover too, to a committee of its own. So a reader follows one only when more
+//! of the outgoing operators serve it than can be lying.
+
+use super::{Failure, Reader};
+use crate::follower::{fetch_handover, operator_urls};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use gridsum_protocol::Interval;
+use gridsum_protocol::committee_chain::CommitteeChain;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
+
+/// How long the operators have to answer, as for any request.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// The same once enough have denied a successor. The rest could only bring news of one that has just been adopted.
+const PATIENCE_AFTER_DENIALS: Duration = Duration::from_secs(5);
+
+impl Reader {
+    /// A reader that knows every epoch that the operators can prove, and asks the committee that is in charge
+    /// now. Its members have the totals of all earlier epochs too.
+    ///
+    /// If too few operators answer to rule out a later epoch, totals that could be that epoch's are stale.
+    pub async fn follow(&self) -> Self {
+        let mut committee_chain = self.committee_chain.clone();
+        loop {
+            match self.successor(&committee_chain).await {
+                Ok(longer) => committee_chain = Arc::new(longer),
+                Err(in_doubt_from) => {
+                    return Self { committee_chain, in_doubt_from, ..self.clone() }.in_charge_now();
+                }
+            }
+        }
+    }
+
+    /// The chain with one more epoch. The error is the first interval, if any, that may be a later committee's all the same.
+    async fn successor(&self, chain: &CommitteeChain) -> Result<CommitteeChain, Option<Interval>> {
+        let (committee, start) = (chain.newest(), Instant::now());
+        let (urls, needed) = match self.only {
+            Some(operator) => (Vec::from_iter(committee.worker(operator, 0).map(|it| it.url.clone())), 1),
+            None => (operator_urls(committee), committee.threshold().witnesses()),
+        };
+        let mut running: FuturesUnordered<_> =
+            urls.into_iter().map(|url| fetch_handover(&self.http, chain, url)).collect();
+        let (mut denials, mut witnesses) = (0, BTreeMap::<_, usize>::new());
+        // It stops at a quorum of denials, so that operators that are down cost no time.
+        while denials < committee.threshold().quorum()
+            && let patience = if denials < needed { PATIENCE } else { PATIENCE_AFTER_DENIALS }
+            && let Ok(Some(answer)) = timeout_at(start + patience, running.next()).await
+        {
+            match answer {
+                Ok(longer) => {
+                    let from = longer.epochs().next_back().map_or(0, |(from, _)| from);
+                    let count = witnesses.entry((from, longer.newest().fingerprint())).or_default();
+                    *count += 1;
+                    if *count >= needed {
+                        return Ok(longer);
+                    }
+                }
+                Err(failure) => denials += usize::from(matches!(failure, Failure::Absent(_))),
+            }
+        }
+        let unconfirmed = witnesses.keys().next().map(|(from, _)| *from);
+        Err(if denials < needed { Some(chain.earliest_succession()) } else { unconfirmed })
+    }
+}

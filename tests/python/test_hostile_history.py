@@ -1,0 +1,65 @@
+"""Liars that serve a rival handover, or that make the history slow or long."""
+
+import time
+
+import pytest
+import requests
+from fraud import Interval
+from gridsum import Client, Stale
+from gridsum.transport import Request, Transport
+from support import Cabal, Network, history, set_clock
+
+FIRST = Cabal()
+
+
+def beside_a_rival(is_jammed):
+    """Operators 6 and 7 hold the retired keys, and answer first. Their successor is at addresses of their own."""
+    true, rival = FIRST.successor(schedule=FIRST.file["terms"]["schedule"]), FIRST.strangers()
+    truths, lies = (history({20: it}) | {"/v1/epochs/1": FIRST.hand_over(it, 5)} for it in (true, rival))
+
+    def serve(url, path, _):
+        if url not in FIRST.committee.urls()[:5]:
+            return lies.get(path)
+        time.sleep(0.2)
+        if is_jammed:
+            raise requests.ConnectionError
+        return truths.get(path)
+
+    return Client(FIRST.committee, session=Network(serve)), true
+
+
+def test_a_rival_handover_that_comes_first_gives_way_to_the_one_that_three_operators_serve(monkeypatch):
+    set_clock(monkeypatch, 20)
+    client, true = beside_a_rival(is_jammed=False)
+    assert len(client.totals()) == 3
+    assert client._source.epochs.newest.fingerprint == true.fingerprint
+
+
+def test_two_liars_and_a_jam_cannot_pass_off_a_rival_handover(monkeypatch):
+    set_clock(monkeypatch, 20)
+    with pytest.raises(Stale):
+        beside_a_rival(is_jammed=True)[0].totals()
+
+
+def test_a_liars_adoption_is_read_no_further_than_a_few_megabytes(caplog):
+    """It would have been read whole, and then called wrong."""
+    interval = Interval(notice_intervals=1)
+    bodies, liars = interval.bodies(), []
+
+    def serve(url, path, _):
+        if path.startswith("/v1/adoptions/") and not liars:
+            liars.append(url)
+            return bytes(2**24)
+        return bodies.get(path)
+
+    assert Client(interval.cabal.committee, session=Network(serve)).audit(5).passed
+    assert liars and "wrong answer" not in caplog.text
+
+
+def test_an_operator_that_has_taken_a_second_in_all_is_asked_last():
+    urls, request = FIRST.committee.urls(), Request("/v1/adoptions/0", 100)
+    transport, asked = Transport(Network(lambda *_: b"true"), lambda _: None, 30), []
+    for _ in range(6):
+        asked.append(next(transport.answers(urls, request)).url)
+        transport.charge(asked[-1], 0.9)
+    assert len(set(asked)) >= 3
