@@ -11,16 +11,17 @@ const SLOW_MS = 60_000;
  * `state` is waiting (no totals yet), checking, live or stale. Why they are stale is one of `retired`, `early`,
  * `overdueMs`, and `witnesses` with `needed`.
  */
-export function freshness({ latest, committeeChain, committee, members }, now = Date.now()) {
+export function freshness({ latest, committeeChain, committee, members, succession }, now = Date.now()) {
   if (!latest) return { state: "waiting" };
   const [from, until] = freshTimes(committeeChain, latest.interval);
-  if (latest.committee !== committeeChain.at(latest.interval)) return { state: "stale", retired: true };
+  const isRetired = latest.committee !== committeeChain.at(latest.interval) || latest.interval >= succession.retiredFrom;
+  if (isRetired) return { state: "stale", retired: true };
   if (now < from) return { state: "stale", early: true };
   if (now > until) return { state: "stale", overdueMs: now - until };
 
   // A node that has proved a later interval than the one on show speaks against it.
   const agrees = ({ proved }) => Number.isInteger(proved) && proved <= latest.interval && now <= freshTimes(committeeChain, proved)[1];
-  const [witnesses, needed] = [members.filter(agrees).length, committee.faults + 1];
+  const [witnesses, needed] = [succession.isUnconfirmed ? 1 : members.filter(agrees).length, committee.faults + 1];
   if (witnesses >= needed) return { state: "live" };
   const untried = members.filter(({ proved }) => proved === undefined).length;
   return witnesses + untried >= needed ? { state: "checking" } : { state: "stale", witnesses, needed };

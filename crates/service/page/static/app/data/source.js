@@ -1,13 +1,19 @@
 // One node, as something to ask. It may be down, slow, or lying.
 
-import { Forgery, demand } from "../proof/borsh.js";
+import { Forgery } from "../proof/borsh.js";
 import { tokenFor } from "./tokens.js";
 
 const PATIENCE_MS = 10_000;
 /** A node that has let us down is asked last for this long. */
 const DISFAVOUR_MS = 60_000;
-/** The largest honest answer is a day of evidence. */
-const ANSWER_CHARACTERS_MAX = 32 << 20;
+/** No status or single total is longer. Parsing takes the page's one thread, so each route has its own limit. */
+const SHORT_CHARACTERS = 256 << 10;
+/** Parsing takes its time by the value, so a long answer may have only one for so much of its limit. */
+const CHARACTERS_PER_VALUE = 32;
+export const COMMITTEE_CHARACTERS_MAX = 1 << 20;
+
+/** An answer was longer than its request allowed. */
+export class Endless extends Forgery {}
 
 /** A node refuses a wrong token even here, and the page would then have no committee for which to ask for another. */
 const OPEN_TO_ALL = /^\/(config|demo|v1\/committee|v1\/epochs)/;
@@ -19,11 +25,17 @@ export class Source {
   silence = null;
   /** Its latest interval, once it has served that total and no further handover; else null, or undefined if untried. */
   proved = undefined;
+  /** The latest interval as of which it has given its evidence, and whether it is being asked for more. */
+  inquired = null;
+  isInquiring = false;
   /** The last false answer that it gave this browser. */
   forgery = null;
   /** Whether it wants a token that it has not been given. */
   isLocked = false;
   #failedAt = -Infinity;
+  /** Whether a long answer has come since the last one was found good, and when one was last found bad. */
+  #hasSentLong = false;
+  #wastedAt = -Infinity;
 
   /** `operator` and `key` are null for an address that the committee file does not name. */
   constructor(url, name, operator = null, key = null) {
@@ -31,7 +43,7 @@ export class Source {
   }
 
   /** Returns null if the node says that it has no such thing. */
-  async get(path, patienceMs = PATIENCE_MS) {
+  async get(path, { patienceMs = PATIENCE_MS, charactersMax = SHORT_CHARACTERS } = {}) {
     const token = OPEN_TO_ALL.test(path) ? "" : tokenFor(this);
     const headers = token ? { authorization: `Bearer ${token}` } : {};
     const response = await fetch(this.url + path, { headers, signal: AbortSignal.timeout(patienceMs), cache: "no-store" });
@@ -39,18 +51,31 @@ export class Source {
     if (response.status === 404 || response.status === 410) return null;
     if (!response.ok) throw new Error(response.status === 401 ? "it wants a token" : `it answers ${response.status}`);
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    const isBarred = performance.now() - this.#wastedAt < DISFAVOUR_MS;
+    const limit = isBarred ? Math.min(charactersMax, SHORT_CHARACTERS) : charactersMax;
     let text = "";
     for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
       text += chunk.value;
-      if (text.length > ANSWER_CHARACTERS_MAX) await reader.cancel();
+      if (text.length > limit) await reader.cancel();
     }
-    demand(text.length <= ANSWER_CHARACTERS_MAX, "it is endless");
+    if (text.length > limit) throw limit < charactersMax ? new Error("its last long answer was of no use") : new Endless("it is endless");
+    if (text.length > SHORT_CHARACTERS) {
+      const valuesMax = Math.ceil(charactersMax / CHARACTERS_PER_VALUE);
+      if (text.split(/[,[{]/, valuesMax).length === valuesMax) throw new Endless("it is endless");
+      this.#hasSentLong = true;
+    }
     return parse(text);
   }
 
-  /** Remembers what went wrong, and returns whether it was a lie. */
+  /** Notes that what it was asked for was good. */
+  credit() {
+    this.#hasSentLong = false;
+  }
+
+  /** Remembers what went wrong, and returns whether it was a lie. After a long answer, no other is read for a while. */
   blame(error) {
     this.#failedAt = performance.now();
+    if (this.#hasSentLong) [this.#hasSentLong, this.#wastedAt] = [false, this.#failedAt];
     return error instanceof Forgery;
   }
 

@@ -1,10 +1,11 @@
 // Which committee the page believes, and on whose word.
 
 import { Committee } from "../proof/committee.js";
-import { Source } from "./source.js";
+import { COMMITTEE_CHARACTERS_MAX, Source } from "./source.js";
 
 /** A node that lies could otherwise lead the search for a pinned committee on for ever. */
 const EARLIER_EPOCHS_MAX = 1000;
+const FILE = { charactersMax: COMMITTEE_CHARACTERS_MAX };
 
 /**
  * A committee file in config.json settles it, and no link can override that. Otherwise the file comes from a
@@ -12,7 +13,7 @@ const EARLIER_EPOCHS_MAX = 1000;
  */
 export async function establishTrust() {
   const host = new Source(new URL(".", location).href, location.host);
-  const config = (await host.get("/config.json")) ?? {};
+  const config = (await host.get("/config.json", FILE)) ?? {};
   const query = new URLSearchParams(location.search);
   const pin = query.get("fingerprint")?.replace(/\s/g, "").toLowerCase() || null;
   const checked = (file) => {
@@ -43,13 +44,13 @@ export async function establishTrust() {
  * With no pin it is the first one, since the page can verify no total from before the committee that it trusts.
  */
 async function fetchCommittee(source, pin) {
-  const current = await source.get("/v1/committee");
-  if (!pin && current?.terms?.epoch > 0) return (await source.get("/v1/committee?epoch=0")) ?? current;
+  const current = await source.get("/v1/committee", FILE);
+  if (!pin && current?.terms?.epoch > 0) return (await source.get("/v1/committee?epoch=0", FILE)) ?? current;
   if (!current || !pin || new Committee(current).fingerprint === pin) return current;
   let file = current;
   for (let steps = 0; steps < EARLIER_EPOCHS_MAX && file?.terms?.epoch > 0; steps++) {
     const { epoch, previous } = file.terms;
-    file = await source.get(`/v1/committee?epoch=${epoch - 1}`);
+    file = await source.get(`/v1/committee?epoch=${epoch - 1}`, FILE);
     if (previous === pin) return file ?? current;
   }
   return current;

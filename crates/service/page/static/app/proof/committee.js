@@ -68,6 +68,7 @@ export class Committee {
   /** Returns the operators who signed, if they are a quorum and every signature holds. */
   signers(signed) {
     const { summary, signatures } = signed ?? {};
+    demand(!(signatures?.length > this.terms.members.length), "an operator's signature is repeated");
     const digest = hash("signed summary", SignedSummary, signed);
     const operators = signatures.map((endorsement) => endorsement.operator);
     if (this.#verified.has(digest)) return operators;
@@ -96,14 +97,19 @@ export class CommitteeChain {
     return this.epochs.findLast((epoch) => epoch.from <= interval)?.committee ?? this.trusted;
   }
 
-  extend({ place, committee: file, adoption }) {
+  extend(handover) {
+    this.epochs.push(this.successor(handover));
+    this.newest = this.epochs.at(-1).committee;
+  }
+
+  /** The committee that a handover from the newest brings, and its first interval. */
+  successor({ place, committee: file, adoption }) {
     const old = this.newest;
     old.signers(adoption);
     const digest = hash("amendment", Succession, { place, kind: "committee", terms: file?.terms });
     const { amendment, interval } = adoption.summary;
     demand(amendment === digest && this.at(interval) === old, "the committee before did not adopt this one");
     demand(file.terms.previous === old.fingerprint && file.terms.epoch === old.terms.epoch + 1);
-    this.newest = new Committee(file);
-    this.epochs.push({ from: interval + Number(old.terms.notice_intervals), committee: this.newest });
+    return { from: interval + Number(old.terms.notice_intervals), committee: new Committee(file) };
   }
 }

@@ -25,14 +25,27 @@ const OFFENCES = [
 ];
 
 const UNPROVEN = "its evidence proves nothing";
+/** Bad sums for the most districts that there can be are shorter. */
+const PROOF_CHARACTERS_MAX = 3_300_000;
 
 /** Returns `{kind, interval, operator}`, as the proof itself has them. */
 export function verifyEvidence(committeeChain, proof) {
-  demand(typeof proof === "string" && /^[0-9a-f]+$/.test(proof) && proof.length % 2 === 0);
+  const steps = stepsToVerify(committeeChain, proof);
+  for (;;) {
+    const { done, value } = steps.next();
+    if (done) return value;
+  }
+}
+
+/** The same as a generator, which yields wherever the page may pause. Sums for every district take seconds. */
+export function* stepsToVerify(committeeChain, proof) {
+  demand(typeof proof === "string" && proof.length <= PROOF_CHARACTERS_MAX);
+  demand(/^[0-9a-f]+$/.test(proof) && proof.length % 2 === 0);
   const bytes = hexToBytes(proof);
   demand(bytes[0] === 3 && bytes[1] < OFFENCES.length);
   const [kind, codec, check] = OFFENCES[bytes[1]];
-  const [interval, operator] = check(committeeChain, decode(codec, bytes.subarray(2)));
+  const outcome = check(committeeChain, decode(codec, bytes.subarray(2)));
+  const [interval, operator] = Array.isArray(outcome) ? outcome : yield* outcome;
   return { kind, interval, operator };
 }
 
@@ -49,13 +62,17 @@ function fork(committeeChain, { a, b }) {
   return [a.scope.interval, a.author];
 }
 
-function badSums(committeeChain, { basis, partial: { signature, ...signed } }) {
+function* badSums(committeeChain, { basis, partial: { signature, ...signed } }) {
   const committee = committeeChain.at(basis.interval);
+  demand(basis.commitments.every((points) => points.length <= committee.terms.members.length), UNPROVEN);
+  yield;
   demand(basis.committee === committee.fingerprint && signed.basis === hash("basis", Basis, basis), UNPROVEN);
   demand(committee.signed(signed.operator, hash("sums", record(sums), signed), signature), UNPROVEN);
-  const allFit =
-    signed.shares.length === basis.commitments.length &&
-    signed.shares.every((share, index) => fits(share, basis.commitments[index], signed.operator));
+  let allFit = signed.shares.length === basis.commitments.length;
+  for (let index = 0; allFit && index < signed.shares.length; index++) {
+    if (index % 32 === 0) yield;
+    allFit = fits(signed.shares[index], basis.commitments[index], signed.operator);
+  }
   demand(!allFit, UNPROVEN);
   return [basis.interval, signed.operator];
 }

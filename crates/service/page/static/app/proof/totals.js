@@ -16,6 +16,8 @@ const Statement = record({
 });
 
 const NOT_SIGNED = "its figures are not the ones that were signed";
+/** No district's name is longer, and no list has more parts. */
+const LENGTH_MAX = 256;
 
 /** All of one interval's totals. */
 export function verifyPublication(committeeChain, { signed, statements }) {
@@ -40,7 +42,11 @@ export function verifyTotal(committeeChain, district, { statement, position, pat
   return total;
 }
 
-const leaf = (statement) => hash("statement", Statement, statement);
+function leaf(statement) {
+  // Hashing a name of megabytes would freeze the page.
+  demand(!(statement?.district?.length > LENGTH_MAX || statement?.list?.length > LENGTH_MAX), NOT_SIGNED);
+  return hash("statement", Statement, statement);
+}
 
 function flatten(interval, { district, outcome, counted, enrolled }) {
   return { interval, district, wh: outcome.wh ?? null, refusal: outcome.reason ?? null, counted, enrolled };

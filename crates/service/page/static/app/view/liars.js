@@ -1,6 +1,7 @@
 // Who has been caught lying: what each did, when, and the proof.
 
 import { html } from "../../vendor/preact.js";
+import { ONE_INTERVAL } from "../data/offences.js";
 import { download } from "./controls.js";
 import { plural } from "./format.js";
 
@@ -41,7 +42,7 @@ export function Liars({ feed, timeline }) {
 function Offence({ alike, timeline }) {
   const [{ kind, interval, source }, [what, how]] = [alike[0], OFFENCES[alike[0].kind]];
   const save = async () => {
-    const evidence = await source.get(`/v1/evidence?interval=${interval}`).catch(() => null);
+    const evidence = await source.get(`/v1/evidence?interval=${interval}`, ONE_INTERVAL).catch(() => null);
     if (evidence) download(`evidence-${interval}.json`, "application/json", JSON.stringify(evidence));
     else alert(`${source.name}, which gave the proof, does not serve it now.`);
   };
