@@ -1,0 +1,14 @@
+# export-without-handover: an export left out the handover
+
+**Fixed.** Beside two liars and a jam, an export passed, and its bundle later accused an honest committee.
+
+**How it showed.** The liars denied the adoption of a rotation. The bundle then failed with "the totals are not the committee's".
+
+**Cause.** An audit demanded a complete history only if the roster's digest did not match, and a handover changes no roster.
+
+**Fix.** The history must also put the signers in charge. If it does not, the audit demands a complete one, and stops with exit code 3 if even that
+does not. The Python client had this check, and the page reads no history.
+
+**Test.** `an_export_that_passes_beside_two_liars_and_a_jam_leaves_a_bundle_that_passes` is the first reproduction, and fails without the fix.
+
+**Cost.** Such an export now fails, and must be run again while the reports are kept.

@@ -1,0 +1,14 @@
+# page-alarms-silenced: a liar's proof against itself stopped the page's alarms
+
+**Fixed.** After one liar served a true proof of its own fork in interval 2^40, the page never showed another alarm.
+
+**How it showed.** Every redraw threw "Invalid time value", before new elements were added.
+
+**Cause.** Evidence of any interval was taken, and a date was made of it.
+
+**Fix.** Evidence about intervals that cannot be open yet is passed over, and a proof must be about what its label says. The commands print such an
+interval as a number, and Python reads no evidence.
+
+**Test.** `test_a_liars_proof_against_itself_does_not_silence_the_alarms` is the first reproduction, and fails without the fix.
+
+**Cost.** None.
