@@ -2,14 +2,17 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
+mod raw;
+
 use axum::body::Body;
 use axum::routing::post;
 use axum::{Extension, Router};
 use gridsum_http::{Application, Client, Counts, Limits, QuotaServer, Refusal, TokenHash, TokenHolder};
+use raw::{Link, frame};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -119,9 +122,6 @@ async fn a_client_that_stalls_all_its_memory_and_connections_takes_none_of_anoth
 
 /// A request on each of so many streams, on a connection that gives no window for any response.
 fn unanswerable_requests(token: Option<&str>, count: u32) -> Vec<u8> {
-    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
-        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
-    };
     // These are indices into HPACK's static table: POST, http, the path `/`, the authority, and authorization.
     let mut headers = vec![0x83, 0x86, 0x84, 0x01, 1, b'a'];
     if let Some(value) = token.map(|token| format!("Bearer {token}")) {
@@ -158,4 +158,92 @@ async fn responses_that_a_client_never_takes_stay_charged_to_it() {
     press(&it, unanswerable_requests(Some("north"), 60_000)).await;
     assert!(it.handled.load(Relaxed) <= 8 * MIB / 4096, "{} were handled", it.handled.load(Relaxed));
     assert!(it.counts.refusals(Refusal::NoRoom) > 4096);
+}
+
+async fn link(it: &Running) -> Link {
+    Link::open(TcpStream::connect(&it.address).await.unwrap()).await
+}
+
+#[tokio::test]
+async fn trailers_split_headers_and_endless_settings_end_a_connection() {
+    let it = Running::start();
+    let trailers = link(&it).await.survives_trailers().await;
+    let split = link(&it).await.survives_split_headers().await;
+    assert_eq!([trailers, split, link(&it).await.survives_endless_settings().await], [false; 3]);
+}
+
+/// The token may keep 9 MiB in tables.
+#[tokio::test]
+async fn what_http_2_keeps_after_a_request_stays_charged_until_the_connection_closes() {
+    let it = Running::start();
+    for is_peak in [true, false, true] {
+        let mut survivors = Vec::new();
+        for _ in 0..10 {
+            let mut link = link(&it).await;
+            let survives = match is_peak {
+                true => link.survives_a_peak_of(1000).await,
+                false => link.survives_scattered_hosts().await,
+            };
+            survivors.extend(survives.then_some(link));
+        }
+        assert!((3..=6).contains(&survivors.len()), "{}", survivors.len());
+        drop(survivors);
+        it.until(|it| it.counts.connections() == 0).await;
+    }
+}
+
+/// The utility sends bursts on many connections, and `south` one request among them. The server's one thread is held until
+/// all are in its sockets. Returns how many of the utility's were read before `south`'s was handled, and how many refused.
+async fn read_ahead_and_refused(connections: usize, requests_each: usize) -> (usize, u64) {
+    let (read, gate) = (Arc::<AtomicUsize>::default(), Arc::new(std::sync::Barrier::new(2)));
+    let (counted, seen, held, ahead) = (read.clone(), read.clone(), gate.clone(), Arc::new(OnceLock::new()));
+    let noted = ahead.clone();
+    let note = async move || _ = noted.set(seen.load(Relaxed));
+    let hold = async move || _ = [held.wait(), held.wait()];
+    let router = Router::new().route("/", post(async || ()).put(hold).patch(note));
+    // This is asked as soon as a request is parsed.
+    let is_utility = Box::new(move |_: &[u8]| counted.fetch_add(1, Relaxed) < usize::MAX);
+    let server = bind(48).unwrap();
+    let (address, counts) = (server.url().replace("http://", ""), server.counts());
+    tokio::spawn(server.serve(Application { router, name: "n".into(), is_utility }, std::future::pending()));
+    let it = Running { address, counts, handled: Arc::default() };
+
+    let post = b"\x83\x86\x84\x0f\x08\x0eBearer utility";
+    let (mut busy, mut honest) = (Vec::new(), it.begin("south", 0).await);
+    assert!(honest.read(&mut [0; 1024]).await.unwrap() > 0);
+    for _ in 0..connections {
+        busy.push(Link::open_with(TcpStream::connect(&it.address).await.unwrap(), post).await);
+    }
+    let head = |method| format!("{method} / HTTP/1.1\r\nhost: a\r\nauthorization: Bearer south\r\n\r\n");
+    let mut holder = TcpStream::connect(&it.address).await.unwrap();
+    holder.write_all(head("PUT").as_bytes()).await.unwrap();
+    gate.wait();
+    read.store(0, Relaxed);
+    for (index, link) in busy.iter_mut().enumerate() {
+        if index == connections / 2 {
+            honest.write_all(head("PATCH").as_bytes()).await.unwrap();
+        }
+        let burst = Vec::from_iter((0..requests_each).flat_map(|_| link.request(post)));
+        link.socket.write_all(&burst).await.unwrap();
+    }
+    gate.wait();
+    let refused = || it.counts.refusals(Refusal::NoRoom);
+    it.until(|_| {
+        ahead.get().is_some() && (read.load(Relaxed) == connections * requests_each || refused() > 0)
+    })
+    .await;
+    (*ahead.get().unwrap(), refused())
+}
+
+/// Requests are counted, and not timed. One turn for each connection ahead of the honest one would read 1,600.
+#[tokio::test]
+async fn a_token_with_many_busy_connections_gets_only_a_few_turns_ahead_of_another() {
+    let (ahead, _) = read_ahead_and_refused(200, 160).await;
+    assert!(ahead < 1200, "{ahead} requests went ahead");
+}
+
+/// The share holds 6,000 of these requests, and each is over once it is handled.
+#[tokio::test]
+async fn a_burst_of_requests_is_handled_as_it_is_read_and_does_not_pile_up() {
+    assert_eq!(read_ahead_and_refused(100, 400).await.1, 0);
 }
