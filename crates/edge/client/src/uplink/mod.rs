@@ -159,13 +159,11 @@ impl Uplink {
                 .iter()
                 .map(move |worker| (&worker.url, format!("operator {operator}"), Transport::Udp))
         });
-        let mut known = gateways.chain(office).chain(workers);
-        let found = known.find(|(url, ..)| Address::from_url(url).as_ref() == Some(&address));
-        let Some((Ok(endpoints), name)) =
-            found.map(|(url, name, transport)| (Endpoints::new(url, transport), name))
-        else {
-            return Err(address);
-        };
+        // One card's unusable URL must not hide another's with the same address.
+        let found = (gateways.chain(office).chain(workers))
+            .filter(|(url, ..)| Address::from_url(url).as_ref() == Some(&address))
+            .find_map(|(url, name, transport)| Some((Endpoints::new(url, transport).ok()?, name)));
+        let Some((endpoints, name)) = found else { return Err(address) };
         let index = self.servers.len();
         self.servers.push(Server::open(address, name, endpoints));
         Ok(&mut self.servers[index])

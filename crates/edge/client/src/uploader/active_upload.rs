@@ -104,6 +104,7 @@ impl ActiveUpload {
     ) -> Result<(), LinkError> {
         let route = &self.shared.routes[operator.index()];
         let Some(link) = route.worker(slice) else { return Ok(()) };
+        let link = link.as_ref().map_err(Clone::clone)?;
         let grace = self.shared.config.straggler_grace;
         let cost = request_cost(&body);
         let mut response = {

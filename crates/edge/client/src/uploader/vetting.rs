@@ -25,7 +25,8 @@ impl Uploader {
             // The request is finished even if its answer is no longer needed, because servers treat many cancelled
             // requests as an attack.
             self.0.runtime.spawn(async move {
-                let link = shared.routes[operator.index()].manifests.get(usize::from(slice))?;
+                let link =
+                    shared.routes[operator.index()].manifests.get(usize::from(slice))?.as_ref().ok()?;
                 let answer = link.fetch(wire::encode_versioned(&manifest).into(), MANIFEST_BYTES_MAX);
                 wire::decode_versioned::<Objections>(&timeout(PATIENCE, answer).await.ok()?.ok()?).ok()
             })

@@ -30,6 +30,19 @@ async fn outcome(roles: [Role; 7]) -> Delivery {
 }
 
 #[tokio::test]
+async fn an_unusable_url_or_token_costs_only_the_way_to_its_operator() {
+    let stage = Stage::new([Role::Garbled, ACKS, ACKS, ACKS, ACKS, ACKS, ACKS], 1).await;
+    let tokens = [(stage.committee.terms().members[1].key, "two\nlines".to_owned())].into();
+    let uploader = stage.uploader(UploaderConfig { tokens, ..UploaderConfig::default() });
+    assert_eq!(uploader.vet(0, 0, &[report(1)]).await, [Ok(())]);
+    assert_eq!(uploader.deliver(report(1), SendOptions::default()).await.outcome, Some(Verdict::Saved));
+    uploader.idle().await;
+    let troubles = Vec::from_iter(uploader.troubles().iter().map(|(it, why)| format!("{it}: {why}")));
+    assert!(troubles[0].starts_with("1: ") && troubles[0].contains("is not a URL"), "{troubles:?}");
+    assert_eq!(troubles[1..], ["2: the token may hold only printable characters"]);
+}
+
+#[tokio::test]
 async fn all_operators_get_the_same_upload_and_each_report_a_small_receipt() {
     let stage = Stage::new([ACKS; 7], 1).await;
     let uploader = stage.uploader(UploaderConfig::default());

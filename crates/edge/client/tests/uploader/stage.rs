@@ -38,6 +38,8 @@ pub enum Role {
     Redirects,
     /// Closes each connection at once.
     Dead,
+    /// Its card has a URL that cannot be parsed.
+    Garbled,
     /// Never reads from its socket.
     Paused,
     /// Answers pings, but lets no request begin.
@@ -68,8 +70,12 @@ impl Stage {
         for place in threshold.operators().flat_map(|operator| (0..slices).map(move |s| (operator, s))) {
             listeners.insert(place, TcpListener::bind("127.0.0.1:0").await.unwrap());
         }
-        let urls = |operator, slice| {
-            (String::new(), format!("{scheme}://{}", listeners[&(operator, slice)].local_addr().unwrap()))
+        let urls = |operator: Operator, slice| {
+            let path = if matches!(roles[operator.index()], Role::Garbled) { "/`" } else { "" };
+            (
+                String::new(),
+                format!("{scheme}://{}{path}", listeners[&(operator, slice)].local_addr().unwrap()),
+            )
         };
         let mut rehearsal = Rehearsal::new(threshold, slices, Hash::default(), urls, &mut rand::rng());
         rehearsal.terms.schedule.first_close_ms = now_ms();
