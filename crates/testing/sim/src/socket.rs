@@ -23,7 +23,8 @@ pub(crate) type Socket = mpsc::UnboundedSender<(Datagram, Stamp, Arrived)>;
 pub(crate) fn open(machine: &Machine, host: &Arc<Host>, worker: &Arc<Worker<Machine>>) -> Socket {
     let (socket, mut unread) = mpsc::unbounded_channel();
     let relay = Relay::new(worker.ingress.clone());
-    let (mut intake, responder) = DatagramIntake::new(&relay);
+    // The simulator's meters are told of handovers, and ask for none.
+    let (mut intake, responder) = DatagramIntake::new(&relay, drop);
     let sender = host.clone();
     let send =
         move |responses: Vec<_>| responses.into_iter().for_each(|(to, bytes)| send(&sender, to, bytes));

@@ -30,6 +30,8 @@ pub(super) struct Server {
     /// The last handover that came over HTTP. It comes whole, and the device is given it in the pieces that it asks
     /// for.
     handover: Vec<u8>,
+    /// The epoch that it was fetched for, unless the server had none.
+    handover_epoch: Option<u32>,
     /// What [`Self::ready`] has received, and [`Self::poll_event`] has yet to handle.
     received: Option<Received>,
     events: VecDeque<DeviceEvent>,
@@ -54,9 +56,20 @@ enum Received {
 
 impl Server {
     pub fn open(address: Address, name: String, Endpoints { udp, http }: Endpoints) -> Self {
-        let (queries, prefers_http, handover, received, events) = Default::default();
+        let (queries, prefers_http, handover, handover_epoch, received, events) = Default::default();
         let port = udp.map(UdpPort::open);
-        Self { address, name, port, url: http, queries, prefers_http, handover, received, events }
+        Self {
+            address,
+            name,
+            port,
+            url: http,
+            queries,
+            prefers_http,
+            handover,
+            handover_epoch,
+            received,
+            events,
+        }
     }
 
     /// Sends a datagram, if UDP is used. [`Self::fall_back`] decides whether it goes by HTTP too.
@@ -86,7 +99,9 @@ impl Server {
             }
             query.has_new_request = false;
             match &query.request {
-                Request::Handover(wanted) if wanted.bytes > 0 && !self.handover.is_empty() => {
+                Request::Handover(wanted)
+                    if wanted.bytes > 0 && self.handover_epoch == Some(wanted.epoch) =>
+                {
                     self.events.extend(
                         query.caller.respond(&piece(&self.handover, *wanted)).map(DeviceEvent::Datagram),
                     );
@@ -206,6 +221,7 @@ impl Server {
         self.prefers_http = reply.is_ok();
         let response = match (reply, &query.request) {
             (Ok(HttpReply::Handover(whole)), Request::Handover(wanted)) => {
+                self.handover_epoch = (!whole.is_empty()).then_some(wanted.epoch);
                 self.handover = whole;
                 Some(piece(&self.handover, *wanted))
             }

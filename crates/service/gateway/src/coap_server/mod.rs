@@ -3,7 +3,8 @@
 //!
 //! New parcels go to the uploader as they are read, and their receipts are sent as they come. Every other request is
 //! *deferred* until the socket is empty. Sending is half of a datagram's cost, so under a flood the gateway stops
-//! answering junk before it loses readings.
+//! answering junk before it loses readings. A request for a whole piece of a handover is answered at once too. It costs
+//! its sender as much as a parcel does, and a meter that gets no answer loses every later reading.
 
 mod request_table;
 mod response_cache;
@@ -15,7 +16,7 @@ use crate::gateway::Gateway;
 use crate::metrics::Event;
 use gridsum_client::now_ms;
 use gridsum_protocol::answer::Notice;
-use gridsum_protocol::datagram::{HOLD_MS, Request, Response, Wanted};
+use gridsum_protocol::datagram::{HOLD_MS, PIECE_BYTES_MAX, Request, Response, Wanted};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Hash, billing, coap};
@@ -123,6 +124,10 @@ impl CoapServer {
                 return Some(ReceivedParcel { at, requester, digest: parcel.digest(), parcel });
             }
             Ok((requester, Request::ParcelPoll(digest))) => Deferred::Poll(requester, digest),
+            Ok((requester, Request::Handover(wanted))) if wanted.bytes == PIECE_BYTES_MAX => {
+                self.send_piece(requester, wanted);
+                return None;
+            }
             Ok((requester, Request::Handover(wanted))) => Deferred::Piece(requester, wanted),
             Ok((requester, Request::Billing(request))) => self.relay_billing(requester, request)?,
             Ok((requester, Request::Report(..) | Request::Poll(..) | Request::Relay(_))) => {
@@ -211,7 +216,7 @@ impl CoapServer {
     /// Answers one batch of deferred requests, and no more, so that the socket is soon read again.
     fn serve_deferred(&mut self) {
         let (now, count, mut polls) = (Instant::now(), self.deferred.len().min(BATCH_DATAGRAMS), Vec::new());
-        for (since, request) in self.deferred.drain(..count) {
+        for (since, request) in Vec::from_iter(self.deferred.drain(..count)) {
             match request {
                 _ if now - since > Duration::from_millis(HOLD_MS) => self.gateway.metrics.note(Event::Shed),
                 Deferred::Poll(requester, digest) => {
@@ -221,16 +226,18 @@ impl CoapServer {
                 Deferred::Hint(Requester { peer, caller }, notice) => {
                     caller.respond(&hint(notice)).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
                 }
-                Deferred::Piece(Requester { peer, caller }, wanted) => {
-                    let piece = self.gateway.uploaders.follower.committee_chain().piece(wanted);
-                    caller.respond(&piece).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
-                }
+                Deferred::Piece(requester, wanted) => self.send_piece(requester, wanted),
                 Deferred::Error(peer, bytes) => self.sender.push(peer, bytes),
             }
         }
         self.update(|table| {
             polls.iter().for_each(|(requester, digest)| table.handle_poll(now, *requester, digest))
         });
+    }
+
+    fn send_piece(&mut self, Requester { peer, caller }: Requester, wanted: Wanted) {
+        let piece = self.gateway.uploaders.follower.committee_chain().piece(wanted);
+        caller.respond(&piece).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
     }
 
     /// Changes the shared table, and sends the resulting responses after releasing its lock.

@@ -3,10 +3,13 @@
 //! Verdicts come in thousands, with each sync of the disk, and in millions when a stalled round is decided. A datagram
 //! does not wait for room as a stream does. It is dropped, and so are the peers' packets beside it, votes among them.
 
+use super::piece_queue::PieceQueue;
+use crate::worker::PieceRequest;
+use gridsum_protocol::datagram::{Response, Wanted};
 use gridsum_udp::{Peer, Sender, Socket};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
 use std::io;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -24,37 +27,70 @@ type Responses = Vec<(Peer, Vec<u8>)>;
 /// The way to a thread that sends. It ends when the last of these is dropped.
 #[derive(Clone)]
 pub(super) struct PacedSender {
-    queue: mpsc::Sender<Responses>,
-    queued_bytes: Arc<AtomicUsize>,
+    waiting: Arc<Mutex<Waiting>>,
+    wake: mpsc::SyncSender<()>,
+}
+
+/// What waits for the link.
+#[derive(Default)]
+struct Waiting {
+    responses: VecDeque<Responses>,
+    bytes: usize,
+    /// These get what the responses leave of it.
+    pieces: PieceQueue,
 }
 
 impl PacedSender {
-    /// The sockets share one address, so any of them can answer what came to another.
-    pub fn start(sockets: &[Socket]) -> io::Result<Self> {
+    /// The sockets share one address, so any of them can answer what came to another. `cut` gives a handover's piece.
+    pub fn start(sockets: &[Socket], cut: impl Fn(Wanted) -> Response + Send + 'static) -> io::Result<Self> {
         let sender = Sender::new(sockets.first().ok_or(io::ErrorKind::InvalidInput)?);
-        let ((queue, queued), queued_bytes) = (mpsc::channel(), Arc::<AtomicUsize>::default());
-        let (bytes, share) = (queued_bytes.clone(), sockets.len());
+        let ((wake, woken), waiting) = (mpsc::sync_channel(1), Arc::<Mutex<Waiting>>::default());
+        let (queue, share) = (waiting.clone(), sockets.len());
+        let next = move || next(&queue, DATAGRAMS_PER_MS * share, &cut);
         std::thread::Builder::new()
             .name("udp-send".into())
-            .spawn(move || run(sender, &queued, &bytes, share))?;
-        Ok(Self { queue, queued_bytes })
+            .spawn(move || run(sender, &woken, next, share))?;
+        Ok(Self { waiting, wake })
     }
 
     /// Queues these without waiting.
     pub fn send(&self, responses: Responses) {
-        if !responses.is_empty() && self.queued_bytes.load(Relaxed) < QUEUED_BYTES_MAX {
-            self.queued_bytes.fetch_add(memory(&responses), Relaxed);
-            let _ = self.queue.send(responses);
+        let (bytes, mut waiting) = (memory(&responses), self.waiting.lock());
+        if !responses.is_empty() && waiting.bytes < QUEUED_BYTES_MAX {
+            waiting.bytes += bytes;
+            waiting.responses.push_back(responses);
+            let _ = self.wake.try_send(());
         }
+    }
+
+    /// Queues these without waiting, to be answered when nothing else is to be sent.
+    pub fn send_pieces(&self, requests: Vec<PieceRequest<Peer>>) {
+        let mut waiting = self.waiting.lock();
+        requests.into_iter().for_each(|request| waiting.pieces.offer(request));
+        let _ = self.wake.try_send(());
     }
 }
 
-fn run(mut sender: Sender, queue: &mpsc::Receiver<Responses>, queued_bytes: &AtomicUsize, sockets: usize) {
+/// The oldest responses. If there are none, it is the answers to at most `pieces_max` requests for pieces.
+fn next(waiting: &Mutex<Waiting>, pieces_max: usize, cut: &impl Fn(Wanted) -> Response) -> Option<Responses> {
+    let mut waiting = waiting.lock();
+    if let Some(responses) = waiting.responses.pop_front() {
+        waiting.bytes -= memory(&responses);
+        return Some(responses);
+    }
+    if waiting.pieces.is_empty() {
+        return None;
+    }
+    let requests = Vec::from_iter(std::iter::from_fn(|| waiting.pieces.pop()).take(pieces_max));
+    drop(waiting);
+    Some(requests.into_iter().filter_map(|it| Some((it.from, it.caller.respond(&cut(it.wanted))?))).collect())
+}
+
+fn run(mut sender: Sender, woken: &mpsc::Receiver<()>, next: impl Fn() -> Option<Responses>, sockets: usize) {
     // When the link will have carried all that has been sent. This goes by the clock, since a sleep may take several
     // times as long as was asked.
     let mut free_at = Instant::now();
-    for responses in queue {
-        queued_bytes.fetch_sub(memory(&responses), Relaxed);
+    for responses in woken.iter().flat_map(|()| std::iter::from_fn(&next)) {
         let mut responses = responses.into_iter();
         while responses.len() > 0 {
             std::thread::sleep(free_at.saturating_duration_since(Instant::now() + BURST));
@@ -72,4 +108,24 @@ fn run(mut sender: Sender, queue: &mpsc::Receiver<Responses>, queued_bytes: &Ato
 
 fn memory(responses: &Responses) -> usize {
     responses.iter().map(|response| size_of_val(response) + response.1.capacity()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::piece_queue::tests::request;
+    use super::*;
+    use std::net::SocketAddr;
+
+    #[test]
+    fn pieces_get_what_other_answers_leave_of_the_link() {
+        let [stranger, meter] = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
+        let outbox = PacedSender { waiting: Arc::default(), wake: mpsc::sync_channel(1).0 };
+        let cut = |_| Response::Piece { total: 0, bytes: Vec::new() };
+        let sent = || Some(Vec::from_iter(next(&outbox.waiting, 2, &cut)?.iter().map(|it| it.0.remote)));
+        outbox.send_pieces((0..3).map(|_| request(stranger, 0)).collect());
+        assert_eq!(sent(), Some(vec![stranger; 2]));
+        outbox.send(vec![(meter.into(), vec![0])]);
+        assert_eq!([sent(), sent(), sent()], [Some(vec![meter]), Some(vec![stranger]), None]);
+        assert_eq!(outbox.waiting.lock().bytes, 0);
+    }
 }

@@ -3,7 +3,7 @@ use super::super::datagrams::{HINTS_PER_S, REPLAYS_PER_S};
 use super::{METERS, OPEN, PAST, play};
 use gridsum_protocol::answer::{Answer, Notice, Verdict};
 use gridsum_protocol::coap;
-use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject};
+use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject, Wanted};
 use rand::{RngExt, SeedableRng};
 
 /// What each rate limit allows at one moment.
@@ -170,6 +170,17 @@ fn replays_about_a_past_interval_do_not_keep_a_late_meter_from_its_verdict() {
         rig.wait(HOLD_MS).await;
         assert_eq!(verdicts(rig.responses(1)), [Verdict::Late]);
         assert!(rig.responses(ATTACKER).len() <= 1 + HINTS);
+    });
+}
+
+#[test]
+fn requests_for_a_handover_have_no_allowance_for_a_stranger_to_use_up() {
+    play(async |mut rig| {
+        let question =
+            coap::request(1, b"token", Request::handover(Wanted { epoch: 1, offset: 0, bytes: 0 }));
+        rig.send(ATTACKER, &question, 50_000);
+        rig.send(0, &question, 1);
+        assert!(rig.pieces.try_iter().flatten().any(|request| request.from == 0));
     });
 }
 

@@ -40,6 +40,7 @@ struct Rig {
     /// An address is the number that the test gives a datagram.
     intake: DatagramIntake<Context, usize>,
     responses: Arc<Mutex<Vec<Sent>>>,
+    pieces: std::sync::mpsc::Receiver<Vec<super::PieceRequest<usize>>>,
     links: Arc<Links>,
     meters: Vec<Dealer>,
 }
@@ -90,12 +91,25 @@ impl Rig {
         let ingress = Arc::new(Ingress::new(worker.services.clone(), worker.membership.clone(), rounds));
 
         let relay = Relay::new(ingress.clone());
-        let ((intake, responder), responses) = (DatagramIntake::new(&relay), Arc::<Mutex<Vec<_>>>::default());
+        let (asked, pieces) = std::sync::mpsc::channel();
+        let (intake, responder) = DatagramIntake::new(&relay, move |requests| asked.send(requests).unwrap());
+        let responses = Arc::<Mutex<Vec<_>>>::default();
         let sent = responses.clone();
         context.child("responder").spawn(|_| responder.run(move |responses| sent.lock().extend(responses)));
         let sent = responses.clone();
         context.child("relay").spawn(|_| relay.run(move |responses| sent.lock().extend(responses)));
-        Self { context, worker, membership_writer, ingress, admission, intake, responses, links, meters }
+        Self {
+            context,
+            worker,
+            membership_writer,
+            ingress,
+            admission,
+            intake,
+            responses,
+            pieces,
+            links,
+            meters,
+        }
     }
 
     fn report(&self, meter: usize, interval: Interval) -> Report {

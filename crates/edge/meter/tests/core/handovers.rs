@@ -1,0 +1,158 @@
+//! Following a handover over a link that is slow, loses datagrams or has liars at its end.
+
+use crate::flash::Flash;
+use crate::world::{World, close};
+use gridsum_meter::{Address, Device, Event, Network};
+use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Request, Response};
+use gridsum_protocol::{Interval, UnixMs, coap};
+use rand::{RngExt, SeedableRng};
+
+/// The longest handover that `gridsum-meter` takes.
+const LONGEST: usize = 256 << 10;
+
+/// A meter whose answers take time.
+struct Link {
+    world: World,
+    device: Device<Flash>,
+    now: UnixMs,
+    on_their_way: Vec<(UnixMs, Vec<u8>)>,
+    events: Vec<Event>,
+    /// The bytes of all its requests for handovers.
+    asked_bytes: usize,
+}
+
+/// How long an answer takes, and what it is. `None` if it is lost.
+type Reply = Option<(u64, Response)>;
+
+impl Link {
+    /// It has so many gateways, from port 11 on, or else the operators. `entropy` decides whom it asks first.
+    fn new(gateways: u16, entropy: u8) -> Self {
+        let gateway = |port| Address { host: "gateway.example".into(), port };
+        let (direct, gateways) = (gateways == 0, (11..11 + gateways).map(gateway).collect());
+        let network = Network { gateways, direct, handover_bytes_max: LONGEST, ..Network::default() };
+        let world = World::new();
+        let device = Device::new(world.factory().1, network, [entropy; 32]);
+        Self { world, device, now: 0, on_their_way: Vec::new(), events: Vec::new(), asked_bytes: 0 }
+    }
+
+    /// `reply` gets each request with its port and its honest response.
+    fn run(&mut self, until: UnixMs, reply: &mut impl FnMut(u16, &Request, Response) -> Reply) {
+        for _ in 0..100_000 {
+            for (_, datagram) in self.on_their_way.extract_if(.., |(due, _)| *due <= self.now) {
+                self.device.handle_datagram(self.now, &datagram).unwrap();
+            }
+            while let Some(transmit) = self.device.poll_transmit(self.now).unwrap() {
+                let ((caller, request), port) =
+                    (coap::read_request(&transmit.datagram).unwrap(), transmit.to.port);
+                self.asked_bytes += transmit.datagram.len() * usize::from(is_for_piece(&request));
+                if let Some((delay_ms, response)) = reply(port, &request, self.world.answer(port, &request)) {
+                    self.on_their_way.push((self.now + delay_ms, caller.respond(&response).unwrap()));
+                }
+            }
+            self.events.extend(std::iter::from_fn(|| self.device.poll_event()));
+            let next = self.on_their_way.iter().map(|it| it.0).fold(self.device.poll_timeout(), UnixMs::min);
+            self.now = next.clamp(self.now, until);
+            if next > until {
+                return;
+            }
+        }
+        panic!("it never rests")
+    }
+
+    /// Goes on to an interval's close, and returns whether its reading has its receipt within so long after that.
+    fn saves(
+        &mut self,
+        interval: Interval,
+        within_ms: u64,
+        reply: &mut impl FnMut(u16, &Request, Response) -> Reply,
+    ) -> bool {
+        self.run(close(interval), reply);
+        self.device.meter().post(self.now, interval, 420).unwrap();
+        self.run(close(interval) + within_ms, reply);
+        self.events.contains(&Event::Settled { interval, verdict: Verdict::Saved })
+    }
+}
+
+fn is_for_piece(request: &Request) -> bool {
+    matches!(request, Request::Handover(_))
+}
+
+fn denial() -> Response {
+    Response::Piece { total: 0, bytes: Vec::new() }
+}
+
+/// Operators 1 and 2 say that they have the longest handover, and send each piece after so long.
+fn dribbling(delay_ms: u64) -> impl FnMut(u16, &Request, Response) -> Reply {
+    move |port, request, response| match request {
+        Request::Handover(wanted) if port <= 2 => {
+            Some((delay_ms, Response::Piece { total: LONGEST as u32, bytes: vec![0; wanted.bytes] }))
+        }
+        _ => Some((50, response)),
+    }
+}
+
+#[test]
+fn a_meter_on_a_slow_link_follows_two_rotations_though_liars_deny_them() {
+    for (round_trip_ms, gateways) in
+        [1_500, 2_500, 7_000, 15_000, 40_000].into_iter().flat_map(|ms| [(ms, 0), (ms, 2)])
+    {
+        let mut link = Link::new(gateways, 1);
+        let reply = &mut |port, request: &Request, response| {
+            let denies = is_for_piece(request) && [1, 2, 11].contains(&port);
+            Some((round_trip_ms, if denies { denial() } else { response }))
+        };
+        for adopted in [2, 20] {
+            link.run(close(adopted), reply);
+            link.world.hand_over(adopted);
+            link.run(close(adopted + 11), reply);
+            let epoch = link.world.committee_chain.newest().terms().epoch;
+            assert_eq!(link.device.meter().epoch(), epoch, "{round_trip_ms} ms");
+            assert!(link.saves(adopted + 13, 32_000 + round_trip_ms, reply), "{round_trip_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_meter_follows_a_rotation_though_a_flood_takes_every_short_request_and_half_of_the_rest() {
+    for entropy in 0..20 {
+        let (mut link, mut rng) = (Link::new(0, entropy), rand::rngs::StdRng::seed_from_u64(entropy.into()));
+        let reply = &mut |_, request: &Request, response| match request {
+            Request::Handover(wanted) if wanted.bytes < PIECE_BYTES_MAX || rng.random() => None,
+            _ => Some((700, response)),
+        };
+        link.run(close(2), reply);
+        link.world.hand_over(2);
+        link.run(close(13), reply);
+        assert_eq!(link.events, [Event::Handover { epoch: 1 }]);
+    }
+}
+
+/// The meter has just started, or has been cut off for so long that it waits as long as it ever does.
+#[test]
+fn liars_that_dribble_a_handover_do_not_make_a_reading_late() {
+    for (entropy, delay_ms) in (0..28).zip([1_900, 5_900].into_iter().cycle()) {
+        for outage_ms in [0, 100_000, 200_000, 300_000] {
+            let mut link = Link::new(0, entropy);
+            link.world.hand_over(1);
+            link.now = close(30) - outage_ms;
+            if outage_ms > 0 {
+                link.run(close(30), &mut |_, _, _| None);
+            }
+            assert!(link.saves(30, 60_000, &mut dribbling(delay_ms)), "{entropy}, {outage_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn neither_silence_nor_liars_keep_a_meter_asking() {
+    let (mut cut_off, mut lied_to, mut left_alone) = (Link::new(0, 1), Link::new(0, 1), Link::new(0, 1));
+    cut_off.run(close(96), &mut |_, _, _| None);
+    lied_to.run(close(96), &mut dribbling(1_900));
+    left_alone.run(close(96), &mut |_, _, response| Some((50, response)));
+    let bytes_a_day = [cut_off, lied_to, left_alone].map(|link| link.asked_bytes);
+    assert!(
+        bytes_a_day.iter().zip([600_000, 200_000, 1_000]).all(|(it, most)| *it < most),
+        "{bytes_a_day:?}"
+    );
+}
