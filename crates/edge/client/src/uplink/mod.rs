@@ -3,7 +3,7 @@
 //!
 //! The device decides what is sent to whom and when, and verifies every answer. It never learns that HTTP was used,
 //! since each HTTP response is turned into the datagram that the server would have sent. Sockets last only while the
-//! device is busy, so names are resolved anew for each interval.
+//! device is busy and the server answers, so names are resolved anew for each interval, and during an outage.
 
 mod http;
 mod office;
