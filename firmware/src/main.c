@@ -4,8 +4,8 @@
 #include "gridsum.h"
 #include "storage.h"
 
-// Enough to follow a handover to seven operators with up to four workers each.
-#define HANDOVER_BYTES_MAX 6144
+// A ceremony makes no longer handover, unless every operator allows it.
+#define HANDOVER_BYTES_MAX GRIDSUM_HANDOVER_BYTES_USUAL
 
 #define LOGGED(call, expression) (log_begin(), log_call(call, expression))
 

@@ -25,7 +25,7 @@ UTILITY = SigningKey(bytes(32))
 # A report is the first of a group of 32.
 PATH, EVERYONE = [bytes(32)] * 5, 2**32 - 1
 # Of `src/main.c`.
-HANDOVER_BYTES_MAX = 6144
+HANDOVER_BYTES_MAX = 8192
 
 
 def vector(name):

@@ -24,6 +24,8 @@ pub const HOLD_MS: u64 = 900;
 
 /// A handover travels in pieces of this size.
 pub const PIECE_BYTES_MAX: usize = 1024;
+/// Every meter is built to follow a handover of this length. A ceremony makes no longer one unless each operator says so.
+pub const HANDOVER_BYTES_USUAL: usize = 8192;
 
 const PATH_BYTES_MAX: usize = GROUP_REPORTS.ilog2() as usize * size_of::<Hash>();
 /// The longest [`Response::Verdict`].

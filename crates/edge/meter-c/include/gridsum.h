@@ -28,6 +28,9 @@
 // And this much more if the meter bills, for the longest calendar.
 #define GRIDSUM_MEMORY_BILLING_BYTES 16384
 
+// The least `handover_bytes_max` with which a meter follows every committee that a ceremony makes by default.
+#define GRIDSUM_HANDOVER_BYTES_USUAL 8192
+
 // No datagram is longer, in either direction.
 #define GRIDSUM_DATAGRAM_BYTES_MAX 1152
 

@@ -9,6 +9,9 @@ pub const GRIDSUM_MEMORY_BASE_BYTES: usize = 16384;
 pub const GRIDSUM_MEMORY_PER_HANDOVER_BYTE: usize = 7;
 /// And this much more if the meter bills, for the longest calendar.
 pub const GRIDSUM_MEMORY_BILLING_BYTES: usize = 16384;
+/// The least `handover_bytes_max` with which a meter follows every committee that a ceremony makes by default.
+pub const GRIDSUM_HANDOVER_BYTES_USUAL: usize = 8192;
+const _: () = assert!(GRIDSUM_HANDOVER_BYTES_USUAL == gridsum_protocol::datagram::HANDOVER_BYTES_USUAL);
 
 /// Lends the library all the memory that it will use, for good or until the next such call. Call it before
 /// `gridsum_format` or `gridsum_open`. What the library frees there, it wipes.

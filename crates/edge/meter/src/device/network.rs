@@ -4,6 +4,7 @@ use crate::exchange::Token;
 use alloc::string::String;
 use alloc::vec::Vec;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::datagram::HANDOVER_BYTES_USUAL;
 use gridsum_protocol::{Operator, Slice};
 
 /// The routes by which a device reaches the committee, and the limits on using them.
@@ -35,7 +36,7 @@ impl Default for Network {
             direct: true,
             office: None,
             patience_ms: 180_000,
-            handover_bytes_max: 8192,
+            handover_bytes_max: HANDOVER_BYTES_USUAL,
         }
     }
 }

@@ -45,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let ceremony = async {
         let make = |cards| {
-            let plan = draft.plan(cards)?;
+            let plan = draft.plan(cards, &args.terms)?;
             ensure!(
                 exchange.plan().ok().is_none_or(|made| made == plan),
                 "{} holds another plan; give the same options as before, or a new --exchange",

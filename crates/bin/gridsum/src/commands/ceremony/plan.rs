@@ -30,7 +30,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (exchange, draft) = (args.step.exchange(), args.terms.draft()?);
-    let (plan, Draft { roster, earlier, .. }) = (draft.plan(exchange.cards()?)?, &draft);
+    let (plan, Draft { roster, earlier, .. }) = (draft.plan(exchange.cards()?, &args.terms)?, &draft);
     let (path, fingerprint) = (exchange.put_plan(&plan, roster, earlier)?, plan.fingerprint());
     let (text, weakest) = (review::describe(&plan, roster, earlier.last())?, review::weakest(&plan, roster)?);
     args.step.output.print(
@@ -82,6 +82,9 @@ pub struct Terms {
     /// Allow closes that do not fall on whole intervals of UTC, such as hourly ones in India
     #[arg(long, conflicts_with = "after")]
     allow_off_grid: bool,
+    /// Allow a committee whose handover is longer than firmware usually follows. Every operator must allow it too
+    #[arg(long)]
+    allow_long_handover: bool,
 }
 
 impl Terms {
@@ -198,12 +201,15 @@ impl Draft {
         self.earlier.last().map_or(OPERATORS, |previous| previous.threshold().size())
     }
 
-    pub fn plan(&self, cards: Vec<Card>) -> anyhow::Result<Plan> {
+    pub fn plan(&self, cards: Vec<Card>, terms: &Terms) -> anyhow::Result<Plan> {
         ensure!(cards.iter().all(|card| !self.spent.contains(card)), "every operator must make a new card");
         Flaw::check_cards(&cards).map_err(CeremonyError::from)?;
         let members = self.earlier.last().map_or(&[][..], |previous| &previous.terms().members);
         let plan = Plan { cards: keep_places(cards, members), ..self.plan.clone() };
         plan.check()?;
+        if !terms.allow_long_handover {
+            Flaw::check_handover(&plan.draft()?).map_err(CeremonyError::from)?;
+        }
         exposure::warn_of(&plan.draft()?);
         Ok(plan)
     }
