@@ -66,9 +66,17 @@ fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
             scope.spawn(move || assert_eq!(submit(meter, 0, routes).1.receipt().meter, meter));
         }
     });
-    assert!(submit(60, 1, &format!("--gateway {liar} --no-direct")).0.contains("receipt does not verify"));
-    assert!(submit(999, 1, &format!("--gateway {good} --no-direct")).0.contains("not enrolled"));
-    assert!(submit(998, 1, &format!("--gateway {coap} --no-direct")).0.contains("not enrolled"));
+    // Nothing that a gateway says is final, so these wait out their time.
+    std::thread::scope(|scope| {
+        for (meter, gateway, reason) in [
+            (60, &liar, "receipt does not verify"),
+            (999, &good, "not enrolled"),
+            (998, &coap, "not enrolled"),
+        ] {
+            let options = format!("--gateway {gateway} --no-direct --timeout 8");
+            scope.spawn(move || assert!(submit(meter, 3, &options).0.contains(reason)));
+        }
+    });
 
     // A reading that found no way out is sent by the next run.
     let (said, stranded) = submit(61, 3, &format!("--gateway {dead} --no-direct --timeout 1"));

@@ -48,7 +48,9 @@ fn a_submitted_reading_counts_once_and_every_refusal_says_why() {
     assert!(submit(&home, 0, "--interval 0 --wh -700 --json").contains(r#""outcome":"saved""#));
     assert!(submit(&home, 1, "--interval 0 --wh -701").contains("already signed a different reading"));
     assert!(submit(&home, 3, "--interval 1000 --wh 1").contains("check the number and the clock"));
-    assert!(submit(&Home::new(&running, 999), 1, "--interval 0 --wh 1").contains("not enrolled"));
+    assert!(
+        submit(&Home::new(&running, 999), 3, "--interval 0 --wh 1 --timeout 10").contains("not enrolled")
+    );
 
     // With its outbox gone, the meter no longer knows better. The committee does.
     let receipt = running.folder.path().join("receipt.json");

@@ -73,7 +73,7 @@ fn a_reading_goes_by_udp_and_through_a_gateway_where_that_is_blocked() {
                 submit(meter, 0, by_http);
             });
         }
-        scope.spawn(|| assert!(submit(999, 1, "--transport udp").0.contains("not enrolled")));
+        scope.spawn(|| assert!(submit(999, 3, "--transport udp --timeout 10").0.contains("not enrolled")));
         scope.spawn(|| a_run_waits_for_its_moment_in_the_window(&running, &firewall));
     });
     assert!(firewall.lock().first(63).is_none());

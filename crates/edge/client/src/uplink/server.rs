@@ -185,9 +185,8 @@ impl Server {
             match response {
                 Response::Hint { notice, .. } if !notice.is_transient() => {
                     query.is_refused = true;
-                    // A refusal would make the device give up on this gateway, and a hint may be forged. So the device
-                    // is told only that the gateway is unreachable. If the refusal is real, the gateway will repeat it
-                    // over HTTP.
+                    // A hint may be forged, so the device is told only that the gateway is unreachable. If the refusal
+                    // is real, the gateway will repeat it over HTTP.
                     if self.url.is_some() && matches!(query.request, Request::Parcel(_)) {
                         return self.events.push_back(DeviceEvent::Unreachable);
                     }
@@ -232,7 +231,7 @@ impl Server {
                 Some(response)
             }
             (Ok(HttpReply::Refused(reason)), _) => {
-                query.trouble = reason;
+                query.trouble = unsigned(&reason);
                 None
             }
             (Err(reason), _) => {
@@ -240,7 +239,7 @@ impl Server {
                 return self.events.push_back(DeviceEvent::Unreachable);
             }
         };
-        // A gateway's HTTP reply to a parcel is final, so a refusal is added to stop the device from retrying. If the
+        // A gateway's HTTP reply to a parcel is final, so a refusal is added to start the device's next route. If the
         // reply was a good receipt, the device has finished by then and ignores the refusal.
         let end = matches!(query.request, Request::Parcel(_)).then(|| refusal(Notice::Malformed));
         self.events.extend(
@@ -256,9 +255,15 @@ impl Server {
 /// What to tell the user if this turns out to be a server's last response. It is empty for a final answer.
 fn trouble(response: &Response) -> String {
     match response {
+        Response::Hint { notice, .. } if !notice.is_transient() => unsigned(notice),
         Response::Notice { notice, .. } | Response::Hint { notice, .. } => notice.to_string(),
         _ => String::new(),
     }
+}
+
+/// Quotes a refusal that nothing vouches for.
+fn unsigned(reason: &impl std::fmt::Display) -> String {
+    format!("an unsigned answer, which may be false, says that {reason}")
 }
 
 fn refusal(notice: Notice) -> Response {

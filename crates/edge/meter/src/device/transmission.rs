@@ -1,6 +1,6 @@
 //! The sending of one report over all of a device's routes: each gateway in order, and then the operators.
 //!
-//! The next route starts when the latest refuses the report, or has used its share of the time to the cutoff. Earlier
+//! The next route starts when the latest hints at a refusal, or has used its share of the time to the cutoff. Earlier
 //! routes go on, and the first receipt from any of them ends the transmission.
 
 use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
@@ -91,10 +91,7 @@ impl Transmission {
     ///
     /// The transmission goes on, because a hint can be forged.
     pub fn take_doubt(&mut self) -> bool {
-        let is_refused = self
-            .via_gateway
-            .iter()
-            .any(|(_, it)| it.notice().is_some_and(|it| !it.is_transient()))
+        let is_refused = self.via_gateway.iter().any(|(_, it)| it.hints_at_refusal())
             || self.relayed.as_ref().is_some_and(|(_, it)| it.direct().notices().refusals().next().is_some());
         is_refused && !core::mem::replace(&mut self.has_doubted, true)
     }
@@ -125,16 +122,22 @@ impl Transmission {
         }
     }
 
-    pub fn is_refused(&self, network: &Network) -> bool {
-        self.next_step(network).is_none()
+    /// Only the operators can refuse a report. What a gateway says may be a lie, or forged.
+    pub fn is_refused(&self) -> bool {
+        self.relayed.as_ref().is_some_and(|(_, exchange)| exchange.poll_timeout().is_none())
     }
 
     pub fn has_failed(&self, now: UnixMs, network: &Network) -> bool {
-        self.is_refused(network) || now >= self.began.saturating_add(network.patience_ms)
+        self.is_refused()
+            || self.next_step(network).is_none()
+            || now >= self.began.saturating_add(network.patience_ms)
     }
 
     pub fn poll_timeout(&self, network: &Network) -> UnixMs {
-        self.next_step(network).unwrap_or(self.began).min(self.began.saturating_add(network.patience_ms))
+        self.next_step(network)
+            .filter(|_| !self.is_refused())
+            .unwrap_or(self.began)
+            .min(self.began.saturating_add(network.patience_ms))
     }
 
     fn next_step(&self, network: &Network) -> Option<UnixMs> {
@@ -144,8 +147,7 @@ impl Transmission {
     }
 
     fn next_route(&self, network: &Network) -> Option<UnixMs> {
-        let has_refused =
-            self.via_gateway.last().is_some_and(|(_, exchange)| exchange.poll_timeout().is_none());
+        let has_refused = self.via_gateway.last().is_some_and(|(_, exchange)| exchange.hints_at_refusal());
         let has_more = self.relayed.is_none() && self.via_gateway.len() < network.routes();
         has_more.then_some(if has_refused { self.began } else { self.next_route })
     }

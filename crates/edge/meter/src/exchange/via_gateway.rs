@@ -43,9 +43,9 @@ impl ViaGateway {
         Some(coap::observe(self.timer.counter as u16, &self.token, payload))
     }
 
-    /// When the next datagram is due, or `None` if there is an outcome or the gateway has refused the report.
+    /// When the next datagram is due, or `None` if there is an outcome.
     pub fn poll_timeout(&self) -> Option<UnixMs> {
-        (self.outcome.is_none() && self.notice.is_none_or(Notice::is_transient)).then_some(self.timer.due)
+        self.outcome.is_none().then_some(self.timer.due)
     }
 
     /// Takes a datagram from anywhere. Returns whether it was a receipt that verifies, or a hint in answer to a
@@ -62,7 +62,10 @@ impl ViaGateway {
             Some((_, Response::Hint { notice, wait_ms }))
                 if coap::message_id(datagram).and_then(|id| self.timer.request(id)).is_some() =>
             {
-                self.timer.answered(now, wait_ms, &self.times, jitter_seed(&self.parcel.id(), SERVER));
+                // A refusal may be forged, so it is taken for silence: the parcel is sent again, ever less often.
+                if notice.is_transient() {
+                    self.timer.answered(now, wait_ms, &self.times, jitter_seed(&self.parcel.id(), SERVER));
+                }
                 self.notice = Some(notice);
                 true
             }
@@ -78,6 +81,11 @@ impl ViaGateway {
     /// What the gateway last said, if it has said anything.
     pub fn notice(&self) -> Option<Notice> {
         self.notice
+    }
+
+    /// Whether that was a refusal. It is a reason to try another route, and no more.
+    pub fn hints_at_refusal(&self) -> bool {
+        self.notice.is_some_and(|notice| !notice.is_transient())
     }
 
     fn handle_receipt(&mut self, receipt: Receipt) {

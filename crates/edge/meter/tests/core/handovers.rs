@@ -83,12 +83,12 @@ fn denial() -> Response {
 }
 
 /// Operators 1 and 2 say that they have the longest handover, and send each piece after so long.
-fn dribbling(delay_ms: u64) -> impl FnMut(u16, &Request, Response) -> Reply {
+fn dribbling(delay_ms: u64, honest_ms: u64) -> impl FnMut(u16, &Request, Response) -> Reply {
     move |port, request, response| match request {
         Request::Handover(wanted) if port <= 2 => {
             Some((delay_ms, Response::Piece { total: LONGEST as u32, bytes: vec![0; wanted.bytes] }))
         }
-        _ => Some((50, response)),
+        _ => Some((honest_ms, response)),
     }
 }
 
@@ -110,6 +110,18 @@ fn a_meter_on_a_slow_link_follows_two_rotations_though_liars_deny_them() {
             assert_eq!(link.device.meter().epoch(), epoch, "{round_trip_ms} ms");
             assert!(link.saves(adopted + 13, 32_000 + round_trip_ms, reply), "{round_trip_ms} ms");
         }
+    }
+}
+
+/// Its readings keep failing meanwhile, and each failure begins a new round of questions.
+#[test]
+fn a_meter_on_a_slow_link_that_a_rotation_has_taken_by_surprise_catches_up() {
+    for round_trip_ms in [2_500, 7_000, 15_000, 40_000] {
+        let (mut link, reply) = (Link::new(0, 1), &mut dribbling(round_trip_ms, round_trip_ms));
+        link.world.hand_over(1);
+        link.now = close(30);
+        let saved = [30, 31, 32, 33].map(|interval| link.saves(interval, 32_000 + round_trip_ms, reply));
+        assert!(saved[3], "{round_trip_ms} ms: {saved:?}");
     }
 }
 
@@ -139,7 +151,7 @@ fn liars_that_dribble_a_handover_do_not_make_a_reading_late() {
             if outage_ms > 0 {
                 link.run(close(30), &mut |_, _, _| None);
             }
-            assert!(link.saves(30, 60_000, &mut dribbling(delay_ms)), "{entropy}, {outage_ms} ms");
+            assert!(link.saves(30, 60_000, &mut dribbling(delay_ms, 50)), "{entropy}, {outage_ms} ms");
         }
     }
 }
@@ -148,7 +160,7 @@ fn liars_that_dribble_a_handover_do_not_make_a_reading_late() {
 fn neither_silence_nor_liars_keep_a_meter_asking() {
     let (mut cut_off, mut lied_to, mut left_alone) = (Link::new(0, 1), Link::new(0, 1), Link::new(0, 1));
     cut_off.run(close(96), &mut |_, _, _| None);
-    lied_to.run(close(96), &mut dribbling(1_900));
+    lied_to.run(close(96), &mut dribbling(1_900, 50));
     left_alone.run(close(96), &mut |_, _, response| Some((50, response)));
     let bytes_a_day = [cut_off, lied_to, left_alone].map(|link| link.asked_bytes);
     assert!(

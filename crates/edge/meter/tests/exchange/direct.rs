@@ -96,15 +96,17 @@ fn once_a_quorum_have_the_report_one_operator_is_polled_at_a_time() {
 }
 
 #[test]
-fn three_hints_of_refusal_end_the_exchange_but_only_after_the_cutoff() {
+fn hints_of_refusal_end_no_exchange_and_hurry_no_datagram() {
     let world = World::new(7);
-    for (refusers, is_over) in [(2, false), (3, true)] {
+    let unanswered = Link::GOOD.run(&mut world.direct(CLOSE), CLOSE..END, |_, _, _: &[u8]| None).sent.len();
+    for refusers in [2, 3, 7] {
         let mut meter = world.direct(CLOSE);
         let refuse = |to: Operator, now, it: &[u8]| {
             (to.0 <= refusers).then(|| (now, hint(it, Notice::UnknownMeter, 0)))
         };
         let log = Link::GOOD.run(&mut meter, CLOSE..END, refuse);
-        assert_eq!(meter.poll_timeout().is_none(), is_over);
+        assert!(meter.poll_timeout().is_some());
+        assert_eq!(log.sent.len(), unanswered);
         assert!(log.sent.iter().any(|sent| sent.at > CUTOFF));
     }
 }

@@ -126,12 +126,14 @@ fn a_hint_counts_once_and_only_with_the_token() {
 }
 
 #[test]
-fn a_refusal_ends_the_exchange_and_stalling_costs_few_datagrams() {
+fn neither_a_refusal_nor_stalling_ends_the_exchange_and_both_cost_few_datagrams() {
     let world = World::new(7);
-    for (notice, datagrams_max) in [(Notice::UnknownMeter, 1), (Notice::Missing, 35), (Notice::Pending, 35)] {
+    for (notice, datagrams_max) in [(Notice::UnknownMeter, 35), (Notice::Missing, 35), (Notice::Pending, 35)]
+    {
         let mut meter = world.via_gateway(CLOSE);
         let log = Link::GOOD.run(&mut meter, CLOSE..END, |_, now, it| Some((now, hint(it, notice, 0))));
         assert_eq!((verdict(&meter), meter.notice()), (None, Some(notice)));
+        assert!(meter.poll_timeout().is_some());
         assert!(log.sent.len() <= datagrams_max, "{} datagrams for {notice:?}", log.sent.len());
     }
 }

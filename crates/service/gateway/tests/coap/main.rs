@@ -10,7 +10,7 @@ mod stage;
 use gridsum_client::access::Access;
 use gridsum_client::survey::GatewayHealth;
 use gridsum_protocol::answer::{Notice, Verdict};
-use gridsum_protocol::datagram::{Request, Response};
+use gridsum_protocol::datagram::{Credential, PIECE_BYTES_MAX, Request, Response, Wanted};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::status::GatewayStatus;
 use site::{Site, Wire, get, until};
@@ -37,6 +37,22 @@ fn meters_get_receipts_while_one_operator_is_dead_and_one_is_paused() {
     let site = Site::new([Role::Dead, Role::Paused, ACKS, ACKS, ACKS, ACKS, ACKS]);
     assert_eq!(site.deliver((0..300).map(report).collect(), |_| {}), [SAVED; 300]);
     assert_eq!((site.events("relayed"), site.events("receipt")), (300, 300));
+}
+
+/// The junk is read first, and would be answered first if the piece waited with it for the socket to be empty.
+#[test]
+fn a_whole_piece_of_a_handover_does_not_wait_behind_junk() {
+    let mut wire = None;
+    let _site = Site::with([ACKS; 7], 1_000, |listeners| {
+        let address = listeners.url().unwrap().trim_start_matches("http://").parse().unwrap();
+        let wire = wire.insert(Wire::to(address));
+        wire.request(Request::poll(
+            Credential { counter: 1, ticket: Default::default() },
+            (&report(1)).into(),
+        ));
+        wire.request(Request::handover(Wanted { epoch: 1, offset: 0, bytes: PIECE_BYTES_MAX }));
+    });
+    assert!(matches!(wire.unwrap().response(), Response::Piece { .. }));
 }
 
 #[test]

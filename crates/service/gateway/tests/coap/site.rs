@@ -62,12 +62,13 @@ impl Site {
         Self { stage, address, admin, runtime, _actors }
     }
 
-    /// Runs a real meter for each parcel until it has its outcome. `beside` is called with each one's first datagram.
+    /// Runs a real meter for each parcel until it has its outcome, or the gateway refuses it. `beside` is called with each one's first datagram.
     pub fn deliver(&self, parcels: Vec<Parcel>, mut beside: impl FnMut(usize)) -> Vec<Option<Verdict>> {
         let (mut wire, deadline) = (Wire::to(self.address), Instant::now() + PATIENCE);
         let mut waiting = (0u32..).zip(parcels).peekable();
         let mut meters: Vec<ViaGateway> = Vec::new();
-        while waiting.peek().is_some() || meters.iter().any(|meter| meter.poll_timeout().is_some()) {
+        let is_waiting = |meter: &ViaGateway| meter.outcome().is_none() && !meter.hints_at_refusal();
+        while waiting.peek().is_some() || meters.iter().any(is_waiting) {
             assert!(Instant::now() < deadline, "some meters have no answer");
             for (number, parcel) in waiting.by_ref().take(4) {
                 beside(meters.len());
@@ -80,6 +81,7 @@ impl Site {
             }
             meters
                 .iter_mut()
+                .filter(|meter| is_waiting(meter))
                 .filter_map(|meter| meter.poll_transmit(now_ms()))
                 .for_each(|bytes| wire.send(bytes));
             std::thread::sleep(Duration::from_millis(2));

@@ -36,6 +36,24 @@ fn replays_have_a_rate_limit_and_cost_first_reports_and_fresh_polls_nothing() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: overtaking-copies")]
+fn a_meter_gets_its_verdict_though_a_strangers_copies_overtake_its_report() {
+    play(async |mut rig| {
+        let copy = rig.copy(&rig.report(0, OPEN), 1);
+        rig.send(ATTACKER, &copy, 2 * REPLAYS);
+        rig.send(0, &copy, 1);
+        for submission in rig.admission.take() {
+            let positions = 0..submission.arrivals.len() as u16;
+            let _ =
+                submission.answers.send(positions.map(|it| (it, Answer::Verdict(Verdict::Saved))).collect());
+        }
+        rig.wait(HOLD_MS).await;
+        assert!(!verdicts(rig.responses(ATTACKER)).is_empty());
+        assert_eq!(verdicts(rig.responses(0)), [Verdict::Saved], "known issue: overtaking-copies");
+    });
+}
+
+#[test]
 fn a_hacked_meter_cannot_make_more_fresh_polls_than_an_honest_one() {
     play(async |mut rig| {
         let report = rig.report(0, OPEN);

@@ -5,9 +5,12 @@ use crate::net::Envelope;
 use crate::net::relay::{Forward, Forwarded, ForwardedGroup, RelayMessage};
 use gridsum_aggregator::{Phase, Progress, Relaying};
 use gridsum_meter::exchange::Relayed;
-use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_meter::{Dealer, MeterSecret, Recipient};
+use gridsum_protocol::answer::{Answer, Notice, Verdict};
 use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject};
+use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, Operator, coap};
+use rand::SeedableRng;
 
 const METER: usize = 0;
 const STRANGER: usize = 99;
@@ -174,5 +177,47 @@ fn a_round_is_told_when_a_liars_copy_keeps_a_report_out_of_the_forwards() {
         rig.wait(200).await;
         let [RelayMessage::Forward(forward)] = &rig.relay_messages()[..] else { panic!("one forward") };
         assert!(matches!(forward.groups[0].members[..], [(Forwarded::Question(..), _)]));
+    });
+}
+
+#[test]
+fn a_meter_of_another_class_is_refused_under_its_key_and_not_left_to_be_told_late() {
+    play(async |mut rig| {
+        let secret = MeterSecret::random(&mut rand::rngs::StdRng::seed_from_u64(1));
+        let recipient = Recipient::new(rig.admission.seat.committee.terms()).unwrap();
+        rig.meters[0] = Dealer::new(0, Class::Industrial, secret, &recipient);
+        let (report, key) = (rig.report(0, OPEN), rig.meters[0].ticket_keys()[0]);
+        let (notice, wait_ms) = (Notice::WrongClass, 0);
+        for datagram in [rig.relay(OPEN, 1), rig.copy(&report, 1)] {
+            rig.send(METER, &datagram, 1);
+            rig.wait(HOLD_MS).await;
+            let tag = key.notice_tag(&report.id(), 1, notice, wait_ms);
+            assert_eq!(rig.responses(METER), [Response::Notice { notice, wait_ms, tag }]);
+        }
+        let ticketless =
+            Request::report(Credential { counter: 1, ticket: Default::default() }, report.bytes());
+        rig.send(STRANGER, &coap::observe(1, b"token", ticketless), 1);
+        rig.wait(HOLD_MS).await;
+        assert_eq!(rig.responses(STRANGER), [Response::Hint { notice, wait_ms }]);
+        assert!(rig.arrivals().is_empty());
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: wrong-key-told-late")]
+fn a_relay_tells_its_meter_that_the_report_is_not_signed_with_the_enrolled_key() {
+    play(async |mut rig| {
+        rig.send(METER, &rig.relay(OPEN, 1), 1);
+        rig.wait(200).await;
+        let submissions = rig.admission.take();
+        assert!(!submissions.is_empty());
+        for submission in submissions {
+            let _ = submission.answers.send(vec![(0, Answer::Notice(Notice::BadSignature))]);
+        }
+        rig.wait(2 * HOLD_MS).await;
+        let told = rig.responses(METER);
+        assert!(!told.is_empty());
+        let is_told = matches!(told.last(), Some(Response::Notice { notice: Notice::BadSignature, .. }));
+        assert!(is_told, "known issue: wrong-key-told-late: {told:?}");
     });
 }
