@@ -1,6 +1,6 @@
-"""A real deployment on loopback, made with the public commands: a ceremony, seven nodes with their mirrors, and meters with their own keys.
+"""A real deployment on loopback, made with the public commands: seven nodes, their mirrors, and meters with keys.
 
-Importing this runs the script again in a network namespace of its own, with a temporary folder. KEEP=1 keeps that folder.
+Importing this runs the script again in a network namespace of its own, with a temporary folder. KEEP=1 keeps it.
 A script exits with 1 if its bug shows, with 0 if it does not, and with 2 if the set-up failed.
 """
 
@@ -89,8 +89,8 @@ def run(line, check=True, env=None):
 def start(name, line, env=None):
     if env is None:
         env = {}
-    log = open(f"logs/{name}", "a")
-    PROCESSES.append(subprocess.Popen(words(line), env=ENV | env, stdin=subprocess.DEVNULL, stdout=log, stderr=log))
+    with open(f"logs/{name}", "a") as log:
+        PROCESSES.append(subprocess.Popen(words(line), env=ENV | env, stdin=subprocess.DEVNULL, stdout=log, stderr=log))
     return PROCESSES[-1]
 
 
@@ -130,9 +130,11 @@ class Deployment:
         self.zero = int(time.time()) + lead
         first = datetime.datetime.fromtimestamp(self.zero, datetime.UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
         for o in OPERATORS:
-            places = f"--url http://{host}:{self.port(o)} --peer-address 127.0.0.1:{self.port(o) + 1} --upload-url http://127.0.0.1:{self.port(o) + 2}"
+            places = f"--url http://{host}:{self.port(o)} --peer-address 127.0.0.1:{self.port(o) + 1}"
+            places += f" --upload-url http://127.0.0.1:{self.port(o) + 2}"
             run(f"gridsum ceremony card --exchange epoch0 --dir operator{o} --name Operator{o} {places}")
-        terms = f"--meters meters.csv --first-close {first} --allow-off-grid --interval {interval}s --cutoff {cutoff}s --notice {notice}"
+        terms = f"--meters meters.csv --first-close {first} --allow-off-grid"
+        terms += f" --interval {interval}s --cutoff {cutoff}s --notice {notice}"
         plan = run(f"gridsum ceremony plan --exchange epoch0 --utility-key utility.key {terms} --json").stdout
         fingerprint = re.search(r'"fingerprint": ?"(\w+)"', plan)[1]
         for step in (f"contribute --fingerprint {fingerprint} --register meters.csv", "sign", "finish"):
@@ -148,7 +150,7 @@ class Deployment:
             self.nodes[o] = start(f"node{o}", f"gridsum node --config operator{o}/node.toml")
             start(f"mirror{o}", f"gridsum mirror --config operator{o}/node.toml")
         for o in OPERATORS:
-            eventually(lambda: answers(f"http://{host}:{self.port(o)}/readyz"))
+            eventually(lambda o=o: answers(f"http://{host}:{self.port(o)}/readyz"))
 
     def port(self, operator):
         return 20000 + 10 * operator
@@ -264,7 +266,10 @@ int clock_gettime(clockid_t id, struct timespec *time) {
 
 
 class Clock:
-    """A wall clock that can be set, for the processes that are given `env`. It needs `cc`, and programs that use the system's C library."""
+    """A wall clock that can be set, for the processes that are given `env`.
+
+    It needs `cc`, and programs that use the system's C library.
+    """
 
     def __init__(self, ahead_s=0):
         Path("shim.c").write_text(SHIM)
