@@ -1,0 +1,14 @@
+# card-stops-gateways: one character in a card stopped every gateway
+
+**Fixed.** One operator that ended its upload URL with a backquote kept every gateway from all seven, from the handover on.
+
+**How it showed.** 55 of 55 readings were saved through a gateway before the handover, and none after it, even after a restart.
+
+**Cause.** The ceremony took any printable character. The uploader made its links to all members at once, and failed as a whole if one URL, or one operator's token, was unusable.
+
+**Fix.** A card's URLs may hold only letters, digits and `-._~:/[]`. Whatever a committee file holds, an unusable URL or token now fails only the requests to that operator, and the gateway logs why.
+A meter no longer lets an unusable URL hide another with the same host and port. The readers already failed for one operator at a time.
+
+**Test.** `an_unusable_url_or_token_costs_only_the_way_to_its_operator` and `every_client_can_parse_every_url_that_a_card_may_have` fail without the fix. In the first reproduction the card is now refused.
+
+**Cost.** A ceremony refuses URLs with rarer characters, such as `%` and `?`.
