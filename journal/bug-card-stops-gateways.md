@@ -9,6 +9,6 @@
 **Fix.** A card's URLs may hold only letters, digits and `-._~:/[]`. Whatever a committee file holds, an unusable URL or token now fails only the requests to that operator, and the gateway logs why.
 A meter no longer lets an unusable URL hide another with the same host and port. The readers already failed for one operator at a time.
 
-**Test.** `an_unusable_url_or_token_costs_only_the_way_to_its_operator` and `every_client_can_parse_every_url_that_a_card_may_have` fail without the fix. In the first reproduction the card is now refused.
+**Test.** `an_unusable_url_or_token_costs_only_the_way_to_its_operator` fails without the fix, and `every_client_can_parse_every_url_that_a_card_may_have` tries each character. In the first reproduction the card is now refused.
 
 **Cost.** A ceremony refuses URLs with rarer characters, such as `%` and `?`.

@@ -8,6 +8,7 @@
 
 **Fix.** It keeps, and verifies, only the verdicts that are new.
 
-**Test.** `test_padded_receipts_beside_a_liars_handover_do_not_reset_the_board` is the first reproduction, with the largest handovers that the firmware now takes. It fails without the fix.
+**Test.** `verdicts_that_a_relay_repeats_are_kept_once` fails without the fix. `test_padded_receipts_beside_a_liars_handover_do_not_reset_the_board` is the first reproduction, and passes with the memory
+that the firmware had then. The firmware has since been given [more](bug-handover-length.md), with which that attack alone no longer shows the bug.
 
 **Cost.** None.

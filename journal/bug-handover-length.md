@@ -8,7 +8,7 @@
 
 **Fix.** The ceremony and the firmware share `HANDOVER_BYTES_USUAL`, 8,192. The host and each operator refuse a longer plan, unless given `--allow-long-handover`. A rotation keeps the cards, and so the length.
 
-**Test.** `a_handover_that_firmware_cannot_follow_needs_the_hosts_flag_and_each_operators` has the plans of the first reproduction, and fails without the fix. `test_the_largest_handovers_fit_and_a_liars_do_no_harm` now has
+**Test.** `a_handover_that_firmware_cannot_follow_needs_the_hosts_flag_and_each_operators` has the plans of the first reproduction, which the old ceremony took. `test_the_largest_handovers_fit_and_a_liars_do_no_harm` now has
 handovers of 7,956 bytes, which the old firmware ignored.
 
 **Cost.** The reference firmware sets aside 14 KB more RAM: 93 KB, and 109 KB with billing. So the images with billing are linked for 112 KB, and no longer fit 96. A large committee needs the new flag.

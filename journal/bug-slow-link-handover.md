@@ -10,6 +10,6 @@
 A meter asks all sources again until one has answered, and for as long as a handover is on offer that only liars might be denying. That ends when the longest limits have been tried.
 
 **Test.** `a_meter_on_a_slow_link_follows_two_rotations_though_liars_deny_them` has round trips from 1.5 to 40 s, with operators and with gateways. It includes the first reproduction, and fails without the fix.
-`neither_silence_nor_liars_keep_a_meter_asking` bounds the bytes.
+So does `a_meter_on_a_slow_link_that_a_rotation_has_taken_by_surprise_catches_up`. `neither_silence_nor_liars_keep_a_meter_asking` bounds the bytes.
 
 **Cost.** A meter that hears nothing goes on asking for six minutes, where it was 42 s. No format changes.
