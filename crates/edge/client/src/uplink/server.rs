@@ -30,6 +30,8 @@ pub(super) struct Server {
     /// The last handover that came over HTTP. It comes whole, and the device is given it in the pieces that it asks
     /// for.
     handover: Vec<u8>,
+    /// The epoch that it was fetched for, unless the server had none.
+    handover_epoch: Option<u32>,
     /// What [`Self::ready`] has received, and [`Self::poll_event`] has yet to handle.
     received: Option<Received>,
     events: VecDeque<DeviceEvent>,
@@ -54,9 +56,20 @@ enum Received {
 
 impl Server {
     pub fn open(address: Address, name: String, Endpoints { udp, http }: Endpoints) -> Self {
-        let (queries, prefers_http, handover, received, events) = Default::default();
+        let (queries, prefers_http, handover, handover_epoch, received, events) = Default::default();
         let port = udp.map(UdpPort::open);
-        Self { address, name, port, url: http, queries, prefers_http, handover, received, events }
+        Self {
+            address,
+            name,
+            port,
+            url: http,
+            queries,
+            prefers_http,
+            handover,
+            handover_epoch,
+            received,
+            events,
+        }
     }
 
     /// Sends a datagram, if UDP is used. [`Self::fall_back`] decides whether it goes by HTTP too.
@@ -86,7 +99,9 @@ impl Server {
             }
             query.has_new_request = false;
             match &query.request {
-                Request::Handover(wanted) if wanted.bytes > 0 && !self.handover.is_empty() => {
+                Request::Handover(wanted)
+                    if wanted.bytes > 0 && self.handover_epoch == Some(wanted.epoch) =>
+                {
                     self.events.extend(
                         query.caller.respond(&piece(&self.handover, *wanted)).map(DeviceEvent::Datagram),
                     );
@@ -170,9 +185,8 @@ impl Server {
             match response {
                 Response::Hint { notice, .. } if !notice.is_transient() => {
                     query.is_refused = true;
-                    // A refusal would make the device give up on this gateway, and a hint may be forged. So the device
-                    // is told only that the gateway is unreachable. If the refusal is real, the gateway will repeat it
-                    // over HTTP.
+                    // A hint may be forged, so the device is told only that the gateway is unreachable. If the refusal
+                    // is real, the gateway will repeat it over HTTP.
                     if self.url.is_some() && matches!(query.request, Request::Parcel(_)) {
                         return self.events.push_back(DeviceEvent::Unreachable);
                     }
@@ -206,6 +220,7 @@ impl Server {
         self.prefers_http = reply.is_ok();
         let response = match (reply, &query.request) {
             (Ok(HttpReply::Handover(whole)), Request::Handover(wanted)) => {
+                self.handover_epoch = (!whole.is_empty()).then_some(wanted.epoch);
                 self.handover = whole;
                 Some(piece(&self.handover, *wanted))
             }
@@ -216,7 +231,7 @@ impl Server {
                 Some(response)
             }
             (Ok(HttpReply::Refused(reason)), _) => {
-                query.trouble = reason;
+                query.trouble = unsigned(&reason);
                 None
             }
             (Err(reason), _) => {
@@ -224,7 +239,7 @@ impl Server {
                 return self.events.push_back(DeviceEvent::Unreachable);
             }
         };
-        // A gateway's HTTP reply to a parcel is final, so a refusal is added to stop the device from retrying. If the
+        // A gateway's HTTP reply to a parcel is final, so a refusal is added to start the device's next route. If the
         // reply was a good receipt, the device has finished by then and ignores the refusal.
         let end = matches!(query.request, Request::Parcel(_)).then(|| refusal(Notice::Malformed));
         self.events.extend(
@@ -240,9 +255,15 @@ impl Server {
 /// What to tell the user if this turns out to be a server's last response. It is empty for a final answer.
 fn trouble(response: &Response) -> String {
     match response {
+        Response::Hint { notice, .. } if !notice.is_transient() => unsigned(notice),
         Response::Notice { notice, .. } | Response::Hint { notice, .. } => notice.to_string(),
         _ => String::new(),
     }
+}
+
+/// Quotes a refusal that nothing vouches for.
+fn unsigned(reason: &impl std::fmt::Display) -> String {
+    format!("an unsigned answer, which may be false, says that {reason}")
 }
 
 fn refusal(notice: Notice) -> Response {

@@ -3,7 +3,7 @@ use super::super::datagrams::{HINTS_PER_S, REPLAYS_PER_S};
 use super::{METERS, OPEN, PAST, play};
 use gridsum_protocol::answer::{Answer, Notice, Verdict};
 use gridsum_protocol::coap;
-use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject};
+use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject, Wanted};
 use rand::{RngExt, SeedableRng};
 
 /// What each rate limit allows at one moment.
@@ -32,6 +32,24 @@ fn replays_have_a_rate_limit_and_cost_first_reports_and_fresh_polls_nothing() {
         let taken: Vec<_> =
             rig.arrivals().iter().map(|it| (it.entry.id, it.report.is_some(), it.waits)).collect();
         assert_eq!(taken, [(replayed.id(), false, false), (other.id(), true, true)]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: overtaking-copies")]
+fn a_meter_gets_its_verdict_though_a_strangers_copies_overtake_its_report() {
+    play(async |mut rig| {
+        let copy = rig.copy(&rig.report(0, OPEN), 1);
+        rig.send(ATTACKER, &copy, 2 * REPLAYS);
+        rig.send(0, &copy, 1);
+        for submission in rig.admission.take() {
+            let positions = 0..submission.arrivals.len() as u16;
+            let _ =
+                submission.answers.send(positions.map(|it| (it, Answer::Verdict(Verdict::Saved))).collect());
+        }
+        rig.wait(HOLD_MS).await;
+        assert!(!verdicts(rig.responses(ATTACKER)).is_empty());
+        assert_eq!(verdicts(rig.responses(0)), [Verdict::Saved], "known issue: overtaking-copies");
     });
 }
 
@@ -170,6 +188,17 @@ fn replays_about_a_past_interval_do_not_keep_a_late_meter_from_its_verdict() {
         rig.wait(HOLD_MS).await;
         assert_eq!(verdicts(rig.responses(1)), [Verdict::Late]);
         assert!(rig.responses(ATTACKER).len() <= 1 + HINTS);
+    });
+}
+
+#[test]
+fn requests_for_a_handover_have_no_allowance_for_a_stranger_to_use_up() {
+    play(async |mut rig| {
+        let question =
+            coap::request(1, b"token", Request::handover(Wanted { epoch: 1, offset: 0, bytes: 0 }));
+        rig.send(ATTACKER, &question, 50_000);
+        rig.send(0, &question, 1);
+        assert!(rig.pieces.try_iter().flatten().any(|request| request.from == 0));
     });
 }
 
