@@ -46,7 +46,10 @@ eventually() {
 start() { "${@:2}" <&0 &>>"logs/$1.log" & running[$1]=$!; }
 await() { wait "${running[$1]}" && unset "running[$1]"; }
 stop() { kill "${running[$1]}" && await "$1"; }
-start_node() { start "operator$1" gridsum node --config "operator$1/node.toml" --log error,gridsum=info; }
+# RUNTIME_DIRECTORY stands for the folder in memory that systemd gives a service.
+start_node() {
+    RUNTIME_DIRECTORY=$PWD/run/operator$1 start "operator$1" gridsum node --config "operator$1/node.toml" --log error,gridsum=info
+}
 start_mirror() { start "operator$1-mirror" gridsum mirror --config "operator$1/node.toml"; }
 is_up() { curl -fsS --cacert authorities.pem "$(url "$1")/healthz"; }
 is_ready() { curl -fsS --cacert authorities.pem "$(url "$1")/readyz"; }

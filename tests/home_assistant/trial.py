@@ -114,7 +114,8 @@ def start_committee():
     shutil.copy("operator1/committee.toml", ".")
     for n in OPERATORS:
         run(f"gridsum certificate --host 127.0.0.1 --out $PWD/operator{n}/tls >>operator{n}/node.toml")
-        start(f"GRIDSUM_NODE_THREADS=2 gridsum node --config operator{n}/node.toml", f"operator{n}")
+        settings = f"GRIDSUM_NODE_THREADS=2 RUNTIME_DIRECTORY=run/operator{n}"
+        start(f"{settings} gridsum node --config operator{n}/node.toml", f"operator{n}")
         start(f"gridsum mirror --config operator{n}/node.toml", f"mirror{n}")
     run("cat operator*/tls/ca.pem >authorities.pem")
     return first_close

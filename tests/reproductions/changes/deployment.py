@@ -73,9 +73,10 @@ class Deployment:
 
     def spawn(self, name, arguments, program=GRIDSUM, stdin=subprocess.DEVNULL):
         words = arguments.split() if isinstance(arguments, str) else arguments
+        env = {"RUNTIME_DIRECTORY": str(self.path("run/" + name)), **self.env}
         with open(self.path("logs/" + name), "a") as log:
             self.running[name] = subprocess.Popen(
-                [program, *words], cwd=self.dir, env=self.env, stdin=stdin, stdout=log, stderr=log
+                [program, *words], cwd=self.dir, env=env, stdin=stdin, stdout=log, stderr=log
             )
         return self.running[name]
 

@@ -145,7 +145,8 @@ class Deployment:
                 settings.write(f"threads = 1\n{client}")
             with open("tokens.toml", "a") as tokens:
                 tokens.write(f'{o} = "{Path(f"token{o}").read_text().strip()}"\n')
-            self.nodes[o] = start(f"node{o}", f"gridsum node --config operator{o}/node.toml")
+            memory = {"RUNTIME_DIRECTORY": f"run/operator{o}"}
+            self.nodes[o] = start(f"node{o}", f"gridsum node --config operator{o}/node.toml", memory)
             start(f"mirror{o}", f"gridsum mirror --config operator{o}/node.toml")
         for o in OPERATORS:
             eventually(lambda: answers(f"http://{host}:{self.port(o)}/readyz"))

@@ -38,6 +38,11 @@ pub trait FaultHook: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Whether the worker acks and votes without waiting for witnesses, as a liar is free to.
+    fn is_reckless(&self) -> bool {
+        false
+    }
+
     /// Called when a round has opened, with how many records it replayed from its write-ahead log.
     fn round_opened(&self, _seat: &Arc<Seat>, _interval: Interval, _records: usize) {}
 

@@ -1,4 +1,4 @@
-//! How an operator makes its worker take part in an interval that it sits out.
+//! How an operator makes its worker take part in the intervals that it sits out.
 //!
 //! The request is an empty file in the data folder, so only whoever owns the node's files can make one. The worker
 //! removes the file once it has obeyed. It ignores requests from before its start, since the disk may have lost more
@@ -18,7 +18,7 @@ const FOLDER: &str = "rejoin";
 const PERIOD: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Asks the worker that runs on this data folder to rejoin an interval, and waits until it has.
+/// Asks the worker that runs on this data folder to rejoin, if it sits out this interval, and waits until it has.
 pub fn rejoin(data_dir: &Path, interval: Interval) -> anyhow::Result<()> {
     let (folder, start) = (data_dir.join(FOLDER), Instant::now());
     let request = folder.join(interval.to_string());

@@ -143,6 +143,10 @@ impl Term {
 }
 
 impl FaultHook for Liar {
+    fn is_reckless(&self) -> bool {
+        true
+    }
+
     fn attach(&self, from: Interval, seat: &Arc<Seat>, transport: Arc<dyn Transport>) {
         let terms = &mut self.state.lock().terms;
         terms.insert(from, Term { seat: seat.clone(), transport, active: None });

@@ -4,6 +4,7 @@ use crate::provisions::Provisions;
 use crate::scenario::Fault;
 use anyhow::{Context, Result};
 use gridsum_adversary::Score;
+use gridsum_node::Participation;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, Slice};
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,19 @@ impl NodeFolder {
         self.0.join("data")
     }
 
+    /// What to give the node as `RUNTIME_DIRECTORY`. It stands for the machine's memory.
+    pub fn memory(&self) -> PathBuf {
+        self.0.join("run")
+    }
+
+    /// Makes the worker sure that it has never taken part in any interval.
+    pub fn forget(&self, committee: &Committee, slice: Slice) -> Result<()> {
+        Participation::begin(
+            &Participation::path(&self.0.join("operator.key"), committee, slice),
+            &self.memory(),
+        )
+    }
+
     /// Writes all that the worker needs, and removes what an earlier run left.
     pub fn fill(
         &self,
@@ -73,10 +87,6 @@ impl NodeFolder {
             if self.config().exists() && self.data().exists() {
                 fs::remove_dir_all(self.data())?;
             }
-            let record = gridsum_node::Participation::path(&self.0.join("operator.key"), committee, worker.1);
-            if record.exists() {
-                fs::remove_file(record)?;
-            }
             provisions.install(committee, worker, &self.0.join("roster"), &self.data())?;
             fs::write(self.config(), config(committee, worker.1, &addresses, threads).to_string())?;
             fs::write(self.0.join("committee.toml"), committee.to_toml())?;
@@ -84,6 +94,7 @@ impl NodeFolder {
             let mut private = File::options();
             private.write(true).create(true).truncate(true).mode(0o600);
             private.open(self.0.join("operator.key"))?.write_all(secrets.as_bytes())?;
+            self.forget(committee, worker.1)?;
             self.reset_faults(provisions.keys.seed)
         };
         fill().with_context(|| format!("cannot prepare {}", self.0.display()))

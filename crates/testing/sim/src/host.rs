@@ -6,6 +6,7 @@ use crate::machine::{Machine, Process, elapsed_ms};
 use crate::meters::Datagram;
 use crate::network::{Event, Network, Port};
 use crate::plan::{Effect, Plan};
+use crate::record::KeptRecord;
 use crate::socket::{self, Socket};
 use crate::stock::{self, Pick, Stock};
 use crate::town::Term;
@@ -15,7 +16,7 @@ use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use gridsum_aggregator::{Counters, Phase, Progress};
 use gridsum_node::net::{Inbox, Links};
 use gridsum_node::worker::{MembershipWriter, Parts, Worker, WorkerIdentity};
-use gridsum_node::{BackgroundPool, Cores, Participation, Retention};
+use gridsum_node::{BackgroundPool, Cores, Retention};
 use gridsum_protocol::Interval;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,8 +38,7 @@ pub(crate) struct Host {
     pub plan: Arc<Plan>,
     pub stock: Arc<Stock>,
     pub network: Arc<Network>,
-    /// It is kept with the operator's keys, which no fault of the disk touches.
-    participation: Participation,
+    pub record: Mutex<KeptRecord>,
     state: Mutex<State>,
 }
 
@@ -90,15 +90,8 @@ struct Serving {
 impl Host {
     pub fn new(index: usize, plan: Arc<Plan>, stock: Arc<Stock>, network: Arc<Network>) -> Arc<Self> {
         let disk = network.judge.disks[index].clone();
-        Arc::new(Self {
-            index,
-            disk,
-            plan,
-            stock,
-            network,
-            participation: Participation::default(),
-            state: Mutex::default(),
-        })
+        let record = Mutex::new(KeptRecord::new(plan.is_newcomer(index)));
+        Arc::new(Self { index, disk, plan, stock, network, record, state: Mutex::default() })
     }
 
     /// Brings the machine into line with the faults that are on it.
@@ -297,7 +290,7 @@ impl Host {
             tuning: self.plan.tuning,
             retention: Retention { reports: self.plan.reports_kept, ..Retention::default() },
             disk: Arc::new(gridsum_node::Unmeasured),
-            participation: self.participation.clone(),
+            participation: self.record.lock().open(&machine),
             hook: liar::hook(&machine, &self.plan, &self.stock, peer.operator),
         };
         liar::fish(&machine, &self.plan, &self.stock, &self.network, self.index);

@@ -21,6 +21,7 @@ mod machine;
 mod meters;
 mod network;
 mod plan;
+mod record;
 mod socket;
 mod stock;
 mod succession;
@@ -32,7 +33,7 @@ mod world;
 pub use campaign::{Failure, Summary, campaign};
 pub use judge::{Rule, Violation};
 pub use log::Counts;
-pub use plan::{ACCIDENT_SEEDS, HANDOVER_SEEDS, Lag, Plan, RELAY_SEEDS, STALL_SEEDS};
+pub use plan::{ACCIDENT_SEEDS, HANDOVER_SEEDS, Lag, Plan, RELAY_SEEDS, RESTORE_SEEDS, STALL_SEEDS};
 
 use commonware_runtime::{Runner as _, deterministic};
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -75,7 +75,7 @@ impl World {
         let hosts: Vec<_> = (0..plan.hosts.len()).map(host).collect();
         hosts.iter().for_each(Host::adjust);
         for (index, fault) in plan.faults.iter().enumerate() {
-            if let Effect::Kill(Loss::Since(since_ms)) = fault.effect {
+            if let Effect::Kill(Loss::Since(since_ms) | Loss::Machine { since_ms, .. }) = fault.effect {
                 network.schedule(since_ms, Event::Snapshot(index));
             }
             if let Start::At(at_ms) = fault.start {
@@ -110,6 +110,7 @@ impl World {
             Event::Snapshot(fault) => {
                 for host in self.plan.faults[fault].hosts.iter() {
                     self.snapshots.insert((fault, host), self.hosts[host].disk.lock().image());
+                    self.hosts[host].record.lock().take_snapshot(fault);
                 }
             }
             Event::Strike(fault) => self.strike(now_ms, fault),
@@ -136,6 +137,14 @@ impl World {
                 Effect::Kill(Loss::Unsynced) => disk.cut_power(&mut self.rng),
                 Effect::Kill(Loss::Since(_)) => {
                     disk.restore(self.snapshots.remove(&(index, host.index)).unwrap_or_default());
+                }
+                Effect::Kill(Loss::Boot) => {
+                    disk.cut_power(&mut self.rng);
+                    host.record.lock().lose_copy();
+                }
+                Effect::Kill(Loss::Machine { with_memory, .. }) => {
+                    disk.restore(self.snapshots.remove(&(index, host.index)).unwrap_or_default());
+                    host.record.lock().restore(index, with_memory);
                 }
                 Effect::Kill(Loss::Everything) => {
                     disk.restore(Image::new());

@@ -38,6 +38,7 @@ fn machines_that_share_no_disk_make_one_record() {
                 .gridsum(&format!("{} --zero-at {zero} --dir node-{index} --threads 2", prepare(index))),
         );
         let mut node = played.gridsum(&format!("node --config node-{index}/node.toml"));
+        node.env("RUNTIME_DIRECTORY", format!("node-{index}/run"));
         // A node must also outlive a log that it cannot write.
         let log = std::fs::File::options().write(true).open("/dev/full").map_or(Stdio::null(), Stdio::from);
         Guarded(node.stdout(Stdio::null()).stderr(log).spawn().unwrap())

@@ -2,7 +2,6 @@
 
 use crate::site::{Burst, Site, until};
 use crate::support::{expect, gridsum};
-use gridsum_node::Participation;
 use gridsum_protocol::Interval;
 use gridsum_protocol::status::Status;
 use std::fs;
@@ -20,8 +19,8 @@ fn a_wiped_node_does_not_help_a_liar_to_open_an_interval_twice() {
     until("node 2 has it on disk", || totals.exists().then_some(()));
     site.nodes[2].kill();
     [0, 3].into_iter().for_each(|node| wipe(&mut site, node));
-    let key_file = site.nodes[3].folder.path().join("operator.key");
-    let _ = fs::remove_file(Participation::path(&key_file, &site.committee, 0));
+    // Without its record, an honest node would now wait for node 2. A liar does not.
+    site.nodes[3].folder.forget(&site.committee, 0).unwrap();
     [0, 1, 3].into_iter().for_each(|node| site.nodes[node].start());
 
     let later = site.burst();

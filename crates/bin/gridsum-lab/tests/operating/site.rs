@@ -266,6 +266,7 @@ impl Node {
     pub fn command(&self) -> Command {
         let mut command = gridsum(&format!("lab tether {} -- node --log-json --config", std::process::id()));
         command.arg(self.folder.config()).env("GRIDSUM_NODE_ADMIN_LISTEN", self.admin.address().to_string());
+        command.env("RUNTIME_DIRECTORY", self.folder.memory());
         command
     }
 

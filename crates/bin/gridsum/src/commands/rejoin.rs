@@ -7,19 +7,21 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 const RISK: &str = "\
-This node may have acked and voted in that interval, and has forgotten what it said. If it takes part again, it can
+This node may have acked and voted in the open intervals, and forgotten what it said. If it takes part again, it can
 contradict itself, and then counts as a liar. With more liars than the committee bears, this one included:
   - readings that were saved can be left out;
-  - the interval can get two signed totals, whose difference shows what single homes used.
-Rejoin only if the interval cannot be published without this node, and every other operator has told you, in person,
-that it has no total for it. If any of them is away and can come back, wait for it.";
+  - an interval can get two signed totals, whose difference shows what single homes used.
+This covers every interval that the node sits out now, and no later one.
+After a mere reboot nothing is forgotten, but only you can know that no disk or snapshot was restored. Otherwise,
+rejoin only if those intervals cannot be published without this node, and every other operator has told you, in person,
+that it has no total for any of them. If any of them is away and can come back, wait for it.";
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The running node's settings
     #[arg(long, value_name = "FILE", env = "GRIDSUM_CONFIG")]
     config: PathBuf,
-    /// The interval that it sits out, as `gridsum status` shows
+    /// Any interval that it sits out, as `gridsum status` shows
     #[arg(long, value_name = "K")]
     interval: Interval,
     /// Go ahead. Without this, the risk is printed, nothing is changed, and the exit code is 1
@@ -36,6 +38,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::FAILURE);
     }
     gridsum_node::rejoin(&config.data_dir, args.interval)?;
-    println!("The node takes part in interval {} again.", args.interval);
+    println!("The node takes part in interval {} again, and in every other that is open.", args.interval);
     Ok(ExitCode::SUCCESS)
 }

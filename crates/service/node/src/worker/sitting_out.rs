@@ -2,6 +2,7 @@
 
 use super::Membership;
 use crate::Participation;
+use gridsum_aggregator::Standing;
 use gridsum_protocol::Interval;
 use std::collections::BTreeSet;
 
@@ -34,7 +35,7 @@ impl SittingOut {
     ///
     /// A machine that is rebuilt gets its key folder, and so the record, from a backup. The signs are an empty data
     /// folder, and a record that ends before an interval which the worker's committee has published. A long absence
-    /// looks the same, and is treated the same.
+    /// looks the same, and is treated the same, unless the machine has stayed up and the record's copy with it.
     pub fn review(&mut self, membership: &Membership) {
         let last_settled = membership.configuration().settled.checked_sub(1);
         let missed = last_settled.filter(|last| self.began_empty && *last >= self.participation.end());
@@ -48,7 +49,12 @@ impl SittingOut {
     /// `was_open` that it had already opened when the worker started.
     pub fn applies(&self, interval: Interval, has_log: bool, was_open: bool) -> bool {
         match self.participation.entries_needed(interval) {
-            0 => self.is_record_in_doubt && was_open && !has_log && !self.participation.mentions(interval),
+            0 => {
+                let is_unknown = was_open && !has_log && !self.participation.mentions(interval);
+                self.is_record_in_doubt
+                    && is_unknown
+                    && self.participation.standing(interval) == Standing::InDoubt
+            }
             u64::MAX => true,
             _ => !has_log || self.short_logs.contains(&interval),
         }

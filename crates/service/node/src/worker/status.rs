@@ -103,6 +103,13 @@ impl<E: Runtime> Worker<E> {
                 "the data folder has no room for interval {interval}, as what is left is kept for older ones"
             ));
         }
+        if let Some(interval) = withheld.doubted.first() {
+            let needed = self.membership.committee_at(*interval).threshold().quorum();
+            return Err(format!(
+                "it sits out interval {interval}, which was open when its machine booted, until {needed} peers \
+                 confirm that its disk has forgotten nothing"
+            ));
+        }
         if let Some(interval) = withheld.sitting_out.first() {
             return Err(format!("it sits out interval {interval}, as its disk has lost what it said there"));
         }

@@ -80,6 +80,10 @@ impl FaultHook for Actor {
         self.cues.skew_ms()
     }
 
+    fn is_reckless(&self) -> bool {
+        !self.cues.lies().is_empty()
+    }
+
     fn outbound(&self, to: &PublicKey, envelope: &Envelope) -> bool {
         self.liar.outbound(to, envelope)
     }

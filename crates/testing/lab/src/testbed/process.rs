@@ -73,6 +73,7 @@ impl Process {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = tethered(&self.program);
         command.arg(if self.hooked { "lab-node" } else { "node" }).arg("--config").arg(self.folder.config());
+        command.env("RUNTIME_DIRECTORY", self.folder.memory());
         let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
         let child = child.with_context(|| format!("cannot start {}", self.program.display()))?;
         let life = self.life.insert(Life { gauge: Gauge::new(child.id()), child, mirror: None });

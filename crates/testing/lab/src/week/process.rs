@@ -19,6 +19,7 @@ impl Process {
         let (mut command, output) =
             (tethered(program), File::options().create(true).append(true).open(&log)?);
         command.args(arguments.split(' ')).current_dir(folder).env_clear().env("GRIDSUM_ALLOW_LAB_KEYS", "1");
+        command.env("RUNTIME_DIRECTORY", format!("{name}/run"));
         let child = command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).spawn();
         Ok(Self { child: child.with_context(|| format!("cannot start {}", program.display()))?, log })
     }

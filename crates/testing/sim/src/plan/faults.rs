@@ -64,7 +64,7 @@ pub(crate) enum Effect {
     Pause,
     /// The host's operator commands it to seal interval 0.
     ForceSeal,
-    /// The host's operator commands it to take part in interval 0, if it sits that out.
+    /// The host's operator commands it to take part in the open intervals, if it sits out interval 0.
     Rejoin,
     /// What meters send lies unread for up to this long.
     Busy {
@@ -109,6 +109,13 @@ pub(crate) enum Loss {
     /// All that was written since this time.
     Since(u64),
     Everything,
+    /// What was not synced, and the copy of the participation record.
+    Boot,
+    /// The whole machine goes back to this time, and its participation record with it.
+    Machine {
+        since_ms: u64,
+        with_memory: bool,
+    },
 }
 
 impl Effect {
@@ -118,6 +125,8 @@ impl Effect {
             Self::Kill(Loss::Unsynced) => "fault.power_cuts",
             Self::Kill(Loss::Since(_)) => "fault.rollbacks",
             Self::Kill(Loss::Everything) => "fault.wipes",
+            Self::Kill(Loss::Boot) => "fault.reboots",
+            Self::Kill(Loss::Machine { .. }) => "fault.restored_machines",
             Self::Corrupt => "fault.corrupt_files",
             Self::ForceSeal => "fault.commands_to_seal",
             Self::Rejoin => "fault.commands_to_rejoin",

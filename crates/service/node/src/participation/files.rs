@@ -1,0 +1,120 @@
+//! The two places where the record is kept: a file beside the key, and a copy in memory.
+//!
+//! The copy is in the folder that `RUNTIME_DIRECTORY` names. It outlives the process and not the boot, so it is in no
+//! snapshot of the disks. While it is there, it shows that the record has not gone back in time, or mends it if it has.
+
+use super::slots::{self, Found, Slots};
+use super::{Assurance, RecordContents};
+use anyhow::{Context as _, bail};
+use gridsum_protocol::wire;
+use rustix::time::{ClockId, clock_gettime};
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+pub(super) struct Files {
+    slots: Slots,
+    /// Counts the record's versions.
+    serial: u64,
+    copy: Option<PathBuf>,
+    /// The kernel's name for this boot. With it, a copy that was put on a disk by mistake still ends with the boot.
+    boot: Vec<u8>,
+}
+
+impl Files {
+    /// Returns the newest record too, and the assurance if there is a copy from this boot.
+    pub fn open(
+        file: &Path,
+        memory: Option<&Path>,
+    ) -> anyhow::Result<(Self, RecordContents, Option<Assurance>)> {
+        let (mut slots, found) =
+            Slots::open(file.into()).with_context(|| format!("cannot read {}", file.display()))?;
+        let on_disk = match found {
+            Found::Nothing => Some((0, RecordContents::default())),
+            Found::Damage => None,
+            Found::Version(serial, bytes) => Some((
+                serial,
+                wire::decode_versioned(&bytes)
+                    .with_context(|| format!("{} is from another version of gridsum", file.display()))?,
+            )),
+        };
+        let copy = memory.map(|memory| copy_path(file, memory));
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let (serial, record, assurance) = match (on_disk, copy.as_ref().and_then(|it| read_copy(it, &boot))) {
+            // The process ended between the two writes.
+            (Some((serial, record)), Some((copied, _, assurance))) if serial == copied + 1 => {
+                (serial, record, Some(assurance))
+            }
+            // Some process has run without the copy, so the copy shows nothing.
+            (Some((serial, record)), Some((copied, ..))) if serial > copied => (serial, record, None),
+            (on_disk, Some((copied, record, assurance))) => {
+                if on_disk.is_none_or(|(serial, _)| serial < copied) {
+                    tracing::warn!("{} is old or damaged; going by its copy in memory", file.display());
+                    // A node on a full disk must still start. Its next note then mends the file.
+                    let _ = slots.write(copied, &wire::encode_versioned(&record));
+                }
+                (copied, record, Some(assurance))
+            }
+            (Some((serial, record)), None) => (serial, record, None),
+            (None, None) => bail!(
+                "{} is damaged. Wait until every interval that was open when the node stopped is published, \
+                 and then remove it",
+                file.display()
+            ),
+        };
+        Ok((Self { slots, serial, copy, boot }, record, assurance))
+    }
+
+    /// Takes one sync. [`Self::write_copy`] must follow before anything that rests on the record is sent.
+    pub fn write_record(&mut self, record: &RecordContents) -> io::Result<()> {
+        self.slots.write(self.serial + 1, &wire::encode_versioned(record))?;
+        self.serial += 1;
+        Ok(())
+    }
+
+    /// A copy that cannot be written is removed, so that the next start is in doubt. It fails only if an old one stays.
+    pub fn write_copy(&self, record: &RecordContents, assurance: &Assurance) -> io::Result<()> {
+        let Some(copy) = &self.copy else { return Ok(()) };
+        let bytes = slots::encode(self.serial, &wire::encode_versioned(&(&self.boot, record, assurance)));
+        let draft = copy.with_extension("draft");
+        let Err(error) = fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, copy)) else {
+            return Ok(());
+        };
+        if remove(copy)? {
+            tracing::warn!(%error, "cannot write {}, so a restart will count as a reboot", copy.display());
+        }
+        Ok(())
+    }
+
+    /// Whether the next process will find a copy.
+    pub fn has_copy(&self) -> bool {
+        self.copy.as_ref().is_some_and(|copy| copy.exists())
+    }
+}
+
+/// The name depends on the record's whole path, so several workers can share a folder.
+pub(super) fn copy_path(file: &Path, memory: &Path) -> PathBuf {
+    let name = blake3::hash(file.as_os_str().as_encoded_bytes());
+    memory.join(format!("{}.participation", hex::encode(&name.as_bytes()[..16])))
+}
+
+fn read_copy(copy: &Path, this_boot: &[u8]) -> Option<(u64, RecordContents, Assurance)> {
+    let bytes = fs::read(copy).ok()?;
+    let (serial, contents) = slots::decode(&bytes)?;
+    let (boot, record, assurance): (Vec<u8>, _, _) = wire::decode_versioned(contents).ok()?;
+    (boot == this_boot).then_some((serial, record, assurance))
+}
+
+/// Returns whether the file was there.
+pub(super) fn remove(file: &Path) -> io::Result<bool> {
+    match fs::symlink_metadata(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        _ => fs::remove_file(file).map(|()| true),
+    }
+}
+
+/// How long the machine has been up. All its processes read the same, and nobody can set it.
+pub(super) fn uptime_ms() -> u64 {
+    let time = clock_gettime(ClockId::Boottime);
+    time.tv_sec as u64 * 1_000 + time.tv_nsec as u64 / 1_000_000
+}

@@ -1,0 +1,91 @@
+use super::*;
+use std::fs;
+use tempfile::TempDir;
+
+/// A key folder and a folder in memory.
+struct Machine(TempDir);
+
+impl Machine {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn record(&self) -> PathBuf {
+        self.0.path().join("record")
+    }
+
+    fn memory(&self) -> PathBuf {
+        self.0.path().join("memory")
+    }
+
+    /// Starts a process, whose supervisor finds that interval 5 opened before the record was known to be whole.
+    fn start(&self) -> Participation {
+        let record = Participation::open(self.record(), Some(&self.memory())).unwrap();
+        record.doubt_through(Some(5));
+        record
+    }
+
+    fn reboot(&self) {
+        fs::remove_dir_all(self.memory()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_record_outlives_the_process_and_a_finished_interval_cannot_be_rejoined() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || Participation::open(folder.path().join("record"), None);
+    let record = open().unwrap();
+    record.note(3, 10, 0).await.unwrap();
+    record.note(5, 20, 0).await.unwrap();
+    record.note(6, 30, 5).await.unwrap();
+    record.waive(&[3, 6], &[], 0..0).await.unwrap();
+    let needed = [2, 3, 4, 5, 6].map(|interval| open().unwrap().entries_needed(interval));
+    assert_eq!(needed, [u64::MAX, u64::MAX, 0, 20, 0]);
+
+    fs::write(folder.path().join("record"), "").unwrap();
+    assert!(open().is_err(), "a damaged record passed for a worker that has never served");
+}
+
+#[tokio::test]
+async fn what_peers_confirmed_or_the_operator_waived_outlives_the_process_and_not_the_boot() {
+    use Standing::{InDoubt, Rejoined, Sure};
+    let machine = Machine::new();
+    let standings = || [1, 2, 3, 4, 5, 6].map(|interval| machine.start().standing(interval));
+    let since = || machine.start().shared.known.lock().assurance.since;
+    let first = since();
+    machine.start().confirm(2).await.unwrap();
+    machine.start().waive(&[], &[3], 5..7).await.unwrap();
+    assert_eq!(standings(), [InDoubt, Sure, Rejoined, InDoubt, Rejoined, Sure]);
+    std::thread::sleep(std::time::Duration::from_millis(5));
+    assert_eq!(since(), first);
+
+    machine.reboot();
+    assert_eq!(standings(), [InDoubt, InDoubt, InDoubt, InDoubt, InDoubt, Sure]);
+    assert_ne!(since(), first);
+}
+
+#[tokio::test]
+async fn a_record_that_goes_back_or_is_damaged_within_a_boot_is_mended_from_its_copy() {
+    let machine = Machine::new();
+    machine.start().note(5, 10, 0).await.unwrap();
+    let old = fs::read(machine.record()).unwrap();
+    for (entries, bytes) in [(20, &old[..]), (30, b"damage")] {
+        machine.start().note(5, entries, 0).await.unwrap();
+        fs::write(machine.record(), bytes).unwrap();
+        assert_eq!(machine.start().entries_needed(5), entries);
+        // The next start would need no copy.
+        assert_eq!(Participation::open(machine.record(), None).unwrap().entries_needed(5), entries);
+    }
+}
+
+#[tokio::test]
+async fn a_copy_may_be_one_write_behind_and_no_more() {
+    let machine = Machine::new();
+    machine.start().confirm(5).await.unwrap();
+    let without_copy = || Participation::open(machine.record(), None).unwrap();
+    without_copy().note(5, 10, 0).await.unwrap();
+    assert_eq!((machine.start().standing(5), machine.start().entries_needed(5)), (Standing::Sure, 10));
+    without_copy().note(5, 20, 0).await.unwrap();
+    without_copy().note(5, 30, 0).await.unwrap();
+    assert_eq!((machine.start().standing(5), machine.start().entries_needed(5)), (Standing::InDoubt, 30));
+}

@@ -1,0 +1,73 @@
+//! The themes in which machines boot, and so cannot know whether their disks have gone back in time.
+//!
+//! They have seeds of their own. In all other seeds a worker keeps the copy of its participation record.
+
+use super::attacks::Theme;
+use super::{Draft, Effect, Hosts, Loss, Role, Start};
+use crate::stock::{Kind, Pick};
+use crate::town::METERS;
+use rand::RngExt;
+
+/// Each with its weight.
+pub(super) const THEMES: &[(Theme, u32)] = &[
+    (("plan.restored_machine", Draft::restored_machine), 3),
+    (("plan.reboots", Draft::reboots), 2),
+    (("plan.reboot_beside_absent", Draft::reboot_beside_absent), 1),
+];
+
+/// Long enough for a quorum to publish, on the slowest links and past leaders that are cut off.
+const PUBLISHED_MS: u64 = 15_000;
+
+impl Draft {
+    /// An honest operator publishes with `f` others and `f` liars. Its whole machine is then restored, and it hears only
+    /// the liars, who say that nothing has happened, and the `f` honest operators that were cut off.
+    fn restored_machine(&mut self) {
+        let (lone, faults) = (self.lone_report(), self.plan.threshold.faults());
+        let twins = self.cast_all(Role::Twins);
+        let (restored, others) = self.split_honest(1);
+        let is_second = |host: &usize| self.plan.is_second(*host);
+        let second_copies: Hosts = self.plan.hosts_of(twins).iter().filter(is_second).collect();
+        let unaware: Hosts = others.iter().take(faults * usize::from(self.plan.workers)).collect();
+        let later = unaware.with(second_copies);
+        let earlier = self.plan.everyone().without(later).without(restored);
+
+        let (close_ms, cutoff_ms) = (self.plan.schedule.close(0), self.plan.schedule.cutoff(0));
+        let crowd = (0..METERS).filter(|&meter| meter != lone.meter);
+        self.send_to_all(
+            close_ms,
+            0,
+            crowd.map(|meter| Pick { meter, kind: Kind::Honest, ..lone }).collect(),
+        );
+        self.send_once(cutoff_ms - 500, lone, earlier);
+
+        let (restore_ms, heal_ms) = (cutoff_ms + PUBLISHED_MS, cutoff_ms + 2 * PUBLISHED_MS);
+        self.partition(earlier, later, Start::At(0), Some(heal_ms));
+        self.partition(restored, later, Start::At(0), Some(restore_ms));
+        self.partition(restored, earlier, Start::At(restore_ms), Some(PUBLISHED_MS));
+        let loss = Loss::Machine { since_ms: self.rng.random_range(0..cutoff_ms - 500), with_memory: false };
+        self.strike(restored, Effect::Kill(loss), Start::At(restore_ms), Some(200));
+    }
+
+    /// Any number of machines lose power, amid other faults that pass. Nobody lies, so no person is needed.
+    fn reboots(&mut self) {
+        self.busy_intervals().into_iter().for_each(|interval| self.add_meters(interval));
+        for _ in 0..self.rng.random_range(1..=3) {
+            let hosts = if self.rng.random_bool(0.3) { self.plan.everyone() } else { self.some_sites(0.4) };
+            let (start, down_ms) = (self.some_start(self.plan.everyone()), self.rng.random_range(1..3_000));
+            self.strike(hosts, Effect::Kill(Loss::Boot), start, Some(down_ms));
+        }
+        self.add_surprise();
+    }
+
+    /// `f` operators are gone for good, and one more reboots. One command ends its wait in all the intervals.
+    fn reboot_beside_absent(&mut self) {
+        self.busy_intervals().into_iter().for_each(|interval| self.add_meters(interval));
+        let gone = self.cast_all(Role::Unreliable);
+        self.strike(self.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
+        let (rebooted, schedule) = (self.split_honest(1).0, self.plan.schedule);
+        let at_ms = self.rng.random_range(0..schedule.cutoff(0));
+        let back_ms = schedule.cutoff(self.plan.intervals - 1);
+        self.strike(rebooted, Effect::Kill(Loss::Boot), Start::At(at_ms), Some(back_ms - at_ms));
+        self.strike(rebooted, Effect::Rejoin, Start::At(back_ms + 8_000), Some(0));
+    }
+}
