@@ -36,7 +36,8 @@ pub(crate) fn router(mirror: Arc<Mirror>) -> std::io::Result<Router> {
 /// Turns every 404 into a 503 while the node is not writing the folder.
 ///
 /// Readers rely on denials: they believe totals to be current because enough operators know of no later epoch. A node
-/// that is down denies nothing, and a mirror that outlived its node must not go on denying in its name.
+/// that is down denies nothing, and a mirror that outlived its node must not go on denying in its name. Nor
+/// may a node deny anything until it has caught up, since its disk may be old or empty.
 async fn deny_only_while_current(
     State(mirror): State<Arc<Mirror>>,
     request: Request,
@@ -44,7 +45,8 @@ async fn deny_only_while_current(
 ) -> Response {
     let is_data = request.uri().path().starts_with("/v1/");
     let response = next.run(request).await;
-    if !is_data || response.status() != StatusCode::NOT_FOUND || mirror.snapshots.borrow().status().is_some()
+    let is_running = mirror.snapshots.borrow().status().is_some();
+    if !is_data || response.status() != StatusCode::NOT_FOUND || (is_running && mirror.index().has_caught_up)
     {
         return response;
     }
@@ -56,7 +58,7 @@ async fn deny_only_while_current(
 }
 
 fn silence() -> Problem {
-    let detail = "this is a mirror, and its node is down or cannot write to its disk; ask another operator";
+    let detail = "this is a mirror, and its node is down, is catching up or cannot write to its disk; ask another operator";
     Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail)
 }
 

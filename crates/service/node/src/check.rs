@@ -72,6 +72,7 @@ impl CheckResults {
 /// The card in the newest committee file that this operator has approved, or else in the first.
 fn card(config: &Config) -> anyhow::Result<Card> {
     let (_, identity) = Epochs::new(config, NonZeroUsize::MIN)?;
+    data_dir::check_owner(&config.data_dir, &identity.first, config.worker)?;
     FirstRoster::new(config, &identity.first).check()?;
     let approved = KeyFolder::around(&config.key_file).approved(0);
     let cards = approved.iter().chain([&*identity.first]).filter_map(|committee| {

@@ -18,6 +18,9 @@ pub struct Index {
     pub link_key: [u8; 32],
     /// The fingerprint of the newest committee in the committee chain.
     pub newest_committee: Hash,
+    /// Whether the folder has had, since the node started, all the totals and adoptions that `2f` peers claimed. Until
+    /// then, that it lacks something shows nothing.
+    pub has_caught_up: bool,
     /// The intervals that have totals.
     pub totals: Held,
     /// Lists of earlier intervals are no longer kept.

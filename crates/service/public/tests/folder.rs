@@ -74,6 +74,7 @@ fn the_files_match_their_vector() {
     let index = Index {
         slice: 1,
         newest_committee: Hash([9; 32]),
+        has_caught_up: true,
         totals: Held { below: 20, others: [21].into() },
         lists_floor: 4,
         stubs_floor: 12,

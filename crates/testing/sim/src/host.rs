@@ -113,6 +113,7 @@ impl Host {
                 | Effect::Rejoin
                 | Effect::Corrupt
                 | Effect::LoseReports(_)
+                | Effect::LoseVotes(_)
                 | Effect::Lose { .. }
                 | Effect::Withhold { .. }
                 | Effect::Delay { .. } => {}

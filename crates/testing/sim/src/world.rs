@@ -153,6 +153,7 @@ impl World {
                 Effect::ForceSeal => host.force_seal(0),
                 Effect::Rejoin => host.rejoin(0),
                 Effect::Corrupt => disk.corrupt(&mut self.rng),
+                Effect::LoseVotes(interval) => _ = disk.garble(&format!("votes-{interval}")),
                 Effect::LoseReports(interval) => {
                     let has_unsynced = disk.garble(&format!("spool-{interval}"));
                     history::note_damage(self.plan.hosts[host.index].operator, interval, has_unsynced);

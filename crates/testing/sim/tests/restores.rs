@@ -11,7 +11,28 @@ fn machines_that_reboot_or_are_restored_beside_liars_keep_every_promise() {
     }
 }
 
-/// The same attack, which also shows that it strikes where the node has no sign of the restore.
+#[test]
+fn a_worker_whose_log_has_lost_its_end_before_the_vote_sits_out() {
+    for seed in 0..3 {
+        let outcome = run(&Plan::rollback_between_acks(seed), false);
+        assert_eq!(outcome.violation, None);
+        assert!(outcome.counts.get("round.sat_out").is_some_and(|count| *count > 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_worker_sits_out_if_votes_that_it_sent_have_rotted_and_only_then() {
+    for (seed, do_votes_rot) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let outcome = run(&Plan::restart_in_the_vote(seed, do_votes_rot), false);
+        let has_reached = |path| outcome.counts.get(path).is_some_and(|count| *count > 0);
+        assert_eq!(outcome.violation, None);
+        assert!(has_reached("fault.kills"));
+        assert!(!has_reached("store.votes_damaged"), "the rot is to pass for a torn write");
+        assert_eq!(has_reached("round.sat_out"), do_votes_rot, "seed {seed}");
+    }
+}
+
+/// The attack with a restored machine, which also shows that it strikes where the node has no sign of the restore.
 #[test]
 #[should_panic(expected = "known issue: memory-snapshot")]
 fn a_machine_that_is_restored_with_its_memory_helps_to_no_second_total() {

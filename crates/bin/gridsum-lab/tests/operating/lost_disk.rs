@@ -1,6 +1,6 @@
 //! Nodes that come back with an empty or an old disk.
 
-use crate::site::{Burst, Site, until};
+use crate::site::{Burst, Site, refusal, until};
 use crate::support::{expect, gridsum};
 use gridsum_protocol::Interval;
 use gridsum_protocol::status::Status;
@@ -69,6 +69,40 @@ fn a_node_on_an_old_disk_sits_out_until_its_operator_accepts_the_risk() {
     assert!(sits_out(&site, interval));
     expect(0, &mut rejoin("--accept-risk"));
     until("it has a round", || status(&site, 0)?.intervals.into_iter().find(|it| it.interval == interval));
+}
+
+/// Node 1 is away throughout, so every interval needs node 0, and too few peers are left to confirm its disk.
+#[test]
+fn beside_an_absent_operator_a_restart_needs_nobody_and_a_reboot_needs_one_rejoin() {
+    let mut site = Site::running();
+    [0, 1].into_iter().for_each(|node| site.nodes[node].kill());
+    let (interval, reports) = site.reports();
+    site.nodes[0].start();
+    let burst = Burst::of(interval, &site.outcomes(site.send(reports)));
+    site.assert_served(0, &burst);
+
+    site.nodes[0].kill();
+    fs::remove_dir_all(site.nodes[0].folder.memory()).unwrap();
+    let (interval, reports) = site.reports();
+    site.nodes[0].start();
+    until("it sits out", || sits_out(&site, interval).then_some(()));
+    assert!(site.metric(0, "gridsum_sat_out_intervals") >= Some(1.0));
+    let mut rejoin = gridsum(&format!("rejoin --interval {interval} --accept-risk --config"));
+    expect(0, rejoin.arg(site.nodes[0].folder.config()));
+    let burst = Burst::of(interval, &site.outcomes(site.send(reports)));
+    site.assert_served(0, &burst);
+    site.wait_ready(0);
+}
+
+#[test]
+fn a_node_refuses_the_data_folder_of_another_deployment() {
+    let mut site = Site::running();
+    site.nodes[0].kill();
+    let file = site.nodes[0].folder.path().join("committee.toml");
+    fs::write(&file, site.other_committee().to_toml()).unwrap();
+    assert!(refusal(&mut site.nodes[0].command()).contains("belongs to another deployment"));
+    fs::write(&file, site.committee.to_toml()).unwrap();
+    site.start_all();
 }
 
 fn wipe(site: &mut Site, node: usize) {

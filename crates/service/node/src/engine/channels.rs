@@ -1,7 +1,9 @@
 //! The network as one Simplex instance sees it: three channels inside the worker's envelopes.
 
+use crate::Participation;
 use crate::net::links::link_key;
 use crate::net::{EngineChannel, Envelope, Outbox};
+use crate::store::votes;
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::PublicKey;
@@ -22,6 +24,7 @@ const CAPACITY: NonZeroUsize = NZUsize!(1024);
 #[derive(Clone)]
 pub(super) struct ChannelSender {
     outbox: Outbox,
+    participation: Participation,
     interval: Interval,
     channel: EngineChannel,
     recipients: Vec<PublicKey>,
@@ -30,11 +33,12 @@ pub(super) struct ChannelSender {
 impl ChannelSender {
     pub fn new(
         outbox: Outbox,
+        participation: Participation,
         interval: Interval,
         channel: EngineChannel,
         recipients: Vec<PublicKey>,
     ) -> Self {
-        Self { outbox, interval, channel, recipients }
+        Self { outbox, participation, interval, channel, recipients }
     }
 }
 
@@ -61,7 +65,11 @@ impl CheckedSender for ChannelSender {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
-        let envelope = Envelope::Engine(self.interval, self.channel, message.into().coalesce().into());
+        let bytes: Bytes = message.into().coalesce().into();
+        if self.channel == EngineChannel::Votes {
+            self.participation.note_vote(self.interval, votes::id(&bytes));
+        }
+        let envelope = Envelope::Engine(self.interval, self.channel, bytes);
         self.outbox.send(self.recipients.iter().map(link_key), &envelope);
         Unreliable::Outcome(Feedback::Ok)
     }

@@ -76,8 +76,7 @@ impl Files {
     pub fn write_copy(&self, record: &RecordContents, assurance: &Assurance) -> io::Result<()> {
         let Some(copy) = &self.copy else { return Ok(()) };
         let bytes = slots::encode(self.serial, &wire::encode_versioned(&(&self.boot, record, assurance)));
-        let draft = copy.with_extension("draft");
-        let Err(error) = fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, copy)) else {
+        let Err(error) = replace(copy, &bytes) else {
             return Ok(());
         };
         if remove(copy)? {
@@ -98,11 +97,21 @@ pub(super) fn copy_path(file: &Path, memory: &Path) -> PathBuf {
     memory.join(format!("{}.participation", hex::encode(&name.as_bytes()[..16])))
 }
 
+pub(super) fn votes_path(file: &Path, memory: &Path) -> PathBuf {
+    copy_path(file, memory).with_extension("votes")
+}
+
 fn read_copy(copy: &Path, this_boot: &[u8]) -> Option<(u64, RecordContents, Assurance)> {
     let bytes = fs::read(copy).ok()?;
     let (serial, contents) = slots::decode(&bytes)?;
     let (boot, record, assurance): (Vec<u8>, _, _) = wire::decode_versioned(contents).ok()?;
     (boot == this_boot).then_some((serial, record, assurance))
+}
+
+/// Replaces a file in memory, which needs no sync.
+pub(super) fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = file.with_added_extension("draft");
+    fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, file))
 }
 
 /// Returns whether the file was there.

@@ -79,6 +79,18 @@ async fn a_record_that_goes_back_or_is_damaged_within_a_boot_is_mended_from_its_
 }
 
 #[tokio::test]
+async fn the_notes_of_votes_outlive_the_process_until_the_interval_is_rejoined() {
+    let machine = Machine::new();
+    machine.start().note(5, 10, 0).await.unwrap();
+    [1, 2, 1].into_iter().for_each(|vote| machine.start().note_vote(5, [vote; 8]));
+    assert_eq!(machine.start().votes_needed(5), [[1; 8], [2; 8]]);
+    machine.start().waive(&[5], &[], 0..0).await.unwrap();
+    assert!(machine.start().votes_needed(5).is_empty());
+    machine.start().note(5, 10, 0).await.unwrap();
+    assert!(machine.start().votes_needed(5).is_empty());
+}
+
+#[tokio::test]
 async fn a_copy_may_be_one_write_behind_and_no_more() {
     let machine = Machine::new();
     machine.start().confirm(5).await.unwrap();

@@ -115,6 +115,7 @@ impl Publisher {
         let shared = self.shared.clone();
         // This comes first because it makes room, which the rest may need.
         let pruned = self.remove_old_lists();
+        let to_catch_up_with = shared.node.worker.level_with_peers().filter(|_| !self.index.has_caught_up);
         let totals = self.write_totals().await;
         let committee_chain = self.write_committee_chain();
         let first_index = self.write_index();
@@ -127,6 +128,10 @@ impl Publisher {
             .and(lists)
             .and(documents)
             .and(self.write_index())?;
+        if to_catch_up_with.is_some_and(|held| held.missing_from(&self.index.totals).next().is_none()) {
+            self.index.has_caught_up = true;
+            self.write_index()?;
+        }
         shared.folder.write_plain(Item::Status, &serde_json::to_vec(&shared.node.status())?[..])
     }
 

@@ -3,6 +3,7 @@
 use super::heartbeats::SILENCE_MS;
 use super::{Worker, neighbours};
 use crate::Runtime;
+use crate::store::Held;
 use gridsum_aggregator::{Peer, Progress};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::status::{Dropped, OpenInterval, PeerStatus, Status};
@@ -82,6 +83,21 @@ impl<E: Runtime> Worker<E> {
             return Err(format!("it lacks its keys or its roster for interval {below}; see the log"));
         }
         self.has_its_rounds()
+    }
+
+    /// The totals that this worker has, if `2f` peers claim no others and it has every change that they adopted. A liar
+    /// that claims more than there is can only leave itself out.
+    pub(crate) fn level_with_peers(&self) -> Option<Held> {
+        let held = self.archive().held().borrow().clone();
+        let heartbeats = self.heartbeats.recent(held.below, self.services.monotonic_ms());
+        let level = heartbeats.iter().filter(|(peer, _, heartbeat)| {
+            peer.slice == self.membership.slice()
+                && heartbeat.committee == self.membership.first_fingerprint()
+                && heartbeat.held.below <= held.below
+                && heartbeat.held.others.iter().all(|interval| held.contains(*interval))
+        });
+        let needed = 2 * self.membership.committee_at(held.below).threshold().faults();
+        (level.count() >= needed && self.membership.configuration().settled >= held.below).then_some(held)
     }
 
     /// Fails if any interval that is due a round has none. An operator takes `ready` to mean that the others can count

@@ -61,6 +61,8 @@ pub(crate) enum Effect {
     Corrupt,
     /// Every report of this interval that is stored so far is damaged. The write-ahead log is left alone.
     LoseReports(Interval),
+    /// The engine's journal for this interval is damaged.
+    LoseVotes(Interval),
     Pause,
     /// The host's operator commands it to seal interval 0.
     ForceSeal,
@@ -131,6 +133,7 @@ impl Effect {
             Self::ForceSeal => "fault.commands_to_seal",
             Self::Rejoin => "fault.commands_to_rejoin",
             Self::LoseReports(_) => "fault.lost_reports",
+            Self::LoseVotes(_) => "fault.lost_votes",
             Self::Pause => "fault.pauses",
             Self::Busy { .. } => "fault.busy_readers",
             Self::FullDisk => "fault.full_disks",

@@ -3,7 +3,7 @@
 //! They have seeds of their own. In all other seeds a worker keeps the copy of its participation record.
 
 use super::attacks::Theme;
-use super::{Draft, Effect, Hosts, Loss, Role, Start};
+use super::{Cue, Draft, Effect, Hosts, Loss, Plan, Role, Start};
 use crate::stock::{Kind, Pick};
 use crate::town::METERS;
 use rand::RngExt;
@@ -17,6 +17,43 @@ pub(super) const THEMES: &[(Theme, u32)] = &[
 
 /// Long enough for a quorum to publish, on the slowest links and past leaders that are cut off.
 const PUBLISHED_MS: u64 = 15_000;
+
+impl Plan {
+    /// An operator's data goes back to a time between two batches of readings, long before the vote. Its keys do not.
+    pub fn rollback_between_acks(seed: u64) -> Self {
+        let mut draft = Self::draft(seed);
+        let last = draft.lone_report();
+        let crowd = (0..METERS).filter(|&meter| meter != last.meter);
+        draft.send_to_all(1_000, 0, crowd.map(|meter| Pick { meter, ..last }).collect());
+        draft.send_to_all(3_500, 0, vec![last]);
+        let victim = draft.split_honest(1).0;
+        draft.strike(victim, Effect::Kill(Loss::Since(3_000)), Start::At(5_000), Some(200));
+        draft.plan
+    }
+
+    /// An operator is killed just after its first vote, and restarts before any other has reached a decision. Meanwhile
+    /// its votes may rot.
+    pub fn restart_in_the_vote(seed: u64, do_votes_rot: bool) -> Self {
+        let mut draft = Self::draft(seed);
+        draft.plan.intervals = 1;
+        draft.add_every_meter(0);
+        let (victim, everyone) = (draft.cast(Role::Unreliable), draft.plan.everyone());
+        let victim = draft.plan.hosts_of([victim].into_iter().collect());
+        let lasts_ms = Some(draft.plan.schedule.cutoff(0) + PUBLISHED_MS);
+        draft.strike(
+            everyone.without(victim),
+            Effect::Withhold { to: everyone, kind: Cue::Vote },
+            Start::At(0),
+            lasts_ms,
+        );
+        let after = |after_ms| Start::On { cue: Cue::Vote, interval: 0, by: victim, after_ms };
+        draft.strike(victim, Effect::Kill(Loss::Memory), after(1), Some(200));
+        if do_votes_rot {
+            draft.strike(victim, Effect::LoseVotes(0), after(100), Some(0));
+        }
+        draft.plan
+    }
+}
 
 impl Draft {
     /// An honest operator publishes with `f` others and `f` liars. Its whole machine is then restored, and it hears only

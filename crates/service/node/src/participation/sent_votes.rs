@@ -1,0 +1,57 @@
+//! The votes that a worker has sent, noted in memory before each leaves.
+//!
+//! The engine's journal cannot show that it has lost a vote, since damage at its end looks like a write that a crash
+//! tore. So a round compares it with these notes. Like the record's copy they outlive the process and not the boot, and
+//! they cost no sync. After a boot the worker is in doubt anyway.
+
+use super::{files, slots};
+use gridsum_protocol::{Interval, wire};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+/// How many of an interval's votes are noted, the newest. A view takes up to three, and most intervals a few views.
+const VOTES_MAX: usize = 256;
+
+/// Stands for one vote.
+pub(crate) type VoteId = [u8; 8];
+
+#[derive(Clone, Default)]
+pub(super) struct SentVotes {
+    file: Option<PathBuf>,
+    by_interval: BTreeMap<Interval, Vec<VoteId>>,
+}
+
+impl SentVotes {
+    pub fn open(file: Option<PathBuf>) -> Self {
+        let read = |file| wire::decode_versioned(slots::decode(&std::fs::read(file).ok()?)?.1).ok();
+        Self { by_interval: file.as_ref().and_then(read).unwrap_or_default(), file }
+    }
+
+    pub fn of(&self, interval: Interval) -> Vec<VoteId> {
+        self.by_interval.get(&interval).cloned().unwrap_or_default()
+    }
+
+    /// Also drops the notes of intervals before `floor`.
+    pub fn note(&mut self, interval: Interval, vote: VoteId, floor: Interval) {
+        self.by_interval.retain(|interval, _| *interval >= floor);
+        let votes = self.by_interval.entry(interval).or_default();
+        if !votes.contains(&vote) {
+            votes.push(vote);
+            votes.drain(..votes.len().saturating_sub(VOTES_MAX));
+            self.write();
+        }
+    }
+
+    pub fn forget(&mut self, interval: Interval) {
+        if self.by_interval.remove(&interval).is_some() {
+            self.write();
+        }
+    }
+
+    /// If this fails, the older notes stay, and the record's next copy is likely to fail too and be removed.
+    fn write(&self) {
+        if let Some(file) = &self.file {
+            let _ = files::replace(file, &slots::encode(0, &wire::encode_versioned(&self.by_interval)));
+        }
+    }
+}
