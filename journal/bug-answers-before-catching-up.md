@@ -6,8 +6,8 @@
 
 **Cause.** The mirror denied things whenever its node was running.
 
-**Fix.** The public index says whether the folder has had, since the node started, all the totals and adoptions that four peers claim. Until then the mirror answers 503 in place of 404.
-Lists and calendars come a little later. A 404 for those proves nothing, and its asker goes to another operator or asks again.
+**Fix.** The public index says whether the folder has had, since the node started, all the totals and adoptions that four peers claim. Until then the mirror answers 503 in place of 404, and the node is not ready.
+Lists and calendars come a little later. A 404 for those proves nothing, and its asker goes to another operator or asks again. A CSV with no end still stops at the newest total that the mirror has, as at any operator that is behind.
 
 **Test.** `the_mirror_of_a_node_on_an_empty_disk_denies_nothing_until_the_node_has_caught_up`, which fails without the fix. The first reproduction now gets 503 for each.
 

@@ -37,6 +37,8 @@ pub(crate) struct Node {
     pub endpoint: Endpoint,
     /// The last attempts to reach itself.
     pub probes: Mutex<Vec<Probe>>,
+    /// Whether the public index says so. Until then its mirror denies nothing, and readers cannot count on it.
+    pub has_caught_up: AtomicBool,
 }
 
 impl Node {
@@ -67,6 +69,7 @@ impl Node {
             callers: listeners.callers(),
             endpoint: Endpoint::of(config),
             probes: Mutex::default(),
+            has_caught_up: AtomicBool::new(false),
         }))
     }
 
@@ -79,6 +82,9 @@ impl Node {
         let expired = expired.and_then(|expiry| expiry.warning(status.now_ms));
         let mismatch = self.card().and_then(|card| self.endpoint.matches(&card).err());
         status.trouble = expired.or(mismatch).or(status.trouble);
+        if !self.has_caught_up.load(Ordering::Relaxed) {
+            status.trouble.get_or_insert("catching up with the totals that its peers have".into());
+        }
         if !self.pads_ready.load(Ordering::Relaxed) {
             status.trouble.get_or_insert("deriving the meters' pads".into());
         }

@@ -18,7 +18,13 @@ fn twenty_changes_of_one_row_leave_no_twenty_rosters_and_auditors_still_get_each
     let rekeyed = |meter| row(meter, "Harbour", 100 + meter);
     let change = |meter| {
         it.write("row.csv", rekeyed(meter));
-        it.amend("roster change --enrol row.csv")
+        let first = it.amend("roster change --enrol row.csv");
+        // One mirror can be ahead of the rest, and the next change must be signed to follow this one.
+        let path = format!("/v1/adoptions/{}", meter - 1);
+        let is_served =
+            |operator| it.ask((operator, 0), &path, None).is_some_and(|(status, _)| status == 200);
+        eventually("every mirror to have it", || operators.into_iter().all(is_served));
+        first
     };
     let firsts = Vec::from_iter((1..=CHANGES).map(change));
     let signed = BTreeSet::from_iter(firsts.iter().map(|&first| it.publication(first).signed.summary.roster));

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::sync::Notify;
 
@@ -115,7 +116,8 @@ impl Publisher {
         let shared = self.shared.clone();
         // This comes first because it makes room, which the rest may need.
         let pruned = self.remove_old_lists();
-        let to_catch_up_with = shared.node.worker.level_with_peers().filter(|_| !self.index.has_caught_up);
+        let to_catch_up_with =
+            if self.index.has_caught_up { None } else { shared.node.worker.level_with_peers() };
         let totals = self.write_totals().await;
         let committee_chain = self.write_committee_chain();
         let first_index = self.write_index();
@@ -132,6 +134,7 @@ impl Publisher {
             self.index.has_caught_up = true;
             self.write_index()?;
         }
+        shared.node.has_caught_up.store(self.index.has_caught_up, Ordering::Relaxed);
         shared.folder.write_plain(Item::Status, &serde_json::to_vec(&shared.node.status())?[..])
     }
 
