@@ -1,6 +1,7 @@
 """The firmware against seven real nodes, on this machine's clock."""
 
 import json
+import os
 import socket
 import subprocess
 import time
@@ -48,8 +49,9 @@ class Town:
         program, *words = line.split()
         log = self.stack.enter_context((self.folder / f"{name}.log").open("w"))
         streams = {"stdin": subprocess.PIPE, "stdout": log, "stderr": log, "text": True}
+        env = os.environ | {"RUNTIME_DIRECTORY": f"run/{name}"}
         process = self.stack.enter_context(
-            subprocess.Popen([BUILT / "debug" / program, *words], cwd=self.folder, **streams)
+            subprocess.Popen([BUILT / "debug" / program, *words], cwd=self.folder, env=env, **streams)
         )
         self.stack.callback(process.kill)
         process.stdin.write(text)
