@@ -47,8 +47,10 @@ start() { "${@:2}" <&0 &>>"logs/$1.log" & running[$1]=$!; }
 await() { wait "${running[$1]}" && unset "running[$1]"; }
 stop() { kill "${running[$1]}" && await "$1"; }
 # RUNTIME_DIRECTORY stands for the folder in memory that systemd gives a service.
+# Reports are kept for longer than the usual eight intervals, which here would leave an auditor only seconds.
 start_node() {
-    RUNTIME_DIRECTORY=$PWD/run/operator$1 start "operator$1" gridsum node --config "operator$1/node.toml" --log error,gridsum=info
+    RUNTIME_DIRECTORY=$PWD/run/operator$1 GRIDSUM_NODE_RETENTION__REPORTS=120 \
+        start "operator$1" gridsum node --config "operator$1/node.toml" --log error,gridsum=info
 }
 start_mirror() { start "operator$1-mirror" gridsum mirror --config "operator$1/node.toml"; }
 is_up() { curl -fsS --cacert authorities.pem "$(url "$1")/healthz"; }
