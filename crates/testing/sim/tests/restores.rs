@@ -1,0 +1,46 @@
+//! Machines that boot, or are restored from snapshots.
+
+use gridsum_sim::{Plan, RESTORE_SEEDS, campaign, run};
+
+#[test]
+fn machines_that_reboot_or_are_restored_beside_liars_keep_every_promise() {
+    let summary = campaign(RESTORE_SEEDS.start..RESTORE_SEEDS.start + 24, 5);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    for path in ["fault.restored_machines", "plan.reboots", "round.sat_out", "round.rejoined"] {
+        assert!(summary.counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
+    }
+}
+
+#[test]
+fn a_worker_whose_log_has_lost_its_end_before_the_vote_sits_out() {
+    for seed in 0..3 {
+        let outcome = run(&Plan::rollback_between_acks(seed), false);
+        assert_eq!(outcome.violation, None);
+        assert!(outcome.counts.get("round.sat_out").is_some_and(|count| *count > 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_worker_sits_out_if_votes_that_it_sent_have_rotted_and_only_then() {
+    for (seed, do_votes_rot) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let outcome = run(&Plan::restart_in_the_vote(seed, do_votes_rot), false);
+        let has_reached = |path| outcome.counts.get(path).is_some_and(|count| *count > 0);
+        assert_eq!(outcome.violation, None);
+        assert!(has_reached("fault.kills"));
+        assert!(!has_reached("store.votes_damaged"), "the rot is to pass for a torn write");
+        assert_eq!(has_reached("round.sat_out"), do_votes_rot, "seed {seed}");
+    }
+}
+
+/// The attack with a restored machine, which also shows that it strikes where the node has no sign of the restore.
+#[test]
+#[should_panic(expected = "known issue: memory-snapshot")]
+fn a_machine_that_is_restored_with_its_memory_helps_to_no_second_total() {
+    let plans = RESTORE_SEEDS.map(Plan::from_seed).filter(|plan| plan.theme() == "plan.restored_machine");
+    for plan in plans.take(3) {
+        let violation = run(&plan.with_memory_in_snapshots(), false).violation;
+        let said = format!("{violation:?}");
+        assert!(!said.contains("Agreement"), "known issue: memory-snapshot: {said}");
+        assert_eq!(violation, None);
+    }
+}
