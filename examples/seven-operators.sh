@@ -115,7 +115,9 @@ is_reading() { grep -q 'reading standard input' "logs/meter$1.log"; }
 # A meter's registers, from interval $first on.
 use_energy() {
     echo time,import_wh,export_wh
-    for ((k = first; k < first + 900; k++)); do echo "$((first_close + (k - 1) * INTERVAL)),$(($1 * UNIT * k)),0"; done
+    # One Wh flows each way at first. A meter that has moved only by multiples of 100 Wh gives no readings.
+    echo "$((first_close + (first - 1) * INTERVAL)),$(($1 * UNIT * first)),0"
+    for ((k = first; k < first + 900; k++)); do echo "$((first_close + (k - 1) * INTERVAL)),$(($1 * UNIT * k + 1)),1"; done
 }
 
 # A meter makes its own key. Its row goes to the metering authority's register, and is printed for the utility.

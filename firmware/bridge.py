@@ -64,7 +64,8 @@ class Call:
 class Board:
     """A powered board. Leaving its `with` block cuts the power.
 
-    The world around it has `now_ms()`, `uptime_ms()`, `registers()`, `send(address, datagram)` and `receive(until_ms)`.
+    The world around it has `now_ms()`, `uptime_ms()`, `registers()`, `was_switched_off()`,
+    `send(address, datagram)` and `receive(until_ms)`.
     """
 
     def __init__(self, image, memory_file, factory, world):
@@ -130,6 +131,8 @@ class Board:
                 return os.urandom(32)
             case "R":
                 return struct.pack("<QQ", *self.world.registers())
+            case "O":
+                return bytes([self.world.was_switched_off()])
             case "S":
                 host, datagram = payload[2:].split(b"\0", 1)
                 self.world.send((host.decode(), number & 0xFFFF), datagram)
@@ -160,6 +163,9 @@ class Outside:
 
     def uptime_ms(self):
         return time.monotonic_ns() // 1_000_000
+
+    def was_switched_off(self):
+        return False
 
     def registers(self):
         return self.now_ms() // 1000, 0

@@ -49,6 +49,7 @@ enum Step {
     Sample(u16, u16),
     AnySample(u64, u64, u64, u64),
     Post(i8, i32),
+    Interrupt,
     Transmit,
     /// An honest answer to the oldest request, with one byte changed if there is one.
     Answer(Option<(u8, u8)>),
@@ -149,6 +150,7 @@ impl Rig<'_> {
                 let sample = GridsumSample { at_ms, uptime_ms: now, import_wh, export_wh, device };
                 gridsum_sample(meter, now, Some(&sample));
             }
+            Step::Interrupt => _ = gridsum_interrupt(meter, now),
             Step::Post(by, wh) => _ = gridsum_post(meter, now, close(by), i64::from(wh) >> 15),
             Step::Transmit => self.transmit(),
             Step::Answer(change) => self.answer(change),

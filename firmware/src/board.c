@@ -125,6 +125,12 @@ void board_registers(uint64_t *import_wh, uint64_t *export_wh) {
     *export_wh = registers[1];
 }
 
+bool board_was_switched_off(void) {
+    uint8_t answer = 0;
+    ask('O', NULL, 0, &answer, sizeof answer);
+    return answer != 0;
+}
+
 void network_send(const GridsumTransmit *transmit) {
     size_t host_bytes = strlen(transmit->to.host) + 1;
     request('S', sizeof transmit->to.port + host_bytes + transmit->datagram.length);

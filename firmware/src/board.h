@@ -32,6 +32,8 @@ uint64_t board_now_ms(void);
 uint64_t board_uptime_ms(void);
 void board_entropy(uint8_t (*entropy)[32]);
 void board_registers(uint64_t *import_wh, uint64_t *export_wh);
+// Whether the home's supply is off, or has been at any moment since the last call.
+bool board_was_switched_off(void);
 
 void network_send(const GridsumTransmit *transmit);
 // Waits for a datagram, and returns its length, or 0 after `timeout_ms` by the tick counter. A longer one than fits is dropped.

@@ -62,6 +62,8 @@ static GridsumMeter *open_meter(const Factory *factory) {
 static void take_sample(GridsumMeter *meter, uint64_t now_ms) {
     GridsumSample sample = {.at_ms = now_ms, .uptime_ms = board_uptime_ms()};
     board_registers(&sample.import_wh, &sample.export_wh);
+    // If the supply is still off after this sample, the next call says so too.
+    if (board_was_switched_off()) gridsum_interrupt(meter, now_ms);
     LOGGED(CALL_SAMPLE, gridsum_sample(meter, now_ms, &sample));
 }
 

@@ -115,8 +115,12 @@ class World:
         return self.uptime
 
     def registers(self):
-        energy = abs(self.wh) * max((self.now - close(-1)) // INTERVAL_MS, 0)
-        return (energy, 0) if self.wh >= 0 else (0, energy)
+        intervals = max((self.now - close(-1)) // INTERVAL_MS, 0)
+        # One more Wh flows each way, so that the registers count finely whatever the reading is.
+        return (max(self.wh, 0) + 1) * intervals, (max(-self.wh, 0) + 1) * intervals
+
+    def was_switched_off(self):
+        return False
 
     def send(self, address, datagram):
         token = datagram[4:][: datagram[0] & 15]

@@ -79,6 +79,10 @@ enum GridsumStatus
   GRIDSUM_STATUS_STRAY = -13,
   // The reading that was due is no longer in the outbox.
   GRIDSUM_STATUS_NO_READING = -14,
+  // An interval gets no reading, because the home's supply was off.
+  GRIDSUM_STATUS_SAMPLE_SWITCHED_OFF = -15,
+  // An interval gets no reading, because no register has yet moved by anything but a multiple of 100 Wh.
+  GRIDSUM_STATUS_SAMPLE_COARSE = -16,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -293,8 +297,17 @@ void gridsum_close(struct GridsumMeter *meter);
 
 // Takes the registers, as often as they are read, and at least once within 30 s of each interval's close.
 //
-// It writes to storage only when an interval closes. A status about one interval does not hold up the next.
-GridsumStatus gridsum_sample(struct GridsumMeter *meter, uint64_t now_ms, const struct GridsumSample *sample);
+// It writes to storage when an interval closes, and seldom otherwise. A status about one interval does not hold up the next.
+GridsumStatus gridsum_sample(struct GridsumMeter *meter,
+                             uint64_t now_ms,
+                             const struct GridsumSample *sample);
+
+// Says that the home's supply is off, or has been since the last sample, as when its breaker is opened from afar.
+//
+// Call it again after each sample for as long as the supply stays off. The interval under way gets no reading, since
+// whoever switched the home off could subtract that from a total. Go on giving samples: their energy is billed.
+GridsumStatus gridsum_interrupt(struct GridsumMeter *meter,
+                                uint64_t now_ms);
 
 // Instead of samples, takes the net energy of the interval that closes at `close_ms`. Export is negative.
 //

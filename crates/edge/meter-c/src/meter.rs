@@ -99,7 +99,7 @@ pub unsafe extern "C" fn gridsum_close(meter: *mut GridsumMeter) {
 
 /// Takes the registers, as often as they are read, and at least once within 30 s of each interval's close.
 ///
-/// It writes to storage only when an interval closes. A status about one interval does not hold up the next.
+/// It writes to storage when an interval closes, and seldom otherwise. A status about one interval does not hold up the next.
 #[unsafe(no_mangle)]
 pub extern "C" fn gridsum_sample(
     meter: Option<&mut GridsumMeter>,
@@ -115,8 +115,19 @@ pub extern "C" fn gridsum_sample(
             Entry::Lost(Loss::Gap | Loss::Boot) => Err(GridsumStatus::SampleGap),
             Entry::Lost(Loss::Clock) => Err(GridsumStatus::SampleClock),
             Entry::Lost(Loss::Swap) => Err(GridsumStatus::SampleSwap),
+            Entry::Lost(Loss::SwitchedOff) => Err(GridsumStatus::SampleSwitchedOff),
+            Entry::Lost(Loss::Coarse) => Err(GridsumStatus::SampleCoarse),
         })
     })
+}
+
+/// Says that the home's supply is off, or has been since the last sample, as when its breaker is opened from afar.
+///
+/// Call it again after each sample for as long as the supply stays off. The interval under way gets no reading, since
+/// whoever switched the home off could subtract that from a total. Go on giving samples: their energy is billed.
+#[unsafe(no_mangle)]
+pub extern "C" fn gridsum_interrupt(meter: Option<&mut GridsumMeter>, now_ms: u64) -> GridsumStatus {
+    status(|| Ok(enter(meter)?.device.meter().interrupt(now_ms)?))
 }
 
 /// Instead of samples, takes the net energy of the interval that closes at `close_ms`. Export is negative.

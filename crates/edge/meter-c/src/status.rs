@@ -38,6 +38,10 @@ pub enum GridsumStatus {
     Stray = -13,
     /// The reading that was due is no longer in the outbox.
     NoReading = -14,
+    /// An interval gets no reading, because the home's supply was off.
+    SampleSwitchedOff = -15,
+    /// An interval gets no reading, because no register has yet moved by anything but a multiple of 100 Wh.
+    SampleCoarse = -16,
 }
 
 impl From<Error> for GridsumStatus {

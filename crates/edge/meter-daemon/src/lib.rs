@@ -15,6 +15,8 @@ pub mod p1;
 mod reader;
 mod sample;
 mod source;
+#[cfg(test)]
+mod telegram_tests;
 
 pub use daemon::{MeterDaemon, ReportOutcome, Undelivered};
 pub use error::DaemonError;

@@ -8,7 +8,7 @@ use crate::Posted;
 use crate::exchange::{Relayed, Token, ViaGateway, head_start_ms};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
-use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
@@ -97,6 +97,15 @@ impl Transmission {
             .any(|(_, it)| it.notice().is_some_and(|it| !it.is_transient()))
             || self.relayed.as_ref().is_some_and(|(_, it)| it.direct().notices().refusals().next().is_some());
         is_refused && !core::mem::replace(&mut self.has_doubted, true)
+    }
+
+    /// Whether `f + 1` operators say that the interval has not closed. Without a route to them, all gateways must.
+    pub fn is_too_early(&self, network: &Network) -> bool {
+        let gateways = self.via_gateway.iter().filter(|(_, it)| it.notice() == Some(Notice::Future)).count();
+        let notices =
+            self.relayed.iter().flat_map(|(_, it)| it.direct().notices().iter().collect::<Vec<_>>());
+        let operators = notices.filter(|&(_, notice)| notice == Notice::Future).count();
+        operators >= self.committee.threshold().witnesses() || gateways == network.routes().max(1)
     }
 
     pub fn answer(&self) -> Option<(Verdict, Receipt)> {

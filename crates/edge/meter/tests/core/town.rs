@@ -50,7 +50,18 @@ pub struct Home {
 }
 
 impl Home {
+    /// Its meter has been seen to count single Wh, so it gives readings whatever the load.
     pub fn new(world: &World, meter: u8) -> Self {
+        let mut home = Self::unseen(world, meter);
+        for export_wh in [0, 1] {
+            let sample = Sample { at_ms: INTERVAL_MS / 2, import_wh: 0, export_wh, ..home.registers };
+            home.meter.sample(sample.at_ms, sample).unwrap();
+        }
+        home
+    }
+
+    /// Its meter has had no sample yet.
+    pub fn unseen(world: &World, meter: u8) -> Self {
         let (mut flash, config) = (Flash::default(), config(meter));
         Meter::format(&mut flash, &config, None).unwrap();
         let meter = Meter::open(flash.clone(), config.clone(), world.trusted()).unwrap();

@@ -148,7 +148,13 @@ impl Core {
         let (mut flash, registers) =
             (Flash::default(), Sample { at_ms: 0, uptime_ms: 0, import_wh: 0, export_wh: 0, device: 1 });
         Meter::format(&mut flash, config, None)?;
-        Ok(Self { meter: Meter::open(flash, config.clone(), committee.clone())?, registers })
+        let mut core = Self { meter: Meter::open(flash, config.clone(), committee.clone())?, registers };
+        // Before the week, it has been seen to count single Wh.
+        for _ in 0..2 {
+            core.advance(1);
+            core.meter.sample(0, core.registers)?;
+        }
+        Ok(core)
     }
 
     fn advance(&mut self, wh: i64) {

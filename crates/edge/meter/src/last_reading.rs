@@ -1,0 +1,53 @@
+//! The two samples that the newest reading was made from. Later samples can still show it to be wrong, and it is then
+//! *withdrawn*: it is sent no more, and its interval stays spent.
+
+use crate::Sample;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Interval, UnixMs};
+
+/// The uptime may gain on a right clock by the time that has passed, divided by this number. That is enough for an RC
+/// oscillator.
+pub(crate) const DRIFT_PARTS: u64 = 32;
+/// How much later than expected the next sample may come. Telegrams are dated in whole seconds.
+const JITTER_MS: u64 = 1000;
+
+#[derive(Clone, Copy)]
+pub(crate) struct LastReading {
+    pub interval: Interval,
+    /// It is not known after a restart.
+    pub start: Option<Sample>,
+    pub end: Sample,
+    /// Whether the end's uptime can be compared with those of new samples.
+    pub is_same_boot: bool,
+    /// Until when the reading waits for the next sample, which would show if its end was too high.
+    pub held_until_ms: UnixMs,
+}
+
+impl LastReading {
+    /// Holds the reading back if, at this pace, the next sample will come in the first half of the time to the cutoff.
+    pub fn hold(&mut self, schedule: &Schedule, pace_ms: u64) {
+        let limit_ms = schedule.close(self.interval).midpoint(schedule.cutoff(self.interval));
+        let next_ms = self.end.at_ms.saturating_add(pace_ms);
+        if next_ms <= limit_ms {
+            self.held_until_ms = next_ms.saturating_add(pace_ms).saturating_add(JITTER_MS).min(limit_ms);
+        }
+    }
+
+    /// Whether this later sample lies between the reading's two, so that the end may have been too high.
+    pub fn is_undercut_by(&self, sample: &Sample) -> bool {
+        sample.device == self.end.device
+            && sample.at_ms >= self.end.at_ms
+            && !sample.follows(&self.end)
+            && self.start.is_none_or(|start| sample.follows(&start))
+    }
+
+    /// Whether the clock has been put back since the reading was made, and so may have been ahead then.
+    pub fn is_predated_by(&self, sample: &Sample, tolerance_ms: u64) -> bool {
+        let uptime_ms = sample.uptime_ms.wrapping_sub(self.end.uptime_ms).cast_signed();
+        let passed_ms = if self.is_same_boot { uptime_ms - uptime_ms / DRIFT_PARTS.cast_signed() } else { 0 };
+        // A recording that is played again takes its uptime back with it, and sets no clock.
+        passed_ms >= 0
+            && sample.at_ms.saturating_add(tolerance_ms.max(JITTER_MS))
+                < self.end.at_ms.saturating_add_signed(passed_ms)
+    }
+}

@@ -1,0 +1,102 @@
+//! What a meter remembers of its registers, so that it believes no value too soon. It outlasts a reboot.
+//!
+//! A register that falls was reset, or reads too low now, or read too high before. Nothing in the sample says which. So
+//! it is *in doubt* until it is back at its old level, or has shown that it counts from the new one. Its old level is
+//! remembered even then, since a jump back to it is no energy.
+
+use crate::Sample;
+use alloc::vec::Vec;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Readings that are always multiples of this would leave the last digits of a neighbour's in the total.
+const COARSE_WH: u64 = 100;
+/// A fallen register is believed once it has risen in this many intervals. One rise may be a part of its return.
+const RISES_MIN: u8 = 2;
+/// It is believed after this many boundaries in any case, since an export register may never rise again.
+const DOUBTED_BOUNDARIES_MAX: u8 = 96;
+/// How many falls are remembered. The oldest gives way.
+const FALLS_MAX: usize = 4;
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RegisterHistory {
+    /// The device of the latest sample, and its import and export.
+    latest: Option<(u64, [u64; 2])>,
+    /// Whether a register has moved by something other than a multiple of [`COARSE_WH`], since the last fall or swap.
+    pub is_fine: bool,
+    #[borsh(deserialize_with = "gridsum_protocol::wire::read_list")]
+    falls: Vec<Fall>,
+    /// Whether a register has jumped back since the last boundary, from values that the load profile already holds.
+    has_jumped_back: bool,
+}
+
+/// A register that is below a level which it has shown before.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Fall {
+    is_export: bool,
+    level_wh: u64,
+    depth_wh: u64,
+    /// Its value at the last boundary, or else just after the fall.
+    low_wh: u64,
+    boundaries: u8,
+    rises: u8,
+}
+
+impl Fall {
+    fn is_believed(&self) -> bool {
+        self.rises >= RISES_MIN || self.boundaries >= DOUBTED_BOUNDARIES_MAX
+    }
+
+    fn register(&self, wh: [u64; 2]) -> u64 {
+        wh[usize::from(self.is_export)]
+    }
+}
+
+impl RegisterHistory {
+    /// Takes the next sample, and says whether the difference from the one before is energy.
+    ///
+    /// `is_fall_explained` says that a fall leaves no doubt about this sample, since the one before it is the odd one.
+    pub fn observe(&mut self, sample: &Sample, is_fall_explained: bool) -> bool {
+        let now = [sample.import_wh, sample.export_wh];
+        let Some((device, before)) = self.latest.replace((sample.device, now)) else { return true };
+        if device != sample.device {
+            *self = Self { latest: self.latest, ..Self::default() };
+            return false;
+        }
+        let mut is_energy = true;
+        for fall in self.falls.extract_if(.., |fall| fall.register(now) >= fall.level_wh) {
+            // A register that was truly reset may reach its old level too, but not in a jump.
+            let jump_wh = fall.register(now).saturating_sub(fall.register(before));
+            self.has_jumped_back |= fall.is_believed() && jump_wh >= fall.depth_wh / 2;
+            is_energy = false;
+        }
+        for (is_export, level_wh, low_wh) in [(false, before[0], now[0]), (true, before[1], now[1])] {
+            if low_wh < level_wh {
+                (is_energy, self.is_fine) = (false, false);
+                let depth_wh = level_wh - low_wh;
+                let fall = Fall { is_export, level_wh, depth_wh, low_wh, boundaries: 0, rises: 0 };
+                self.falls.extend((!is_fall_explained).then_some(fall));
+            }
+        }
+        self.falls.drain(..self.falls.len().saturating_sub(FALLS_MAX));
+        self.is_fine |= is_energy && (0..2).any(|at| !(now[at] - before[at]).is_multiple_of(COARSE_WH));
+        is_energy
+    }
+
+    /// Notes that this sample stands for a boundary. Returns the device under which the load profile is to hold it, or
+    /// nothing if it is in doubt. After a jump back that is another device for once, so that the jump is not billed.
+    pub fn pass_boundary(&mut self, sample: &Sample) -> Option<u64> {
+        for fall in &mut self.falls {
+            let wh = fall.register([sample.import_wh, sample.export_wh]);
+            fall.rises = fall.rises.saturating_add((wh > fall.low_wh).into());
+            (fall.low_wh, fall.boundaries) = (wh, fall.boundaries.saturating_add(1));
+        }
+        if self.is_in_doubt() {
+            return None;
+        }
+        Some(if core::mem::take(&mut self.has_jumped_back) { !sample.device } else { sample.device })
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        !self.falls.iter().all(Fall::is_believed)
+    }
+}

@@ -1,0 +1,281 @@
+//! Registers that read too low or too high for a while, that count in coarse steps, or whose home is switched off.
+
+use crate::clocks::{flat, import_kwh, start};
+use crate::town::*;
+use crate::world::{INTERVAL_MS, World, close};
+use gridsum_meter::billing::Declined;
+use gridsum_meter::{Entry, Loss, Record, Sample};
+use gridsum_protocol::{Interval, UnixMs};
+use std::ops::Range;
+
+const LOAD: (u64, u64) = (251, 0);
+
+/// Gives the meter one sample with other registers than the true ones.
+fn show(home: &mut Home, at_ms: UnixMs, wrong: impl Fn(Sample) -> Sample) -> Vec<Entry> {
+    let Sample { import_wh, export_wh, .. } = home.registers;
+    home.registers = wrong(home.registers);
+    let entries = home.sample_after(at_ms - home.now(), at_ms);
+    (home.registers.import_wh, home.registers.export_wh) = (import_wh, export_wh);
+    entries
+}
+
+/// Lives through these intervals with a sample at the end of each, and returns the readings.
+fn readings(home: &mut Home, intervals: Range<Interval>, wrong: impl Fn(Sample) -> Sample) -> Vec<i64> {
+    let entries = intervals.flat_map(|interval| {
+        home.live_unseen(interval..interval + 1, |_| LOAD);
+        show(home, close(interval), &wrong)
+    });
+    entries.filter_map(|entry| if let Entry::Reading { wh, .. } = entry { Some(wh) } else { None }).collect()
+}
+
+fn no_export(sample: Sample) -> Sample {
+    Sample { export_wh: 0, ..sample }
+}
+
+#[test]
+fn a_register_that_dips_for_a_second_gives_no_wrong_reading() {
+    let world = World::new();
+    for (after_ms, restarts) in [400_000, 31_000, 20_000, 1000].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        let mut home = Home::new(&world, 7);
+        (home.config.boot, home.registers.export_wh) = (Some(1), 2444);
+        home.reboot(&world);
+        home.live(FIRST..FIRST + 1, |_| LOAD);
+        show(&mut home, close(FIRST) + after_ms, no_export);
+        (0..restarts).for_each(|_| home.reboot(&world));
+        home.sample(home.now() + 1000);
+        let read = readings(&mut home, FIRST + 1..FIRST + 3, |it| it);
+        assert!(
+            read == [251] || (restarts > 0 && read == [251, 251]),
+            "a dip {after_ms} ms into the interval gave {read:?}"
+        );
+    }
+}
+
+#[test]
+fn a_register_that_stays_down_gives_no_reading_until_it_is_back_even_across_reboots() {
+    let world = World::new();
+    let mut home = Home::new(&world, 7);
+    home.registers.export_wh = 2444;
+    home.live(FIRST..FIRST + 1, |_| LOAD);
+    for first in (FIRST + 1..FIRST + 41).step_by(10) {
+        assert_eq!(readings(&mut home, first..first + 10, no_export), [0; 0]);
+        home.reboot(&world);
+    }
+    assert_eq!(readings(&mut home, FIRST + 41..FIRST + 42, no_export), [0; 0]);
+    assert_eq!(readings(&mut home, FIRST + 42..FIRST + 45, |it| it), [251; 2]);
+}
+
+#[test]
+fn registers_that_were_reset_silence_a_meter_for_a_day_at_most() {
+    let world = World::new();
+    // Import soon shows that it counts. Export may never move again.
+    for (export_wh, lost) in [(98_765, 3), (0, 96)] {
+        let mut home = Home::after(&world, 1, |_| LOAD);
+        (home.registers.import_wh, home.registers.export_wh) = (0, export_wh);
+        assert_eq!(readings(&mut home, FIRST + 1..FIRST + 101, |it| it), vec![251; 100 - lost]);
+    }
+}
+
+#[test]
+fn a_reading_waits_for_the_next_sample_and_is_not_sent_if_that_shows_a_leap() {
+    let world = World::new();
+    for (leap_wh, is_sent) in [(0, true), (5000, false)] {
+        // This meter's own moment comes before the next sample does.
+        let is_prompt = |home: &Home| home.meter.agenda(0).all(|(_, due)| due < close(FIRST) + 9000);
+        let lived = (1..).map(|meter| {
+            let mut home = Home::new(&world, meter);
+            home.live(FIRST..FIRST + 1, |_| LOAD);
+            home
+        });
+        let mut home = lived.into_iter().find(is_prompt).unwrap();
+        home.meter.settle(home.now(), FIRST).unwrap();
+        home.live_unseen(FIRST + 1..FIRST + 2, |_| LOAD);
+        home.sample(close(FIRST + 1) - 10_000);
+        show(&mut home, close(FIRST + 1), |it| Sample { import_wh: it.import_wh + leap_wh, ..it });
+        let is_due = |home: &Home, now| home.meter.agenda(now).any(|(_, due)| due <= now);
+        assert!(!is_due(&home, home.now() + 10_000) && is_due(&home, home.now() + 21_000));
+        home.sample(home.now() + 10_000);
+        assert_eq!(is_due(&home, home.now()), is_sent);
+        assert_eq!(readings(&mut home, FIRST + 2..FIRST + 4, |it| it), vec![251; 1 + usize::from(is_sent)]);
+    }
+}
+
+#[test]
+fn a_register_that_dips_or_leaps_and_comes_back_is_not_billed_for_that() {
+    let world = World::new();
+    let shown: [fn(u64) -> u64; 5] = [|_| 0, |wh| wh - 5_000_000, |_| 7_660_000, |wh| wh + 9000, |wh| wh * 2];
+    // In the middle of the first week or across its end, for one boundary or up to two days.
+    for (from, wrong) in [(300, 1), (300, 2), (300, 6), (300, 200), (WEEK - 1, 1), (WEEK - 3, 6)] {
+        for (case, shown) in shown.into_iter().enumerate() {
+            let (mut home, from) = (Home::after(&world, from, |_| LOAD), FIRST + from);
+            readings(&mut home, from..from + wrong, |it| Sample { import_wh: shown(it.import_wh), ..it });
+            readings(&mut home, from + wrong..FIRST + 2 * WEEK, |it| it);
+            for statement in home.ask(&world, &flat(FIRST, 14), &[7]).unwrap() {
+                let (kwh, is_marked) = (import_kwh(&statement), statement.spread[0] > 67);
+                let is_right = (168..=169).contains(&kwh) && !statement.over_class;
+                assert!(is_right && (wrong > 67 || !is_marked), "{from} {wrong} {case}: {statement:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_register_that_is_down_when_a_period_is_stated_is_not_billed_again_in_the_next() {
+    let (world, low) = (World::new(), |it: Sample| Sample { import_wh: it.import_wh - 5_000_000, ..it });
+    let mut home = Home::after(&world, WEEK - 10, |_| LOAD);
+    readings(&mut home, FIRST + WEEK - 10..FIRST + WEEK + 10, low);
+    let first = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+    readings(&mut home, FIRST + WEEK + 10..FIRST + 2 * WEEK, |it| it);
+    let second = home.ask(&world, &flat(FIRST + WEEK, 7), &[]).unwrap().remove(0);
+    for statement in [first, second] {
+        assert_eq!(import_kwh(&statement), kwh([(WEEK - u64::from(statement.unmetered)) * LOAD.0]));
+        assert!((1..=3).contains(&statement.unmetered));
+    }
+}
+
+#[test]
+fn a_period_that_ends_in_a_leap_is_not_stated_until_the_next_samples_have_come() {
+    let world = World::new();
+    let mut home = Home::after(&world, WEEK - 1, |_| LOAD);
+    readings(&mut home, FIRST + WEEK - 1..FIRST + WEEK, |it| Sample { import_wh: 12_000_000, ..it });
+    for interval in FIRST + WEEK..FIRST + WEEK + 3 {
+        assert_eq!(home.ask(&world, &flat(FIRST, 7), &[]), Err(Declined::NotOver));
+        readings(&mut home, interval..interval + 1, |it| it);
+    }
+    assert_eq!(import_kwh(&home.ask(&world, &flat(FIRST, 7), &[]).unwrap()[0]), 169);
+}
+
+#[test]
+fn a_period_is_stated_in_the_end_though_the_last_sample_ever_was_in_doubt() {
+    let world = World::new();
+    let mut home = Home::after(&world, WEEK, |_| LOAD);
+    readings(&mut home, FIRST + WEEK..FIRST + WEEK + 1, no_export);
+    let signed = world.sign(&flat(FIRST, 7), 7);
+    let answers = [1, 200].map(|waited| home.meter.answer(close(FIRST + WEEK + waited), &signed, &[]));
+    assert_eq!(answers, [Err(Declined::NotOver), Ok(())]);
+}
+
+#[test]
+fn a_sensor_that_flickers_does_not_wear_out_the_flash() {
+    let world = World::new();
+    let mut home = Home::after(&world, 1, |_| LOAD);
+    let writes = home.flash.writes();
+    for second in 31..870 {
+        home.registers.import_wh += 1;
+        show(&mut home, close(FIRST) + second * 1000, |it| if second % 3 == 0 { no_export(it) } else { it });
+    }
+    assert!(home.flash.writes() - writes <= 2);
+}
+
+#[test]
+fn a_meter_that_shows_whole_kwh_gives_no_reading_and_is_billed() {
+    let world = World::new();
+    for step_wh in [100, 1000] {
+        let mut home = Home::unseen(&world, 7);
+        // The registers of its tariffs may add up to any number.
+        let coarse = |it: Sample| Sample { import_wh: it.import_wh / step_wh * step_wh + 1, ..it };
+        show(&mut home, start(FIRST), coarse);
+        assert_eq!(readings(&mut home, FIRST..FIRST + 300, coarse), [0; 0]);
+        // One wrong sample shows nothing either.
+        show(&mut home, close(FIRST + 299) + 400_000, |it| Sample { import_wh: it.import_wh + 9999, ..it });
+        show(&mut home, close(FIRST + 299) + 410_000, coarse);
+        assert_eq!(readings(&mut home, FIRST + 300..FIRST + WEEK, coarse), [0; 0]);
+        assert_eq!(show(&mut home, close(FIRST + WEEK), coarse), [Entry::Lost(Loss::Coarse)]);
+        let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+        assert!((168..=169).contains(&import_kwh(&statement)) && statement.spread[0] < 9);
+    }
+}
+
+#[test]
+fn a_meter_that_has_counted_finely_gives_readings_across_reboots_until_it_is_replaced() {
+    let world = World::new();
+    let mut home = Home::unseen(&world, 7);
+    home.sample(start(FIRST) - 400_000);
+    home.registers.import_wh += 1;
+    home.sample(start(FIRST) - 390_000);
+    for (device, entry) in [(1, Entry::Reading { interval: FIRST, wh: 0 }), (2, Entry::Lost(Loss::Coarse))] {
+        home.reboot(&world);
+        home.registers.device = device;
+        home.sample(start(FIRST + 2 * device - 2));
+        assert_eq!(home.sample_after(INTERVAL_MS, start(FIRST + 2 * device - 1)), [entry]);
+    }
+}
+
+#[test]
+fn an_interval_in_which_the_home_was_switched_off_gives_no_reading_even_across_a_restart() {
+    let world = World::new();
+    let mut home = Home::new(&world, 7);
+    home.config.boot = Some(1);
+    home.reboot(&world);
+    home.live(FIRST..FIRST + 1, |_| LOAD);
+    home.meter.interrupt(home.now() + 2000).unwrap();
+    home.reboot(&world);
+    assert_eq!(home.sample_after(INTERVAL_MS, close(FIRST + 1)), [Entry::Lost(Loss::SwitchedOff)]);
+    assert_eq!(readings(&mut home, FIRST + 2..FIRST + 3, |it| it), [251]);
+
+    // The sample before the outage stands for a boundary, so the outage may lie on either side of that.
+    home.sample(close(FIRST + 3) - 5000);
+    home.meter.interrupt(close(FIRST + 4)).unwrap();
+    let entries = home.sample_after(INTERVAL_MS + 5000, close(FIRST + 4));
+    assert_eq!(entries, [Entry::Lost(Loss::SwitchedOff); 2]);
+}
+
+/// Only one interval of the week has its supply. The statement would be that interval's reading.
+#[test]
+fn intervals_without_supply_are_billed_and_hide_nothing_in_a_statement() {
+    let world = World::new();
+    for (supplied, stated) in [(1, 0), (100, 300)] {
+        let mut home = Home::after(&world, supplied, |_| (3000, 0));
+        for interval in FIRST + supplied..FIRST + WEEK {
+            home.meter.interrupt(home.now()).unwrap();
+            home.sample(close(interval));
+        }
+        let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+        assert_eq!((import_kwh(&statement), statement.unmetered), (stated, 0));
+    }
+}
+
+/// Such a record ends after the spent intervals.
+#[test]
+fn the_outbox_of_an_earlier_version_is_read() {
+    let world = World::new();
+    let mut home = Home::after(&world, 1, |_| LOAD);
+    let content = home.flash.get(Record::Outbox).unwrap()[..100].to_vec();
+    let parts: [&[u8]; 3] = [home.config.secret.as_bytes(), &[Record::Outbox.number()], &content];
+    let checksum = gridsum_crypto::hash_secret("gridsum/1 record", &parts).0;
+    home.flash.set(Record::Outbox, Some([&content, &checksum[..16]].concat()));
+    home.reboot(&world);
+    assert_eq!(home.meter.reading(FIRST), Some(251));
+}
+
+#[test]
+#[should_panic(expected = "known issue: last-digit")]
+fn neighbours_that_count_in_tens_hide_a_homes_last_digit() {
+    let world = World::new();
+    let mut neighbour = Home::unseen(&world, 7);
+    let tens = |it: Sample| Sample { import_wh: it.import_wh / 10 * 10, ..it };
+    show(&mut neighbour, start(FIRST), tens);
+    let read = readings(&mut neighbour, FIRST..FIRST + 20, tens);
+    assert!(read.is_empty() || read.iter().any(|wh| wh % 10 != 0), "known issue: last-digit: {read:?}");
+}
+
+/// The breaker is opened, and nothing tells the meter's program.
+#[test]
+#[should_panic(expected = "known issue: unseen-outage")]
+fn a_home_that_is_switched_off_unseen_gives_no_reading() {
+    let mut home = Home::after(&World::new(), 4, |_| LOAD);
+    let entries = home.sample_after(INTERVAL_MS, close(FIRST + 4));
+    assert!(matches!(entries[..], [Entry::Lost(_)]), "known issue: unseen-outage: {entries:?}");
+}
+
+/// No other sample comes before the cutoff.
+#[test]
+#[should_panic(expected = "known issue: uncontradicted-sample")]
+fn a_register_that_leaps_at_an_intervals_only_sample_gives_no_wrong_reading() {
+    let mut home = Home::after(&World::new(), 4, |_| LOAD);
+    let read =
+        readings(&mut home, FIRST + 4..FIRST + 5, |it| Sample { import_wh: it.import_wh + 5000, ..it });
+    let is_sent = home.meter.agenda(home.now()).any(|it| it.0 == FIRST + 4 && it.1 < home.now() + 60_000);
+    assert!(!is_sent, "known issue: uncontradicted-sample: {read:?} is sent for 251 Wh");
+}

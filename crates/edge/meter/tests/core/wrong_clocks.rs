@@ -1,0 +1,176 @@
+//! Clocks that are wrong for a while, and what becomes of the readings and the energy of that time.
+
+use crate::clocks::{flat, import_kwh, start};
+use crate::town::*;
+use crate::world::{INTERVAL_MS, World, close};
+use gridsum_meter::Entry;
+use gridsum_protocol::billing::Statement;
+
+const YEAR: u64 = 365 * 96;
+
+/// The home takes 1 Wh in each second, and its clock shows one interval while eight hours pass.
+#[test]
+fn a_reading_does_not_cover_eight_hours() {
+    let (mut home, mut entries) = (Home::after(&World::new(), 0, plain), Vec::new());
+    for step in 1..=2880 {
+        home.registers.import_wh += 10;
+        entries.extend(home.sample_after(10_000, start(FIRST) + step * INTERVAL_MS / 2880));
+    }
+    assert!(!entries.iter().any(|entry| matches!(entry, Entry::Reading { .. })), "{entries:?}");
+}
+
+/// Whoever answers the meter's time requests shows it dates that are years apart, each for one real interval.
+#[test]
+fn a_clock_that_was_ahead_for_some_intervals_costs_no_others() {
+    let world = World::new();
+    for (visits, has_receipt) in [(8, false), (8, true), (30, true)] {
+        let mut home = Home::after(&world, 4, plain);
+        if has_receipt {
+            home.meter.settle(home.now(), FIRST + 3).unwrap();
+        }
+        for interval in (1..=visits).map(|visit| FIRST + visit * 8 * YEAR) {
+            home.sample_after(5_000, start(interval));
+            home.sample_after(INTERVAL_MS, close(interval));
+        }
+        home.reboot(&world);
+        for interval in [FIRST + 40, FIRST + WEEK, FIRST + 7 * YEAR] {
+            home.sample_after(INTERVAL_MS, start(interval));
+            assert_eq!(home.sample_after(INTERVAL_MS, close(interval)), [Entry::Reading { interval, wh: 0 }]);
+        }
+        assert!(home.meter.post(home.now(), FIRST + 3, 1).is_err(), "what has passed stays spent");
+    }
+}
+
+/// The clock is put back by just one interval, so no reading is left in the future.
+#[test]
+fn a_reading_is_withdrawn_if_the_uptime_shows_that_the_clock_has_been_put_back() {
+    let mut home = Home::after(&World::new(), 1, plain);
+    assert_eq!(home.meter.agenda(home.now()).count(), 1);
+    home.sample_after(INTERVAL_MS, close(FIRST));
+    assert_eq!(home.meter.agenda(home.now()).count(), 0);
+}
+
+/// At noon the clock is two days ahead, for one sample or for three hours. The home takes 2 kW, day and night.
+#[test]
+fn a_clock_that_is_two_days_ahead_for_a_while_moves_no_energy_between_bands() {
+    let (world, load, noon) = (World::new(), |_| (500, 0), FIRST + 96 + 48);
+    for wrong in [0, 12] {
+        let mut home = Home::after(&world, noon - FIRST, load);
+        home.sample_after(0, start(noon + 2 * 96));
+        home.live(noon + 2 * 96..noon + 2 * 96 + wrong, load);
+        home.live(noon + wrong..FIRST + 4 * WEEK, load);
+        let statement = home.ask(&world, &day_and_night(FIRST, 28), &[]).unwrap().remove(0);
+        assert_eq!((figures(&statement.import), statement.over_class), (vec![(1, 504), (2, 840)], false));
+    }
+}
+
+/// On its second day, the clock of a household that is to move out shows the midnight of the move. That household takes
+/// 1,344 kWh in its week, and the next one 168.
+#[test]
+fn a_clock_that_shows_a_later_midnight_does_not_bill_the_next_household() {
+    let (world, moved, large) = (World::new(), FIRST + WEEK, |_| (2000, 0));
+    for wrong in [0, 2, 40] {
+        let mut home = Home::after(&world, 100, large);
+        home.sample_after(0, start(moved));
+        home.live(moved..moved + wrong, large);
+        home.live(FIRST + 100 + wrong..moved, large);
+        // A few samples are missing, so nothing seems to be beyond the class.
+        home.live_unseen(moved..moved + 4, |_| (250, 0));
+        home.live(moved + 4..moved + WEEK, |_| (250, 0));
+        let statements = home.ask(&world, &flat(FIRST, 14), &[7]).unwrap();
+        assert_eq!(Vec::from_iter(statements.iter().map(import_kwh)), [1344, 168], "{wrong}");
+    }
+}
+
+/// Only four intervals are claimed twice, but three days' energy lies an hour off.
+#[test]
+fn days_under_a_clock_that_was_an_hour_off_are_stated_as_gaps() {
+    let (world, from, until) = (World::new(), FIRST + 400, FIRST + 688);
+    for off in [4, -4] {
+        let mut home = Home::after(&world, from - FIRST, plain);
+        home.sample_after(0, start(from.wrapping_add_signed(off)));
+        home.live(from.wrapping_add_signed(off)..until.wrapping_add_signed(off), plain);
+        home.sample_after(0, start(until));
+        home.live(until..FIRST + 2 * WEEK, plain);
+        let statement = home.ask(&world, &day_and_night(FIRST, 14), &[]).unwrap().remove(0);
+        assert!((288..300).contains(&statement.spread.iter().sum::<u16>()), "{off}: {statement:?}");
+        assert!(statement.fits(&day_and_night(FIRST, 14)));
+    }
+}
+
+/// The meter was fitted during the period, so it has no point at the period's start.
+#[test]
+fn a_clock_that_falls_back_before_the_period_erases_nothing_of_a_new_meters_energy() {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    for (lived, wrong) in [(550, 0), (550, 50), (5, 0), (5, 50), (60, 110)] {
+        let (mut home, fall) = (Home::new(&world, 7), FIRST + 10 + lived);
+        home.live(FIRST + 10..fall, load);
+        home.live(5..5 + wrong, load);
+        home.live(fall + wrong..FIRST + WEEK, load);
+        let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+        assert_eq!((import_kwh(&statement), statement.unmetered), (WEEK - 10, 10), "{lived} {wrong}");
+    }
+}
+
+#[test]
+fn a_recording_that_is_played_again_changes_no_statement() {
+    let world = World::new();
+    let (mut once, mut twice) = (Home::after(&world, WEEK, plain), Home::after(&world, 400, plain));
+    twice.registers = Home::after(&world, 0, plain).registers;
+    twice.live(FIRST..FIRST + WEEK, plain);
+    let calendar = day_and_night(FIRST, 7);
+    assert_eq!(twice.ask(&world, &calendar, &[]), once.ask(&world, &calendar, &[]));
+}
+
+/// From the second day on the clock is four hours ahead, and nobody puts it right. The home takes 4 kW at night only.
+#[test]
+#[should_panic(expected = "known issue: uncontradicted-clock")]
+fn a_clock_that_stays_ahead_moves_no_energy_between_bands_unmarked() {
+    let (world, calendar) = (World::new(), day_and_night(FIRST, 7));
+    let load = |interval| (if (28..88).contains(&((interval - FIRST) % 96)) { 1 } else { 1000 }, 0);
+    let mut home = Home::after(&world, 96, load);
+    home.sample_after(0, start(FIRST + 112));
+    home.live(FIRST + 112..FIRST + WEEK + 16, |interval| load(interval - 16));
+    let statement = home.ask(&world, &calendar, &[]).unwrap().remove(0);
+    let is_marked = statement.spread.iter().sum::<u16>() > 67;
+    assert!(is_marked || statement.import[1].kwh < 20, "known issue: uncontradicted-clock: {statement:?}");
+}
+
+/// The meter has just had a receipt, so it could know that next week has not come.
+#[test]
+#[should_panic(expected = "known issue: banked-reports")]
+fn a_meter_signs_nothing_for_next_week() {
+    let mut home = Home::after(&World::new(), 4, plain);
+    home.meter.settle(home.now(), FIRST + 3).unwrap();
+    home.sample_after(5000, start(FIRST + WEEK));
+    home.sample_after(INTERVAL_MS, close(FIRST + WEEK));
+    assert!(home.meter.report(FIRST + WEEK).is_err(), "known issue: banked-reports");
+}
+
+/// The reader is unplugged, or its clock is jammed, for the second week. The registers run all the while.
+#[test]
+#[should_panic(expected = "known issue: blank-stay-drops-energy")]
+fn the_energy_of_a_blank_stay_is_in_a_later_statement() {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    let mut home = Home::after(&world, WEEK, load);
+    home.live_unseen(FIRST + WEEK..FIRST + 2 * WEEK, |_| (5000, 0));
+    home.live(FIRST + 2 * WEEK..FIRST + 3 * WEEK, load);
+    let weeks = [0, 1, 2].map(|week| home.ask(&world, &flat(FIRST + week * WEEK, 7), &[]).unwrap().remove(0));
+    let stated = weeks.each_ref().map(import_kwh);
+    assert_eq!(stated.iter().sum::<u64>(), 7 * WEEK, "known issue: blank-stay-drops-energy: {stated:?}");
+}
+
+/// The month has four invented moves. After each real day, the clock is put forward to the next of them.
+#[test]
+#[should_panic(expected = "known issue: daily-figures-by-clock")]
+fn five_weeks_that_pass_in_five_days() {
+    let world = World::new();
+    let mut home = Home::after(&world, 0, plain);
+    for (first, kwh) in (FIRST..).step_by(WEEK as usize).zip([48, 96, 3, 144, 24]) {
+        home.live(first..first + 96, |_| (kwh * 1000 / 96, 0));
+        home.sample_after(0, start(first + WEEK));
+    }
+    let statements = home.ask(&world, &flat(FIRST, 35), &[7, 14, 21, 28]).unwrap();
+    let stated = Vec::from_iter(statements.iter().map(import_kwh));
+    assert!(statements.iter().all(Statement::is_blank), "known issue: daily-figures-by-clock: {stated:?}");
+}
