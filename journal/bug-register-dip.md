@@ -1,0 +1,19 @@
+# register-dip: a register that read too low for a moment was signed all over again
+
+**Fixed.** A sensor that showed 0 for one second made a signed total of -19,421 Wh, where the homes had used 5,040.
+
+**How it showed.** With seven real nodes, one home read a stand-in for Home Assistant whose export sensor showed 0 two seconds into an interval.
+
+**Cause.** The recorder started anew from the fallen sample, so the register's return looked like energy.
+
+**Fix.** The core's `RegisterHistory` remembers the level from which a register fell, with the outbox, and so across a reboot. A fall costs its interval, and so does a return to that level.
+In between the register is in doubt, and gives no reading. It is believed again once it has risen in two intervals, or after 96, so that no stored value silences a meter for good. The class plays no part.
+A leap is the twin of a dip. Where samples come often, a reading now waits for the next one, and is withdrawn if that is lower. [What nothing contradicts](bug-uncontradicted-sample.md) is left.
+
+**Test.** `a_register_that_dips_for_a_second_gives_no_wrong_reading`, `a_register_that_stays_down_gives_no_reading_until_it_is_back_even_across_reboots`,
+`a_reading_waits_for_the_next_sample_and_is_not_sent_if_that_shows_a_leap` and `in_random_lives_each_reading_and_each_figure_is_right_or_missing_or_marked` all failed without the fix.
+The last plays 100 lives of 16 days, and `the_same_in_the_lives_of_real_homes` 134 more. With the real nodes, that home now gives no reading for the interval, and the totals beside it are exact.
+
+**Cost.** A register that was reset costs three intervals, or 96 if it never moves again. A reading leaves one sample later than before, if the meter's own moment comes sooner than that.
+With telegrams every 10 s it leaves 10 to 30 s after the close, where it was 0 to 30, and such a fleet's peak is about three times as high. The outbox record grows by 41 bytes, and by 27 for each of up to four falls.
+It still reads the earlier form. An earlier version takes the new form for damage, and repairs it from `spent`.
