@@ -99,7 +99,7 @@ class World:
 
     def __init__(self, interval, wh=420):
         self.now, self.wh, self.inbox = close(interval), wh, deque()
-        self.uptime = 0
+        self.uptime, self.first_wh = 0, wh
         self.is_silent, self.committees, self.handovers = False, [FIRST], {}
         # The distinct reports that have left the meter, by interval.
         self.reports = defaultdict(set)
@@ -116,8 +116,10 @@ class World:
 
     def registers(self):
         intervals = max((self.now - close(-1)) // INTERVAL_MS, 0)
+        # With another reading they start higher. If they fell, the meter would not even be tempted to sign again.
+        start = abs(self.wh - self.first_wh) * 10**6
         # One more Wh flows each way, so that the registers count finely whatever the reading is.
-        return (max(self.wh, 0) + 1) * intervals, (max(-self.wh, 0) + 1) * intervals
+        return tuple(start + (max(wh, 0) + 1) * intervals for wh in (self.wh, -self.wh))
 
     def was_switched_off(self):
         return False

@@ -1,5 +1,5 @@
 //! The two samples that the newest reading was made from. Later samples can still show it to be wrong, and it is then
-//! *withdrawn*: it is sent no more, and its interval stays spent.
+//! *withdrawn*: it is not sent while it could count, and its interval stays spent.
 
 use crate::Sample;
 use gridsum_protocol::schedule::Schedule;

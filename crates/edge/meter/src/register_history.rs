@@ -8,8 +8,6 @@ use crate::Sample;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Readings that are always multiples of this would leave the last digits of a neighbour's in the total.
-const COARSE_WH: u64 = 100;
 /// A fallen register is believed once it has risen in this many intervals. One rise may be a part of its return.
 const RISES_MIN: u8 = 2;
 /// It is believed after this many boundaries in any case, since an export register may never rise again.
@@ -21,7 +19,7 @@ const FALLS_MAX: usize = 4;
 pub(crate) struct RegisterHistory {
     /// The device of the latest sample, and its import and export.
     latest: Option<(u64, [u64; 2])>,
-    /// Whether a register has moved by something other than a multiple of [`COARSE_WH`], since the last fall or swap.
+    /// Whether a register has moved by something other than a multiple of 100 Wh, since the last fall or swap.
     pub is_fine: bool,
     #[borsh(deserialize_with = "gridsum_protocol::wire::read_list")]
     falls: Vec<Fall>,
@@ -51,6 +49,14 @@ impl Fall {
     }
 }
 
+/// Whether this is a multiple of 100. Readings that always are would leave a neighbour's last digits in the total.
+///
+/// It does not divide, since a small processor takes a time for that which depends on the reading.
+fn is_coarse(wh: u64) -> bool {
+    const INVERSE_OF_25: u64 = 0x8f5c_28f5_c28f_5c29;
+    wh.wrapping_mul(INVERSE_OF_25).rotate_right(2) <= u64::MAX / 100
+}
+
 impl RegisterHistory {
     /// Takes the next sample, and says whether the difference from the one before is energy.
     ///
@@ -78,7 +84,9 @@ impl RegisterHistory {
             }
         }
         self.falls.drain(..self.falls.len().saturating_sub(FALLS_MAX));
-        self.is_fine |= is_energy && (0..2).any(|at| !(now[at] - before[at]).is_multiple_of(COARSE_WH));
+        if is_energy && !self.is_fine {
+            self.is_fine = !(is_coarse(now[0] - before[0]) & is_coarse(now[1] - before[1]));
+        }
         is_energy
     }
 
@@ -98,5 +106,15 @@ impl RegisterHistory {
 
     pub fn is_in_doubt(&self) -> bool {
         !self.falls.iter().all(Fall::is_believed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_multiples_of_100_are_coarse() {
+        assert!(
+            (0..100_000).chain(u64::MAX - 1000..=u64::MAX).all(|wh| super::is_coarse(wh) == (wh % 100 == 0))
+        );
     }
 }
