@@ -31,7 +31,7 @@ pub use counts::Counts;
 pub use fair::{Caller, FairPool, Party, Priority, Received, Server};
 pub use precedence::{Enrolment, Precedence};
 pub use problem::Problem;
-pub use quota::{Application, Payload, QuotaServer, TokenHolder};
+pub use quota::{Application, Mark, Marks, Payload, QuotaServer, TokenHolder};
 pub use refusal::Refusal;
 pub use settings::{Access, Client, Limits, Settings, Tls, load};
 pub use signal::stop_signal;

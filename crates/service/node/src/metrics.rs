@@ -53,10 +53,12 @@ pub(crate) enum DatagramFate {
     Handover,
     /// A meter asks this worker to be its relay.
     Relayed,
+    /// A report that is kept until it has a round, or until its ticket can be checked.
+    Waiting,
 }
 
 /// In the order of [`DatagramFate`].
-const FATES: [&str; 12] = [
+const FATES: [&str; 13] = [
     "first",
     "poll",
     "replay",
@@ -69,6 +71,7 @@ const FATES: [&str; 12] = [
     "malformed",
     "handover",
     "relayed",
+    "waiting",
 ];
 
 /// One worker's counters. Labels are resolved at the start, so that counting is one atomic addition.

@@ -113,6 +113,7 @@ pub struct TokenHolder {
     pub(super) charge: Arc<Mutex<OwnedSemaphorePermit>>,
     pub(super) patience: Duration,
     pub(super) counts: Arc<Counts>,
+    pub(super) mark: super::marks::RequestMark,
 }
 
 /// A body that has arrived. It counts against its sender's share until it is dropped.
@@ -130,8 +131,18 @@ impl TokenHolder {
 
     /// Reads a body of at most `bytes_max`.
     pub async fn receive(&self, body: Body, bytes_max: usize) -> Result<Payload, Refusal> {
-        let received = tokio::time::timeout(self.patience, self.read(body, bytes_max)).await;
-        received.unwrap_or(Err(Refusal::TooSlow)).map_err(|refusal| self.counts.note(refusal))
+        Ok(self.receive_marked(body, bytes_max).await?.0)
+    }
+
+    /// The same, with a mark that was set before the last byte reached the machine. See [`super::QuotaServer::marks`].
+    pub async fn receive_marked(
+        &self,
+        body: Body,
+        bytes_max: usize,
+    ) -> Result<(Payload, Option<super::Mark>), Refusal> {
+        let (received, mark) =
+            self.mark.follow(tokio::time::timeout(self.patience, self.read(body, bytes_max))).await;
+        Ok((received.unwrap_or(Err(Refusal::TooSlow)).map_err(|refusal| self.counts.note(refusal))?, mark))
     }
 
     /// The whole body is charged before its first byte, so that one which has begun can always finish.

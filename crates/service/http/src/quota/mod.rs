@@ -9,16 +9,19 @@
 
 mod clients;
 mod connection;
+mod marks;
 mod screen;
 mod stream;
 
 pub use clients::{Payload, TokenHolder};
+pub use marks::{Mark, Marks};
 
 use crate::listener::{DRAIN, Listener, MAINTENANCE_PERIOD, raise_file_limit, subscriber};
 use crate::{Client, Counts, Enrolment, Limits, Precedence, Refusal, Tls};
 use axum::Router;
 use clients::Clients;
 use connection::Service;
+use marks::ListenerMark;
 use parking_lot::Mutex;
 use screen::Screen;
 use std::cell::RefCell;
@@ -43,6 +46,7 @@ pub struct QuotaServer {
     limits: Limits,
     threads: NonZeroUsize,
     precedence: Precedence,
+    marks: Marks,
 }
 
 /// What a [`QuotaServer`] serves.
@@ -75,7 +79,8 @@ impl QuotaServer {
     }
 
     fn new(listener: Listener, clients: Clients, limits: Limits) -> Self {
-        Self { listener, clients, limits, threads: NonZeroUsize::MIN, precedence: Precedence::default() }
+        let (precedence, marks) = Default::default();
+        Self { listener, clients, limits, threads: NonZeroUsize::MIN, precedence, marks }
     }
 
     /// How many threads it has. By default, one.
@@ -93,6 +98,12 @@ impl QuotaServer {
         self.precedence.clone()
     }
 
+    /// The means to learn how long a body may have lain unread. The first mark must be set before it serves, and stands
+    /// for the moment at which it was bound.
+    pub fn marks(&self) -> Marks {
+        self.marks.clone()
+    }
+
     /// What it has done so far, now and later.
     pub fn counts(&self) -> Arc<Counts> {
         self.listener.counts.clone()
@@ -102,7 +113,7 @@ impl QuotaServer {
     ///
     /// It runs on threads of its own, so that its clients take no time from the calling runtime.
     pub async fn serve(self, application: Application, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let precedence = self.precedence();
+        let (precedence, mark) = (self.precedence(), self.marks().listen());
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(self.threads.get())
             .thread_name("http")
@@ -110,7 +121,7 @@ impl QuotaServer {
             .enable_all()
             .build()?;
         let stopping = CancellationToken::new();
-        let mut accepting = runtime.spawn(self.accept(application, stopping.clone()));
+        let mut accepting = runtime.spawn(self.accept(application, mark, stopping.clone()));
         let _threads = Threads(Some(runtime));
         tokio::select! {
             failed = &mut accepting => return failed?,
@@ -119,19 +130,26 @@ impl QuotaServer {
         accepting.await?
     }
 
-    async fn accept(self, application: Application, stopping: CancellationToken) -> io::Result<()> {
+    async fn accept(
+        self,
+        application: Application,
+        mut mark: ListenerMark,
+        stopping: CancellationToken,
+    ) -> io::Result<()> {
         let Self { mut listener, clients, limits, .. } = self;
         let (socket, counts) = (listener.take_socket()?, listener.counts.clone());
         let screen = Mutex::new(Screen::new(raise_file_limit()));
         let service = Arc::new(Service { application, clients, limits, screen, counts, stopping });
         let (connections, mut maintenance) = (TaskTracker::new(), interval(MAINTENANCE_PERIOD));
         loop {
+            mark.review(&socket);
             let accepted = tokio::select! {
                 () = service.stopping.cancelled() => break,
                 _ = maintenance.tick() => {
                     listener.maintain();
                     continue;
                 }
+                () = mark.changed() => continue,
                 accepted = socket.accept() => accepted,
             };
             let Ok((stream, from)) =
@@ -146,7 +164,7 @@ impl QuotaServer {
                 Some(eviction) => {
                     connections.spawn(connection::serve(
                         service.clone(),
-                        stream,
+                        mark.track(stream),
                         listener.acceptor(),
                         address,
                         eviction,

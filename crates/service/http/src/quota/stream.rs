@@ -4,13 +4,14 @@
 //! request. It also queues responses that have no body, where no quota sees them. So a connection is read a little at
 //! a time, and not at all once it is refused, while the other end takes nothing, or past its first request on probation.
 
+use super::Mark;
 use futures::task::AtomicWaker;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio_util::sync::CancellationToken;
 
 /// Room for HTTP/2's greeting, and for one request's headers after a proxy has added to them.
@@ -23,6 +24,8 @@ const TURN_BYTES: usize = 64 << 10;
 pub(super) struct Standing {
     /// Cancelled when it is to have no more requests answered.
     pub refused: CancellationToken,
+    /// The newest mark before which all of its bytes have been parsed.
+    pub mark: watch::Sender<Option<Mark>>,
     /// Its place among its client's connections.
     place: OnceLock<OwnedSemaphorePermit>,
     reader: AtomicWaker,

@@ -2,6 +2,7 @@
 
 use super::{Node, admin, calendars};
 use crate::Config;
+use crate::worker::Stamp;
 use anyhow::Context;
 use gridsum_http::{Application, Counts, QuotaServer};
 use gridsum_protocol::utility_token;
@@ -39,8 +40,15 @@ impl Listeners {
         self.uploads.counts()
     }
 
-    pub async fn serve(self, node: Arc<Node>, stop: impl Future<Output = ()>) -> std::io::Result<()> {
-        super::last_seconds::start(&node.worker, self.uploads.precedence())?;
+    /// `unread` is a stamp that covers the uploads which already wait in the socket.
+    pub async fn serve(
+        self,
+        node: Arc<Node>,
+        unread: Stamp,
+        stop: impl Future<Output = ()>,
+    ) -> std::io::Result<()> {
+        self.uploads.marks().set(Arc::new(unread));
+        super::last_seconds::start(&node.worker, self.uploads.precedence(), self.uploads.marks())?;
         let stop = async {
             stop.await;
             tracing::info!("stopping");

@@ -20,6 +20,7 @@ mod wal;
 pub(crate) use amendments::{AmendmentStore, PendingRecord};
 pub use archive::Archive;
 pub use gridsum_public::Held;
+pub(crate) use interval_store::IntervalStore;
 pub(crate) use lists::list_path;
 pub use lists::{Lists, NoList};
 pub(crate) use report_log::{Extent, ReportLog};

@@ -179,6 +179,12 @@ impl Membership {
         self.seats.borrow().get(&term).cloned()
     }
 
+    /// The seat for an interval by the newest terms that are known. Beyond the horizon others may come to hold.
+    pub(super) fn likely_seat(&self, interval: Interval) -> Option<Arc<Seat>> {
+        let term = self.configuration.borrow().history.term_of(interval);
+        self.seats.borrow().get(&term).cloned()
+    }
+
     /// The terms for which this worker needs a seat: those of the live intervals and of the next one, and the first of
     /// any coming epoch, whose pads take long to derive. The set changes when an interval is published, which is when
     /// the worker is least busy.

@@ -1,6 +1,7 @@
 //! What every part of a worker uses, and none owns: the clock, the threads, the way out to peers, and the disk.
 
 use super::clock::{MonotonicMs, WorkerClock};
+use super::ingress::Waiting;
 use crate::metrics::Metrics;
 use crate::net::Outbox;
 use crate::store::Archive;
@@ -24,6 +25,8 @@ pub(super) struct Services<E: Runtime> {
     pub archive: Archive<E>,
     pub participation: Participation,
     pub disk: Arc<dyn DiskGauge>,
+    /// The reports that no round could take yet.
+    pub waiting: Waiting,
     /// Raised while a round's logs, or the amendments, cannot be written.
     pub round_alarm: DiskAlarm,
     pub archive_alarm: DiskAlarm,

@@ -1,6 +1,7 @@
 //! A worker without sockets, and each reason for which it drops a peer's message.
 
 mod disk;
+mod waiting;
 
 use super::{MembershipWriter, Parts, Worker, neighbours};
 use crate::net::relay::{Forward, ForwardedGroup, GroupSignature, RelayMessage};

@@ -50,6 +50,8 @@ impl<E: Runtime> Timekeeper<E> {
         let evidence = ClockEvidence {
             peers: heartbeats.iter().map(|(.., heartbeat)| (heartbeat.clock, heartbeat.heard_ms)).collect(),
             witnesses: committee.threshold().witnesses(),
+            quorum: committee.threshold().quorum(),
+            meters_agree: self.meters_agree(now.wall_ms),
             outage_ms: self.outage_ms(now.wall_ms, held.latest().max(self.unfinished)),
             first_opening_ms: self.membership.opening(0),
         };
@@ -75,6 +77,19 @@ impl<E: Runtime> Timekeeper<E> {
             (false, true, _) => tracing::info!("following the wall clock"),
             _ => {}
         }
+    }
+
+    /// Whether a quarter of the meters have reports waiting for the newest interval by the wall clock, or for an earlier
+    /// one that is still open. That is far more than may be hacked. Files from an earlier run do not count.
+    fn meters_agree(&self, wall_ms: UnixMs) -> bool {
+        let Some(newest) = self.membership.last_opened(wall_ms) else { return false };
+        let open =
+            (0..=newest).rev().take_while(|it| *it == newest || self.membership.cutoff(*it) >= wall_ms);
+        open.into_iter().any(|interval| {
+            let heard = self.services.waiting.meters_heard(interval);
+            let seat = || self.membership.likely_seat(interval);
+            heard > 0 && seat().is_some_and(|seat| 4 * heard >= seat.roster.meters().len())
+        })
     }
 
     /// How long an outage the wall clock implies: its distance from the times that the disk would lead one to expect.

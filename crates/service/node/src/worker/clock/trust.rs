@@ -8,6 +8,9 @@
 //!   all wrong can be corrected.
 //!
 //! A worker that starts has no trusted time, so it compares its wall clock with the newest interval on its disk.
+//! After a long outage that is not enough, and it must hold too, unless a quorum's wall clocks agree and a quarter of
+//! the meters have sent reports for the interval that they show. Such an interval has come, and is not empty.
+//!
 //! Peers only ever confirm the worker's own wall clock. No number of them can set its time.
 
 use super::MonotonicMs;
@@ -46,6 +49,10 @@ pub(super) struct ClockEvidence {
     pub peers: Vec<(PeerClock, MonotonicMs)>,
     /// `f + 1`.
     pub witnesses: usize,
+    /// `2f + 1`.
+    pub quorum: usize,
+    /// Whether a quarter of the meters have sent ticketed reports for the interval that the wall clock shows.
+    pub meters_agree: bool,
     /// How far the wall clock is from any time that the disk would lead one to expect.
     pub outage_ms: u64,
     /// When the first interval opens.
@@ -103,7 +110,9 @@ impl Trust {
         let is_too_early = self.trusted_ms(now.monotonic_ms).is_some_and(|ms| ms < evidence.first_opening_ms);
         let is_corrected =
             is_too_early && evidence.outage_ms <= OUTAGE_MS_FREE && contradicting < evidence.witnesses;
-        if is_confirmed || has_held || is_corrected {
+        let agreeing = 1 + evidence.peers.len() - contradicting;
+        let is_witnessed = self.trusted.is_none() && evidence.meters_agree && agreeing >= evidence.quorum;
+        if is_confirmed || is_witnessed || has_held || is_corrected {
             (self.trusted, self.holding) = (Some(now), Some(now));
         }
     }

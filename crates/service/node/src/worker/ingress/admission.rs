@@ -16,7 +16,7 @@ use gridsum_protocol::{Hash, Interval, UnixMs};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64, AtomicUsize};
 use tokio::sync::mpsc;
 
 /// How many repeats may be queued. The round empties the queue at every tick, so this is reached only when the round
@@ -38,6 +38,8 @@ pub(crate) struct AdmissionQueue {
     pub seat: Arc<Seat>,
     pub cutoff: UnixMs,
     pub relayed: RelayMarks,
+    /// How many of the files of reports that waited for it the round has been given.
+    pub files_given: AtomicU16,
     /// For each slot: 0 until a report has come, 1 if only late ones have, and 2 once one has come on time.
     reported: Vec<AtomicU8>,
     /// For each slot, the meter's last fresh datagram. The low 32 bits are its counter, and the high 32 bits are the
@@ -89,6 +91,7 @@ impl AdmissionQueue {
             cutoff: seat.committee.schedule().cutoff(interval),
             seat,
             relayed: RelayMarks::new(meters),
+            files_given: 0.into(),
             reported: (0..meters).map(|_| AtomicU8::default()).collect(),
             polled: (0..meters).map(|_| AtomicU64::default()).collect(),
             queue: Mutex::default(),

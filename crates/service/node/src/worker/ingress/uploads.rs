@@ -1,6 +1,7 @@
 //! Takes a gateway's upload. It goes to its interval's round, or is answered from the stored list, or is sent back with
 //! a notice.
 
+use super::waiting::TicketedArrival;
 use super::{AdmissionQueue, AnswerSender, Ingress, Reply, Route, Stamp, Submission, check_ticket};
 use crate::Runtime;
 use crate::background::BackgroundWork;
@@ -11,6 +12,7 @@ use gridsum_protocol::datagram::{Credential, Subject};
 use gridsum_protocol::lane::Entry;
 use gridsum_protocol::manifest::{Item, Manifest, Objections};
 use gridsum_protocol::report::Report;
+use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Hash, Interval};
 use std::sync::Arc;
@@ -36,6 +38,12 @@ impl<E: Runtime> Ingress<E> {
                 self.answer_from_lists(BackgroundWork::Upload(party), questions, &answers).await;
             }
             Err(notice) => {
+                for (report, ticket) in upload.reports.iter().zip(&upload.tickets) {
+                    if let Some(report) = report.as_ref().filter(|it| it.header().interval == upload.interval)
+                    {
+                        self.keep_uploaded(notice, report, *ticket, (&arrived, upload.late));
+                    }
+                }
                 let positions = 0..upload.reports.len() as u16;
                 let _ = answers.send(positions.map(|position| (position, Answer::Notice(notice))).collect());
             }
@@ -58,11 +66,15 @@ impl<E: Runtime> Ingress<E> {
     fn admit(&self, admission: &AdmissionQueue, arrived: &Stamp, upload: Upload, answers: AnswerSender) {
         let Upload { interval, late, reports, tickets } = upload;
         let (request, on_time) = (admission.next_request(), arrived.time() <= admission.cutoff);
+        // What was read by the cutoff is on time, whatever its sender's clock says. Of what may only have lain in the
+        // socket since then, its sender knows more than this worker does.
+        let late = late && arrived.read_ms() > admission.cutoff;
         let arrival = |report: Option<Report>, ticket, position| {
             let report = report.ok_or(Notice::Malformed)?;
             let entry = Entry { slot: admission.seat.screen(interval, report.header())?, id: report.id() };
-            check_ticket(&admission.seat, entry.slot, entry.id.into(), Credential { counter: 0, ticket })?;
-            // An upload that is marked `late` only asks for verdicts, and stores no report. Anyone who has seen a
+            check_ticket(&admission.seat, entry.slot, entry.id.into(), Credential { counter: 0, ticket })
+                .inspect_err(|notice| self.keep_uploaded(*notice, &report, ticket, (arrived, late)))?;
+            // An upload that is `late` only asks for verdicts, and stores no report. Anyone who has seen a
             // ticket can send one, so it must not count as the meter's first report on time.
             let is_first = admission.is_first(entry.slot, on_time && !late);
             if !is_first && !admission.has_room_for_repeat() {
@@ -89,6 +101,19 @@ impl<E: Runtime> Ingress<E> {
         at_once.extend(self.services.outbox.hook.arrivals(interval, &arrivals));
         let _ = answers.send(at_once);
         admission.submit(Submission { request, arrivals, answers });
+    }
+
+    /// Has a report wait if it gets `Busy`. One that is marked `late` is dated by when it was read.
+    fn keep_uploaded(
+        &self,
+        notice: Notice,
+        report: &Report,
+        ticket: Ticket,
+        (arrived, late): (&Stamp, bool),
+    ) {
+        let arrived_ms = if late { arrived.read_ms() } else { arrived.time() };
+        let (credential, digest) = (Credential { counter: 0, ticket }, report.id().into());
+        self.keep_if_busy(notice, Some(report), TicketedArrival { arrived_ms, credential, digest });
     }
 
     /// Reduces an upload to the questions for the list, so that its memory is free while it waits. A report that cannot

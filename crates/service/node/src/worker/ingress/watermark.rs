@@ -39,6 +39,8 @@ impl Watermark {
 pub struct Stamp {
     stamps: Arc<Mutex<Stamps>>,
     key: (UnixMs, u64),
+    /// The time that it had before it was backdated, if it was.
+    read_ms: Option<UnixMs>,
 }
 
 impl Stamp {
@@ -47,12 +49,24 @@ impl Stamp {
         locked.issued += 1;
         let key = (time(), locked.issued);
         locked.live.insert(key);
-        Self { stamps: stamps.clone(), key }
+        Self { stamps: stamps.clone(), key, read_ms: None }
     }
 
     /// The stamp's time, by the worker's clock.
     pub fn time(&self) -> UnixMs {
         self.key.0
+    }
+
+    /// For an upload that has just been read, and may have lain in its socket since an earlier stamp's time.
+    pub fn backdated(mut self, unread_since: Option<&Self>) -> Self {
+        self.read_ms = Some(self.time());
+        self.advance(unread_since.map_or(UnixMs::MAX, Self::time).min(self.time()));
+        self
+    }
+
+    /// The latest time at which what it stands for can have arrived.
+    pub fn read_ms(&self) -> UnixMs {
+        self.read_ms.unwrap_or(self.time())
     }
 
     /// Says that all that arrived before `time` has now been handed over.

@@ -11,6 +11,7 @@ struct Worker {
     elapsed_ms: u64,
     outage_ms: u64,
     first_opening_ms: UnixMs,
+    meters_agree: bool,
     /// Each one's wall clock and trusted time.
     peers: Vec<(i64, Option<i64>)>,
 }
@@ -33,8 +34,11 @@ impl Worker {
                 (PeerClock { wall_ms: time(wall), trusted_ms: trusted.map(time) }, self.elapsed_ms)
             };
             let peers = self.peers.iter().map(heard).collect();
-            let Self { outage_ms, first_opening_ms, .. } = *self;
-            self.trust.review(now, &ClockEvidence { peers, witnesses: 3, outage_ms, first_opening_ms });
+            let Self { outage_ms, first_opening_ms, meters_agree, .. } = *self;
+            self.trust.review(
+                now,
+                &ClockEvidence { peers, witnesses: 3, quorum: 5, meters_agree, outage_ms, first_opening_ms },
+            );
             result = self.trust.trusted.map(|_| self.trust.time(now) as i64 - time(0) as i64);
         }
         result
@@ -120,4 +124,19 @@ fn a_clock_that_was_behind_before_the_first_interval_is_corrected_at_once() {
     worker.peers.pop();
     assert_eq!(worker.run(0, 1), Some(0));
     assert_eq!(worker.run(60_000, 1), Some(0), "the first interval has opened");
+}
+
+#[test]
+fn after_an_outage_a_quorum_of_clocks_and_the_meters_together_confirm_the_clock_and_neither_alone() {
+    let starting = |agreeing, meters_agree| Worker {
+        outage_ms: DAY as u64,
+        peers: vec![(0, None); agreeing],
+        meters_agree,
+        ..Worker::default()
+    };
+    assert_eq!(starting(4, true).run(0, 1), Some(0));
+    assert_eq!([starting(3, true).run(0, 600), starting(6, false).run(0, 600)], [None, None]);
+
+    let mut running = Worker { peers: vec![(DAY, Some(0)); 6], meters_agree: true, ..Worker::running() };
+    assert_eq!(running.run(DAY, 600), Some(0), "a worker that has a trusted time keeps to it");
 }

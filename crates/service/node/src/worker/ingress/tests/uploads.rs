@@ -1,5 +1,6 @@
 use super::super::admission::REPEATS_QUEUED_MAX;
 use super::{OPEN, Rig, play};
+use crate::worker::Stamp;
 use gridsum_protocol::answer::{FrameBody, Notice};
 use gridsum_protocol::manifest::{Item, Manifest};
 use gridsum_protocol::report::Report;
@@ -13,9 +14,9 @@ impl Rig {
     }
 
     /// Uses up the room for repeats.
-    async fn replay_without_end(&self, report: &Report, late: bool) {
+    async fn replay_without_end(&self, report: &Report) {
         for _ in 0..=REPEATS_QUEUED_MAX / UPLOAD_REPORTS_MAX {
-            let replays = Upload { late, ..self.upload(&vec![report.clone(); UPLOAD_REPORTS_MAX]) };
+            let replays = self.upload(&vec![report.clone(); UPLOAD_REPORTS_MAX]);
             self.ingress.upload(0, self.worker.ingress.stamp(), replays).await;
         }
     }
@@ -56,8 +57,14 @@ fn a_manifest_has_its_tickets_checked_and_takes_no_place() {
 fn whoever_says_that_a_report_is_late_does_not_take_its_place() {
     play(async |rig| {
         let report = rig.report(0, OPEN);
-        rig.replay_without_end(&report, true).await;
-        rig.ingress.upload(0, rig.worker.ingress.stamp(), rig.upload(&[report])).await;
+        let unread = rig.ingress.stamp();
+        rig.wait(rig.admission.cutoff + 1 - rig.worker.now()).await;
+        let backdated = || rig.ingress.stamp().backdated(Some(&unread));
+        for _ in 0..=REPEATS_QUEUED_MAX / UPLOAD_REPORTS_MAX {
+            let replays = Upload { late: true, ..rig.upload(&vec![report.clone(); UPLOAD_REPORTS_MAX]) };
+            rig.ingress.upload(0, backdated(), replays).await;
+        }
+        rig.ingress.upload(0, backdated(), rig.upload(&[report])).await;
         let arrivals = rig.arrivals();
         assert_eq!(arrivals.len(), REPEATS_QUEUED_MAX + 2);
         assert_eq!(arrivals.iter().filter(|arrival| arrival.report.is_some()).count(), 1);
@@ -70,10 +77,42 @@ fn an_upload_is_on_time_by_its_stamp_though_late_replays_are_handled_first() {
         let (report, cutoff) = (rig.report(0, OPEN), rig.admission.cutoff);
         let arrived = rig.ingress.stamp();
         rig.wait(cutoff + 1 - rig.worker.now()).await;
-        rig.replay_without_end(&report, false).await;
+        rig.replay_without_end(&report).await;
         assert!(rig.ingress.watermark.read(|| rig.worker.now()) <= cutoff);
         rig.ingress.upload(0, arrived, rig.upload(&[report])).await;
         assert!(rig.ingress.watermark.read(|| rig.worker.now()) > cutoff);
         assert_eq!(rig.arrivals().iter().filter(|arrival| arrival.on_time).count(), 1);
+    });
+}
+
+impl Rig {
+    /// Whether an upload's report is stored as on time, if the upload is read now.
+    async fn admits(&self, meter: usize, late: bool, unread_since: &Stamp) -> bool {
+        let upload = Upload { late, ..self.upload(&[self.report(meter, OPEN)]) };
+        self.ingress.upload(0, self.ingress.stamp().backdated(Some(unread_since)), upload).await;
+        self.arrivals().iter().any(|arrival| arrival.on_time && arrival.report.is_some())
+    }
+}
+
+#[test]
+fn a_gateways_word_that_an_upload_is_late_counts_only_if_the_node_read_it_after_the_cutoff() {
+    play(async |rig| {
+        let before = rig.ingress.stamp();
+        assert!(rig.admits(0, true, &before).await, "the gateway's clock is ahead");
+        rig.wait(rig.admission.cutoff + 1 - rig.worker.now()).await;
+        assert!(rig.admits(1, false, &before).await, "it lay in the socket");
+        assert!(!rig.admits(2, true, &before).await, "it came while the node stood still");
+        assert!(!rig.admits(3, false, &rig.ingress.stamp()).await, "it came after the node had looked");
+    });
+}
+
+/// The node stands still from before the cutoff, and the upload is sent a second after it.
+#[test]
+#[should_panic(expected = "known issue: unmarked-late-upload")]
+fn a_late_upload_that_does_not_say_so_is_refused_by_a_node_that_stood_still() {
+    play(async |rig| {
+        let last_look = rig.ingress.stamp();
+        rig.wait(rig.admission.cutoff + 1_000 - rig.worker.now()).await;
+        assert!(!rig.admits(0, false, &last_look).await, "known issue: unmarked-late-upload");
     });
 }

@@ -1,0 +1,322 @@
+//! Tells how long a request may have lain unread in its socket.
+//!
+//! The application sets a new *mark* now and then, which stands for that moment. The listener, each connection and each
+//! request hold the newest mark before which all of their bytes have been passed on. So the last byte of a body did not
+//! arrive before the mark that comes with it, and a mark is dropped once all that had arrived by the next is handled.
+//!
+//! No sender can keep an old mark. It covers only the bytes that a socket held when the next was set, which the
+//! socket's buffer bounds, and not those if their sender keeps them from being read.
+
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use std::any::Any;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+/// A connection that reads nothing for this many ticks waits for its sender, and not for the machine: it is refused,
+/// or its responses are not taken. Ticks are counted, and not time, since a busy machine makes fewer.
+const IDLE_TICKS_MAX: u32 = 5;
+const TICK: Duration = Duration::from_millis(10);
+/// How long a connection may take to read what its socket held. Its sender can fill that with what is slow to parse.
+const READING_MAX: Duration = Duration::from_secs(3);
+/// How many marks a connection may be behind. Further ones pass it by.
+const MARKS_BEHIND_MAX: usize = 64;
+/// How many connections the listener accepts under an old mark. That is twice what strangers may open in a second.
+const ACCEPTS_MAX: usize = 4096;
+
+/// Whatever the application uses to stand for a moment.
+pub type Mark = Arc<dyn Any + Send + Sync>;
+
+/// The means to set a server's marks. Clones share it.
+#[derive(Clone, Default)]
+pub struct Marks {
+    newest: watch::Sender<Option<Mark>>,
+    /// The first mark, until the listener takes it. `None` inside means that it has.
+    first: Arc<Mutex<Option<Option<Mark>>>>,
+    sockets: Arc<Mutex<Vec<Weak<Mutex<Reading>>>>>,
+}
+
+/// How far one socket has been read.
+struct Reading {
+    socket: Arc<TcpStream>,
+    bytes_read: u64,
+    /// The marks that it has yet to pass, oldest first.
+    ahead: VecDeque<MarkAhead>,
+    task: Option<Waker>,
+}
+
+struct MarkAhead {
+    mark: Mark,
+    /// What had arrived when the mark was set.
+    bytes: u64,
+    set_at: Instant,
+    idle_ticks: u32,
+    /// Whether the connection has read those bytes and asked for more, so that it has parsed them.
+    is_reached: bool,
+}
+
+impl Marks {
+    /// Sets a mark. It notes what each socket holds now, so the server's own threads need not be on time.
+    pub fn set(&self, mark: Mark) {
+        let mut sockets = self.sockets.lock();
+        sockets.retain(|it| it.upgrade().inspect(|reading| reading.lock().note(mark.clone())).is_some());
+        self.first.lock().get_or_insert_with(|| Some(mark.clone()));
+        self.newest.send_replace(Some(mark));
+    }
+
+    /// For the task that accepts. What waits to be accepted has the first mark.
+    pub(super) fn listen(self) -> ListenerMark {
+        let (newest, mark) = (self.newest.subscribe(), self.first.lock().replace(None).flatten());
+        ListenerMark { marks: self, newest, mark, accepts: 0 }
+    }
+}
+
+impl Reading {
+    fn note(&mut self, mark: Mark) {
+        if self.ahead.len() < MARKS_BEHIND_MAX {
+            let bytes = self.bytes_read + rustix::io::ioctl_fionread(&*self.socket).unwrap_or(0);
+            self.ahead.push_back(MarkAhead {
+                mark,
+                bytes,
+                set_at: Instant::now(),
+                idle_ticks: 0,
+                is_reached: false,
+            });
+        }
+        self.task.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// The newest mark that has just been passed, or given up on.
+    fn pass(&mut self) -> Option<Mark> {
+        let is_over = |it: &mut MarkAhead| {
+            it.is_reached || it.idle_ticks >= IDLE_TICKS_MAX || it.set_at.elapsed() >= READING_MAX
+        };
+        std::iter::from_fn(|| self.ahead.pop_front_if(is_over)).last().map(|passed| passed.mark)
+    }
+}
+
+/// The mark of the connections that have yet to be accepted.
+pub(super) struct ListenerMark {
+    marks: Marks,
+    newest: watch::Receiver<Option<Mark>>,
+    mark: Option<Mark>,
+    /// How many have been accepted since the mark was the newest.
+    accepts: usize,
+}
+
+impl ListenerMark {
+    /// Takes the newest mark, unless connections wait that may be older.
+    pub fn review(&mut self, listener: &TcpListener) {
+        let newest = self.newest.borrow_and_update().clone();
+        let is_empty =
+            || poll(&mut [PollFd::new(listener, PollFlags::IN)], Some(&Timespec::default())) == Ok(0);
+        if is_same(&newest, &self.mark) || self.accepts >= ACCEPTS_MAX || is_empty() {
+            (self.mark, self.accepts) = (newest, 0);
+        }
+        self.accepts += 1;
+    }
+
+    /// Completes when there is a new mark to review.
+    pub async fn changed(&mut self) {
+        let _ = self.newest.changed().await;
+    }
+
+    /// Takes a connection that has just been accepted.
+    pub fn track(&self, socket: TcpStream) -> MarkedSocket {
+        let socket = Arc::new(socket);
+        let mut reading =
+            Reading { socket: socket.clone(), bytes_read: 0, ahead: VecDeque::new(), task: None };
+        let mut sockets = self.marks.sockets.lock();
+        let newest = self.newest.borrow().clone();
+        if !is_same(&newest, &self.mark) {
+            newest.into_iter().for_each(|mark| reading.note(mark));
+        }
+        let reading = Arc::new(Mutex::new(reading));
+        // A server whose application sets no marks has nothing to note.
+        sockets.extend(self.mark.is_some().then(|| Arc::downgrade(&reading)));
+        MarkedSocket { socket, reading, first: self.mark.clone() }
+    }
+}
+
+fn is_same(one: &Option<Mark>, other: &Option<Mark>) -> bool {
+    one.as_ref().zip(other.as_ref()).is_none_or(|(one, other)| Arc::ptr_eq(one, other))
+}
+
+/// A socket that stops at each mark, until what came before has been parsed.
+pub(super) struct MarkedSocket {
+    socket: Arc<TcpStream>,
+    reading: Arc<Mutex<Reading>>,
+    first: Option<Mark>,
+}
+
+impl MarkedSocket {
+    pub fn set_nodelay(&self, nodelay: bool) -> io::Result<()> {
+        self.socket.set_nodelay(nodelay)
+    }
+
+    /// Runs the connection that `serve` makes of this socket, and keeps its mark in `current`.
+    pub async fn serve<F: Future<Output = ()>>(
+        mut self,
+        current: &watch::Sender<Option<Mark>>,
+        serve: impl FnOnce(Self) -> F,
+    ) {
+        current.send_replace(self.first.take());
+        let _ended = Unmark(current);
+        let reading = self.reading.clone();
+        let mut connection = pin!(serve(self));
+        // The timer, and what had been read when it was started.
+        let mut tick = None;
+        poll_fn(|context| {
+            let outcome = connection.as_mut().poll(context);
+            let mut reading = reading.lock();
+            reading.task = Some(context.waker().clone());
+            tick.take_if(|_| reading.ahead.is_empty());
+            while !reading.ahead.is_empty() {
+                let (timer, bytes_read) =
+                    tick.get_or_insert_with(|| (Box::pin(sleep(TICK)), reading.bytes_read));
+                if timer.as_mut().poll(context).is_pending() {
+                    break;
+                }
+                let is_idle = *bytes_read == reading.bytes_read;
+                reading.ahead.iter_mut().for_each(|ahead| ahead.idle_ticks += u32::from(is_idle));
+                tick = None;
+            }
+            if let Some(mark) = reading.pass() {
+                current.send_replace(Some(mark));
+                context.waker().wake_by_ref();
+            }
+            outcome
+        })
+        .await;
+    }
+
+    /// Tries something on the socket until it is done, or must wait for `is_ready`.
+    fn attempt(
+        &self,
+        context: &mut Context<'_>,
+        is_ready: fn(&TcpStream, &mut Context<'_>) -> Poll<io::Result<()>>,
+        mut act: impl FnMut(&TcpStream) -> io::Result<usize>,
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(is_ready(&self.socket, context))?;
+            match act(&self.socket) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                outcome => return Poll::Ready(outcome),
+            }
+        }
+    }
+}
+
+/// Drops a connection's mark when it ends, since its requests may outlive it.
+struct Unmark<'a>(&'a watch::Sender<Option<Mark>>);
+
+impl Drop for Unmark<'_> {
+    fn drop(&mut self) {
+        self.0.send_replace(None);
+    }
+}
+
+impl AsFd for MarkedSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+impl AsyncRead for MarkedSocket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let mut reading = self.reading.lock();
+        let (bytes_read, mut room) = (reading.bytes_read, buffer.remaining());
+        if let Some(next) = reading.ahead.front_mut() {
+            next.is_reached = next.bytes <= bytes_read;
+            if next.is_reached {
+                // `serve` passes the mark, and wakes the task again.
+                return Poll::Pending;
+            }
+            room = room.min(usize::try_from(next.bytes - bytes_read).unwrap_or(room));
+        }
+        let read = |socket: &TcpStream| socket.try_read(buffer.initialize_unfilled_to(room));
+        let length = ready!(self.attempt(context, TcpStream::poll_read_ready, read))?;
+        buffer.advance(length);
+        reading.bytes_read += length as u64;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for MarkedSocket {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.attempt(context, TcpStream::poll_write_ready, |socket| socket.try_write(bytes))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.attempt(context, TcpStream::poll_write_ready, |socket| socket.try_write_vectored(slices))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(socket2::SockRef::from(&*self.socket).shutdown(std::net::Shutdown::Write))
+    }
+}
+
+/// A request's mark. Clones share it, so that it is held only once.
+#[derive(Clone)]
+pub(super) struct RequestMark {
+    connection: watch::Receiver<Option<Mark>>,
+    mark: Arc<Mutex<Option<Mark>>>,
+}
+
+impl RequestMark {
+    /// For a request that its connection is parsing now.
+    pub fn new(connection: &watch::Sender<Option<Mark>>) -> Self {
+        Self { connection: connection.subscribe(), mark: Arc::new(Mutex::new(connection.borrow().clone())) }
+    }
+
+    /// Waits for a whole body, and returns it with its mark. `body` must take all that its connection has handed over
+    /// whenever it is polled. The request holds no mark afterwards.
+    pub async fn follow<T>(&self, body: impl Future<Output = T>) -> (T, Option<Mark>) {
+        let (mut mark, mut connection, mut body) =
+            (self.mark.lock().take(), self.connection.clone(), pin!(body));
+        loop {
+            // The mark is read before the body is tried, so that all from before it is in the body by then.
+            let newest = connection.borrow_and_update().clone();
+            match futures::poll!(tokio::task::coop::unconstrained(body.as_mut())) {
+                Poll::Ready(body) => return (body, mark),
+                Poll::Pending => mark = newest,
+            }
+            // The body has this task's waker, and the connection gets it too. Either ends the wait.
+            let mut is_woken = false;
+            let woken =
+                poll_fn(
+                    |_| if std::mem::replace(&mut is_woken, true) { Poll::Ready(()) } else { Poll::Pending },
+                );
+            tokio::select! {
+                Ok(()) = connection.changed() => {}
+                () = woken => {}
+            }
+        }
+    }
+}

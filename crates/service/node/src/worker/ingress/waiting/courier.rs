@@ -1,0 +1,260 @@
+//! The task that takes waiting reports to the disk, and to their round.
+
+use super::{Queue, TicketedArrival, WaitingReport, is_wanted};
+use crate::store::{IntervalStore, StoreError};
+use crate::worker::clock::MonotonicMs;
+use crate::worker::ingress::admission::UNANSWERED;
+use crate::worker::ingress::{AdmissionQueue, Submission, Watermark};
+use crate::worker::{Membership, Rounds, Services};
+use crate::{Runtime, room};
+use gridsum_aggregator::{Arrival, Asker, Seat};
+use gridsum_protocol::Interval;
+use gridsum_protocol::lane::Entry;
+use gridsum_protocol::report::Report;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+const PERIOD: Duration = Duration::from_millis(20);
+/// The most reports in one file, and the most that the rounds are given in one period. So the intervals that open
+/// together after a stall are given their reports no faster than meters send them.
+const FILE_REPORTS: usize = 8_192;
+/// How long reports gather before a file that is not full is written, or one that failed is tried again.
+const WRITE_MS: u64 = 250;
+/// How many reports of a queue are checked in one period. Each may need its meter's pads derived.
+const CHECKS: usize = 512;
+/// How long unchecked reports may hold up the end of admission. Anyone can send those.
+const CHECKING_MS_MAX: u64 = 5_000;
+/// A file's name is its interval times this, plus its number.
+const FILES_PER_INTERVAL: u64 = 1 << u16::BITS;
+
+pub(in crate::worker) struct Courier<E: Runtime> {
+    services: Arc<Services<E>>,
+    membership: Membership,
+    rounds: Rounds,
+    watermark: Watermark,
+    files: IntervalStore<E>,
+    next_write_ms: MonotonicMs,
+    /// For each interval whose admission waits for unchecked reports, since when it has.
+    holding_since: BTreeMap<Interval, MonotonicMs>,
+    is_failing: bool,
+}
+
+impl<E: Runtime> Courier<E> {
+    /// Finds what an earlier run has left waiting. No round may open before this returns.
+    pub async fn open(
+        context: E,
+        services: Arc<Services<E>>,
+        (membership, rounds, watermark): (Membership, Rounds, Watermark),
+    ) -> Result<Self, StoreError> {
+        let files = IntervalStore::open(context, "waiting").await?;
+        for name in files.index(Clone::clone) {
+            let mut intervals = services.waiting.intervals.lock();
+            intervals.entry(name / FILES_PER_INTERVAL).or_default().files = (name as u16).saturating_add(1);
+        }
+        let (next_write_ms, holding_since, is_failing) = Default::default();
+        Ok(Self { services, membership, rounds, watermark, files, next_write_ms, holding_since, is_failing })
+    }
+
+    pub async fn run(mut self, context: E) {
+        loop {
+            if self.services.waiting.intervals.lock().is_empty() {
+                self.services.waiting.news.notified().await;
+            }
+            if let Err(error) = self.turn().await {
+                self.services.metrics().disk_errors.inc();
+                if !std::mem::replace(&mut self.is_failing, true) {
+                    tracing::error!("reports that wait for their round: {error}");
+                }
+            }
+            context.sleep(PERIOD).await;
+        }
+    }
+
+    /// Does one period's work, for the oldest interval first. A failure on the disk holds up no other interval.
+    async fn turn(&mut self) -> Result<(), StoreError> {
+        let intervals = Vec::from_iter(self.services.waiting.intervals.lock().keys().copied());
+        let may_write = self.services.monotonic_ms() >= self.next_write_ms;
+        let (mut outcome, mut given, mut over) = (Ok(()), 0, None);
+        for interval in intervals {
+            let round = self.rounds.get(interval).map(|round| round.admission.clone());
+            if !is_wanted(&self.services, &self.membership, interval) {
+                self.services
+                    .waiting
+                    .with(interval, |it| (it.queues, it.meters, it.files) = Default::default());
+                over = over.or(Some(interval));
+                continue;
+            }
+            self.check(interval, round.is_some());
+            outcome = outcome.and(match round {
+                Some(_) if given >= FILE_REPORTS => Ok(()),
+                Some(admission) => self.give(interval, &admission).await.map(|count| given += count),
+                None => self.write(interval, may_write).await,
+            });
+        }
+        match over.filter(|_| given == 0) {
+            Some(interval) => outcome.and(self.remove(interval).await),
+            None => outcome,
+        }
+    }
+
+    /// Checks those of an interval's reports that could not be checked before, and now can.
+    fn check(&mut self, interval: Interval, has_round: bool) {
+        let (services, membership) = (&*self.services, &self.membership);
+        let is_past_cutoff = self.watermark.read(|| services.now()) > membership.cutoff(interval);
+        let seats = [
+            (Queue::Unchecked, membership.likely_seat(interval)),
+            (Queue::Doubtful, membership.seat(interval)),
+        ];
+        for (queue, seat) in seats {
+            let Some(seat) = seat else { continue };
+            let reports = self.oldest(interval, queue, CHECKS);
+            let count = reports.len();
+            for (report, ticketed) in reports.into_iter().filter_map(WaitingReport::decode) {
+                if has_pads(&seat, &report) {
+                    services.waiting.keep((services, membership), &report, ticketed);
+                }
+            }
+            self.forget(interval, queue, count);
+        }
+        let now = services.monotonic_ms();
+        services.waiting.with(interval, |waiting| {
+            let [_, unchecked, doubtful] = &mut waiting.queues;
+            let left = unchecked.len() + doubtful.len();
+            if is_past_cutoff && left == 0 {
+                waiting.meters.clear();
+            } else if is_past_cutoff
+                && has_round
+                && now.saturating_sub(*self.holding_since.entry(interval).or_insert(now)) > CHECKING_MS_MAX
+            {
+                tracing::warn!(
+                    interval,
+                    left,
+                    "giving up on reports whose tickets there is no time to check"
+                );
+                (*unchecked, *doubtful) = Default::default();
+            }
+        });
+    }
+
+    /// Gives a round its next file, or else what is in memory. Returns how many reports that was.
+    ///
+    /// The files stay until the interval is published, so that a round which is opened again is given them again.
+    async fn give(&self, interval: Interval, admission: &AdmissionQueue) -> Result<usize, StoreError> {
+        let number = admission.files_given.load(Relaxed);
+        let is_from_file = number < self.services.waiting.with(interval, |waiting| waiting.files);
+        let reports = match is_from_file {
+            true => self.files.get(file_name(interval, number)).await?.unwrap_or_default(),
+            false => self.oldest(interval, Queue::Ticketed, FILE_REPORTS),
+        };
+        let count = reports.len();
+        let reports = Vec::from_iter(reports.into_iter().filter_map(WaitingReport::decode));
+        let arrivals =
+            reports.iter().filter_map(|(report, ticketed)| arrival(admission, interval, report, ticketed));
+        admission.submit(Submission::unanswered(arrivals.collect()));
+        if is_from_file {
+            admission.files_given.store(number + 1, Relaxed);
+        } else {
+            // If that round fails before it has stored them, these meters may wait again.
+            self.services.waiting.with(interval, |waiting| {
+                reports.iter().for_each(|(report, _)| _ = waiting.meters.remove(&report.header().meter));
+            });
+            self.forget(interval, Queue::Ticketed, count);
+        }
+        Ok(count)
+    }
+
+    /// Moves ticketed reports to a new file. While the disk has no room or fails, they stay in memory.
+    async fn write(&mut self, interval: Interval, is_due: bool) -> Result<(), StoreError> {
+        let (number, count) =
+            self.services.waiting.with(interval, |it| (it.files, it.queue(Queue::Ticketed).len()));
+        let is_full = count >= FILE_REPORTS && !self.is_failing;
+        if count == 0 || !(is_due || is_full) || number == u16::MAX {
+            return Ok(());
+        }
+        self.next_write_ms = self.services.monotonic_ms() + WRITE_MS;
+        if !self.has_room_for(interval) {
+            return Ok(());
+        }
+        let reports = self.oldest(interval, Queue::Ticketed, FILE_REPORTS);
+        if let Err(error) = self.files.put(file_name(interval, number), &reports).await {
+            let _ = self.files.remove(file_name(interval, number)).await;
+            return Err(error);
+        }
+        self.is_failing = false;
+        self.services.waiting.with(interval, |waiting| waiting.files = number + 1);
+        self.forget(interval, Queue::Ticketed, reports.len());
+        Ok(())
+    }
+
+    /// Whether a whole round of this interval would fit beside those that must finish before anything is pruned.
+    fn has_room_for(&self, interval: Interval) -> bool {
+        let mut rounds = self.rounds.intervals();
+        rounds.extend([self.membership.configuration().settled, interval]);
+        rounds.retain(|interval| !self.services.archive.is_published(*interval));
+        rounds.sort_unstable();
+        rounds.dedup();
+        let meters =
+            |interval| self.membership.likely_seat(interval).map_or(0, |it| it.roster.meters().len());
+        room::suffices(&*self.services.disk, &Vec::from_iter(rounds.into_iter().map(|it| (it, meters(it)))))
+    }
+
+    /// Removes one file of an interval that needs no round any more, or else the interval itself.
+    async fn remove(&mut self, interval: Interval) -> Result<(), StoreError> {
+        let names = file_name(interval, 0)..=file_name(interval, u16::MAX);
+        if let Some(name) = self.files.index(|files| files.range(names).next().copied()) {
+            return self.files.remove(name).await;
+        }
+        self.services.waiting.intervals.lock().remove(&interval);
+        self.holding_since.remove(&interval);
+        Ok(())
+    }
+
+    /// Copies the oldest reports of a queue. They stay in it, and so hold admission open, until they are forgotten.
+    fn oldest(&self, interval: Interval, queue: Queue, count: usize) -> Vec<WaitingReport> {
+        self.services.waiting.with(interval, |it| it.queue(queue).iter().take(count).cloned().collect())
+    }
+
+    fn forget(&self, interval: Interval, queue: Queue, count: usize) {
+        self.services.waiting.with(interval, |waiting| {
+            let queue = &mut waiting.queues[queue as usize];
+            queue.drain(..count.min(queue.len()));
+            if queue.is_empty() {
+                queue.shrink_to_fit();
+            }
+        });
+    }
+}
+
+fn file_name(interval: Interval, number: u16) -> u64 {
+    interval.saturating_mul(FILES_PER_INTERVAL).saturating_add(number.into())
+}
+
+/// Derives the pads of a report's meter, if they are still missing. Returns `false` if that meter can have none.
+fn has_pads(seat: &Seat, report: &Report) -> bool {
+    let Ok(slot) = seat.find(report.header().meter) else { return true };
+    seat.warm(slot);
+    seat.keyring.ticket_key(slot).is_some()
+}
+
+/// Checks a report under the terms of its round, which may not be those under which it was kept.
+fn arrival(
+    admission: &AdmissionQueue,
+    interval: Interval,
+    report: &Report,
+    ticketed: &TicketedArrival,
+) -> Option<Arrival> {
+    let is_on_time = report.header().interval == interval && ticketed.arrived_ms <= admission.cutoff;
+    if !is_on_time || !has_pads(&admission.seat, report) {
+        return None;
+    }
+    Some(Arrival {
+        asker: Asker::new(UNANSWERED, 0),
+        entry: Entry { slot: ticketed.check(&admission.seat, report).ok()?, id: report.id() },
+        report: Some(report.bytes().clone()),
+        on_time: true,
+        waits: false,
+        relaying: None,
+    })
+}

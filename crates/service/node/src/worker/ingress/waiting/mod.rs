@@ -1,0 +1,169 @@
+//! Reports that came on time, and that no round could take.
+//!
+//! A worker has no round for an interval just after a start or a pause, while it doubts its clock, beyond the horizon,
+//! and while it sits the interval out. Nor can it check a ticket before it has the meter's pads. A meter cannot send
+//! its report again after the cutoff, so such a report waits here. That signs nothing and promises nothing: the meter
+//! is told `Busy` all the same.
+//!
+//! The `courier` writes the reports to the disk, and gives them to their round once that is open. The round does not
+//! end admission before then.
+
+mod courier;
+
+pub(in crate::worker) use courier::Courier;
+
+use super::{AdmissionQueue, check_ticket};
+use crate::Runtime;
+use crate::worker::{Membership, Services};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use gridsum_aggregator::Seat;
+use gridsum_protocol::answer::Notice;
+use gridsum_protocol::datagram::Credential;
+use gridsum_protocol::lane::Slot;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::{Hash, Interval, MeterId, UnixMs};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
+use tokio::sync::Notify;
+
+/// The length of each [`Queue`], over all intervals. A report takes under 1 KB.
+const QUEUE_MAX: [usize; 3] = [1 << 18, 1 << 16, 1 << 15];
+
+/// The reports that wait, by interval.
+#[derive(Default)]
+pub(in crate::worker) struct Waiting {
+    intervals: Mutex<BTreeMap<Interval, WaitingInterval>>,
+    /// Wakes the courier.
+    news: Notify,
+}
+
+/// What a report in memory waits for. Each has its own bound, so that junk takes no room from good tickets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Queue {
+    /// Its ticket is good, and it waits for the disk or for its round.
+    Ticketed,
+    /// Its ticket cannot be checked without a seat and its meter's pads.
+    Unchecked,
+    /// The newest known terms refuse it, but others may hold by the time that its interval is within the horizon.
+    Doubtful,
+}
+
+#[derive(Default)]
+struct WaitingInterval {
+    /// By [`Queue`]. Only the courier removes a report, and only once that is in its next place.
+    queues: [VecDeque<WaitingReport>; 3],
+    /// The meters that have a ticketed report here. It is emptied once no more can come.
+    meters: BTreeSet<MeterId>,
+    /// The most that `meters` has held.
+    meters_heard: usize,
+    /// How many files the interval has. They are numbered from 0.
+    files: u16,
+}
+
+/// A report, with all that its round needs to check it again. Its encoding is part of the data folder's format.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct WaitingReport {
+    ticketed: TicketedArrival,
+    bytes: Vec<u8>,
+}
+
+/// When and with what ticket a report came.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct TicketedArrival {
+    pub arrived_ms: UnixMs,
+    pub credential: Credential,
+    /// What the ticket was made on.
+    pub digest: Hash,
+}
+
+impl Waiting {
+    /// Keeps a report that is being answered with `Busy`, if it is on time and may yet count. Returns whether its
+    /// meter now has one waiting.
+    pub(super) fn keep<E: Runtime>(
+        &self,
+        (services, membership): (&Services<E>, &Membership),
+        report: &Report,
+        ticketed: TicketedArrival,
+    ) -> bool {
+        let (interval, meter) = (report.header().interval, report.header().meter);
+        if ticketed.arrived_ms > membership.cutoff(interval) || !is_wanted(services, membership, interval) {
+            return false;
+        }
+        let Some(queue) = sort(membership, report, ticketed) else { return false };
+        let mut intervals = self.intervals.lock();
+        if intervals.values().map(|it| it.queue(queue).len()).sum::<usize>() >= QUEUE_MAX[queue as usize] {
+            return false;
+        }
+        let waiting = intervals.entry(interval).or_default();
+        if queue != Queue::Ticketed || waiting.meters.insert(meter) {
+            waiting.meters_heard = waiting.meters_heard.max(waiting.meters.len());
+            // The bytes are copied, since a slice of an upload would keep all of it in memory.
+            waiting.queues[queue as usize]
+                .push_back(WaitingReport { ticketed, bytes: report.bytes().to_vec() });
+            self.news.notify_one();
+        }
+        true
+    }
+
+    /// Whether any report waits that this round has yet to be given.
+    pub fn has_more_for(&self, interval: Interval, admission: &AdmissionQueue) -> bool {
+        self.intervals.lock().get(&interval).is_some_and(|waiting| {
+            waiting.queues.iter().any(|queue| !queue.is_empty())
+                || admission.files_given.load(Relaxed) < waiting.files
+        })
+    }
+
+    /// How many meters have sent a ticketed report that had to wait, since this process started.
+    pub fn meters_heard(&self, interval: Interval) -> usize {
+        self.with(interval, |waiting| waiting.meters_heard)
+    }
+
+    #[cfg(test)]
+    pub fn reports_in_memory(&self) -> usize {
+        self.intervals.lock().values().flat_map(|waiting| &waiting.queues).map(VecDeque::len).sum()
+    }
+
+    fn with<T: Default>(&self, interval: Interval, change: impl FnOnce(&mut WaitingInterval) -> T) -> T {
+        self.intervals.lock().get_mut(&interval).map(change).unwrap_or_default()
+    }
+}
+
+impl WaitingInterval {
+    fn queue(&self, queue: Queue) -> &VecDeque<WaitingReport> {
+        &self.queues[queue as usize]
+    }
+}
+
+impl WaitingReport {
+    fn decode(self) -> Option<(Report, TicketedArrival)> {
+        Some((Report::decode(Bytes::from(self.bytes)).ok()?, self.ticketed))
+    }
+}
+
+impl TicketedArrival {
+    fn check(&self, seat: &Seat, report: &Report) -> Result<Slot, Notice> {
+        let slot = seat.screen(report.header().interval, report.header())?;
+        check_ticket(seat, slot, self.digest, self.credential).map(|_| slot)
+    }
+}
+
+/// Whether this worker may yet have a round for an interval.
+fn is_wanted<E: Runtime>(services: &Services<E>, membership: &Membership, interval: Interval) -> bool {
+    interval >= membership.configuration().settled
+        && !services.archive.is_published(interval)
+        && membership.current_or_next_committee(interval).is_some()
+}
+
+/// Checks a report by the newest known terms, and says where it waits. `None` means that it can never count.
+fn sort(membership: &Membership, report: &Report, ticketed: TicketedArrival) -> Option<Queue> {
+    let interval = report.header().interval;
+    // This is read first, since the terms cannot change once they are certain.
+    let is_certain = interval < membership.configuration().horizon();
+    match membership.likely_seat(interval).ok_or(Notice::Busy).and_then(|it| ticketed.check(&it, report)) {
+        Ok(_) => Some(Queue::Ticketed),
+        Err(Notice::Busy) => Some(Queue::Unchecked),
+        Err(_) => (!is_certain).then_some(Queue::Doubtful),
+    }
+}

@@ -1,0 +1,92 @@
+#!/usr/bin/env python3
+"""Reports lie in the sockets of all seven nodes across a cutoff. Usage: on_time_reports.py CASE
+
+Half of the meters send datagrams, and half are in an upload. Each report is sent once, and some only after the cutoff.
+
+  start   The nodes are starting, and that takes until after the cutoff.
+  pause   The nodes are paused.
+  syncfs  No reports are sent. A sync of the data folder's filesystem takes an hour, and the nodes must start all the same.
+"""
+
+import os
+import re
+import signal
+import socket
+import struct
+import subprocess
+import sys
+
+from harness import ALL, WORK, Site, main, shim, until, wh
+
+CUTOFF_S = 15
+ON_TIME, LATE = range(1, 53), range(53, 57)
+REPORT_BYTES, TICKET_BYTES = 680, 8
+
+
+def upload(site, meters, operator, is_late):
+    parcels = [site.parcels[0, meter] for meter in meters]
+    tickets = -REPORT_BYTES - TICKET_BYTES * (len(ALL) + 1 - operator)
+    body = parcels[0][:1] + struct.pack("<Q?H", 0, is_late, len(parcels))
+    body += b"".join(struct.pack("<H", REPORT_BYTES) + parcel[-REPORT_BYTES:] for parcel in parcels)
+    body += b"".join(parcel[tickets:][:TICKET_BYTES] for parcel in parcels)
+    with open(f"{site.dir}/token{operator}") as file:
+        token = file.read().strip()
+    port = re.findall(r"uploads=\"?http://[^:]+:(\d+)", site.log(operator))[-1]
+    link = socket.create_connection(("127.0.0.1", int(port)))
+    head = f"POST /v1/reports HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {token}\r\ncontent-length: {len(body)}\r\n"
+    link.sendall(f"{head}\r\n".encode() + body)
+    return link
+
+
+def send(site, meters, is_late):
+    """Returns the uploads' connections, which must stay open."""
+    site.send(0, meters[::2], ALL)
+    return [upload(site, meters[1::2], operator, is_late) for operator in ALL]
+
+
+def has_udp_socket(site, operator):
+    with open("/proc/self/net/udp") as four, open("/proc/self/net/udp6") as six:
+        return f":{site.port(operator):04X} " in four.read() + six.read()
+
+
+def lie_in_sockets(case):
+    site = Site(meters=LATE[-1], interval=900, cutoff=CUTOFF_S, lead=600)
+    for operator in ALL:
+        with open(f"{site.dir}/{site.config(operator)}", "a") as settings:
+            settings.write(site.run(f"token gateway --may-upload --out token{operator}").stdout)
+    site.prepare(0)
+    site.start(ALL)
+    site.ready(ALL)
+    site.stop()
+    site.ahead = site.close(0) - (7 if case == "pause" else 0) - site.now()
+    if case == "pause":
+        site.start(ALL)
+        site.ready(ALL)
+        for node in site.nodes.values():
+            node.send_signal(signal.SIGSTOP)
+    else:
+        site.start(ALL, SLOW_SYNCFS_MS=str((CUTOFF_S + 2) * 1000))
+        until("their sockets are open", lambda: all(has_udp_socket(site, operator) for operator in ALL))
+    site.sleep_until(site.close(0), must=False)
+    links = send(site, ON_TIME, is_late=False)
+    site.sleep_until(site.close(0) + CUTOFF_S)
+    site.sleep_until(site.now() + 0.5)
+    links += send(site, LATE, is_late=True)
+    for node in site.nodes.values():
+        node.send_signal(signal.SIGCONT)
+    total = until("the total is out", lambda: site.total(1, 0), 120)
+    print(f"the total counts {total[1]} meters, and {len(ON_TIME)} were on time")
+    return total[:2] != (sum(wh(meter, 0) for meter in ON_TIME), len(ON_TIME))
+
+
+def start_beside_a_busy_filesystem():
+    os.mkdir(f"{WORK}/site")
+    subprocess.run(["mount", "-t", "tmpfs", "site", f"{WORK}/site"], check=True)
+    site = Site(meters=1, lead=600)
+    for operator in ALL:
+        os.mkdir(f"{WORK}/run{operator}")
+        site.start([operator], LD_PRELOAD=shim(), SLOW_SYNCFS_MS="3600000", RUNTIME_DIRECTORY=f"{WORK}/run{operator}")
+    return not until("they serve", lambda: all(site.status(operator) for operator in ALL), 60, must=False)
+
+
+main(lambda: start_beside_a_busy_filesystem() if sys.argv[1] == "syncfs" else lie_in_sockets(sys.argv[1]))

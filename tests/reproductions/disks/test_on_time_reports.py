@@ -1,0 +1,15 @@
+"""A report that reached the machines on time counts, whatever the nodes were doing."""
+
+from known_issues import reproduce
+
+
+def test_reports_that_lie_in_the_sockets_of_starting_nodes_count_and_late_ones_do_not():
+    reproduce("disks/on_time_reports.py", "start")
+
+
+def test_reports_that_lie_in_the_sockets_of_paused_nodes_count_and_late_ones_do_not():
+    reproduce("disks/on_time_reports.py", "pause")
+
+
+def test_a_start_does_not_wait_for_the_rest_of_the_filesystem():
+    reproduce("disks/on_time_reports.py", "syncfs")
