@@ -5,7 +5,7 @@ Half of the meters send datagrams, and half are in an upload. Each report is sen
 
   start   The nodes are starting, and that takes until after the cutoff.
   pause   The nodes are paused.
-  syncfs  No reports are sent. A sync of the data folder's filesystem takes an hour, and the nodes must start all the same.
+  syncfs  No reports are sent. A sync of their filesystem takes an hour, and the nodes must start all the same.
 """
 
 import os

@@ -53,13 +53,20 @@ impl<E: Runtime> Ingress<E> {
 
     /// Checks the tickets of a gateway's manifest, and returns the reason for refusing each item, if there is one.
     /// Nothing is stored.
+    ///
+    /// Beyond the horizon a good ticket passes, so that its report is uploaded and can wait. Nothing is refused there.
     pub fn vet(&self, manifest: &Manifest) -> Objections {
-        let seat = self.membership.seat(manifest.interval);
+        let is_certain = manifest.interval < self.membership.configuration().horizon();
+        let seat = self.membership.likely_seat(manifest.interval);
         let check = |&Item { meter, id, ticket }| {
             let seat = seat.as_deref().ok_or(Notice::Busy)?;
             check_ticket(seat, seat.find(meter)?, id.into(), Credential { counter: 0, ticket })
         };
-        manifest.items.iter().map(|item| check(item).err()).collect()
+        manifest
+            .items
+            .iter()
+            .map(|item| check(item).err().map(|why| if is_certain { why } else { Notice::Busy }))
+            .collect()
     }
 
     /// Puts each report that has a good ticket in the round's queue, and answers the rest at once.

@@ -9,7 +9,9 @@ use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Clock, Handle, Runner as _, Storage, Supervisor};
 use gridsum_aggregator::{Phase, Seat};
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
+use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Credential, Request};
+use gridsum_protocol::manifest::{Item, Manifest};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::roster::{Class, Roster};
@@ -217,6 +219,19 @@ fn reports_beyond_the_horizon_outlast_a_restart_and_count_once_the_stuck_interva
         site.publish(BEYOND);
         site.wait(1_000).await;
         assert_eq!(site.files().await, 0);
+    });
+}
+
+#[test]
+fn a_gateway_that_asks_about_tickets_beyond_the_horizon_is_told_to_send_the_good_ones() {
+    Runner::default().start(async |context| {
+        let site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
+        let (report, ticket) = site.ticketed(0, BEYOND, 1);
+        let items = [0, 1].map(|meter| Item { meter, id: report.id(), ticket }).into();
+        assert_eq!(
+            site.worker.ingress.vet(&Manifest { interval: BEYOND, items }),
+            [None, Some(Notice::Busy)]
+        );
     });
 }
 

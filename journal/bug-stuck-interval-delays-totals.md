@@ -1,0 +1,14 @@
+# stuck-interval-delays-totals: one undecided interval later holds up all totals
+
+**Open.** From `notice_intervals` after an undecided interval, three hours by default, no totals are published until that one is decided, even with five healthy operators. No reading is lost. Bring the stuck interval to its totals, as the operating guide says.
+
+**How it showed.** The check's case `wiped-and-two-dead` breaks B8: intervals 13 and 14 have no totals until the dead operators return. It is what is left of [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md).
+
+**Cause.** The undecided interval may adopt a change of the roster or the committee, which would hold from then on. So no node can know the terms of a later interval, and none opens its round.
+
+**Tried.** Not yet. Letting only a change that is known to be certified hold the horizon back is unsafe, since liars can hide a certificate. A cure needs five operators to state durably that they signed no change in the stuck interval,
+and will sign none. A node that has forgotten its part in that interval cannot say so, and that is the usual reason for the stall.
+
+**Test.** `one_undecided_interval_holds_up_no_later_one`, an expected failure. It shows that the round does not open. A cure will have to give it the peers' statements.
+
+**Cost.** None.
