@@ -13,7 +13,8 @@ An upload that is dated back is still late if its gateway has marked it so.
 A fixed time to catch up after each stall would be too short for a large backlog, and would let through whatever came in it. The kernel's stamps on TCP are those of the last segment that it has merged into a buffer, so late bytes would make earlier ones late.
 What is left is [an upload that comes late during a stall, and is not marked](bug-unmarked-late-upload.md).
 
-**Test.** `test_reports_that_lie_in_the_sockets_of_paused_nodes_count_and_late_ones_do_not` counts 0 of 52 without the fix. `crates/service/http/tests/marks.rs` has the senders that try to keep a mark. RERUN_UPLOADS
+**Test.** `test_reports_that_lie_in_the_sockets_of_paused_nodes_count_and_late_ones_do_not` counts 0 of 52 without the fix. `crates/service/http/tests/marks.rs` has the senders that try to keep a mark. Run again, `busy-gateways` and `slow-restart-uploads` keep every promise, and count no late reading.
+The second still has some 2,000 readings told `late` that did not get from their gateway to three machines, since its starts take 15 s and a connection that nobody reads takes only so much.
 
 **Cost.** One system call and one wake-up for each connection, four times a second. The end of admission waits for what the sockets held at the cutoff: about 50 ms beside a sender that keeps its bytes from being read,
 and 3 s at most beside one that fills its sockets with what is slow to parse. Whatever is still unread after those 3 s is late.

@@ -10,6 +10,6 @@
 A reading that was dealt under terms which the undecided interval replaces cannot count. [The totals still wait](bug-stuck-interval-delays-totals.md).
 
 **Test.** `reports_beyond_the_horizon_outlast_a_restart_and_count_once_the_stuck_interval_is_decided`, which fails when nothing is kept, `a_meter_has_one_waiting_report_and_a_strangers_flood_takes_no_place_and_no_disk`
-and `waiting_reports_leave_the_disks_last_room_to_the_open_rounds`. RERUN_STUCK
+and `waiting_reports_leave_the_disks_last_room_to_the_open_rounds`. Run again, `long-partition` keeps every promise, and `wiped-and-two-dead` all but the deadline.
 
 **Cost.** About 740 bytes of disk for each meter and interval of the stall, which is 1.5 GB an interval for two million. Once the disk has no more room, later readings are still lost. Meters get no receipt until the stall ends.

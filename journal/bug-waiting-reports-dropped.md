@@ -14,7 +14,7 @@ A round is given them all, checks them under its own terms, and ends admission o
 Having the readers wait a few seconds for the round would have mended only a start and a pause. A doubted clock, the horizon and missing pads have the same cause.
 
 **Test.** `reports_that_came_on_time_count_though_their_round_opens_after_the_cutoff_and_late_ones_do_not` and `reports_wait_for_their_meters_pads_and_forgeries_take_no_place_meanwhile`, which fail when nothing is kept.
-With real processes, `test_reports_that_lie_in_the_sockets_of_starting_nodes_count_and_late_ones_do_not` counts 0 of 52 without the fix. RERUN_WAITING
+With real processes, `test_reports_that_lie_in_the_sockets_of_starting_nodes_count_and_late_ones_do_not` counts 0 of 52 without the fix. Run again, `slow-restart` and `paused-early` keep every promise, and all sixty reports are saved.
 
 **Cost.** A new folder, `store/waiting/`, which older programs ignore. One more thread, which sleeps while nothing waits. While an interval has no round, a file is written every 250 ms.
 [The bounds](../docs/resource-bounds.md#reports-that-wait-for-a-round) come to about 330 MB. A stranger can hold up the end of admission by 5 s at a node that is still deriving its pads. Nothing changes for a report that finds its round.
