@@ -18,6 +18,10 @@ pub const MESSAGE_BYTES_MAX: usize = 2 << 20;
 pub const RUN_BATCHES_MAX: usize = 512;
 /// A run of batches stops growing once its entries take this many bytes.
 pub const RUN_BYTES_MAX: usize = 1 << 20;
+/// The reply to a request for a branch stops growing once it has this many entries, which take 24 MiB with their ids.
+pub const BACKFILL_ENTRIES_MAX: usize = 24 * RUN_BYTES_MAX / size_of::<Entry>();
+/// The most runs in such a reply. Those beyond 24 are for a branch of tiny batches.
+pub const BACKFILL_RUNS_MAX: usize = 40;
 /// The most ids that one request may ask for. They take a megabyte and a half.
 pub const WANT_IDS_MAX: usize = 3 * RUN_BYTES_MAX / 2 / size_of::<ReportId>() - 1;
 /// The most reports in one request.
@@ -41,7 +45,7 @@ pub enum Message {
         /// How much to send, and how.
         order: Order,
     },
-    /// Asks for the branch that ends in a given head, newest batch first.
+    /// Asks for the branch that ends in a given head, newest batch first. The reply may take several runs.
     Backfill {
         /// The head.
         head: Head,
@@ -98,7 +102,7 @@ pub enum Message {
     },
     /// The reply to a [`Message::Pull`] or [`Message::Backfill`].
     Run {
-        /// Which request.
+        /// Which request, or zero if another run of the same reply follows.
         request: u32,
         /// None, if the sender has none.
         batches: Vec<Form>,
@@ -136,6 +140,21 @@ pub fn run(batches: impl Iterator<Item = Form>, order: Order) -> Vec<Form> {
         run.push(form);
     }
     run
+}
+
+/// As many of these batches, from the first, as go in the reply to a [`Message::Backfill`]. There is always a run.
+pub fn runs(batches: impl Iterator<Item = Form>, order: Order) -> Vec<Vec<Form>> {
+    let (mut bytes, mut entries) = (0, 0);
+    let is_ordered = |form: &Form| {
+        let has_room = bytes <= order.bytes as usize && entries <= BACKFILL_ENTRIES_MAX;
+        (bytes, entries) = (bytes + form.bytes(), entries + form.entries());
+        has_room
+    };
+    let mut batches = batches.take_while(is_ordered).fuse();
+    let mut runs = vec![run(&mut batches, order)];
+    let rest = std::iter::repeat_with(|| run(&mut batches, order)).take_while(|run| !run.is_empty());
+    runs.extend(rest.take(BACKFILL_RUNS_MAX - 1));
+    runs
 }
 
 /// Where a worker stands. Nothing is believed because of it: it only prompts requests, resends and patience.

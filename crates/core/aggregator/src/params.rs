@@ -51,6 +51,9 @@ const TRICKLE_SHARE: usize = 8;
 /// A link is congested if reports that peers have already passed arrive faster than the peak arrival rate divided by
 /// this number. `sync/reports/congestion.rs` explains.
 pub(crate) const CONGESTION_DIVISOR: usize = 3;
+/// A live peer's lane that has ended gets this many times [`Tuning::grace_ms`] to settle. A report that only that peer
+/// has must cross the link after its pass and the request for it have, and must then be verified.
+pub(crate) const GRACES_TO_SETTLE: u64 = 3;
 /// A peer is taken to be alive for the time of this many statuses after its last.
 pub(crate) const ALIVE_STATUSES: u64 = 10;
 /// This many requests for a missing branch go to the operators that sealed it, before others are asked in turn. That is
@@ -58,6 +61,14 @@ pub(crate) const ALIVE_STATUSES: u64 = 10;
 pub(crate) const SEALER_REQUESTS: u32 = 6;
 /// After this many requests, a branch that only an abandoned proposal reaches is left alone.
 pub(crate) const SPECULATIVE_REQUESTS_MAX: u32 = 12;
+/// A branch that has been missing for this many times [`Tuning::retry_ms`] is asked of all its holders at once. A usual
+/// fork has come by then.
+pub(crate) const RACE_AFTER_RETRIES: u64 = 2;
+/// The least and the most that one holder is then asked for, in times [`Tuning::window_floor_bytes`]. By default the most
+/// is the longest reply that a peer gives.
+pub(crate) const RACE_WINDOW_FLOORS: [usize; 2] = [4, 192];
+/// A holder is asked again after this long without its whole reply: twice the round trip of the farthest link, and a margin.
+pub(crate) const RACE_LAP_MS_MAX: u64 = 10_000;
 /// The longest that one peer is waited for. Slower replies say more about a pause than about a link.
 pub(crate) const PATIENCE_MS_MAX: u64 = 4_000;
 /// How long a busy node makes a peer wait for each chunk that was read for it. That is ten times what the read costs.
@@ -84,7 +95,8 @@ pub struct Tuning {
     pub patience_ms: u64,
     /// How long a report that a peer mentions may take to arrive from its meter, before it is fetched.
     pub fetch_delay_ms: u64,
-    /// How long to wait, once five lanes are settled, for the lanes of other peers that show signs of life.
+    /// How long to wait, once five lanes are settled, for the end of the lane of another peer that shows signs of life.
+    /// It allows for one that is half a second away.
     pub grace_ms: u64,
     /// How many entries of a lane are followed beyond what `f + 1` peers say that they have. In the fastest burst, an
     /// honest lane grows by that much in a little under a second.
@@ -114,7 +126,7 @@ const DEFAULT: Tuning = Tuning {
     job_spacing_ms: 200,
     patience_ms: 250,
     fetch_delay_ms: 1_000,
-    grace_ms: 150,
+    grace_ms: 750,
     lead_entries: 1 << 17,
     window_floor_bytes: 128 << 10,
 };

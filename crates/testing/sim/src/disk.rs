@@ -25,6 +25,8 @@ pub(crate) struct Disk {
     folders: BTreeMap<String, BTreeMap<Vec<u8>, Arc<Mutex<File>>>>,
     /// How long a sync takes.
     pub sync_ms: u64,
+    /// How many syncs it takes to create a file.
+    pub creation_syncs: u64,
     /// Whether files are refused room to grow.
     pub full: bool,
     /// Whether syncs of new bytes fail.
@@ -119,6 +121,11 @@ impl Disk {
         }
     }
 
+    fn creation_ms(&self, folder: &str, name: &[u8]) -> u64 {
+        let exists = self.folders.get(folder).is_some_and(|files| files.contains_key(name));
+        if exists { 0 } else { self.creation_syncs * self.sync_ms }
+    }
+
     /// Overwrites all that a folder's files hold. Returns whether any had unsynced writes, which may yet reach the disk intact.
     pub fn garble(&mut self, folder: &str) -> bool {
         let mut has_unsynced = false;
@@ -191,6 +198,10 @@ impl Storage for Machine {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(OpenFile, u64, BlobVersion), Error> {
+        let creation_ms = self.disk().lock().creation_ms(folder, name);
+        if creation_ms > 0 {
+            self.sleep(Duration::from_millis(creation_ms)).await;
+        }
         let mut disk = self.disk().lock();
         if disk.refuses_read() {
             return Err(Error::BlobOpenFailed(folder.into(), format!("{name:?}"), refused_read().into()));

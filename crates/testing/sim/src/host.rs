@@ -126,7 +126,7 @@ impl Host {
             }
         }
         let (mut disk, mut state) = (self.disk.lock(), self.state.lock());
-        (disk.full, disk.sync_ms) = (full, sync_ms);
+        (disk.full, disk.sync_ms, disk.creation_syncs) = (full, sync_ms, self.plan.creation_syncs);
         (disk.fails_syncs, disk.read_errors_percent) = (fails_syncs, read_errors_percent);
         down |= state.exited;
         let has_bad_disk = full || fails_syncs || read_errors_percent > 0 || sync_ms > self.plan.sync_ms;

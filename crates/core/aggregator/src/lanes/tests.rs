@@ -95,3 +95,11 @@ fn the_seal_waits_a_moment_for_a_live_peer_but_not_for_one_that_cheats() {
     rig.lanes.convict(Operator(7));
     assert!(rig.may_seal_at(0));
 }
+
+#[test]
+fn the_seal_waits_longer_for_a_lane_that_has_ended_and_not_settled() {
+    let mut rig = Rig::new();
+    rig.follow([7], passes(&[entry(0, 1)]));
+    rig.follow(1..=7, Body::End);
+    assert_eq!([0, 2_249, 2_250].map(|now| rig.may_seal_at(now)), [false, false, true]);
+}

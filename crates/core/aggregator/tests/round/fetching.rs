@@ -165,3 +165,16 @@ fn an_unsigned_report_is_not_stored_though_a_liar_has_passed_it_and_serves_it() 
     assert_eq!(bench.counters(1).dropped[Misbehaviour::ForgedReport as usize], 1);
     assert!(bench.node(1).spool.is_empty());
 }
+
+#[test]
+fn a_report_that_reached_only_a_far_operator_just_before_the_cutoff_counts() {
+    for far_ms in [200, 500] {
+        let mut bench = Bench::new(&[60]);
+        bench.far = (7, far_ms);
+        bench.send_own_numbers(0..59);
+        bench.run_until(CUTOFF_MS - 20);
+        bench.send(&[bench.report(59, 59)], &[7]);
+        bench.run_until(CUTOFF_MS + 3_000);
+        assert_eq!(bench.finish().statements[0].counted, 60, "{far_ms} ms away");
+    }
+}

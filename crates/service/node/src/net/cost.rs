@@ -4,8 +4,10 @@
 
 use super::relay::RelayMessage;
 use super::{AmendmentMessage, ArchiveMessage, EngineChannel, Envelope};
-use gridsum_aggregator::message::{Message, RUN_BYTES_MAX};
-use gridsum_protocol::lane::BATCH_ENTRIES_MAX;
+use gridsum_aggregator::message::{
+    BACKFILL_ENTRIES_MAX, BACKFILL_RUNS_MAX, Message, RUN_BATCHES_MAX, RUN_BYTES_MAX,
+};
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Entry, Slot};
 
 impl Envelope {
     /// Roughly how many microseconds it takes to deal with, at worst.
@@ -50,8 +52,13 @@ fn round_cost_us(message: &Message) -> u64 {
         Message::Run { batches, .. } => batches.iter().map(|form| SIGNATURE + form.entries() / 4).sum(),
         Message::WantIds { gaps, .. } => gaps.iter().map(Vec::len).sum::<usize>() / 8,
         Message::Ids { ids, .. } => ids.len() / 64,
-        Message::Pull { order, .. } | Message::Backfill { order, .. } => {
-            BATCH_ENTRIES_MAX / 8 + RUN_BYTES_MAX.min(order.bytes as usize) / 32
+        Message::Pull { order, .. } => BATCH_ENTRIES_MAX / 8 + RUN_BYTES_MAX.min(order.bytes as usize) / 32,
+        Message::Backfill { order, .. } => {
+            let entry_bytes = if order.whole { size_of::<Entry>() } else { size_of::<Slot>() };
+            let entries = BACKFILL_ENTRIES_MAX.min(order.bytes as usize / entry_bytes);
+            let batches =
+                (BACKFILL_RUNS_MAX * RUN_BATCHES_MAX).min(order.bytes as usize / size_of::<Entry>());
+            (BATCH_ENTRIES_MAX + entries) / 8 + batches / 4
         }
         Message::Fetch { entries, .. } => 4 * entries.len(),
         Message::Reports { reports, .. } => reports.len(),

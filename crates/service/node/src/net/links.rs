@@ -33,8 +33,10 @@ use std::time::Duration;
 /// wrong clock needs its links in order to find that out. A replayed handshake still fails, as its sender lacks the
 /// ephemeral key, and the rate limits bound its cost.
 const CLOCK_SKEW_MAX: Duration = Duration::from_millis(u64::MAX);
-/// A handshake takes two round trips.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(6);
+/// A dial takes two round trips, which is eight seconds for the farthest peer that the deadline allows for.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The part after the connection takes one round trip, or one and a half if a proxy takes the call.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(7);
 /// The phase in which only the worker with the lower key dials. It is long enough for the other's last dial to fail,
 /// and for a whole handshake after that.
 const ONE_DIALS: Duration = DIAL_TIMEOUT.saturating_mul(2);
@@ -89,6 +91,7 @@ impl<E: Runtime + Network + Resolver> Links<E> {
             bypass_ip_check: true,
             dial_frequency: Duration::from_millis(50),
             dial_timeout: DIAL_TIMEOUT,
+            handshake_timeout: HANDSHAKE_TIMEOUT,
             peer_connection_cooldown: Duration::from_millis(500),
             ping_frequency: Duration::from_secs(1),
             block_duration: Duration::from_secs(5),
@@ -287,6 +290,11 @@ mod tests {
     #[test]
     fn two_workers_that_start_together_on_a_slow_link_connect() {
         assert_linked([Some(Duration::from_millis(1100)); 2]);
+    }
+
+    #[test]
+    fn two_workers_that_are_two_seconds_apart_connect() {
+        assert_linked([Some(Duration::from_secs(2)); 2]);
     }
 
     #[test]

@@ -26,7 +26,7 @@ const URGENT_BYTES_PER_S: usize = 128 << 10;
 const OVERHEAD_BYTES: usize = 100;
 /// How many bytes of replies may wait for one peer. An honest one never asks for so much at once. Further replies are
 /// dropped, as a full link would drop them.
-const WAITING_BYTES_MAX: usize = 16 << 20;
+const WAITING_BYTES_MAX: usize = 32 << 20;
 const TICKS_PER_S: usize = 50;
 /// A peer that has been quiet may have this many ticks' share at once.
 const BURST_TICKS: usize = TICKS_PER_S / 2;

@@ -14,11 +14,11 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// How many handshakes may be under way. Each is an open file, for 5 s at most.
+/// How many handshakes may be under way. Each is an open file, for 7 s at most.
 pub(crate) const HANDSHAKES_MAX: u32 = 2048;
-/// The limit that unknown addresses share. It keeps them to a quarter of [`HANDSHAKES_MAX`].
-const STRANGER_CALLS_PER_S: u32 = HANDSHAKES_MAX / 4 / 6;
-/// The limit for each peer's addresses. It keeps three liars to little more than a third of [`HANDSHAKES_MAX`].
+/// The limit that unknown addresses share. It keeps them to a third of [`HANDSHAKES_MAX`].
+const STRANGER_CALLS_PER_S: u32 = HANDSHAKES_MAX / 3 / 8;
+/// The limit for each peer's addresses. It keeps three liars to under half of [`HANDSHAKES_MAX`].
 const PEER_CALLS_PER_S: u32 = 40;
 /// How many of a name's addresses are remembered.
 const ADDRESSES_PER_PEER_MAX: usize = 16;

@@ -1,20 +1,14 @@
 //! Answering peers' requests for batches and ids. All is in memory, so the answer goes at once and nothing is kept.
 
 use crate::lanes::KnownBatch;
-use crate::message::{Message, Order, RUN_BATCHES_MAX, WANT_IDS_MAX, run};
+use crate::message::{Message, Order, RUN_BATCHES_MAX, WANT_IDS_MAX, run, runs};
 use crate::{Context, Handled, Lanes, Misbehaviour, Table, ensure};
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::Entry;
 use gridsum_protocol::{Operator, ReportId};
 
-/// Answers a peer's request with a run, here meaning consecutive batches of one lane in one message. `order` is the
+/// Answers a [`Message::Pull`] with a run, here meaning consecutive batches of one lane in one message. `order` is the
 /// part of the request that says how many bytes the peer wants, and whether it wants every id.
-///
-/// If there are no batches the run is empty, so that the peer can turn to another. The request is then counted as
-/// `Unanswerable`, which is no sign of a fault: honest peers cause it too.
-///
-/// Unless the peer wants every id, those of reports with `f + 1` passes are left out. Such a report is in an honest
-/// lane, from which the peer will know it. A liar's inventions are not, so their ids are sent.
 pub(in crate::sync) fn send_run<'a>(
     to: Operator,
     batches: impl Iterator<Item = &'a KnownBatch>,
@@ -22,12 +16,40 @@ pub(in crate::sync) fn send_run<'a>(
     table: &Table,
     cx: &mut Context,
 ) -> Handled {
+    let run = run(batches.map(|batch| form(batch, order, table, cx)), order);
+    send(to, vec![run], order, cx)
+}
+
+/// Answers a [`Message::Backfill`] with as many runs as its order takes, so that a far peer needs few round trips.
+pub(in crate::sync) fn send_runs<'a>(
+    to: Operator,
+    batches: impl Iterator<Item = &'a KnownBatch>,
+    order: Order,
+    table: &Table,
+    cx: &mut Context,
+) -> Handled {
+    let runs = runs(batches.map(|batch| form(batch, order, table, cx)), order);
+    send(to, runs, order, cx)
+}
+
+/// Unless the peer wants every id, those of reports with `f + 1` passes are left out. Such a report is in an honest
+/// lane, from which the peer will know it. A liar's inventions are not, so their ids are sent.
+fn form(batch: &KnownBatch, order: Order, table: &Table, cx: &Context) -> Form {
     let passes = |entry: &Entry| table.find(entry).map_or(0, |key| table[key].passes.len());
     let is_known = |entry: &Entry| !order.whole && passes(entry) >= cx.threshold.witnesses();
     // A known batch holds keys into the table in place of ids. `restore` makes it again as its author signed it.
-    let batches = run(batches.map(|batch| Form::new(batch.restore(table), is_known)), order);
-    let handled = ensure(!batches.is_empty(), Misbehaviour::Unanswerable);
-    cx.send(to, Message::Run { request: order.request, batches });
+    Form::new(batch.restore(table), is_known)
+}
+
+/// Only the last run has the request's number, so that the peer does not ask again for what is on its way.
+///
+/// If there are no batches the run is empty, so that the peer can turn to another. The request is then counted as
+/// `Unanswerable`, which is no sign of a fault: honest peers cause it too.
+fn send(to: Operator, runs: Vec<Vec<Form>>, order: Order, cx: &mut Context) -> Handled {
+    let handled = ensure(runs.iter().any(|run| !run.is_empty()), Misbehaviour::Unanswerable);
+    for (to_come, batches) in (0..runs.len()).rev().zip(runs) {
+        cx.send(to, Message::Run { request: if to_come == 0 { order.request } else { 0 }, batches });
+    }
     handled
 }
 

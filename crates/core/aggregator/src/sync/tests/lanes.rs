@@ -220,3 +220,26 @@ fn one_wrong_batch_is_dropped_alone_and_a_second_with_all_that_wait_behind_it() 
         assert_eq!((rig.cx.counters.wrong_reconstructions, waiting.get(1).is_some()), (count, is_kept));
     }
 }
+
+#[test]
+fn batches_that_wait_are_searched_for_missing_ids_once_however_often_the_one_before_them_is_replaced() {
+    let mut rig = Rig::new();
+    let lane = branch(7, [passes(0..1, 1), passes(1..20, 1), passes(20..40, 1)]);
+    let announce = |rig: &mut Rig, batch| rig.hear(7, Message::announcing(batch)).unwrap();
+    rig.hear_lane(&lane[..1]);
+    announce(&mut rig, &lane[2].0);
+    // It extends nothing, so it is dropped as soon as it has its ids.
+    let decoy = Batch { previous: head(1, 1), ..lane[1].0.clone() };
+    let searched = [0, 1, 2].map(|now| {
+        announce(&mut rig, &decoy);
+        let [(7, Message::WantIds { request, gaps, .. })] = &rig.run_to(now)[..] else {
+            panic!("no request")
+        };
+        // The ids do not help the batch behind, since the liar sends that again without them.
+        let ids = vec![entry(0, 1).id; gaps.iter().flatten().count()];
+        rig.hear(7, Message::Ids { request: *request, ids }).unwrap();
+        announce(&mut rig, &lane[2].0);
+        gaps.len()
+    });
+    assert_eq!(searched, [2, 1, 1]);
+}

@@ -2,6 +2,7 @@
 
 mod branches;
 mod lanes;
+mod race;
 mod reports;
 mod statuses;
 
