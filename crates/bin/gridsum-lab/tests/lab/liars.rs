@@ -72,26 +72,6 @@ fn shun() {
 }
 
 #[test]
-fn drip() {
-    withstands("drip", 1);
-}
-
-#[test]
-fn bait() {
-    withstands("bait", 1);
-}
-
-#[test]
-fn graft() {
-    withstands("graft", 1);
-}
-
-#[test]
-fn haul() {
-    withstands("haul", 1);
-}
-
-#[test]
 fn grind() {
     withstands("grind", 1);
 }

@@ -1,0 +1,21 @@
+# farther-haul: liars can still make a far operator fetch too much
+
+**Open.** With two million meters, two liars can make the totals up to 35 s late if an honest operator is two seconds away each way, or a second away behind a link of 300 Mbit/s. The totals are right. Keep operators within half a second of each other, or give each more workers.
+
+**How it showed.** In the simulator of load, in seconds from the cutoff, of 60 allowed:
+
+| the far operator's link | `graft`, 1 s away | `haul`, 1 s | `graft`, 2 s | `haul`, 2 s |
+|---|--:|--:|--:|--:|
+| 10 Gbit/s | 41 | 43 | **81** | **over 60** |
+| 300 Mbit/s | 48 | **63** | **87** | **93** |
+
+The simulator does not model TCP's window. At these distances a real connection needs buffers of tens of megabytes to do as well.
+
+**Cause.** Liars choose how much a needed operator must fetch before the totals: up to four branches, of 72 bytes for each meter of the slice.
+
+**Tried.** [Racing](bug-graft.md) every holder, with windows of up to 24 MiB. Before it, a second was too far on any link. Larger windows need more memory for each peer, and copies already fill a narrow link.
+The cure is for seals to name only heads that five operators have signed, so that no hidden branch can be decided. That is a new protocol between peers, with new proofs, and was not built.
+
+**Test.** `an_operator_two_seconds_away_fetches_the_longest_decided_branches_in_time` is expected to fail.
+
+**Cost.** None.

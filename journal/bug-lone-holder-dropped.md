@@ -1,0 +1,13 @@
+# lone-holder-dropped: a reading that reached only one far operator was left out
+
+**Fixed.** With nobody faulty, a reading that reached just one operator, 200 ms away, shortly before the cutoff was left out, and its meter told `late`.
+
+**How it showed.** The check's case `dying-at-cutoff` lost 6 of 9,255 readings.
+
+**Cause.** Once five lanes had settled, an operator waited only 150 ms for the other live ones. The far lane's pass must arrive, and the report must then be asked for, sent and verified.
+
+**Fix.** It waits 0.75 s for a live peer's lane to end, and 2.25 s in all for one that has ended to settle. That covers half a second each way. No wait covers every distance, since a slow holder looks like a dead one.
+
+**Test.** `a_report_that_reached_only_a_far_operator_just_before_the_cutoff_counts` fails without the fix. LONECHECK
+
+**Cost.** Nothing if every peer is prompt or dead. A liar, or an operator that is far or overloaded, can add 2.1 s to each close, and adds 0.6 s if it merely never ends its lane. The figures for liars in the documents on performance are from before this.
