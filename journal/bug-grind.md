@@ -8,7 +8,7 @@
 
 **Fix.** A waiting batch is searched once before its turn.
 
-**Test.** `batches_that_wait_are_searched_for_missing_ids_once_however_often_the_one_before_them_is_replaced` fails without the fix, and the lab's test `grind` plays the strategy.
+**Test.** `batches_that_wait_are_searched_for_missing_ids_once_however_often_the_one_before_them_is_replaced` fails without the fix, and `a_liar_that_grinds_an_operator_with_compact_batches_does_not_hold_up_the_totals` plays the strategy.
 In the first reproduction the victim now uses 5 s more than its peers, for 86,000 requests.
 
 **Cost.** None.

@@ -72,11 +72,6 @@ fn shun() {
 }
 
 #[test]
-fn grind() {
-    withstands("grind", 1);
-}
-
-#[test]
 fn all() {
     withstands("all", 1);
 }
