@@ -51,7 +51,13 @@ impl Attack for Flood {
     }
 
     /// Among the junk are requests that need an answer, which shows that the junk around them was read.
-    fn inbound(&mut self, plot: &mut Plot, _: Operator, envelope: &Envelope) -> bool {
+    fn inbound(&mut self, plot: &mut Plot, from: Operator, envelope: &Envelope) -> bool {
+        if let Envelope::Round(interval, Message::Status(status)) = envelope
+            && let Some(&tip) = status.heads.get(plot.me.index()).filter(|_| !plot.is_liar(from))
+            && let Some(compact) = unsigned_next(plot, tip)
+        {
+            plot.lie(from, &Envelope::Round(*interval, Message::Compact(compact)));
+        }
         let is_reply = matches!(envelope, Envelope::Round(_, Message::Reports { request: REQUEST, .. }));
         plot.score.heard += u64::from(is_reply);
         !is_reply
@@ -146,6 +152,14 @@ fn oversigned(plot: &Plot, interval: Interval, signatures: usize) -> TotalsPiece
 
 fn unsigned(author: Operator, previous: Head, body: Body) -> Batch {
     Batch { author, previous, body, signature: Signature([1; 64]) }
+}
+
+/// Phantoms with all their ids, on the tip that a peer has reported. So it reconstructs them, and finds the signature wrong.
+fn unsigned_next(plot: &Plot, tip: Head) -> Option<CompactBatch> {
+    let passes: Vec<_> = (0..plot.meters().min(32) as Slot).map(|slot| plot.phantom(slot, 0)).collect();
+    let ids = (0..).zip(passes.iter().map(|entry| entry.id)).collect();
+    let batch = unsigned(plot.me, tip, Body::Attested { passes, fails: Vec::new() });
+    Some(CompactBatch { ids, ..CompactBatch::new(&batch, |_| true)? })
 }
 
 /// Phantoms at or just beyond the tip of the lane, where a receiver works on them and keeps them waiting.
