@@ -1,6 +1,6 @@
 # farther-haul: liars can still make a far operator fetch too much
 
-**Open.** With two million meters, two liars can make the totals up to 35 s late if an honest operator is two seconds away each way, or a second away behind a link of 300 Mbit/s. The totals are right. Keep operators within half a second of each other, or give each more workers.
+**Open.** With two million meters, two liars can make the totals late, by 33 s in the worst trial, if an honest operator is two seconds away each way, or a second away behind a link of 300 Mbit/s. The totals are right. Keep operators within half a second of each other.
 
 **How it showed.** In the simulator of load, in seconds from the cutoff, of 60 allowed:
 

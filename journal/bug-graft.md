@@ -17,7 +17,7 @@ Each faulty peer cost 250 ms of every turn, in which the one window shrank again
 
 The liar can still make an honest seal reach that much. [What that leaves](bug-farther-haul.md) is open.
 
-**Test.** `a_long_fork_that_only_one_honest_seal_reaches_is_fetched_in_time_beside_two_silent_liars` is the first reproduction. It took 75 s from the cutoff without the fix, and takes GRAFT s.
+**Test.** `a_long_fork_that_only_one_honest_seal_reaches_is_fetched_in_time_beside_two_silent_liars` is the first reproduction. It took 75 s from the cutoff without the fix, and is now held to 20 s.
 `the_same_fork_is_fetched_in_time_from_a_sealer_that_is_half_a_second_away` and `a_far_holders_window_grows_to_the_most_whatever_the_other_peers_do` cover what the first option would not.
 
 **Cost.** A raced branch may come once from each holder, so up to four times from honest peers. A reply may have 24 MiB, and 32 MiB of replies may wait for one peer, where 16 did.

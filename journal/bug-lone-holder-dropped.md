@@ -8,6 +8,6 @@
 
 **Fix.** It waits 0.75 s for a live peer's lane to end, and 2.25 s in all for one that has ended to settle. That covers half a second each way. No wait covers every distance, since a slow holder looks like a dead one.
 
-**Test.** `a_report_that_reached_only_a_far_operator_just_before_the_cutoff_counts` fails without the fix. LONECHECK
+**Test.** `a_report_that_reached_only_a_far_operator_just_before_the_cutoff_counts` fails without the fix. `dying-at-cutoff` now keeps every rule.
 
 **Cost.** Nothing if every peer is prompt or dead. A liar, or an operator that is far or overloaded, can add 2.1 s to each close, and adds 0.6 s if it merely never ends its lane. The figures for liars in the documents on performance are from before this.

@@ -13,11 +13,11 @@ A round that has had under half a minute on a slow disk has only some of them, a
 
 | cutoff to totals, s | before | after |
 |---|--:|--:|
-| all syncs take 0.4 s | 86.5 | SLOW1 |
-| two are dead, and one other's take 0.6 s | 83.1 | SLOW2 |
+| all syncs take 0.4 s | 86.5 | 14.6 |
+| two are dead, and one other's take 0.6 s | 83.1 | 16.1 |
 | two liars, and one other's take 0.7 s | 133.0 | 47.8 |
-| the same with the four worst other pairs of liars | | 18.5 to 21.0 |
+| the same with the four other pairs of liars that had been slowest | | 18.5 to 21.0 |
 
-**Test.** `one_or_all_operators_with_slow_disks_keep_the_deadline_though_the_liars_hold_their_views`, in which the simulator charges three syncs for a new file. SLOWTEST The table has the first reproductions.
+**Test.** `one_or_all_operators_with_slow_disks_keep_the_deadline_though_the_liars_hold_their_views`, in which the simulator charges three syncs for a new file. Without the files made ahead, 2 of its 21 cases miss the deadline. The table has the first reproductions.
 
 **Cost.** Each round creates 14 empty files, with 42 syncs, spread over a minute. Where syncs take over 50 ms, a faulty leader costs up to 14 of them.
