@@ -20,6 +20,7 @@ WEEKS=${WEEKS:-3}
 WEEK=56 # Intervals in a week.
 UNIT=20 # Meter m uses m times this many Wh in every interval.
 EARLY=5 # An interval opens this many seconds before its close.
+FEEDING=10 # The meters are given their registers within this many seconds.
 METERS=52
 
 if [[ $# -gt 0 ]]; then mkdir "$1" && cd "$1"; else scratch=$(mktemp -d) && cd "$scratch"; fi
@@ -164,10 +165,12 @@ start gateway gridsum gateway --listen "127.0.0.1:${PORTS[0]}" --config gateway/
 for i in {1..7}; do eventually is_ready "$i"; done
 for m in $(seq $METERS); do start_meter "$m"; done
 for m in $(seq $METERS); do eventually is_reading "$m"; done
-# A busy machine may have taken until after the first close. So the meters begin with the next interval to open.
-overrun=$(($(date +%s) + EARLY - first_close))
+# A busy machine may have taken until after the first close. So the meters begin with an interval that opens later,
+# once all of them have their registers. They are given those side by side, which leaves a busy machine time.
+overrun=$(($(date +%s) + FEEDING + EARLY - first_close))
 first=$((overrun < 0 ? 0 : overrun / INTERVAL + 1))
-for m in $(seq $METERS); do use_energy "$m" >"meter$m/registers"; done
+for m in $(seq $METERS); do use_energy "$m" >"meter$m/registers" & running[feed$m]=$!; done
+for m in $(seq $METERS); do await "feed$m"; done
 gridsum totals --interval "$first" --wait 120
 
 say "A roll-out: three meters are fitted and one is taken out. The nodes check the register, and sign by themselves"
