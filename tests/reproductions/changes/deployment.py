@@ -106,7 +106,7 @@ class Deployment:
     def submit(self, readings, interval, options="", timeout=20):
         """Sends {meter: Wh} as the interval opens, and returns the meters whose readings are saved."""
         time.sleep(max(0, self.close_of(interval) - 4.5 - time.time()))
-        line = "submit --dir m{} --wh {} --interval %d --timeout %d %s" % (interval, timeout, options)
+        line = f"submit --dir m{{}} --wh {{}} --interval {interval} --timeout {timeout} {options}"
         with ThreadPoolExecutor(len(readings)) as pool:
             done = dict(
                 zip(
@@ -127,7 +127,7 @@ class Deployment:
         words = ["--name", f"Op{operator}"]
         for worker in range(workers):
 
-            def at(kind):
+            def at(kind, worker=worker):
                 return f"127.0.0.1:{self.port(operator, kind, worker)}"
 
             words += [
@@ -163,7 +163,8 @@ class Deployment:
         self.write("meters.csv", "".join(rows))
         self.interval, self.first_close = interval, int(time.time()) + lead
         first = datetime.datetime.fromtimestamp(self.first_close, datetime.UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
-        terms = f"--meters meters.csv --first-close {first} --allow-off-grid --interval {interval}s --cutoff {cutoff}s --notice {notice}"
+        terms = f"--meters meters.csv --first-close {first} --allow-off-grid"
+        terms += f" --interval {interval}s --cutoff {cutoff}s --notice {notice}"
         self.ceremony("epoch0", operators, terms, grounds)
 
     def set(self, operator, setting):
