@@ -70,6 +70,36 @@ tests:
               summary: "3 rows of the roster wait for this operator's approval."
               runbook: Rows wait
 
+  - name: meters that the register disowns page after a day, or at once if they are many, and those it lacks open a ticket
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_meters_disowned{instance="a"}', values: 49x1600}
+      - {series: 'gridsum_districts_exposed{instance="a"}', values: 1x30}
+      - {series: 'gridsum_meters_unregistered{instance="a"}', values: 3x30}
+    alert_rule_test:
+      - {alertname: GridsumMetersDisowned, eval_time: 24h}
+      - alertname: GridsumMetersDisowned
+        eval_time: 26h
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "The register says that 49 enrolled meter(s) are removed, or have other keys."
+              runbook: The roster and the register differ
+      - alertname: GridsumDistrictExposed
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "In 1 district(s) the register disowns over 5% of the meters. Their holder may read a home."
+              runbook: The roster and the register differ
+      - alertname: GridsumMetersUnregistered
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The register lacks 3 enrolled meter(s), which may be invented."
+              runbook: The roster and the register differ
+
   - name: a restart does not page, and an outage does
     interval: 1m
     input_series:

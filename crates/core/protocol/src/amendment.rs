@@ -199,13 +199,16 @@ impl RosterChange {
     }
 
     /// Each meter that is enrolled, with its district.
-    pub fn enrolments(&self) -> impl Iterator<Item = (&str, &Enrolment)> {
+    pub fn enrolments(&self) -> impl Iterator<Item = (&str, &Enrolment)> + Clone {
         self.enrol.iter().flat_map(|rows| rows.meters.iter().map(|row| (rows.name.as_str(), row)))
     }
 
     fn check(&self) -> Result<(), AmendmentError> {
         if self.enrol.iter().any(|rows| !(1..=DISTRICT_NAME_MAX).contains(&rows.name.len())) {
             return Err(AmendmentError::DistrictName);
+        }
+        if self.enrol.iter().any(|rows| rows.meters.is_empty()) {
+            return Err(AmendmentError::EmptyDistrict);
         }
         match self.enrolments().find(|(_, e)| !e.signing_key.is_usable() || !e.exchange_key.is_usable()) {
             Some((_, enrolment)) => Err(AmendmentError::UnusableKey(enrolment.meter)),
@@ -244,6 +247,9 @@ pub enum AmendmentError {
     /// Empty or overlong.
     #[error("a district's name must be 1 to {DISTRICT_NAME_MAX} bytes long")]
     DistrictName,
+    /// No node signs for that, and it takes several times its length in memory.
+    #[error("the change names a district and gives it no rows; leave it out")]
+    EmptyDistrict,
     /// Not a group element, or the identity.
     #[error("a key of meter {} is unusable", Label(*.0))]
     UnusableKey(MeterId),

@@ -103,14 +103,17 @@ pub enum Objection {
     StillRegistered,
     /// The district has changed as much as it may without a person's approval.
     OverLimit,
-    /// The operator approved the row, but was shown a larger district than this run would leave, or an empty one.
+    /// The operator approved the row, but was shown other districts than this run would leave.
     PartOfApproval,
     /// More rows would have been enrolled, in all, than the operator allows its node to hold.
     OverCeiling,
+    /// The row adds to a district or moves a meter out of it, and the register disowns too many of those left there.
+    Disowned,
 }
 
 impl Objection {
-    /// Whether the operator can overrule it by approving the row.
+    /// Whether the row is put before the operator. Approving it overrules any such objection but [`Self::Disowned`],
+    /// which goes once the removals beside it are approved.
     pub fn yields_to_approval(self) -> bool {
         !matches!(self, Self::NoChange | Self::Repeated | Self::RosterFull | Self::OverCeiling)
     }
@@ -132,6 +135,9 @@ impl std::fmt::Display for Objection {
             Self::OverLimit => "the district has changed as much as it may without approval",
             Self::PartOfApproval => "APPROVED FOR OTHER SIZES OF DISTRICT THAN THESE ROWS LEAVE",
             Self::OverCeiling => "the operator must first raise `roster_rows_max` in its node's settings",
+            Self::Disowned => {
+                "THE DISTRICT KEEPS TOO MANY METERS THAT THE REGISTER SAYS ARE GONE OR HAVE OTHER KEYS"
+            }
         })
     }
 }

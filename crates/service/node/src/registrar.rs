@@ -1,5 +1,5 @@
 //! Checks the utility's application against the operator's register and approvals, and tells the worker what to sign
-//! for.
+//! for. It also holds the roster itself against the register.
 //!
 //! Only a lead worker does this. It has a thread of its own, as checking two million rows takes many seconds.
 
@@ -14,13 +14,17 @@ use gridsum_protocol::application::Opinion;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
 use gridsum_protocol::{Hash, Interval, wire};
-use gridsum_register::{ApprovalFolder, Assessment, Basis, Case, Register, Review, assess};
+use gridsum_register::{ApprovalFolder, Assessment, Basis, Case, Register, Review, RosterCheck, assess};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::{oneshot, watch};
 
 const PERIOD: Duration = Duration::from_millis(100);
+/// How often the whole roster is held against the register.
+const CHECK_PERIOD: Duration = Duration::from_secs(24 * 3600);
+/// The same while that finds a fault, so that an alert ends soon after the register is put right.
+const RECHECK_PERIOD: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Registrar {
     source: Option<RegisterSource>,
@@ -34,6 +38,8 @@ pub(crate) struct Registrar {
     read_in: Option<Option<Interval>>,
     /// The register as it then was. It is large, so it is let go once that interval is over.
     register: Option<Register>,
+    /// The last check of the whole roster: the end of the history and the interval that it was for, and its time.
+    checked: Option<((Hash, Option<Interval>), Instant)>,
     /// What the last assessment was made from.
     assessed: Option<Inputs>,
     findings: watch::Sender<RegistrarStatus>,
@@ -50,6 +56,10 @@ pub(crate) struct RegistrarStatus {
     pub register_error: Option<String>,
     /// Why the application could not be assessed, or the review not written.
     pub assessment_error: Option<String>,
+    /// How the roster stood against the register, the last time that both could be read.
+    pub roster: Arc<RosterCheck>,
+    /// Why the roster could not be read for that.
+    pub roster_error: Option<String>,
 }
 
 /// When any of these changes, the application is assessed again.
@@ -72,6 +82,7 @@ impl Registrar {
             data_dir: config.data_dir.clone(),
             read_in: None,
             register: None,
+            checked: None,
             assessed: None,
             findings: watch::Sender::default(),
         })
@@ -98,7 +109,8 @@ impl Registrar {
             };
             while let Some((slice, applied, history, interval)) = worker.upgrade().map(look) {
                 if slice == 0 {
-                    self.read_register(interval, applied.is_some());
+                    self.read_register(interval, applied.is_some() || self.is_check_due(&history));
+                    self.check_roster(&history, interval);
                     self.step(applied.as_deref(), &history, interval, &membership_writer);
                 }
                 std::thread::sleep(PERIOD);
@@ -108,8 +120,8 @@ impl Registrar {
     }
 
     /// Reads the register, if that is due. It is read at the start, so that a mistake shows at once. After that it is
-    /// read only while rows wait or the last read failed, and at most once an interval, however often the utility
-    /// applies.
+    /// read only while rows wait, the roster is to be checked or the last read failed, and at most once an interval,
+    /// however often the utility applies.
     fn read_register(&mut self, interval: Option<Interval>, is_needed: bool) {
         let Some(source) = self.source.as_ref().filter(|_| self.read_in != Some(interval)) else { return };
         self.register = None;
@@ -123,6 +135,36 @@ impl Registrar {
             self.findings.send_modify(|findings| findings.register_error = error);
             (self.read_in, self.register) = (Some(interval), read.ok());
         }
+    }
+
+    fn is_check_due(&self, history: &History) -> bool {
+        let findings = self.findings.borrow();
+        let period = if *findings.roster == RosterCheck::default() { CHECK_PERIOD } else { RECHECK_PERIOD };
+        let is_stale = |((head, _), time): (_, Instant)| {
+            head != history.next_place().previous || time.elapsed() >= period
+        };
+        findings.roster_error.is_some() || self.checked.is_none_or(is_stale)
+    }
+
+    /// Holds the roster that all adopted changes make against a register that has just been read. A node that is
+    /// catching up sees many changes, so this too is done at most once an interval.
+    fn check_roster(&mut self, history: &History, interval: Option<Interval>) {
+        let is_done = self.checked.is_some_and(|((_, checked_in), _)| checked_in == interval);
+        let Some(register) = self.register.as_ref().filter(|_| !is_done) else { return };
+        self.checked = Some(((history.next_place().previous, interval), Instant::now()));
+        let check = |first| RosterCheck::of(&history.registry(&first, u64::MAX), register);
+        let check = self.first_roster.read().map(check).map_err(|error| format!("{error:#}"));
+        self.findings.send_modify(|findings| {
+            let error = check.as_ref().err().cloned();
+            if let Some(error) = error.as_ref().filter(|_| error != findings.roster_error) {
+                tracing::error!("{error}; until it can be read, the roster is not held against the register");
+            }
+            findings.roster_error = error;
+            if let Some(check) = check.ok().filter(|check| *check != *findings.roster) {
+                check.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+                findings.roster = Arc::new(check);
+            }
+        });
     }
 
     fn step(

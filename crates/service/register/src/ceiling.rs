@@ -33,6 +33,11 @@ impl Ceiling {
         Self { rows_max, listed: first + case.adopted.iter().map(enrolled).sum::<u64>(), held_back: 0 }
     }
 
+    /// How many more rows fit.
+    pub(crate) fn room(&self) -> u64 {
+        self.rows_max.saturating_sub(self.listed)
+    }
+
     /// Counts one more row, and returns whether it fits.
     pub(crate) fn admit(&mut self) -> bool {
         let fits = self.listed < self.rows_max;

@@ -4,12 +4,15 @@
 //! confirms, within limits that hold whatever a register says. All else waits in a [`Review`] until a person gives
 //! an [`Approval`].
 //!
+//! The roster itself is held against the register too, in a [`RosterCheck`].
+//!
 //! Registers and rosters share one format, which [`roster_csv`] reads.
 
 mod allowance;
 mod approval;
 mod assessment;
 mod ceiling;
+mod disowned;
 mod register;
 mod review;
 pub mod roster_csv;
@@ -19,6 +22,7 @@ pub use allowance::{Allowance, UNATTENDED_PERCENT};
 pub use approval::{Approval, ApprovalFolder};
 pub use assessment::{Assessment, Basis, Case, assess};
 pub use ceiling::Ceiling;
+pub use disowned::RosterCheck;
 pub use register::Register;
 pub use review::{Review, WaitingRow};
 pub use row::RowChange;

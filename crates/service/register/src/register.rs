@@ -73,11 +73,30 @@ impl Register {
         Ok(Self { entries, districts })
     }
 
+    /// Whether it says that a meter is removed, or has other keys. Whoever has this row's keys then measures nothing.
+    pub(crate) fn disowns(&self, row: &Enrolment) -> bool {
+        match self.entry(row.meter) {
+            Some(Entry::Removed) => true,
+            Some(Entry::Installed(_, known)) => {
+                (known.signing_key, known.exchange_key) != (row.signing_key, row.exchange_key)
+            }
+            Some(Entry::Incomplete) | None => false,
+        }
+    }
+
+    /// The meters that it gives in full, or says are removed.
+    pub(crate) fn known_meters(&self) -> impl Iterator<Item = MeterId> {
+        self.entries.iter().filter(|(_, entry)| *entry != Entry::Incomplete).map(|(meter, _)| *meter)
+    }
+
+    fn entry(&self, meter: MeterId) -> Option<&Entry> {
+        let position = self.entries.binary_search_by_key(&meter, |(meter, _)| *meter).ok()?;
+        Some(&self.entries[position].1)
+    }
+
     /// Whether it confirms a row. It must say that a meter is removed, since a file that was cut short omits meters too.
     pub fn confirms(&self, row: RowChange) -> Result<(), Objection> {
-        let position = self.entries.binary_search_by_key(&row.meter(), |(meter, _)| *meter);
-        let (_, entry) = &self.entries[position.or(Err(Objection::Unregistered))?];
-        match (row, entry) {
+        match (row, self.entry(row.meter()).ok_or(Objection::Unregistered)?) {
             (RowChange::Remove(_), Entry::Removed) => Ok(()),
             (RowChange::Remove(_), _) => Err(Objection::StillRegistered),
             (RowChange::Enrol(district, row), Entry::Installed(number, registered))

@@ -27,6 +27,8 @@ pub struct Review {
     pub rows: Vec<WaitingRow>,
     /// For every district, its meters, and how many rows have counted against its allowance.
     pub districts: BTreeMap<String, (u64, u64)>,
+    /// For each district that has any, how many keys were ever enrolled on the utility's word alone.
+    pub unconfirmed: BTreeMap<String, u64>,
     /// How the application stands against the operator's limit on rows, which no approval lifts.
     pub ceiling: Ceiling,
     /// Why the register cannot be read, if it cannot.
@@ -58,7 +60,18 @@ impl Review {
         let sizes = ledger.registry.sizes().iter();
         let districts = sizes.map(|(name, size)| ((*name).to_owned(), (*size, spent(name)))).collect();
         let Rule { meters_min, coverage_min_percent } = rule;
-        Self { seen, meters_min, coverage_min_percent, rows, districts, ceiling, register_error: None }
+        let on_word = ledger.allowances.iter().filter(|(_, allowance)| allowance.unconfirmed > 0);
+        let unconfirmed = on_word.map(|(name, it)| ((*name).to_owned(), it.unconfirmed)).collect();
+        Self {
+            seen,
+            meters_min,
+            coverage_min_percent,
+            rows,
+            districts,
+            unconfirmed,
+            ceiling,
+            register_error: None,
+        }
     }
 
     /// The review in a node's data folder. There is none unless rows wait.

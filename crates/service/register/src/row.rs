@@ -15,7 +15,7 @@ pub enum RowChange<'a> {
 
 impl<'a> RowChange<'a> {
     /// The rows of a change, in the order in which they are applied and in which an opinion answers them.
-    pub fn all_of(change: &'a RosterChange) -> impl Iterator<Item = Self> {
+    pub fn all_of(change: &'a RosterChange) -> impl Iterator<Item = Self> + Clone {
         let enrolments = change.enrolments().map(|(district, row)| Self::Enrol(district, row));
         change.remove.iter().copied().map(Self::Remove).chain(enrolments)
     }

@@ -89,11 +89,19 @@ impl Snapshot {
 
     fn add_changes(&self, node: &Node, status: &Status) {
         let (findings, membership) = (node.findings.borrow().clone(), &node.worker.membership);
-        let fails = findings.register_error.is_some() || findings.assessment_error.is_some();
+        let fails = findings.register_error.is_some()
+            || findings.assessment_error.is_some()
+            || findings.roster_error.is_some();
         let help = "Whether the register, or another file that rows are judged by, cannot be used.";
         self.gauge("register_failing", help, fails.into());
         let help = "Rows that the utility has applied for, and that wait for this operator's approval.";
         self.gauge("rows_waiting", help, findings.rows_waiting as f64);
+        let help = "Enrolled meters that the register says are removed, or have other keys.";
+        self.gauge("meters_disowned", help, findings.roster.disowned() as f64);
+        let help = "Districts in which the register disowns over 5% of the meters.";
+        self.gauge("districts_exposed", help, findings.roster.exposed.len() as f64);
+        let help = "Enrolled meters that the register lacks, or gives only in part.";
+        self.gauge("meters_unregistered", help, findings.roster.unregistered as f64);
         let help = "Adopted epochs, present or coming, that have this worker as a member and whose secrets it lacks.";
         self.gauge("epochs_without_secrets", help, membership.epochs_without_seat(status.next) as f64);
     }

@@ -115,3 +115,14 @@ fn a_register_that_the_utility_feeds_cannot_grow_the_history_past_the_operators_
     operator.rows_max = Some(112);
     assert_eq!(operator.offer(Basis::Nothing, &additions(510..512)), [None, None]);
 }
+
+#[test]
+fn no_more_rows_are_heard_or_put_before_a_person_than_could_ever_pass() {
+    let mut operator = Operator::new(&[("Harbour", 100)]);
+    operator.rows_max = Some(110);
+    let objections = operator.assess(Basis::Nothing, &removals(5000..6000)).objections;
+    assert_eq!(objections, [vec![Some(NoChange); 110], vec![Some(OverCeiling); 890]].concat());
+    let added = Vec::from_iter((5000..6000).map(|meter| (meter, Some(("Harbour", 2)))));
+    let review = operator.assess(Basis::Nothing, &added).review;
+    assert_eq!((review.rows.len(), review.rows_waiting()), (110, 1000));
+}

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
 mod approvals;
+mod disowned;
 mod limits;
 mod operator;
 mod registers;

@@ -72,7 +72,12 @@ impl Operator {
 
     /// A person approves all these rows.
     pub fn approve(&mut self, rows: &[Row]) {
-        self.approvals.push(self.assess(Basis::Nothing, rows).review.approval());
+        self.approve_by(Basis::Nothing, rows);
+    }
+
+    /// A person approves those of these rows that wait.
+    pub fn approve_by(&mut self, basis: Basis, rows: &[Row]) {
+        self.approvals.push(self.assess(basis, rows).review.approval());
     }
 
     pub fn roster(&self) -> Roster {

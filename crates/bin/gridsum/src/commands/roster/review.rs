@@ -196,6 +196,7 @@ impl<'a> Effects<'a> {
                         | Objection::SmallDistrict
                         | Objection::OverLimit
                         | Objection::PartOfApproval
+                        | Objection::Disowned
                 )
         };
         let invented = count(&|row| row.to.is_some() && !is_confirmed(row)).map(|count| {
@@ -206,6 +207,19 @@ impl<'a> Effects<'a> {
         });
         let removed = count(&|row| row.to.is_none() && !is_confirmed(row)).map(|count| {
             format!("no register confirms {count} of these removals. Every four lower what an attacker needs by one.")
+        });
+        let disowned = count(&|row| row.objection == Objection::Disowned).map(|count| {
+            format!(
+                "{count} row(s) wait until the utility also removes the meters that your register says are gone, or \
+                 enrols their new keys. Approving these rows alone lets none of them through."
+            )
+        });
+        let on_word = |(name, it): (&&str, &Effect)| {
+            Some((*self.review.unconfirmed.get(*name)?, it.attacker_needs[1], Quoted(name).to_string()))
+        };
+        let on_word = self.districts.iter().filter(|(_, it)| it.size[1] > 0).filter_map(on_word);
+        let on_word = on_word.min_by_key(|(keys, needs, _)| needs.saturating_sub(*keys)).map(|(keys, needs, name)| {
+            format!("{keys} key(s) in {name} rest on the utility's word alone, of the {needs} that it would need there.")
         });
         let needs = |name: &str, when: usize| {
             let size = self.review.districts.get(name).map_or(0, |(size, _)| *size);
@@ -236,7 +250,15 @@ impl<'a> Effects<'a> {
             .register_error
             .as_deref()
             .map(|error| error.escape_debug().take(ERROR_CHARS_MAX).collect());
-        unreadable.into_iter().chain(invented).chain(removed).chain(halved).chain(exposed).collect()
+        unreadable
+            .into_iter()
+            .chain(invented)
+            .chain(removed)
+            .chain(disowned)
+            .chain(on_word)
+            .chain(halved)
+            .chain(exposed)
+            .collect()
     }
 }
 

@@ -1,0 +1,111 @@
+//! Enrolled meters that a register *disowns*: it says that they are removed, or gives them other keys.
+//!
+//! Such a meter lies in somebody's depot, or its key is stolen. It still counts towards a district's cover, and hides
+//! no home from whoever holds it.
+
+use crate::allowance::Sizes;
+use crate::{Register, RowChange, UNATTENDED_PERCENT};
+use gridsum_protocol::MeterId;
+use gridsum_protocol::label::Label;
+use gridsum_protocol::quoted::Quoted;
+use gridsum_protocol::registry::Registry;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// So many meters are named in a message, and so many districts.
+const NAMED_MAX: usize = 10;
+
+/// How the whole roster stands against a register.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RosterCheck {
+    /// How many meters it disowns, in each district that has any.
+    by_district: BTreeMap<String, u64>,
+    /// The first few of those.
+    examples: Vec<MeterId>,
+    /// The districts in which they are over [`UNATTENDED_PERCENT`] of the meters.
+    pub exposed: Vec<String>,
+    /// How many enrolled meters it lacks, or gives only in part. They may be invented.
+    pub unregistered: u64,
+}
+
+impl RosterCheck {
+    /// Holds every enrolled meter against the register.
+    pub fn of(registry: &Registry, register: &Register) -> Self {
+        let (mut counts, mut examples) = (Sizes::new(), Vec::new());
+        let mut unregistered = registry.sizes().values().sum::<u64>();
+        for record in register.known_meters().filter_map(|meter| registry.find(meter)) {
+            let Some(row) = record.row else { continue };
+            unregistered = unregistered.saturating_sub(1);
+            if register.disowns(row) {
+                *counts.entry(record.district).or_default() += 1;
+                examples.extend((examples.len() < NAMED_MAX).then_some(row.meter));
+            }
+        }
+        let exposed = exposed(&counts, registry.sizes()).map(str::to_owned).collect();
+        let by_district = counts.into_iter().map(|(name, count)| (name.to_owned(), count)).collect();
+        Self { by_district, examples, exposed, unregistered }
+    }
+
+    /// How many enrolled meters the register disowns.
+    pub fn disowned(&self) -> u64 {
+        self.by_district.values().sum()
+    }
+
+    /// What the operator should be told.
+    pub fn warnings(&self) -> Vec<String> {
+        let disowned = (self.disowned() > 0).then(|| {
+            let meters = Vec::from_iter(self.examples.iter().map(|meter| Label(*meter).to_string()));
+            format!(
+                "the register says that {} enrolled meter(s) are removed or have other keys, among them {}; have the \
+                 utility apply to remove them, or for their new keys",
+                self.disowned(),
+                meters.join(", ")
+            )
+        });
+        let exposed = (!self.exposed.is_empty()).then(|| {
+            let names = Vec::from_iter(self.exposed.iter().take(NAMED_MAX).map(|it| Quoted(it).to_string()));
+            format!(
+                "the register disowns over {UNATTENDED_PERCENT}% of the meters in {} district(s), among them {}; \
+                 whoever holds those meters may be able to read a home there",
+                self.exposed.len(),
+                names.join(", ")
+            )
+        });
+        let unregistered = (self.unregistered > 0).then(|| {
+            format!(
+                "the register lacks {} enrolled meter(s), which may be invented; compare it with `gridsum roster show`",
+                self.unregistered
+            )
+        });
+        [disowned, exposed, unregistered].into_iter().flatten().collect()
+    }
+
+    /// Which of these rows' districts they would leave with too many disowned meters. `sizes` are those after the rows.
+    pub(crate) fn exposed_after<'a>(
+        &self,
+        rows: impl Iterator<Item = RowChange<'a>>,
+        sizes: &Sizes<'a>,
+        registry: &Registry<'a>,
+        register: &Register,
+    ) -> BTreeSet<&'a str> {
+        let before = |name: &&'a str| (*name, self.by_district.get(*name).copied().unwrap_or(0));
+        let mut counts = Sizes::from_iter(sizes.keys().map(before));
+        for row in rows {
+            let old = registry.find(row.meter()).and_then(|record| Some((record.district, record.row?, -1)));
+            let new = match row {
+                RowChange::Enrol(district, row) => Some((district, row, 1)),
+                RowChange::Remove(_) => None,
+            };
+            for (name, _, step) in old.into_iter().chain(new).filter(|(_, row, _)| register.disowns(row)) {
+                let count = counts.entry(name).or_default();
+                *count = count.saturating_add_signed(step);
+            }
+        }
+        exposed(&counts, sizes).collect()
+    }
+}
+
+fn exposed<'a>(disowned: &Sizes<'a>, sizes: &Sizes) -> impl Iterator<Item = &'a str> {
+    let size = |name: &str| sizes.get(name).copied().unwrap_or(0);
+    let is_over = move |(name, count): &(&&str, &u64)| **count * 100 > size(name) * UNATTENDED_PERCENT;
+    disowned.iter().filter(is_over).map(|(name, _)| *name)
+}
