@@ -4,7 +4,6 @@
 use crate::host::Host;
 use crate::log;
 use crate::machine::{Machine, ORIGIN_MS};
-use crate::plan::Role;
 use crate::stock::{SCHEDULE, Stock};
 use crate::succession::ADOPTION;
 use crate::town::Term;
@@ -41,9 +40,6 @@ pub(crate) fn start(
             machine.sleep(PERIOD).await;
             reseat(&host, &worker, &membership_writer, &mut seated);
             prepare(&worker, &membership_writer, approve(&host, &worker, &membership_writer));
-            if is_late_and_needed(&host) {
-                rejoin(&worker).await;
-            }
             let applied = worker.amendments.applied();
             let confirmed = applied.map(|applied| applied.application.digest());
             membership_writer
@@ -92,24 +88,6 @@ fn prepare(worker: &Worker<Machine>, membership_writer: &MembershipWriter, appro
     membership_writer.prepare(
         changes.map(|(change, committee)| Preparation { change, committee, is_patient: false }).collect(),
     );
-}
-
-/// A newcomer that first starts after its epoch has looks like a machine that was rebuilt from a backup, so it sits out
-/// the open intervals. Beside `f` faulty operators that is one too many. In any other case totals must come with nobody's
-/// help, and a `rejoin` could only hide a stall.
-fn is_late_and_needed(Host { plan, index, network, .. }: &Host) -> bool {
-    let is_late = |first| plan.handover.is_some_and(|it| it.joins_ms >= SCHEDULE.opening(first));
-    plan.is_newcomer(*index)
-        && plan.role(plan.hosts[*index].operator) == Role::Honest
-        && plan.operators(|role| role != Role::Honest).len() == plan.threshold.faults()
-        && network.judge.boundary().is_some_and(is_late)
-}
-
-/// Its operator knows that it has never voted, and says so.
-async fn rejoin(worker: &Worker<Machine>) {
-    for interval in worker.sitting_out() {
-        log::count("epochs.newcomers_rejoined", worker.rejoin(interval).await.is_ok().into());
-    }
 }
 
 /// Hands in the change of the roster that comes next, unless it waits already.

@@ -31,8 +31,10 @@ struct World {
     snapshots: BTreeMap<(usize, usize), Image>,
     /// The last cutoff, sending or change of fault so far. The deadline counts from here.
     calm_ms: u64,
-    /// When a fault last began or ended, but for a newcomer's, since no adoption needs it.
+    /// When a fault last began or ended, but for a newcomer's, since no rows need it.
     last_fault_ms: u64,
+    /// The same with a newcomer's, for which a handover waits.
+    last_fault_of_all_ms: u64,
     /// How many reviews in a row have found nothing owed.
     reviews_passed: u32,
 }
@@ -92,6 +94,7 @@ impl World {
             rng: Rng::from_rng(context),
             snapshots: BTreeMap::new(),
             last_fault_ms: 0,
+            last_fault_of_all_ms: 0,
             reviews_passed: 0,
             plan,
             network,
@@ -165,6 +168,7 @@ impl World {
             fault.hosts
         ));
         self.calm_ms = self.calm_ms.max(now_ms);
+        self.last_fault_of_all_ms = now_ms;
         if !fault.hosts.iter().all(|host| self.plan.is_newcomer(host)) {
             self.last_fault_ms = now_ms;
         }
@@ -186,7 +190,7 @@ impl World {
             judge.fail(Rule::Liveness, format!("{deadline_ms} ms after the last fault or cutoff, {debt}"));
         }
         if self.reviews_passed > 2 {
-            judge.check_adoptions_were_prompt(self.last_fault_ms);
+            judge.check_adoptions_were_prompt(self.last_fault_ms, self.last_fault_of_all_ms);
         }
         judge.has_failed() || self.reviews_passed > 2
     }

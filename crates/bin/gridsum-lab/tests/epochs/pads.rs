@@ -33,6 +33,9 @@ fn a_committee_with_more_newcomers_than_it_can_do_without_waits_for_their_pads()
     it.publication(it.next_interval() + 1);
     assert_eq!(it.history().len(), 0);
     it.start_node((5, 0));
+    it.publication(it.next_interval() + 1);
+    assert_eq!(it.history().len(), 0);
+    it.start_node((6, 0));
     it.handover("epoch1");
 }
 

@@ -102,18 +102,20 @@ impl Judge {
     }
 
     /// Once nothing disturbs the honest operators, a change that they all sign for is adopted within `f + 1`
-    /// intervals: each liar can lead in one, and leave it out.
-    pub fn check_adoptions_were_prompt(&self, last_fault_ms: u64) {
+    /// intervals: each liar can lead in one, and leave it out. Only a handover may wait for a newcomer's faults too.
+    pub fn check_adoptions_were_prompt(&self, last_fault_ms: u64, last_fault_of_all_ms: u64) {
         if self.plan.handover.is_none() {
             return;
         }
         // Nodes get the interval in which the last fault ends, and one more, to catch up.
-        let struck = SCHEDULE.last_closed(last_fault_ms).map_or(0, |interval| interval + 1);
-        let calm = if last_fault_ms == 0 { 0 } else { struck + 2 };
+        let struck = |fault_ms| SCHEDULE.last_closed(fault_ms).map_or(0, |interval| interval + 1);
+        let calm = |fault_ms| if fault_ms == 0 { 0 } else { struck(fault_ms) + 2 };
         let (adoptions, mut next) = (Vec::from_iter(self.totals.lock().adoptions()), 0);
         for (adopted, amendment) in adoptions.into_iter().zip(&self.stock.amendments) {
-            let approved = if matches!(amendment.change(), Change::Committee(_)) { ADOPTION } else { 0 };
-            let due = calm.max(next).max(approved);
+            let due = next.max(match amendment.change() {
+                Change::Committee(_) => calm(last_fault_of_all_ms).max(ADOPTION),
+                Change::Roster(_) => calm(last_fault_ms),
+            });
             log::count("epochs.adoptions_timed", u64::from(adopted >= due));
             log::count("epochs.adoptions_put_off", u64::from(adopted > due));
             if adopted > due + self.plan.threshold.faults() as u64 {

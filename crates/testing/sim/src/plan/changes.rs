@@ -19,8 +19,6 @@ pub(crate) struct Handover {
     pub rivals_at: Option<usize>,
     /// The operators that approve each rival. They are never enough to adopt it.
     pub backers: [OperatorSet; 2],
-    /// When the newcomer first starts.
-    pub joins_ms: u64,
 }
 
 impl Draft {
@@ -32,7 +30,7 @@ impl Draft {
         let (one, other) = honest.split_at(self.plan.threshold.faults());
         let backers = [one, &other[..1]].map(|backers| backers.iter().copied().collect());
         let rivals_at = one_of(&mut self.rng, &[None, Some(0), Some(2)]);
-        self.plan.handover = Some(Handover { rivals_at, backers, joins_ms: 0 });
+        self.plan.handover = Some(Handover { rivals_at, backers });
         self.play_the_changes();
     }
 
@@ -50,7 +48,7 @@ impl Draft {
         }
         let backers = [&honest[1..], &honest[..honest.len() - 1]].map(|it| it.iter().copied().collect());
         let rivals_at = one_of(&mut self.rng, &[None, Some(0), Some(2)]);
-        self.plan.handover = Some(Handover { rivals_at, backers, joins_ms: 0 });
+        self.plan.handover = Some(Handover { rivals_at, backers });
         self.play_the_changes();
     }
 
@@ -68,10 +66,9 @@ impl Draft {
         let faults = weighted(&mut self.rng, &[(0, 1), (2, 3), (4, 3), (8, 1)]);
         (0..faults).for_each(|_| self.add_passing_fault());
 
-        // The newcomer may start only after its epoch has.
+        // The newcomer may start late, and the handover must then wait for it.
         let newcomers = self.plan.everyone().iter().filter(|&host| self.plan.is_newcomer(host)).collect();
         let joins_ms = self.rng.random_range(1..self.plan.schedule.cutoff(BOUNDARY) + 3_000);
-        self.plan.handover = self.plan.handover.map(|handover| Handover { joins_ms, ..handover });
         self.strike(newcomers, Effect::Kill(Loss::Memory), Start::At(0), Some(joins_ms));
         self.strike_at_a_change();
     }

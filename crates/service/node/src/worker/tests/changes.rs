@@ -1,0 +1,247 @@
+//! What one worker makes of changes, with the test in the place of the utility and of the other operators.
+
+use super::{start_with, unsigned_totals};
+use crate::net::{AmendmentMessage, Envelope, Inbox, Transport, Waiting};
+use crate::store::AmendmentStore;
+use crate::worker::{Confirmation, MembershipWriter, Preparation, Worker};
+use bytes::Bytes;
+use commonware_runtime::deterministic::{Context, FaultConfig, Runner};
+use commonware_runtime::{Clock, Runner as _, Supervisor};
+use commonware_utils::probability;
+use gridsum_aggregator::Seat;
+use gridsum_protocol::amendment::{Amendment, Change, RosterChange, Rows};
+use gridsum_protocol::application::Application;
+use gridsum_protocol::certificate::{Ground, Motion};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::history::History;
+use gridsum_protocol::keys::{Endorsement, PublicKey, SigningKey};
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::roster::Roster;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Hash, Interval, Threshold};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use std::sync::Arc;
+use std::time::Duration;
+
+const INTERVAL_MS: u64 = 15_000;
+
+#[test]
+fn an_adoption_that_the_disk_refuses_keeps_its_files_and_is_written_later() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        let motion = it.apply(0, 1).await;
+        it.certify(motion).await;
+        let faults = it.context.storage_fault_config();
+        *faults.write() = FaultConfig::default().open(probability!(1.0));
+        it.publish(0, Some(motion.last)).await;
+        assert_eq!(it.history().adoptions().len(), 1);
+        *faults.write() = FaultConfig::default();
+        assert_eq!(it.on_disk().await, (0, 2), "the amendment and its certificate have no other copy");
+
+        it.wait(6_000).await;
+        assert_eq!(it.on_disk().await, (1, 0));
+    });
+}
+
+/// An amendment's digest leaves out its signature. So the utility can sign the same rows with its old key and its new
+/// one, for the place after the handover, and leave the first copy with a worker.
+#[test]
+fn a_copy_of_adopted_rows_with_the_utilitys_old_key_is_fetched_again() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        let (mut next, new_key) = (it.successor(), SigningKey::from_seed(&[9; 32]));
+        next.terms.utility = new_key.public();
+        let head = it.history().next_place();
+        let handover = Amendment::handing_over(head, next.sign().unwrap().file().clone());
+        let rows = Amendment::sign(handover.next_place(), Change::Roster(removal(1)), &new_key);
+
+        let (mut application, run) = Application::sign(0, rows.place(), [removal(1)], &it.all.utility);
+        application.head = head;
+        application.signature = it.all.utility.sign(&application.digest());
+        it.worker.amendments.submit(application, run[0].clone()).await.unwrap();
+
+        it.publish(0, Some(handover.digest())).await;
+        it.publish(1, Some(rows.digest())).await;
+        for (interval, amendment) in [(0, handover), (1, rows)] {
+            it.certify(Motion { interval, head: amendment.place(), last: amendment.digest() }).await;
+            it.send(AmendmentMessage::Amendment(Arc::new(amendment))).await;
+        }
+        assert_eq!(it.history().adoptions().len(), 2);
+    });
+}
+
+/// In a stall each needs a seat of its own, with every meter's pads.
+#[test]
+fn no_rows_are_signed_for_while_three_adopted_changes_do_not_hold_yet() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        let mut signed_in = Vec::new();
+        for interval in 0..14 {
+            let motion = it.apply(interval, it.history().next_place().sequence).await;
+            it.wait((it.committee.schedule().close(interval) + 100).saturating_sub(it.worker.now())).await;
+            let is_signed = it.has_signed(motion.last, interval);
+            if is_signed {
+                signed_in.push(interval);
+                it.certify(motion).await;
+            }
+            it.publish(interval, is_signed.then_some(motion.last)).await;
+        }
+        assert_eq!(signed_in, [0, 1, 2, 12, 13]);
+    });
+}
+
+#[test]
+fn a_handover_waits_for_every_newcomer_and_for_no_member_that_stays() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        let (mut next, strangers) = (it.successor(), rehearsal(3));
+        next.terms.members[3] = strangers.terms.members[3].clone();
+        next.operators[3].signing = strangers.operators[3].signing.clone();
+        let next = Arc::new(next.sign().unwrap());
+        let change = Amendment::handing_over(it.history().next_place(), next.file().clone()).digest();
+        it.grounds.approve(vec![next.clone()]);
+        it.grounds.prepare(vec![Preparation { change, committee: next.clone(), is_patient: false }]);
+        it.wait(3_000).await;
+        assert!(!it.has_signed(change, 0));
+
+        it.peer = next.terms().members[3].workers[0].link_key;
+        it.send(AmendmentMessage::Waiting(Box::new(Waiting {
+            prepared: vec![change],
+            ..Waiting::default()
+        })))
+        .await;
+        assert!(it.has_signed(change, 0));
+    });
+}
+
+/// Each takes 9 bytes of an amendment, and some 60 of memory.
+#[test]
+fn an_amendment_that_is_padded_with_empty_districts_is_not_kept() {
+    Runner::default().start(async |context| {
+        let it = Scene::new(context).await;
+        let padded =
+            RosterChange { enrol: vec![Rows { name: "x".into(), meters: Vec::new() }], ..removal(1) };
+        let (application, mut run) =
+            Application::sign(0, it.history().next_place(), [padded], &it.all.utility);
+        assert!(it.worker.amendments.submit(application, run.remove(0)).await.is_err());
+    });
+}
+
+/// Operator 1's worker, of four.
+struct Scene {
+    context: Context,
+    all: Rehearsal,
+    committee: Arc<Committee>,
+    worker: Arc<Worker<Context>>,
+    grounds: MembershipWriter,
+    inbox: Inbox<Context>,
+    /// Whom messages come from.
+    peer: PublicKey,
+    signed: Arc<Signed>,
+}
+
+/// The motions that the worker has told its peers that it backs.
+#[derive(Default)]
+struct Signed(Mutex<Vec<Motion>>);
+
+impl Transport for Signed {
+    fn send(&self, _: &[PublicKey], bytes: Bytes, _: bool) {
+        if let Ok(Envelope::Amendment(AmendmentMessage::Waiting(waiting))) = Envelope::decode(&bytes) {
+            self.0.lock().extend(waiting.backings.iter().map(|(motion, _)| *motion));
+        }
+    }
+}
+
+impl Scene {
+    async fn new(context: Context) -> Self {
+        let (all, signed) = (rehearsal(1), Arc::new(Signed::default()));
+        let committee = Arc::new(all.sign().unwrap());
+        let seat = Seat::new(Committee::clone(&committee), &empty_roster(), all.operators[0].clone(), 0);
+        let (worker, grounds, _) = start_with(&context, Arc::new(seat.unwrap()), signed.clone()).await;
+        let inbox = Inbox::new(context.child("inbox"), worker.router.clone());
+        let peer = all.terms.members[1].workers[0].link_key;
+        let scene = Self { context, all, committee, worker, grounds, inbox, peer, signed };
+        scene.wait(500).await;
+        scene
+    }
+
+    /// The same members, with new coalition keys.
+    fn successor(&self) -> Rehearsal {
+        let mut next = rehearsal(1);
+        next.terms.coalition_keys = rehearsal(2).terms.coalition_keys;
+        (next.terms.epoch, next.terms.previous) = (1, self.committee.fingerprint());
+        next
+    }
+
+    /// Applies to remove a meter, and gives the worker grounds and pads for that.
+    async fn apply(&self, interval: Interval, meter: u64) -> Motion {
+        let head = self.history().next_place();
+        let (application, mut run) = Application::sign(0, head, [removal(meter)], &self.all.utility);
+        let (last, committee) = (run[0].digest(), self.committee.clone());
+        self.grounds
+            .confirm(Some(Confirmation { application: application.digest(), ground: Ground::Register }));
+        self.grounds.prepare(vec![Preparation { change: last, committee, is_patient: false }]);
+        self.worker.amendments.submit(application, run.remove(0)).await.unwrap();
+        Motion { interval, head, last }
+    }
+
+    async fn certify(&mut self, motion: Motion) {
+        self.send(AmendmentMessage::Certificate(self.all.certify(&self.committee, motion))).await;
+    }
+
+    async fn publish(&self, interval: Interval, amendment: Option<Hash>) {
+        let mut totals = unsigned_totals();
+        let summary = &mut totals.signed.summary;
+        (summary.committee, summary.interval, summary.amendment) =
+            (self.committee.fingerprint(), interval, amendment);
+        let (digest, signers) =
+            (summary.digest(), self.committee.threshold().operators().zip(&self.all.operators));
+        let signatures =
+            signers.map(|(operator, it)| Endorsement { operator, signature: it.signing.sign(&digest) });
+        totals.signed.signatures = signatures.collect();
+        self.worker.archive().add_totals(totals);
+        self.wait(500).await;
+    }
+
+    async fn send(&mut self, message: AmendmentMessage) {
+        self.inbox.deliver(self.peer, Envelope::Amendment(message).encode());
+        self.wait(500).await;
+    }
+
+    fn has_signed(&self, last: Hash, interval: Interval) -> bool {
+        self.signed.0.lock().iter().any(|motion| (motion.last, motion.interval) == (last, interval))
+    }
+
+    fn history(&self) -> Arc<History> {
+        self.worker.membership.configuration().history
+    }
+
+    /// How many adoptions a start would find, and how many files of waiting changes.
+    async fn on_disk(&self) -> (usize, usize) {
+        let mut store = AmendmentStore::open(self.context.child("restarted")).await.unwrap();
+        let mut history = History::new(self.committee.clone());
+        store.replay(&mut history).await.unwrap();
+        (history.adoptions().len(), store.waiting().await.unwrap().len())
+    }
+
+    async fn wait(&self, ms: u64) {
+        self.context.sleep(Duration::from_millis(ms)).await;
+    }
+}
+
+fn rehearsal(seed: u64) -> Rehearsal {
+    let (threshold, mut rng) = (Threshold::new(4).unwrap(), StdRng::seed_from_u64(seed));
+    let mut all = Rehearsal::new(threshold, 1, empty_roster().digest(), |_, _| Default::default(), &mut rng);
+    all.terms.schedule = Schedule::new(INTERVAL_MS, INTERVAL_MS, 1_000);
+    all
+}
+
+fn empty_roster() -> Roster {
+    Roster::new([]).unwrap()
+}
+
+fn removal(meter: u64) -> RosterChange {
+    RosterChange { remove: vec![meter], enrol: Vec::new() }
+}

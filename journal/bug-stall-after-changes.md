@@ -1,0 +1,13 @@
+# stall-after-changes: an outage in a roll-out multiplied a node's memory
+
+**Fixed.** If rows were adopted in every interval, a node that came back from an outage, or was cut off, took up to eight times its usual memory.
+
+**How it showed.** With 300,000 meters a restarted node made 14 seats and took 1,736 MiB, in place of 216.
+
+**Cause.** In a stall a node needs a seat for every adopted change up to its horizon, and each seat has every meter's row and pads.
+
+**Fix.** No rows are signed for while three adopted changes have yet to hold. A handover does not wait for that. Seats that share their unchanged rows would be better, and are a much larger change.
+
+**Test.** `no_rows_are_signed_for_while_three_adopted_changes_do_not_hold_yet` fails without the fix. The first reproduction passes with 20,000 meters, and was not run again with more.
+
+**Cost.** There are at most three changes of rows in each period of notice, which is three hours by default. A fourth waits, perhaps for longer than `gridsum roster change` does. A node in a stall still holds four rosters, and one more for a handover.
