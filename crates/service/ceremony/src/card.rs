@@ -13,6 +13,7 @@ pub struct Card {
     #[serde(with = "hex")]
     pub sealing_key: [u8; 32],
     /// Fixes the operator's [`Nonce`](crate::Nonce) for the roll call. One who takes part by files has none.
+    /// A rotation has no roll call, and puts the fingerprint of the committee that it follows here.
     pub commitment: Option<Hash>,
     /// The member's own, on the other fields.
     pub signature: Signature,

@@ -14,12 +14,24 @@ pub struct Contribution {
     pub signature: Signature,
     /// One for each coalition that the plan gives the author, in order.
     pub offers: Vec<Offer>,
+    /// In a rotation, the cards that the author made its plan from, so that one who handed out two can be named.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) cards: Vec<SeenCard>,
+}
+
+/// What a card has beyond the committee file's entry for its member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SeenCard {
+    #[serde(with = "hex")]
+    pub sealing_key: [u8; 32],
+    pub signature: Signature,
 }
 
 impl Contribution {
     /// Signs offers for the plan with this fingerprint.
     pub fn sign(plan: &Hash, offers: Vec<Offer>, key: &SigningKey) -> Self {
-        Self { signature: key.sign(&Seen::digest(plan, &offers_digest(&offers))), offers }
+        Self { signature: key.sign(&Seen::digest(plan, &offers_digest(&offers))), offers, cards: Vec::new() }
     }
 
     pub(crate) fn seen(&self) -> Seen {
@@ -31,7 +43,7 @@ impl Contribution {
 #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Offer {
-    /// The public key.
+    /// The public key, from which the plan derives the coalition's.
     pub key: Point,
     /// The secret, for each operator outside the coalition in turn.
     pub sealed: Vec<Sealed>,

@@ -37,5 +37,5 @@ pub use key_folder::KeyFolder;
 pub use participant::Participant;
 pub use plan::Plan;
 pub use roll_call::{Code, Misheard, Nonce, RollCall};
-pub use rotation::{Rotation, RotationFile};
+pub use rotation::{KeysKept, Rotation, RotationFile};
 pub use round::{Receipt, Round};

@@ -36,8 +36,8 @@ fn a_rotation_takes_no_strangers_card_and_no_new_address() {
     let card = |signing, url: &str| {
         let Card { member, .. } = &cards[2];
         let participant = Participant { signing, seed: SigningKey::random(&mut rand::rng()).seed() };
-        participant
-            .card(member.name.clone(), [Endpoints { url: url.into(), ..Endpoints::of(&member.workers[0]) }])
+        let addresses = [Endpoints { url: url.into(), ..Endpoints::of(&member.workers[0]) }];
+        participant.card_for_rotation(member.name.clone(), addresses, &site.first)
     };
     let (third, url) = (|| site.folders[2].identity().unwrap(), &cards[2].member.workers[0].url);
     let plan_with = |card| members[0].plan([&cards[..2], &[card], &cards[3..]].concat());
@@ -47,6 +47,8 @@ fn a_rotation_takes_no_strangers_card_and_no_new_address() {
         card(third(), "https://elsewhere.example"),
         Card { sealing_key: [9; 32], ..cards[2].clone() },
         cards[3].clone(),
+        Participant { signing: third(), seed: third().seed() }
+            .card(cards[2].member.name.clone(), [Endpoints::of(&cards[2].member.workers[0])]),
     ] {
         let refused = plan_with(wrong).unwrap_err();
         assert!(matches!(
@@ -74,6 +76,37 @@ fn a_rotation_neither_starts_nor_finishes_while_a_ceremony_is_open() {
     let next = site.finish(&members[0], &plan).unwrap();
     assert!(begin().is_err_and(is_open), "the committee is approved, and not yet adopted");
     assert_eq!(Rotation::begin(keys.clone(), next, &mut rand::rng()).unwrap().epoch(), 2);
+}
+
+#[test]
+fn a_member_that_shows_two_cards_is_named_and_not_the_one_that_it_deceived() {
+    let site = Site::new();
+    let (members, cards) = (site.begin(), site.all::<Card>(RotationFile::Card));
+    let Card { member, .. } = cards[3].clone();
+    let twin = Participant {
+        signing: site.folders[3].identity().unwrap(),
+        seed: SigningKey::from_seed(&[7; 32]).seed(),
+    };
+    let second = twin.card_for_rotation(member.name, member.workers.iter().map(Endpoints::of), &site.first);
+    let shown = |to: usize| [&cards[..3], &[if to == 0 { &second } else { &cards[3] }.clone()]].concat();
+    let plans =
+        Vec::from_iter(members.iter().enumerate().map(|(to, member)| member.plan(shown(to)).unwrap()));
+    members.iter().zip(&plans).for_each(|(member, plan)| member.contribute(plan).unwrap());
+    for (member, plan) in members.iter().zip(&plans).take(3) {
+        let refused = member.check(plan, &site.all(RotationFile::Contribution)).unwrap_err();
+        assert!(
+            matches!(refused, CeremonyError::Blame { operator: Operator(4), fault: Fault::TwoCards, .. }),
+            "{refused}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: one-operator-blocks-rotation")]
+fn a_quorum_can_renew_the_keys_while_one_member_stays_away() {
+    let site = Site::new();
+    let (members, cards) = (site.begin(), site.all::<Card>(RotationFile::Card));
+    assert!(members[0].plan(cards[..3].into()).is_ok(), "known issue: one-operator-blocks-rotation");
 }
 
 struct Site {

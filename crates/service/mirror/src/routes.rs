@@ -16,7 +16,7 @@ use std::sync::Arc;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-const ROTATION_FILES: [&str; 3] = ["card", "contribution", "signature"];
+const ROTATION_FILES: [&str; 4] = ["card", "contribution", "kept", "signature"];
 
 pub(crate) fn router(mirror: Arc<Mirror>) -> std::io::Result<Router> {
     let own = OpenApiRouter::new()
@@ -130,7 +130,7 @@ async fn opinion(State(mirror): State<Arc<Mirror>>) -> Result<Response, Problem>
     get, path = "/v1/epochs/{epoch}/rotation/{file}", tag = "signed",
     params(
         ("epoch" = u32, Path, description = "The epoch that the rotation makes."),
-        ("file" = String, Path, description = "`card`, `contribution` or `signature`."),
+        ("file" = String, Path, description = "`card`, `contribution`, `kept` or `signature`."),
     ),
     responses((status = OK, description = "The file.", content_type = "application/octet-stream")),
 )]

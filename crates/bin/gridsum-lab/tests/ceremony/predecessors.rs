@@ -1,6 +1,6 @@
 //! A utility that invents an epoch, and invites honest operators to the ceremony after it.
 
-use crate::parties::{FIRST, Site, carry_through};
+use crate::parties::{FIRST, Site, carry_through, details};
 use gridsum_ceremony::{Participant, Plan, files};
 use gridsum_protocol::Operator;
 use gridsum_protocol::committee::Committee;
@@ -81,4 +81,30 @@ fn deployment_with_invented_epoch(last_name: &str) -> (Site, Committee) {
         exchange.put_assent(author, &puppet.assent(&plan, &contributions).unwrap().2).unwrap();
     }
     (site, exchange.committee(&plan).unwrap())
+}
+
+/// The operators believe that this is their first ceremony. Their register lacks the meters beside the victim.
+#[test]
+fn newcomers_take_no_roster_from_a_past_for_which_too_few_stay_to_vouch() {
+    let site = Site::new();
+    let (host, relay) = site.host(&format!("--exchange epoch0 --operators 4 {FIRST}"));
+    carry_through(host, FOUR.map(|puppet| site.join(&relay, puppet)).into());
+    let rows = std::fs::read_to_string(site.path("meters.csv")).unwrap();
+    std::fs::write(site.path("register.csv"), rows.lines().next().unwrap()).unwrap();
+
+    let (_host, relay) = site.host("--exchange epoch1 --after epoch0 --utility-key utility.key");
+    let join = |operator| site.start(&format!("join {relay} --register register.csv {}", details(operator)));
+    for party in [11, 12, 13, 14].map(join) {
+        assert!(party.line_after("refused: ").contains("this is no first ceremony"));
+        assert!(!party.ends(1).contains("your code"));
+    }
+
+    // One of four may lie, so it takes two. A register then blocks nothing, or one stale row would be a veto.
+    for (exchange, operators, code) in [("one", [1, 22, 23, 24], 1), ("two", [1, 2, 23, 24], 0)] {
+        operators.into_iter().for_each(|operator| site.card(exchange, operator));
+        site.run(0, &format!("plan --exchange {exchange} --after epoch0 --utility-key utility.key"));
+        let fingerprint = site.exchange(exchange).plan().unwrap().fingerprint();
+        let contribute = format!("contribute --exchange {exchange} --dir op24 --register register.csv");
+        site.run(code, &format!("{contribute} --fingerprint {fingerprint}"));
+    }
 }

@@ -1,9 +1,13 @@
 //! `gridsum ceremony rotate` among running nodes. The example plays two rotations that go well.
 
-use crate::deployment::{Deployment, eventually};
+use crate::deployment::{Deployment, METERS, eventually, row};
 use crate::support::Guarded;
+use gridsum_ceremony::{KeyFolder, RotationFile};
 use gridsum_client::access::Access;
 use gridsum_lab::testbed::Port;
+
+const FOUR: [usize; 4] = [1, 2, 3, 4];
+const FAR_KEY: &str = "far/operator.key";
 
 #[test]
 fn a_rotation_names_whom_it_waits_for_and_a_member_without_its_secrets_raises_an_alarm() {
@@ -30,6 +34,60 @@ fn a_rotation_names_whom_it_waits_for_and_a_member_without_its_secrets_raises_an
     // It may have taken its seat before that, and would keep it while it runs.
     restart_fourth(&mut it, &admin);
     eventually("the alarm", || has_metric(&it, &admin, "gridsum_epochs_without_secrets 1"));
+}
+
+#[test]
+fn a_rotation_waits_until_a_worker_on_another_machine_has_the_new_keys() {
+    let it = with_a_far_worker();
+    let log = std::fs::File::create(it.path("rotate.log")).unwrap();
+    let mut commands = FOUR.map(|operator| {
+        let mut command = it.command(&format!("ceremony rotate --dir op{operator} --wait 3m"));
+        Guarded(command.stderr(log.try_clone().unwrap()).spawn().unwrap())
+    });
+    let said = || std::fs::read_to_string(it.path("rotate.log")).unwrap();
+    let has = |operator, file| it.keys(operator).rotation_file(1, file).exists();
+    eventually("the others", || {
+        (1..=3).all(|it| has(it, RotationFile::Signature)) && has(4, RotationFile::Kept)
+    });
+    eventually("the advice", || said().contains("your own worker(s) 1") || has(4, RotationFile::Signature));
+    it.publication(it.next_interval());
+    assert!(!has(4, RotationFile::Signature), "{}", said());
+
+    copy_keys(&it, "epoch-1-");
+    commands.iter_mut().for_each(|command| assert!(command.0.wait().unwrap().success(), "{}", said()));
+    assert!(KeyFolder::around(it.path(FAR_KEY)).secrets(&it.keys(4).approved(1)[0]).is_ok());
+}
+
+/// Nobody copies the keys after a ceremony with a roll call, and the other three hand over without operator 4.
+#[test]
+#[should_panic(expected = "known issue: ceremony-leaves-workers")]
+fn no_epoch_begins_while_an_honest_members_worker_lacks_its_keys() {
+    let mut it = with_a_far_worker();
+    let next = it.ceremony("epoch1", &FOUR, 2, "--after epoch0");
+    it.publication(it.handover("epoch1"));
+    let secrets = KeyFolder::around(it.path(FAR_KEY)).secrets(&next);
+    assert!(secrets.is_ok(), "known issue: ceremony-leaves-workers");
+}
+
+/// Each operator has two workers, and the second of operator 4 has a key folder of its own.
+fn with_a_far_worker() -> Deployment {
+    let meters = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
+    let mut it = Deployment::found_with_workers(&FOUR, 2, meters, "--interval 2s --cutoff 2s --notice 3");
+    std::fs::create_dir(it.path("far")).unwrap();
+    copy_keys(&it, "");
+    it.start_node_with((4, 1), &[("GRIDSUM_NODE_KEY_FILE", it.path(FAR_KEY))]);
+    let workers = FOUR.map(|operator| [(operator, 0), (operator, 1)]).concat();
+    workers[..7].iter().for_each(|&worker| it.start_node(worker));
+    eventually("the nodes", || workers.iter().all(|&worker| it.is_ready(worker)));
+    it
+}
+
+/// A running node never sees half a file.
+fn copy_keys(it: &Deployment, start: &str) {
+    for file in it.files("op4/keys", start) {
+        std::fs::copy(it.path("op4/keys").join(&file), it.path("copied")).unwrap();
+        std::fs::rename(it.path("copied"), it.path("far").join(&file)).unwrap();
+    }
 }
 
 fn restart_fourth(it: &mut Deployment, admin: &Port) {

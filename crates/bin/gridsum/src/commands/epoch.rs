@@ -60,12 +60,20 @@ async fn wait(next: &Committee, waiting: &Waiting) -> anyhow::Result<ExitCode> {
     // An adoption proves itself, so the wait goes on while too few operators are up to show that a history is complete.
     let (reader, mut history) = waiting.connection.empty_history().await?;
     reader.grow(&mut history).await;
+    let is_before = |it: &Committee| it.terms().epoch.checked_add(1) == Some(next.terms().epoch);
+    if let Some((_, previous)) = history.committee_chain().epochs().find(|(_, it)| is_before(it))
+        && let Err(error) = next.terms().may_follow(previous)
+    {
+        return refused(&format!(
+            "no node can hand over to this committee, so hold the ceremony again: {error}"
+        ));
+    }
     eprintln!("Waiting for a quorum to sign for it, and to adopt it with an interval's totals.");
     let handover = |history: &History| history.committee_chain().handover(next.terms().epoch).cloned();
     anyhow::ensure!(
         waiting.until(&reader, &mut history, |history| handover(history).is_some()).await,
         "it is not adopted yet, and still may be. An operator's node signs once it has approved the committee, \
-         and each of its workers in that committee is running and has derived the new pads"
+         and each newcomer and each of its own workers in that committee is running and has derived the new pads"
     );
     let ours = handover(&history).filter(|handover| handover.committee.terms == *next.terms());
     let Some(adoption) =
