@@ -182,13 +182,17 @@ impl Membership {
     /// The terms for which this worker needs a seat: those of the live intervals and of the next one, and the first of
     /// any coming epoch, whose pads take long to derive. The set changes when an interval is published, which is when
     /// the worker is least busy.
+    ///
+    /// A worker that is back from an outage still has its old rounds while it reads the totals of many terms. Of those
+    /// that are over it needs only the oldest and the last, and a seat for each would multiply its memory.
     pub fn terms_needed(&self, now: UnixMs) -> BTreeSet<Interval> {
         let configuration = self.configuration();
         let (history, oldest) = (&configuration.history, self.oldest_live());
         let opened = self.last_opened(now).unwrap_or(0).min(configuration.horizon());
         let starts = history.adoptions().iter().rev().map(|adoption| history.holds_from(adoption));
+        let last_over = history.term_of(history.term_of(configuration.settled).saturating_sub(1));
         let live = starts
-            .take_while(|from| *from > oldest)
+            .take_while(|from| *from > oldest && *from >= last_over)
             .filter(|from| *from <= opened.max(configuration.settled + 1));
         let epochs = history.committee_chain().epochs().map(|(from, _)| from).filter(|from| *from > oldest);
         let terms = live.chain(epochs).chain([history.term_of(oldest)]);

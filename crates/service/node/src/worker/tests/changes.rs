@@ -93,6 +93,23 @@ fn no_rows_are_signed_for_while_three_adopted_changes_do_not_hold_yet() {
 }
 
 #[test]
+fn a_worker_that_catches_up_needs_no_seat_for_each_change_that_it_missed() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        it.wait(INTERVAL_MS).await;
+        for interval in 0..5 {
+            let motion = it.apply(interval, interval).await;
+            it.certify(motion).await;
+            it.publish(interval, Some(motion.last)).await;
+        }
+        futures::future::join_all((5..20).map(|interval| it.publish(interval, None))).await;
+        let membership = &it.worker.membership;
+        assert_eq!((membership.oldest_live(), membership.configuration().settled), (0, 20));
+        assert_eq!(membership.terms_needed(it.worker.now()), [0, 15, 16].into());
+    });
+}
+
+#[test]
 fn a_handover_waits_for_every_newcomer_and_for_no_member_that_stays() {
     Runner::default().start(async |context| {
         let mut it = Scene::new(context).await;
