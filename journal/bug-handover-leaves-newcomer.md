@@ -6,7 +6,7 @@
 
 **Cause.** Nodes signed for a handover with up to two newcomers unready. A late one cannot be told from a machine that was rebuilt from a backup.
 
-**Fix.** A handover waits for every newcomer, and for no member that stays. The simulator gives no `rejoin` to a newcomer any more, and times a handover from the newcomer's start.
+**Fix.** A handover waits for every newcomer, and for no member that stays. The simulator gives no `rejoin` to a newcomer any more, times a handover from the newcomer's start, and asks for none once the newcomer is gone for good.
 In the case `late-newcomer` of the check, the old committee goes on until the newcomer starts. That is stopped after the adoption, and returns three intervals into its epoch, just before two others fall silent.
 
 **Test.** `a_handover_waits_for_every_newcomer_and_for_no_member_that_stays` fails without the fix. The first reproduction and the seed now pass.

@@ -200,7 +200,16 @@ impl World {
         let bound =
             |host: &&Arc<Host>| self.plan.role(self.plan.hosts[host.index].operator).follows_protocol();
         let debt = |host: &Arc<Host>| Some(format!("host {} is not done: {}", host.index, host.debt()?));
-        let to_readers = self.hosts.iter().filter(bound).find_map(debt).or_else(|| self.network.judge.debt());
+        // Every fault that ends has ended by now.
+        let is_dead = |host| self.network.effects(host).into_iter().any(|it| matches!(it, Effect::Kill(_)));
+        let is_newcomer_gone = (0..self.hosts.len())
+            .any(|host| self.plan.handover.is_some() && self.plan.is_newcomer(host) && is_dead(host));
+        let to_readers = self
+            .hosts
+            .iter()
+            .filter(bound)
+            .find_map(debt)
+            .or_else(|| self.network.judge.debt(is_newcomer_gone));
         to_readers
             .or_else(|| self.active_uploads.iter().find_map(|active_upload| active_upload.debt()))
             .or_else(|| self.fleet.debt())

@@ -87,10 +87,11 @@ impl Judge {
     }
 
     /// What is still owed: to the utility each of its amendments, and to auditors `f + 1` honest operators that serve
-    /// every listed report.
-    pub fn debt(&self) -> Option<String> {
+    /// every listed report. The last amendment is the handover, which is not owed once its newcomer is gone for good.
+    pub fn debt(&self, is_newcomer_gone: bool) -> Option<String> {
         let totals = self.totals.lock();
-        if self.plan.amendment_to.is_some() && totals.adoptions().count() < self.stock.amendments.len() {
+        let owed = self.stock.amendments.len() - usize::from(is_newcomer_gone);
+        if self.plan.amendment_to.is_some() && totals.adoptions().count() < owed {
             return Some("an amendment is not adopted".into());
         }
         let keepers = |part: &(_, _)| totals.keepers.get(part).map_or(0, |keepers| keepers.len());
