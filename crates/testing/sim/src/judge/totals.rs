@@ -87,10 +87,11 @@ impl Judge {
     }
 
     /// What is still owed: to the utility each of its amendments, and to auditors `f + 1` honest operators that serve
-    /// every listed report.
-    pub fn debt(&self) -> Option<String> {
+    /// every listed report. The last amendment is the handover, which is not owed once its newcomer is gone for good.
+    pub fn debt(&self, is_newcomer_gone: bool) -> Option<String> {
         let totals = self.totals.lock();
-        if self.plan.amendment_to.is_some() && totals.adoptions().count() < self.stock.amendments.len() {
+        let owed = self.stock.amendments.len() - usize::from(is_newcomer_gone);
+        if self.plan.amendment_to.is_some() && totals.adoptions().count() < owed {
             return Some("an amendment is not adopted".into());
         }
         let keepers = |part: &(_, _)| totals.keepers.get(part).map_or(0, |keepers| keepers.len());
@@ -102,18 +103,20 @@ impl Judge {
     }
 
     /// Once nothing disturbs the honest operators, a change that they all sign for is adopted within `f + 1`
-    /// intervals: each liar can lead in one, and leave it out.
-    pub fn check_adoptions_were_prompt(&self, last_fault_ms: u64) {
+    /// intervals: each liar can lead in one, and leave it out. Only a handover may wait for a newcomer's faults too.
+    pub fn check_adoptions_were_prompt(&self, last_fault_ms: u64, last_fault_of_all_ms: u64) {
         if self.plan.handover.is_none() {
             return;
         }
         // Nodes get the interval in which the last fault ends, and one more, to catch up.
-        let struck = SCHEDULE.last_closed(last_fault_ms).map_or(0, |interval| interval + 1);
-        let calm = if last_fault_ms == 0 { 0 } else { struck + 2 };
+        let struck = |fault_ms| SCHEDULE.last_closed(fault_ms).map_or(0, |interval| interval + 1);
+        let calm = |fault_ms| if fault_ms == 0 { 0 } else { struck(fault_ms) + 2 };
         let (adoptions, mut next) = (Vec::from_iter(self.totals.lock().adoptions()), 0);
         for (adopted, amendment) in adoptions.into_iter().zip(&self.stock.amendments) {
-            let approved = if matches!(amendment.change(), Change::Committee(_)) { ADOPTION } else { 0 };
-            let due = calm.max(next).max(approved);
+            let due = next.max(match amendment.change() {
+                Change::Committee(_) => calm(last_fault_of_all_ms).max(ADOPTION),
+                Change::Roster(_) => calm(last_fault_ms),
+            });
             log::count("epochs.adoptions_timed", u64::from(adopted >= due));
             log::count("epochs.adoptions_put_off", u64::from(adopted > due));
             if adopted > due + self.plan.threshold.faults() as u64 {
