@@ -64,8 +64,13 @@ class Amendments:
         signature = (by or self.cabal.utility).sign(digest("amendment", self.place, change)).signature
         return self._adopt(change, b"\x01" + signature, backers, backed_in, adopters)
 
-    def _adopt(self, change, warrant, backers, backed_in, adopters):
-        number, amendment = len(self.adoptions), digest("amendment", self.place, change)
+    def hand_over(self, successor, interval):
+        amendment = digest("amendment", self.place, b"\x01", successor.committee.terms.encode())
+        change = b"\x01" + successor.committee.encode()
+        return self._adopt(change, b"\x00", range(1, 6), None, 5, (interval, amendment))
+
+    def _adopt(self, change, warrant, backers, backed_in, adopters, named=None):
+        number, amendment = named or (len(self.adoptions), digest("amendment", self.place, change))
         summary = self.cabal.fingerprint + u32(0) + u64(number) + bytes(32) + option(amendment) + bytes(36)
         proof = summary + _encode(self.cabal.endorse(digest("summary", summary), adopters))
         motion = u64(number if backed_in is None else backed_in) + self.place + amendment

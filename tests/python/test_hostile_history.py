@@ -4,12 +4,15 @@ import time
 
 import pytest
 import requests
-from fraud import Interval
+from fraud import Amendments, Interval
 from gridsum import Client, Stale
+from gridsum.totals import Publication
 from gridsum.transport import Request, Transport
 from support import Cabal, Network, history, set_clock
 
 FIRST = Cabal()
+# The rest of a summary, as `Amendments` has it.
+BLANK = {"roster": bytes(32).hex(), "statements": 0, "root": bytes(32).hex()}
 
 
 def beside_a_rival(is_jammed):
@@ -39,6 +42,35 @@ def test_two_liars_and_a_jam_cannot_pass_off_a_rival_handover(monkeypatch):
     set_clock(monkeypatch, 20)
     with pytest.raises(Stale):
         beside_a_rival(is_jammed=True)[0].totals()
+
+
+@pytest.mark.parametrize("has_later_file", [False, True])
+def test_retired_keys_cannot_put_off_the_true_handover_in_a_history(monkeypatch, has_later_file):
+    """An audit would then say of honest totals that the history puts another committee in charge."""
+    set_clock(monkeypatch, 20)
+    true, liars = FIRST.successor(schedule=FIRST.file["terms"]["schedule"]), []
+    truth, lie = (Amendments(FIRST).hand_over(true, interval).adoptions[0] for interval in (5, 200))
+    handover = FIRST.hand_over(true, 5)
+    handover["adoption"] = FIRST.sign(**handover["adoption"]["summary"] | BLANK)
+    bodies = {"/v1/epochs/1": handover, "/v1/adoptions/0": truth, "/v1/committee": FIRST.file}
+
+    def serve(url, path, _):
+        if path == "/v1/adoptions/0" and not liars:
+            liars.append(url)
+            return lie
+        return bodies.get(path)
+
+    source = Client((true if has_later_file else FIRST).committee, session=Network(serve))._source
+    source.follow_epochs()
+    assert source.history(20).epochs.in_charge(20).fingerprint == true.fingerprint
+
+
+def test_nobody_is_asked_for_a_list_that_the_totals_show_to_be_empty():
+    interval = Interval()
+    interval.lists = [[], []]
+    publication = Publication.parse(interval.bodies()["/v1/intervals/5"])
+    source = Client(interval.cabal.committee, session=Network(lambda *_: None))._source
+    assert source.entries(publication, 0) == [[], []]
 
 
 def test_a_liars_adoption_is_read_no_further_than_a_few_megabytes(caplog):

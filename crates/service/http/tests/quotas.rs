@@ -172,6 +172,13 @@ async fn trailers_split_headers_and_endless_settings_end_a_connection() {
     assert_eq!([trailers, split, link(&it).await.survives_endless_settings().await], [false; 3]);
 }
 
+#[tokio::test]
+async fn half_a_push_promise_never_reaches_the_library() {
+    let it = Running::start();
+    link(&it).await.send_half_a_promise().await;
+    assert_eq!(it.counts.refusals(Refusal::Frames), 1);
+}
+
 /// The token may keep 9 MiB in tables.
 #[tokio::test]
 async fn what_http_2_keeps_after_a_request_stays_charged_until_the_connection_closes() {

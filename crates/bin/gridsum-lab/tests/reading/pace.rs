@@ -7,8 +7,11 @@ use axum::response::IntoResponse;
 use futures::StreamExt;
 use gridsum_client::reader::Which;
 use gridsum_protocol::amendment::{Amendment, Change, RosterChange};
+use gridsum_protocol::cover::Count;
 use gridsum_protocol::history::{Adoption, History};
+use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::totals::{Outcome, Publication, Refusal, Statement};
 use gridsum_protocol::wire;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -105,4 +108,22 @@ async fn an_adoption_is_read_no_further_than_its_first_unsigned_amendment() {
         reader(&committee).only(gridsum_protocol::Operator(1)).grow(&mut no_history(&committee)).await;
     // The rest of the limit is room for the sockets' buffers. The longest true answer has 1,548 pieces.
     assert!(errors.is_wrong() && sent.load(Relaxed) < 800, "{sent:?} pieces: {errors}");
+}
+
+/// Nodes keep no empty list beyond its usual time, though the other slices of its interval may still be audited.
+#[tokio::test]
+async fn nobody_is_asked_for_a_list_that_the_totals_show_to_be_empty() {
+    let stand_ins = StandIns::new().await;
+    let committee = stand_ins.committee("first", None);
+    stand_ins.serve(|_, _, _| std::future::ready(StatusCode::GONE.into_response()));
+    let mut totals: Publication = serde_json::from_str(&publish(&committee)).unwrap();
+    let (refused, count) =
+        (Outcome::Refused { reason: Refusal::TooFewMeters }, Count { counted: 1, enrolled: 60 });
+    let parts = vec![Part::of(&[Listed { meter: 1, report: Default::default() }]), Part::of(&[])];
+    totals.statements = [(Some("Hill"), parts), (None, Vec::new())]
+        .map(|(name, list)| Statement::new(name, refused, count, list))
+        .into();
+    let reader = reader(&committee);
+    assert!(reader.list(&totals, 0).await.is_err());
+    assert_eq!(reader.list(&totals, 1).await, Ok(vec![Vec::new()]));
 }

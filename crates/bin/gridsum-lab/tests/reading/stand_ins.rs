@@ -74,8 +74,12 @@ pub fn adopt(by: &Rehearsal, interval: Interval, amendment: Amendment) -> Adopti
 
 /// The handover as JSON, and the adoption that has it.
 pub fn hand_over(old: &Rehearsal, new: &Rehearsal) -> (String, Adoption) {
+    hand_over_in(3, old, new)
+}
+
+pub fn hand_over_in(interval: Interval, old: &Rehearsal, new: &Rehearsal) -> (String, Adoption) {
     let (place, committee) = (no_history(old).next_place(), new.sign().unwrap().file().clone());
-    let adoption = adopt(old, 3, Amendment::handing_over(place, committee.clone()));
+    let adoption = adopt(old, interval, Amendment::handing_over(place, committee.clone()));
     (
         serde_json::to_string(&Handover { place, committee, adoption: adoption.proof.clone() }).unwrap(),
         adoption,

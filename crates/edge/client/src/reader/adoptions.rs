@@ -19,6 +19,7 @@ impl WorkerSource {
         self.blame(async {
             let body = self.open_adoption(history.adoptions().len()).await?;
             let adoption = Parts { body, buffer: Vec::new(), has_ended: false }.adoption(&history).await?;
+            let shorter = history.committee_chain().clone();
             history.extend(Arc::new(adoption)).map_err(Failure::wrong)?;
             // Retired keys can sign a handover too, so the history must keep to the committees that are known.
             let newest = history.committee_chain().newest();
@@ -27,6 +28,10 @@ impl WorkerSource {
                 it.terms().epoch == newest.terms().epoch && it.fingerprint() != newest.fingerprint()
             }) {
                 return Err(Failure::wrong("it hands over to another committee than the operators did"));
+            }
+            let is_handover = newest.terms().epoch > shorter.newest().terms().epoch;
+            if is_handover && !self.reader.confirms(&shorter, history.committee_chain()).await {
+                return Err(Failure::Unreachable("too few operators confirm its handover".into()));
             }
             Ok(history)
         })

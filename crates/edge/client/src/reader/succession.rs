@@ -7,8 +7,8 @@ use super::{Failure, Reader};
 use crate::follower::{fetch_handover, operator_urls};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use gridsum_protocol::Interval;
 use gridsum_protocol::committee_chain::CommitteeChain;
+use gridsum_protocol::{Hash, Interval};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +34,23 @@ impl Reader {
                 }
             }
         }
+    }
+
+    /// Whether more of the operators who are asked serve this chain's last handover than can be lying.
+    ///
+    /// A history needs that as well. Retired keys can sign a handover to the true committee too, with a later date.
+    pub(super) async fn confirms(&self, shorter: &CommitteeChain, longer: &CommitteeChain) -> bool {
+        let workers = self.operators.iter().filter_map(|&operator| self.committee.worker(operator, 0));
+        let mut running: FuturesUnordered<_> =
+            workers.map(|worker| fetch_handover(&self.http, shorter, worker.url.clone())).collect();
+        let mut needed = self.committee.threshold().witnesses().min(self.operators.len());
+        let (deadline, wanted) = (Instant::now() + PATIENCE, last_handover(longer));
+        while (1..=running.len()).contains(&needed)
+            && let Ok(Some(answer)) = timeout_at(deadline, running.next()).await
+        {
+            needed -= usize::from(answer.is_ok_and(|served| last_handover(&served) == wanted));
+        }
+        needed == 0
     }
 
     /// The chain with one more epoch. The error is the first interval, if any, that may be a later committee's all the same.
@@ -66,4 +83,9 @@ impl Reader {
         let unconfirmed = witnesses.keys().next().map(|(from, _)| *from);
         Err(if denials < needed { Some(chain.earliest_succession()) } else { unconfirmed })
     }
+}
+
+/// The summary that adopted it. That names its interval, its place in the history, and the next committee.
+fn last_handover(chain: &CommitteeChain) -> Option<Hash> {
+    chain.handovers().last().map(|handover| handover.adoption.summary.digest())
 }

@@ -8,6 +8,7 @@ const HEAD_BYTES: usize = 9;
 const PAYLOAD_BYTES_MAX: usize = 16 << 10;
 const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
+const PUSH_PROMISE: u8 = 5;
 const END_HEADERS: u8 = 0x04;
 const PADDED: u8 = 0x08;
 const PRIORITY: u8 = 0x20;
@@ -23,6 +24,9 @@ pub(super) enum Needless {
     /// The library would keep the first part in the same way. The longest headers that are allowed fit in one frame.
     #[error("a request's headers must come in one frame")]
     SplitHeaders,
+    /// The library refuses one too, but only at the end of its headers, and keeps them until then.
+    #[error("a client may not push")]
+    Push,
     #[error("the settings change too often")]
     Settings,
 }
@@ -97,6 +101,7 @@ impl Frames {
             HEADERS if stream <= self.stream_max => return Err(Needless::Trailers),
             HEADERS if flags & END_HEADERS == 0 => return Err(Needless::SplitHeaders),
             HEADERS => self.stream_max = stream,
+            PUSH_PROMISE => return Err(Needless::Push),
             SETTINGS if self.settings == SETTINGS_MAX => return Err(Needless::Settings),
             SETTINGS => self.settings += 1,
             _ => {}

@@ -25,6 +25,13 @@ async fn headers_in_several_frames_end_a_connection() {
 }
 
 #[tokio::test]
+async fn half_a_push_promise_never_reaches_the_library() {
+    let stage = stage();
+    Link::open(stage.connect().await).await.send_half_a_promise().await;
+    assert_eq!(stage.counts.refusals(Refusal::Frames), 1);
+}
+
+#[tokio::test]
 async fn endless_settings_end_a_connection() {
     let stage = stage();
     assert!(!Link::open(stage.connect().await).await.survives_endless_settings().await);

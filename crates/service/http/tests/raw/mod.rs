@@ -79,6 +79,14 @@ impl Link {
         self.survives(&halves.concat()).await
     }
 
+    /// No client may push, but the library parses the headers of a promise to their end before it says so.
+    /// The ping is only there to end the connection in either case.
+    pub async fn send_half_a_promise(mut self) {
+        const PUSH_PROMISE: u8 = 5;
+        let half = frame(PUSH_PROMISE, 0, 101, &[&[0, 0, 0, 2], REQUEST].concat());
+        assert!(!self.survives(&half).await);
+    }
+
     /// Each would make the library visit every open request.
     pub async fn survives_endless_settings(mut self) -> bool {
         self.survives(&frame(SETTINGS, 0, 0, &[]).repeat(1000)).await
