@@ -14,3 +14,5 @@ takes to fill 3,840 places is still closed if it has no token, and an audit then
 the first reproduction all four downloads finished.
 
 **Cost.** Readers may have twice as many connections, if half have tokens.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -11,3 +11,5 @@
 **Test.** `a_failed_write_of_more_evidence_does_not_cost_what_was_on_disk`, which is the first reproduction, and `a_crash_while_a_file_of_evidence_is_replaced_loses_none`.
 
 **Cost.** One more sync when an interval that has evidence gets more, off the path of any ack.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -12,3 +12,6 @@ does not. The Python client had this check, and the page reads no history.
 **Test.** `an_export_that_passes_beside_two_liars_and_a_jam_leaves_a_bundle_that_passes` is the first reproduction, and fails without the fix.
 
 **Cost.** Such an export now fails, and must be run again while the reports are kept.
+
+**Attack.** Read for other histories that pass an export and fail its bundle. One that lacks changes of the roster which cancel out gives the same roster, and so passes both.
+A false date for the handover did get into a history: [rival-handover-in-history](bug-rival-handover-in-history.md), now fixed.

@@ -13,3 +13,5 @@ Python moves on from an operator after each second that it has taken. The page r
 `test_an_operator_that_has_taken_a_second_in_all_is_asked_last` fail without the fix.
 
 **Cost.** In a history that takes over 2 s, each operator that hangs may be tried, for 5 s.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -15,3 +15,5 @@ evidence.
 without the fix.
 
 **Cost.** One more pass over the first roster for each slice and roster that such proofs against meters name.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -13,3 +13,6 @@ the round's log goes, so a restart keeps it. Only such intervals stay longer, an
 
 **Cost.** One small synced file for each late interval. After a stall, the stubs and lists of the intervals that it held up stay for their usual time: 400 MB each at two million meters, which is less than they took while open.
 A node that is short of room still sheds stubs first.
+
+**Attack.** Read for crashes between the steps, for several slices, and for dates without bound. That found [crash-loses-late-date](bug-crash-loses-late-date.md) and
+[empty-slice-stops-audit](bug-empty-slice-stops-audit.md), both shown by tests and now fixed. A clock that is far ahead dates too late only the intervals that are published meanwhile.

@@ -11,3 +11,5 @@
 **Test.** `rounds_do_not_pile_up_while_a_worker_catches_up_on_a_stall`, which sees 84 rounds without the fix. With 20,000 meters the first reproduction now peaks at 24 rounds after a stall, and 12 after a full disk.
 
 **Cost.** After a stall of over twelve intervals, meters that ask about its oldest ones are answered from the list on disk, which is slower than from a round.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

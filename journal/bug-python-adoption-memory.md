@@ -14,3 +14,5 @@ it allows 6 MB at first, and more only once `f + 1` operators have sent too much
 `gridsum history` took 33 MiB.
 
 **Cost.** Python downloads the beginning of an adoption of over 6 MB from each operator before it gets the whole.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -17,3 +17,7 @@ without the fix.
 
 **Cost.** Availability. An old committee file used to work while one operator of each past committee answered at its address, and now takes three.
 Otherwise the reader needs a later file, or `--operator`. Each epoch waits for the third answer in place of the first.
+
+**Attack.** Tests showed two more roads: [rival-handover-in-history](bug-rival-handover-in-history.md), now fixed, and [rival-handover-takes-meters](bug-rival-handover-takes-meters.md), which is open.
+Stranding was only read. A reader or a restarted office is stranded once five operators of its file are gone, or three beside two liars. It then calls totals stale, and a later file mends it.
+A running office keeps its chain.

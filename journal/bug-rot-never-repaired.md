@@ -12,3 +12,5 @@ Meanwhile a mirror no longer denies totals that its index has. Stubs are a copy 
 **Test.** `totals_that_rot_or_vanish_in_the_public_folder_are_written_again_without_a_restart` and `a_list_that_rots_is_fetched_again_though_only_the_mirror_has_read_it`. Both fail without the fix. In the first reproduction both files are served again within its 20 s.
 
 **Cost.** A node reads up to 1 MB a second, and four files of totals, on its thread of lowest priority. At full size a repair can take six hours to come, in which readers ask another operator.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

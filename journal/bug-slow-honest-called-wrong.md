@@ -14,3 +14,5 @@ stale, with exit code 3. Python and the page already checked the epoch first.
 `totals_of_an_epoch_that_could_not_be_followed_are_stale_and_not_wrong` fail without the fix.
 
 **Cost.** With five operators silent, a reader waits 10 s longer before it says so.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

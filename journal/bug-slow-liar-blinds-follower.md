@@ -14,3 +14,5 @@ wait for totals, and the page asks each node from its own loop.
 passed.
 
 **Cost.** None.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -13,3 +13,5 @@ task takes again.
 exited in time.
 
 **Cost.** None.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -14,3 +14,5 @@ was run again with four cores, and with empty pings, since its changes of settin
 intervals.
 
 **Cost.** Each turn of a connection yields once more to the runtime, which was not timed.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -24,3 +24,8 @@ fail without the fix. With the first reproductions, the node grew by 3 MiB, and 
 
 **Cost.** A client that sends trailers is cut off; none of ours does. Without TLS there is one read for each frame, which was not timed. A request is
 charged about 1 KiB more. A token may hold three eighths of its share, and 6 MiB, in tables besides. `refusals_total` has a new reason, `frames`.
+
+**Attack.** The library's decoder was read for other things that it keeps, which found [half-promise-fills-mirror](bug-half-promise-fills-mirror.md). Honest clients were run
+against a real mirror: curl with 15,000 bytes of headers, 30,000 requests from Node.js on one connection with changing paths and cookies, and 20,000 through Go's reverse proxy
+over HTTP/2. None was cut off. Headers of 17,000 bytes, which were never allowed, end the connection. A stranger's trailers did not cut off another reader behind that proxy. One that
+passed them on would lose its shared connection, so docs/mirror.md says what to set. No browser was run over HTTP/2.

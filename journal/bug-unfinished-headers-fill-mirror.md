@@ -12,3 +12,5 @@ a pool. A mirror takes 16,384 connections at most. Gateways, the office and node
 **Test.** `headers_in_several_frames_end_a_connection` fails without the fix. In the first reproduction the mirror now grew by 5 MiB.
 
 **Cost.** A mirror ignores a higher `limits.connections`. Its readers had only 4,096 places before too.
+
+**Attack.** The same bytes in another kind of frame did the same harm: [half-promise-fills-mirror](bug-half-promise-fills-mirror.md), now fixed.

@@ -13,3 +13,5 @@ connection had one.
 MiB, with the buffers of its 2,500 connections.
 
 **Cost.** None beyond that fix's.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

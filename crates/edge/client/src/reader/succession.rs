@@ -40,11 +40,15 @@ impl Reader {
     ///
     /// A history needs that as well. Retired keys can sign a handover to the true committee too, with a later date.
     pub(super) async fn confirms(&self, shorter: &CommitteeChain, longer: &CommitteeChain) -> bool {
+        let wanted = last_handover(longer);
+        if self.committee_chain.handovers().any(|known| Some(known.adoption.summary.digest()) == wanted) {
+            return true;
+        }
         let workers = self.operators.iter().filter_map(|&operator| self.committee.worker(operator, 0));
         let mut running: FuturesUnordered<_> =
             workers.map(|worker| fetch_handover(&self.http, shorter, worker.url.clone())).collect();
         let mut needed = self.committee.threshold().witnesses().min(self.operators.len());
-        let (deadline, wanted) = (Instant::now() + PATIENCE, last_handover(longer));
+        let deadline = Instant::now() + PATIENCE;
         while (1..=running.len()).contains(&needed)
             && let Ok(Some(answer)) = timeout_at(deadline, running.next()).await
         {
@@ -71,7 +75,7 @@ impl Reader {
             match answer {
                 Ok(longer) => {
                     let from = longer.epochs().next_back().map_or(0, |(from, _)| from);
-                    let count = witnesses.entry((from, longer.newest().fingerprint())).or_default();
+                    let count = witnesses.entry((from, last_handover(&longer))).or_default();
                     *count += 1;
                     if *count >= needed {
                         return Ok(longer);
