@@ -11,3 +11,5 @@
 **Test.** `a_calendar_that_has_rotted_is_replaced_by_a_peers`, which is the first reproduction.
 
 **Cost.** One signature is checked for each calendar at a start.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -11,3 +11,5 @@
 **Test.** The case "a Prometheus that stores no more scrapes says so" of `promtool_accepts_the_alert_rules_and_their_tests`. In the first reproduction, the real Prometheus now fires `GridsumBlind`.
 
 **Cost.** None.
+
+**Attack.** The change was only read, by someone who did not write it. Nothing was found.

@@ -12,3 +12,5 @@ interval as a number, and Python reads no evidence.
 **Test.** `test_a_liars_proof_against_itself_does_not_silence_the_alarms` is the first reproduction, and fails without the fix.
 
 **Cost.** None.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -14,3 +14,5 @@ sender's are not read for a minute.
 They count what is parsed. The three first reproductions, which measure time, passed.
 
 **Cost.** None.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

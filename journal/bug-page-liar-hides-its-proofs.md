@@ -12,3 +12,5 @@ or failure.
 **Test.** `test_a_liars_old_totals_neither_hide_the_proof_against_it_nor_frame_the_honest` is the first reproduction, and fails without the fix.
 
 **Cost.** One small request beside each answer that has evidence.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

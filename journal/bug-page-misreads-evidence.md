@@ -14,3 +14,5 @@ against each operator, so a liar's proofs against itself push out no other's.
 `test_a_long_day_of_true_evidence_raises_no_alarm_against_whoever_serves_it` are the first reproductions, and fail without the fix.
 
 **Cost.** After such a day, 97 requests to each operator when the page opens.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -11,3 +11,5 @@
 **Test.** `test_an_honest_interval_with_an_empty_district_passes_its_audit` is the first reproduction, and fails without the fix.
 
 **Cost.** None.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -12,3 +12,5 @@
 the address's share.
 
 **Cost.** None.
+
+**Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.

@@ -11,3 +11,5 @@
 **Test.** `a_node_that_cannot_write_its_public_folder_is_not_ready`, and a case of `promtool_accepts_the_alert_rules_and_their_tests`. In the first reproduction the node is now unready, and the alert fires.
 
 **Cost.** None. Such a node still acks and votes.
+
+**Attack.** The change was only read, by someone who did not write it. Nothing was found.
