@@ -1,5 +1,6 @@
 //! Totals as they are published, as server-sent events.
 
+use crate::industry::Industry;
 use crate::intervals::signed_total;
 use crate::selection::{find, no_district};
 use crate::service::Service;
@@ -25,7 +26,7 @@ const BACKLOG_MAX: Interval = 96;
 pub struct Subscription {
     /// The district's name. Without it, the system.
     district: Option<String>,
-    /// Give each estimate its margin. Say this only if the roster has no industrial meter there.
+    /// Give each estimate its margin, if the roster has never had an industrial meter there.
     homes_only: Option<bool>,
 }
 
@@ -86,8 +87,9 @@ impl Subscriber {
             if unsent.is_empty() {
                 break;
             }
-            let subscription = self.subscription.clone();
-            let next = self.service.read(move |archive| read(archive, &unsent, latest, &subscription));
+            let (subscription, industry) = (self.subscription.clone(), self.service.industry.clone());
+            let next =
+                self.service.read(move |archive| read(archive, &unsent, latest, &subscription, &industry));
             let Some((interval, event)) = next.await? else { break };
             self.sent.insert(interval);
             if event.is_some() {
@@ -104,9 +106,13 @@ fn read(
     intervals: &[Interval],
     latest: Interval,
     subscription: &Subscription,
+    industry: &Industry,
 ) -> Result<Option<(Interval, Option<Event>)>, Problem> {
     let district = subscription.district.as_deref();
-    let classes = Classes::new(subscription.homes_only == Some(true));
+    let classes = match subscription.homes_only {
+        Some(true) => industry.mixed(archive)?.classes(district),
+        _ => Classes::Unknown,
+    };
     for &interval in intervals {
         let Some(publication) = find(archive, interval)? else { continue };
         let total = signed_total(&publication, district);

@@ -9,6 +9,7 @@ mod energy;
 pub mod espi;
 mod events;
 mod green_button;
+mod industry;
 mod intervals;
 mod lists;
 mod problem;

@@ -1,5 +1,7 @@
 //! Which totals a reader asks for: whose, and over what time. A long answer comes in pages of whole intervals.
 
+use crate::industry::Mixed;
+use crate::service::Service;
 use crate::{Archive, Missing, Problem};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -49,8 +51,10 @@ pub struct Selection {
     last: Option<NonZeroU32>,
     /// Leave out intervals that this worker lacks, where that would be an error: in CSV, and in sums.
     allow_gaps: Option<bool>,
-    /// Give each estimate its margin. Say this only if the roster has no industrial meter in any row that is asked for.
+    /// Give each estimate its margin, in the rows for which the roster has never had an industrial meter.
     homes_only: Option<bool>,
+    #[serde(skip)]
+    mixed: Option<Mixed>,
 }
 
 /// Whose totals.
@@ -166,8 +170,17 @@ impl Selection {
         self.allow_gaps == Some(true)
     }
 
-    pub fn classes(&self) -> Classes {
-        Classes::new(self.homes_only == Some(true))
+    /// Until this is done, no row has a margin.
+    pub async fn with_roster(mut self, service: &Service) -> Result<Self, Problem> {
+        if self.homes_only == Some(true) {
+            let industry = service.industry.clone();
+            self.mixed = Some(service.read(move |archive| industry.mixed(archive)).await?);
+        }
+        Ok(self)
+    }
+
+    pub fn classes(&self, total: &Statement) -> Classes {
+        self.mixed.as_ref().map_or(Classes::Unknown, |mixed| mixed.classes(total.district.as_deref()))
     }
 
     pub fn zone(&self) -> Result<TimeZone, Problem> {

@@ -36,12 +36,13 @@ pub async fn json(service: Service, uri: Uri, selection: Selection) -> Result<Re
 )]
 pub async fn csv(service: Service, selection: Selection) -> Result<Response, Problem> {
     selection.refuse_periods()?;
+    let selection = selection.with_roster(&service).await?;
     let schedule = *service.archive.committee().schedule();
     let rows = move |selection: &Selection, publication: Option<&Publication>| {
         let Some(publication) = publication else { return Vec::new() };
         selection
             .among(publication)
-            .map(|each| Row::new(&schedule, publication, each, selection.classes()))
+            .map(|each| Row::new(&schedule, publication, each, selection.classes(each)))
             .collect()
     };
     whole::table(service, Format::Csv(&Row::COLUMNS), selection, rows).await
@@ -79,11 +80,13 @@ pub async fn signed(service: Service, uri: Uri, mut selection: Selection) -> Res
             "name one district; /v1/intervals/latest proves all of them at once",
         ));
     }
+    let selection = selection.with_roster(&service).await?;
     let span = selection.span(&*service.archive)?;
     let answer = move |archive: &dyn Archive| {
         let schedule = *archive.committee().schedule();
         let item = |publication: &Publication, position| {
-            Some(SignedRow::new(&schedule, publication, publication.total(position)?, selection.classes()))
+            let classes = selection.classes(publication.statements.get(position)?);
+            Some(SignedRow::new(&schedule, publication, publication.total(position)?, classes))
         };
         let page = selection.page(archive, uri.path(), item)?;
         Ok((link(&page), Json(page)).into_response())
@@ -111,12 +114,13 @@ async fn table<R: IntoResponse>(
     selection: Selection,
     render: impl FnOnce(Totals<Row>, &Committee) -> Result<R, Problem> + Send + 'static,
 ) -> Result<Response, Problem> {
+    let selection = selection.with_roster(&service).await?;
     let span = selection.span(&*service.archive)?;
     let answer = move |archive: &dyn Archive| {
         let committee = archive.committee();
         let row = |publication: &Publication, position: usize| {
             let total = publication.statements.get(position)?;
-            Some(Row::new(committee.schedule(), publication, total, selection.classes()))
+            Some(Row::new(committee.schedule(), publication, total, selection.classes(total)))
         };
         let page = selection.page(archive, uri.path(), row)?;
         Ok((link(&page), render(page, &committee)?).into_response())

@@ -9,6 +9,7 @@ use crate::store::{Period, Stated};
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::billing::{Call, Enquiry, Refusal, Response};
 use rayon::prelude::*;
+use std::collections::BTreeMap;
 use tokio::task::spawn_blocking;
 
 /// A meter keeps six statements, so no more periods than that can be called for again.
@@ -31,9 +32,15 @@ impl Intake {
     ) -> anyhow::Result<Vec<Response>> {
         // No statement can be opened for a calendar that names another key, so no meter must wait for one.
         let called = Vec::from_iter(periods.iter().filter(|period| self.is_called(period, now)));
-        let recent = &called[called.len().saturating_sub(RECALLED_PERIODS_MAX)..];
-        let stated = self.store.stated(recent, enquiries.iter().map(|it| it.meter)).await?;
-        let lacking = |enquiry: &Enquiry| lacking(recent, &stated, enquiry);
+        // A meter holds its own last periods, however many have become due since.
+        let passed = |it: &Enquiry| called.partition_point(|period| period.calendar.period().end <= it.from);
+        let recent = |passed: usize| &called[passed.saturating_sub(RECALLED_PERIODS_MAX)..passed];
+        let (mut by_passed, mut stated) = (BTreeMap::<_, Vec<_>>::new(), Stated::new());
+        enquiries.iter().for_each(|it| by_passed.entry(passed(it)).or_default().push(it.meter));
+        for (passed, meters) in by_passed {
+            stated.extend(self.store.stated(recent(passed), meters.into_iter()).await?);
+        }
+        let lacking = |enquiry: &Enquiry| lacking(recent(passed(enquiry)), &stated, enquiry);
         let is_due = |it: &Enquiry| called.last().is_some_and(|last| last.calendar.period().end > it.from);
         // Nearly all enquiries come when nothing is due, and those need no further look-up.
         let meters = enquiries.iter().filter(|it| is_due(it) || !lacking(it).is_empty());
@@ -86,7 +93,7 @@ impl Intake {
     }
 }
 
-/// The periods that the meter is past, and that the office does not hold in full.
+/// Of the last periods that the meter is past, those that the office does not hold in full.
 ///
 /// A meter that was enrolled before it was fitted is past periods that it never stated. Those come before its first
 /// statement, which has unmetered time. That is no proof, so they are left out of most enquiries and not of all.
@@ -99,9 +106,7 @@ fn lacking<'a>(recent: &[&'a Period], stated: &Stated, enquiry: &Enquiry) -> Vec
         _ => 0,
     };
     let is_lacking = |period: &&Period| {
-        let end = period.calendar.period().end;
-        end <= enquiry.from
-            && (end > unlikely_until || enquiry.nonce[2].is_multiple_of(UNLIKELY_TURN))
+        (period.calendar.period().end > unlikely_until || enquiry.nonce[2].is_multiple_of(UNLIKELY_TURN))
             && held(period).is_none_or(|held| held.days < period.calendar.days.len() as u64)
     };
     recent.iter().copied().filter(is_lacking).collect()

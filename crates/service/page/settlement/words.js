@@ -18,7 +18,7 @@ export const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB", { timeStyl
 /** Why an invoice is an estimate: in a word, and in a sentence. */
 export const ESTIMATES = {
   merged: ["Merged", "The meter merged bands whose prices differ. The tariff has no price for that, so their mean is used."],
-  spread: ["Gaps", "Much of the energy was spread evenly over gaps between samples, so it may be in the wrong bands."],
+  spread: ["Gaps", "Some of the energy was spread evenly over gaps between samples, so it may be in the wrong bands."],
   partial: ["Partial", "The statement leaves out some intervals in which the meter was enrolled. Their energy is estimated."],
   apportioned: ["Move", "The home changed hands. The meter's one statement is shared out by days."],
   history: ["Silent", "No statement has come that can be used. This is the meter's last one, scaled by how its peers' use has changed."],

@@ -1,6 +1,6 @@
 //! One conversation with the utility's office. It does not depend on how the messages are carried.
 
-use super::{Declined, Profile};
+use super::{ANSWERS_MAX, Declined, Profile};
 use crate::{Error, Meter, Storage};
 use alloc::vec::Vec;
 use gridsum_crypto::hash_secret;
@@ -27,6 +27,9 @@ struct Download {
     enquiry: Enquiry,
     call: SignedCall,
     bytes: Vec<u8>,
+    /// Statements that end by this interval may have to make room. They are first sent once more, since the office may
+    /// have lost them after its receipt.
+    leaving_until: Interval,
 }
 
 impl BillingSession {
@@ -91,7 +94,14 @@ impl BillingSession {
                         self.tried_until = 0;
                     }
                     Some(_) => return Err(BillingError::Forged),
-                    None => self.download = Some(Download { enquiry, call, bytes: Vec::new() }),
+                    None => {
+                        let excess =
+                            (answered.answers.len() + call.call.moves.len() + 1).saturating_sub(ANSWERS_MAX);
+                        let leaving = answered.answers.iter().filter(|it| it.receipt.is_some()).take(excess);
+                        let leaving_until = leaving.last().map_or(0, |it| it.until);
+                        self.download = Some(Download { enquiry, call, bytes: Vec::new(), leaving_until });
+                        self.tried_until = if leaving_until > 0 { 0 } else { self.tried_until };
+                    }
                 }
             }
             (Request::Piece { index, .. }, Response::Piece { count, bytes }) => {
@@ -133,6 +143,8 @@ impl BillingSession {
                     .receipt = Some(receipt);
                 meter.keep(&answered).map_err(Declined::from)?;
             }
+            // An office that can no longer take an old statement must still get the new ones.
+            (Request::Statement(_), Response::Refused(_)) if self.download.is_some() => {}
             (_, Response::Wait) => return Err(BillingError::Busy),
             (_, Response::Refused(refusal)) => return Err(BillingError::Refused(refusal)),
             _ => return Err(BillingError::Forged),
@@ -141,15 +153,18 @@ impl BillingSession {
     }
 
     fn next_request(&mut self, meter: &mut Meter<impl Storage>) -> Result<Option<Request>, Error> {
-        if let Some(Download { call, bytes, .. }) = &self.download {
+        let leaving_until = self.download.as_ref().map(|it| it.leaving_until);
+        if let Some(Download { call, bytes, .. }) = &self.download
+            && leaving_until <= Some(self.tried_until)
+        {
             return Ok(Some(Request::Piece {
                 calendar: call.call.calendar,
                 index: (bytes.len() / PIECE_BYTES) as u8,
             }));
         }
         let answers = meter.answers()?;
-        let Some(answer) = answers.iter().find(|it| it.receipt.is_none() && it.until > self.tried_until)
-        else {
+        let mut untried = answers.iter().filter(|it| it.until > self.tried_until);
+        let Some(answer) = untried.find(|it| it.receipt.is_none() || leaving_until.is_some()) else {
             return Ok(self.enquiry.take().map(Request::Enquiry));
         };
         self.tried_until = answer.until;
@@ -160,7 +175,7 @@ impl BillingSession {
 impl Download {
     /// The calendar, whose own signatures are still to be checked, and the moves that its office has signed.
     fn finish(self) -> Result<(SignedCalendar, Vec<u8>), BillingError> {
-        let Self { enquiry, call, bytes } = self;
+        let Self { enquiry, call, bytes, .. } = self;
         let signed: SignedCalendar = wire::decode_versioned(&bytes).or(Err(BillingError::Forged))?;
         drop(bytes);
         if signed.calendar.digest() != call.call.calendar || !call.verify(&enquiry, &signed.calendar.office) {

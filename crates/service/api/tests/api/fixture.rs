@@ -39,7 +39,9 @@ pub struct Fixture {
     pub committee: Arc<Committee>,
     /// This slice's part of each district's list, the same in every interval.
     pub lists: Vec<Vec<Listed>>,
-    rehearsal: Rehearsal,
+    /// The first roster's file, and then each adoption's.
+    pub history: Mutex<Vec<Vec<u8>>>,
+    pub rehearsal: Rehearsal,
     publications: Mutex<BTreeMap<Interval, Arc<Publication>>>,
     latest: watch::Sender<Option<Interval>>,
 }
@@ -59,6 +61,7 @@ impl Fixture {
         let fixture = Arc::new(Self {
             committee,
             lists,
+            history: Mutex::default(),
             rehearsal,
             publications: Mutex::default(),
             latest: watch::Sender::default(),
@@ -75,12 +78,22 @@ impl Fixture {
         }
     }
 
+    fn history_file(&self, position: usize) -> Result<Pieces, Missing> {
+        let bytes = self.history.lock().unwrap().get(position).cloned().ok_or(Missing::Absent)?;
+        Ok(Box::new(Vec::from_iter(bytes.chunks(10).map(|piece| Ok(piece.to_vec()))).into_iter()))
+    }
+
     /// The one large district exports `interval` Wh, and so does the system.
     pub fn publish(&self, interval: Interval) {
         self.publish_with_more_districts(interval, 0);
     }
 
     pub fn publish_with_more_districts(&self, interval: Interval, more: usize) {
+        self.publish_among(interval, more, 6000);
+    }
+
+    /// The system and each further district count 1,200 of so many meters.
+    pub fn publish_among(&self, interval: Interval, more: usize, enrolled: u64) {
         let published = Outcome::Published { wh: -interval.cast_signed(), blinding: [0; 32] };
         let district = |((name, count), list): ((&str, usize), &Vec<Listed>)| Statement {
             district: Some(name.into()),
@@ -89,8 +102,7 @@ impl Fixture {
             enrolled: 2000,
             list: vec![Part { count: count as u32, root: Hash::default() }, Part::of(list)],
         };
-        let system =
-            Statement { district: None, outcome: published, counted: 1200, enrolled: 6000, list: vec![] };
+        let system = Statement { district: None, outcome: published, counted: 1200, enrolled, list: vec![] };
         let more =
             (0..more).map(|number| Statement { district: Some(format!("Z{number:04}")), ..system.clone() });
         let statements: Vec<_> = DISTRICTS
@@ -153,12 +165,12 @@ impl Archive for Fixture {
         self.committee.schedule().cutoff(NOW)
     }
 
-    fn adoption(&self, _: u32) -> Result<Pieces, Missing> {
-        Err(Missing::Absent)
+    fn adoption(&self, number: u32) -> Result<Pieces, Missing> {
+        self.history_file(1 + number as usize)
     }
 
     fn roster(&self, _: &Hash) -> Result<Pieces, Missing> {
-        Err(Missing::Absent)
+        self.history_file(0)
     }
 
     fn entries(&self, interval: Interval, positions: Range<usize>) -> Result<Vec<Listed>, Missing> {

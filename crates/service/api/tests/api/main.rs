@@ -6,4 +6,5 @@ mod errors;
 mod fixture;
 mod lists;
 mod live;
+mod margins;
 mod tables;

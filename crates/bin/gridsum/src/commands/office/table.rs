@@ -95,6 +95,7 @@ pub fn loss(it: &Loss) -> Cells {
         ("billed", kwh(it.billed_wh)),
         ("estimated", kwh(it.estimated_wh)),
         ("carried", kwh(it.carried_wh)),
+        ("in gaps", kwh(it.spread_wh)),
         ("lost", kwh(it.loss_wh)),
         ("%", it.loss_percent.map_or("-".into(), |percent| percent.to_string())),
         ("", it.lacking.clone().unwrap_or_default()),
