@@ -11,3 +11,5 @@
 **Test.** `a_right_share_of_a_statement_passes_its_homes_check`. It is the first reproduction, and fails without the fix.
 
 **Cost.** None.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

@@ -11,3 +11,5 @@
 **Test.** `a_calendar_that_too_few_would_sign_does_not_block_the_corrected_one`. The first reproduction, with seven nodes, shows the bug without the fix and not with it.
 
 **Cost.** One more round of requests for each calendar: `POST /v1/calendars?dry_run=true`. If a fifth operator approves late, the calendar waits for the next `propose`.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

@@ -11,3 +11,5 @@
 **Test.** `a_statement_without_a_receipt_survives_the_damage_of_any_one_record`. It is the first reproduction, and fails without the fix.
 
 **Cost.** A meter that bills has a record 68, of up to 3 KB, which is written a few times in a period. On Linux it is the file `answers-copy`.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

@@ -11,3 +11,5 @@
 **Test.** `homes_that_change_district_are_no_loss_in_the_old_one`, `a_works_that_changes_district_is_not_taken_for_fraud_in_either` and `a_meter_that_changes_district_leaves_its_energy_where_it_was_counted`. They are the first reproductions, and fail without the fix.
 
 **Cost.** `reconcile` and `losses` have a new column, `carried_wh`. In the period of a move, both districts leave more room for a lie.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

@@ -11,3 +11,5 @@
 **Test.** `a_calendar_that_names_a_former_key_does_not_stop_all_later_bills` and `a_former_key_that_was_kept_still_takes_its_periods`, on both databases. The first is the first reproduction. Each fails without the fix.
 
 **Cost.** A period whose key is lost, or is not given, is estimated for good.
+
+**Attack.** A key that was only forgotten cost its periods too, which was run: see [forgotten-former-key](bug-forgotten-former-key.md).

@@ -11,3 +11,5 @@
 **Test.** `energy_that_was_spread_over_a_gap_is_not_taken_for_fraud` and `a_gap_that_reaches_into_another_period_gives_no_verdict`. The first is the first reproduction. Each fails without the fix.
 
 **Cost.** A hacked meter that claims gaps can turn a verdict against its district into `unknown`. The exit code stays 1, and its invoice is marked.
+
+**Attack.** The same gaps gave a loss of 33% with no mark, which was run: see [losses-hide-gaps](bug-losses-hide-gaps.md).

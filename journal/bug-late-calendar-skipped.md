@@ -11,3 +11,5 @@
 **Test.** `no_meter_is_called_past_a_period_whose_calendar_may_still_come`. It is the first reproduction, and fails without the fix.
 
 **Cost.** A hole that is meant delays the next bill by a period.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

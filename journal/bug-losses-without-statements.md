@@ -11,3 +11,5 @@
 **Test.** `a_period_without_statements_has_no_figure_for_its_losses`. It is the first reproduction, and fails without the fix.
 
 **Cost.** None.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

@@ -1,13 +1,13 @@
-# margin-on-readers-word: the margin rests on the reader's word in the API and on the page
+# margin-on-readers-word: the margin rested on the reader's word in the API
 
-**Open.** A reader who says that a district has only homes gets a margin that is far too narrow if it has an industrial meter. Use `gridsum totals --homes-only`, which checks the roster when it starts, or Python.
+**Fixed.** The API gave a margin that was far too narrow if a reader said that a district with an industrial meter had only homes. So did `gridsum totals --follow` for a meter that was enrolled after its start.
 
-**How it showed.** It is what is left of [margin-unchecked](bug-margin-unchecked.md). A command that follows totals also misses a meter that is enrolled after its start.
+**How it showed.** It was what was left of [margin-unchecked](bug-margin-unchecked.md).
 
-**Cause.** A total does not show the classes of its meters, and these readers do not hold the roster.
+**Cause.** A total does not show the classes of its meters, and the API did not read the roster.
 
-**Tried.** The command and Python now read the roster, which is too large for a browser, or for a request to a mirror. The cure is a signed count of industrial meters in each total, which changes that format for every node and reader.
+**Fix.** The API goes through the first roster once, row by row, and then through each adoption as it comes (`industry.rs`). A row that has ever had an industrial meter gets no margin, and without the roster `homes_only` is an error. The command checks again whenever the roster changes. [The page](bug-page-margin-unchecked.md) does not check.
 
-**Test.** `a_margin_is_right_or_withheld_whatever_its_reader_says` is expected to fail.
+**Test.** `no_row_has_a_margin_where_the_roster_has_an_industrial_meter` and `a_command_that_follows_totals_gives_no_margin_once_an_industrial_meter_is_enrolled`. Each fails without the fix.
 
-**Cost.** None.
+**Cost.** The first request with `homes_only` waits for one reading of the roster and its history, and holds one adoption in memory at a time. A command that follows totals downloads both again at each change.

@@ -1,6 +1,6 @@
 # old-backup-loses-statements: a statement that no meter holds any more is lost with the database
 
-**Open.** After a restore, a statement that came after the backup is estimated if its meter has since made six more, or has been taken away. Back up after each call, or use PostgreSQL with a synchronous standby.
+**Open.** After a restore, a statement that came after the backup is estimated if its meter made six more before the restore, or has been taken away. Back up after each call, or use PostgreSQL with a synchronous standby.
 
 **How it showed.** It is what is left of [restore-loses-statements](bug-restore-loses-statements.md).
 

@@ -11,3 +11,5 @@
 **Test.** `a_calendar_of_an_earlier_standing_file_is_signed_again_after_a_handover`. It is the first reproduction, and fails without the fix.
 
 **Cost.** None.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

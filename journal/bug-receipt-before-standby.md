@@ -11,3 +11,5 @@
 **Test.** `a_repeated_statement_gets_no_receipt_while_the_synchronous_standby_lacks_it` and `a_commit_whose_wait_for_the_standby_is_cancelled_gives_no_receipt`. The first is the first reproduction. Each fails without the fix.
 
 **Cost.** One synced commit for a batch that has only repeats. An office on a server with `local` or `remote_write` now waits for the standby's disk.
+
+**Attack.** Its tests were run again on PostgreSQL, under load. The rest was only read: a cancelled or ended wait, a batch of repeats and new rows, and a second office that finds a row whose commit still waits. None gives a receipt. No real standby was promoted.

@@ -11,3 +11,5 @@
 **Test.** `a_replaced_key_states_nothing_though_the_office_heard_of_that_late`, on both databases. It is the first reproduction, and fails without the fix.
 
 **Cost.** The database has a new table, which the office adds when it starts. A batch that meets an adoption is told to wait.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

@@ -13,3 +13,5 @@ The meter sends what it holds without fetching the calendar again, whose signatu
 **Test.** `a_backup_of_a_running_office_restores_its_bills_on_sqlite` and `a_backup_of_a_running_office_restores_its_bills_on_postgresql` now end with the first reproduction. They fail without the fix, as does `each_stay_that_the_office_lacks_is_called_for_again_and_holds_up_no_other`. `a_meter_that_is_called_again_sends_what_it_holds_and_makes_nothing_for_the_past` fails without the meter's part. In `statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice`, real meters fill an empty database, which gives the same invoices.
 
 **Cost.** One indexed query for each batch of enquiries. A meter that never stated a period in which it was enrolled fetches its calendar in vain, 2.3 kB up to once an hour, for six periods, and its next statement can come some hours later. Anyone can tell by an enquiry whether a meter has stated. No format changes.
+
+**Attack.** Two other roads still lost a statement, and both were run: see [recall-misses-statements](bug-recall-misses-statements.md). By reading, a gateway cannot steer the nonce, since the call signs it, and a meter that is called again sends only the same bytes. A stranger who chooses nonces can tell whether a statement that follows a missing one is blank or has unmetered time. The threat model now says so.

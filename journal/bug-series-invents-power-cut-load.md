@@ -11,3 +11,5 @@
 **Test.** `the_bills_decide_whether_an_outage_had_any_load`. It is the first reproduction, and fails without the fix.
 
 **Cost.** None.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

@@ -11,3 +11,5 @@
 **Test.** `a_refused_total_is_filled_in_from_its_neighbours_and_is_marked`. It is the first reproduction, and fails without the fix.
 
 **Cost.** None.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

@@ -1,13 +1,13 @@
-# short-gap-exact: an invoice with short gaps is marked exact
+# short-gap-exact: an invoice with short gaps was marked exact
 
-**Open.** If up to a tenth of a stay lay in gaps between samples, that energy is spread evenly and can be in the wrong band, and the invoice is still marked exact. The meter's own `statement` command shows the gaps.
+**Fixed.** If up to a tenth of a stay lay in gaps between samples, that energy was spread evenly and could be in the wrong band, and the invoice was still marked exact.
 
-**How it showed.** By reading, beside [gap-exact-under-flat-tariff](bug-gap-exact-under-flat-tariff.md). In the test, 36 kWh of the day are billed at the night's price.
+**How it showed.** By reading, beside [gap-exact-under-flat-tariff](bug-gap-exact-under-flat-tariff.md). In the test, 36 kWh of the day were billed at the night's price.
 
-**Cause.** Every reboot and power cut is a gap, so gaps are marked only beyond a tenth. A statement says how long they were, and not how much energy they had.
+**Cause.** Every reboot and power cut is a gap, so gaps were marked only beyond a tenth. A statement says how long they were, and not how much energy they had.
 
-**Tried.** Not yet. Marking every gap would mark every home after any power cut. A statement could have one more bit, for gaps that held a kWh or more.
+**Fix.** Every gap marks the invoice and the export as `spread`. The figures do not change. A bit for gaps that held a kWh or more was rejected: whoever can cause a short gap would learn that much of one reading. The reconciliation keeps the tenth, so a hacked meter gains no room.
 
-**Test.** `an_invoice_whose_energy_a_short_gap_has_moved_to_another_band_is_marked` is expected to fail.
+**Test.** `an_invoice_whose_energy_a_short_gap_has_moved_to_another_band_is_marked`, which fails without the fix.
 
-**Cost.** None.
+**Cost.** Every home that had a power cut or a reboot in a stay gets a marked invoice, also if its gap lay within one band and did no harm.

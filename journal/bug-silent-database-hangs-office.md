@@ -11,3 +11,5 @@
 **Test.** `an_office_outlives_a_connection_to_postgresql_that_falls_silent`, which also waits for the office to close that connection. It is the first reproduction, and fails without the fix.
 
 **Cost.** One more round trip for each use of a connection. A silent write of the follower holds up totals for ten minutes.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

@@ -11,3 +11,5 @@
 **Test.** `no_invoice_charges_for_days_on_which_its_meter_was_not_enrolled` and `no_energy_is_apportioned_to_the_days_before_a_meter_was_enrolled`. They are the first reproductions, and fail without the fix.
 
 **Cost.** None.
+
+**Attack.** Its tests were run again under load. The code was only read, and no other road was found.

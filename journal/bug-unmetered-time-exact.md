@@ -11,3 +11,5 @@
 **Test.** `a_stay_that_is_mostly_unmetered_is_an_estimate_though_its_home_was_empty_before`. It is the first reproduction, and fails without the fix.
 
 **Cost.** More invoices are estimates.
+
+**Attack.** Fifteen unmetered hours were still exact, which was run: see [short-unmetered-exact](bug-short-unmetered-exact.md).

@@ -11,3 +11,5 @@
 **Test.** `a_statement_without_a_receipt_is_never_forgotten`. It is the first reproduction, and fails without the fix.
 
 **Cost.** Six statements that the office refuses for good would stop that meter's bills.
+
+**Attack.** By reading, a statement for a former key could make room unsent, although `--former-key` would take it. It is now [sent once more](bug-recall-misses-statements.md) first, like any other.

@@ -4,7 +4,8 @@ use crate::{Archive, Missing, Pieces, Problem};
 use gridsum_protocol::amendment::Change;
 use gridsum_protocol::estimate::Classes;
 use gridsum_protocol::history::Adoption;
-use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, Enrolment};
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::slice_roster::districts_with_industry;
 use gridsum_protocol::wire;
 use std::collections::BTreeSet;
 use std::io::{self, Read};
@@ -35,7 +36,7 @@ impl Industry {
         let mut known = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let (mixed, adoptions) = match &mut *known {
             Some(known) => known,
-            none => none.insert((in_roster(archive.roster(&archive.committee().terms().first_roster)?)?, 0)),
+            none => none.insert((in_first_roster(archive)?, 0)),
         };
         loop {
             let bytes = match archive.adoption(*adoptions) {
@@ -53,36 +54,16 @@ impl Industry {
     }
 }
 
-/// Goes through a roster file row by row, since the whole may not fit in memory.
-fn in_roster(pieces: Pieces) -> io::Result<Mixed> {
-    let (mut file, mut names) = (Joined { pieces, piece: io::Cursor::default() }, BTreeSet::new());
-    if file.array()? != [wire::VERSION] {
-        return Err(io::ErrorKind::InvalidData.into());
-    }
-    for _district in 0..u32::from_le_bytes(file.array()?) {
-        let mut name = vec![0; DISTRICT_NAME_MAX.min(u32::from_le_bytes(file.array()?) as usize)];
-        file.read_exact(&mut name)?;
-        let mut is_mixed = false;
-        for _meter in 0..u32::from_le_bytes(file.array()?) {
-            let row: Enrolment =
-                wire::decode(&file.array::<{ Enrolment::BYTES }>()?).map_err(io::Error::other)?;
-            is_mixed |= row.class == Class::Industrial;
-        }
-        names.extend(is_mixed.then(|| String::from_utf8_lossy(&name).into_owned()));
-    }
-    Ok(Mixed(names.into()))
+/// Goes through the file row by row, since the whole may not fit in memory.
+fn in_first_roster(archive: &dyn Archive) -> Result<Mixed, Missing> {
+    let digest = archive.committee().terms().first_roster;
+    let file = Joined { pieces: archive.roster(&digest)?, piece: io::Cursor::default() };
+    Ok(Mixed(districts_with_industry(file, digest).map_err(io::Error::other)?.into()))
 }
 
 struct Joined {
     pieces: Pieces,
     piece: io::Cursor<Vec<u8>>,
-}
-
-impl Joined {
-    fn array<const N: usize>(&mut self) -> io::Result<[u8; N]> {
-        let mut bytes = [0; N];
-        self.read_exact(&mut bytes).map(|()| bytes)
-    }
 }
 
 impl Read for Joined {

@@ -8,15 +8,29 @@ use super::district_hasher::DistrictHasher;
 use super::reader::{RosterReader, ScanError};
 use crate::amendment::Change;
 use crate::committee::Committee;
-use crate::roster::{DISTRICTS_MAX, Enrolment, METERS_MAX, Roster};
+use crate::roster::{Class, DISTRICTS_MAX, Enrolment, METERS_MAX, Roster};
 use crate::{Hash, MeterId, Slice};
 use foldhash::HashMap;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Seek};
 
 /// Checks that a file is the roster with this digest.
 pub fn check_file(file: impl Read, digest: Hash) -> Result<(), ScanError> {
     RosterReader::new(file)?.finish(digest)
+}
+
+/// The districts that have an industrial meter in a file, which must be the roster with this digest.
+pub fn districts_with_industry(file: impl Read, digest: Hash) -> Result<BTreeSet<String>, ScanError> {
+    let (mut reader, mut names) = (RosterReader::new(file)?, BTreeSet::new());
+    while let Some((name, _)) = reader.next_district()? {
+        while let Some(row) = reader.next_row()? {
+            if row.class == Class::Industrial {
+                names.insert(name);
+                break;
+            }
+        }
+    }
+    reader.finish(digest).map(|()| names)
 }
 
 /// One of the committee's slices, of the roster that the changes make of its first. `file` holds that one.

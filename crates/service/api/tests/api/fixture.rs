@@ -49,9 +49,12 @@ pub struct Fixture {
 impl Fixture {
     /// Interval 0 is the first quarter hour of 2027.
     pub fn new(intervals: impl IntoIterator<Item = Interval>) -> (Arc<Self>, Client) {
+        Self::with_roster(Hash::default(), intervals)
+    }
+
+    pub fn with_roster(roster: Hash, intervals: impl IntoIterator<Item = Interval>) -> (Arc<Self>, Client) {
         let nowhere = |_, _| (String::new(), String::new());
-        let mut rehearsal =
-            Rehearsal::new(Threshold::new(4).unwrap(), 2, Hash::default(), nowhere, &mut rand::rng());
+        let mut rehearsal = Rehearsal::new(Threshold::new(4).unwrap(), 2, roster, nowhere, &mut rand::rng());
         rehearsal.terms.schedule.first_close_ms = 1_798_761_600_000 + 900_000;
         let committee = Arc::new(rehearsal.sign().unwrap());
         let mut meters = (u64::MAX - 5000..).filter(|&meter| committee.slice_of(meter) == SLICE);

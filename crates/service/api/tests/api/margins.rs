@@ -10,16 +10,17 @@ use gridsum_protocol::wire;
 
 #[tokio::test]
 async fn no_row_has_a_margin_where_the_roster_has_an_industrial_meter() {
-    let (fixture, client) = Fixture::new([]);
-    fixture.publish_among(0, 3, 1201);
-    assert_eq!(client.get("/v1/totals?homes_only=true").await.status(), 404);
-
     let key = gridsum_crypto::pad::ExchangeSecret::from_seed(&[0; 32]).public();
     let row = |meter, class| Enrolment { meter, class, signing_key: key, exchange_key: key };
     let (home, works) = (|meter| row(meter, Class::Household), |meter| row(meter, Class::Industrial));
     let first =
         Roster::new([("Z0000", home(1)), ("Z0001", works(2)), ("Z0001", home(3)), ("Z0002", home(4))]);
-    fixture.history.lock().unwrap().push(first.unwrap().encode());
+    let first = first.unwrap();
+    let (fixture, client) = Fixture::with_roster(first.digest(), []);
+    fixture.publish_among(0, 3, 1201);
+    assert_eq!(client.get("/v1/totals?homes_only=true").await.status(), 404);
+
+    fixture.history.lock().unwrap().push(first.encode());
     let with_margins = async |route: &str| {
         let page = client.json(&format!("/v1/{route}homes_only=true")).await;
         let rows =
