@@ -132,7 +132,7 @@ def invoices(home, statements):
         return [invoice(home, WEEK, "peers", {"import": estimate, "export": {}})]
     stated = statements[home.district, home.meter]
     if home.meter not in MOVES:
-        return [invoice(home, WEEK, "statement", stated)]
+        return [invoice(home, WEEK, "spread" if home.event == "outage" else "statement", stated)]
     # A stay of under seven days gets no statement of its own.
     before, after = (WEEK[0], MOVES[home.meter] - timedelta(days=1)), (MOVES[home.meter], WEEK[1])
     first, second = {flow: {} for flow in stated}, {flow: {} for flow in stated}

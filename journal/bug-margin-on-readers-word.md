@@ -1,13 +1,13 @@
-# margin-on-readers-word: the margin rested on the reader's word in the API
+# margin-on-readers-word: the margin rested on the reader's word in the API and on the page
 
-**Fixed.** The API gave a margin that was far too narrow if a reader said that a district with an industrial meter had only homes. So did `gridsum totals --follow` for a meter that was enrolled after its start.
+**Fixed.** The API and the page gave a margin that was far too narrow if a reader said that a district with an industrial meter had only homes. So did `gridsum totals --follow` for a meter that was enrolled after its start.
 
 **How it showed.** It was what was left of [margin-unchecked](bug-margin-unchecked.md).
 
-**Cause.** A total does not show the classes of its meters, and the API did not read the roster.
+**Cause.** A total does not show the classes of its meters, and these readers did not read the roster.
 
-**Fix.** The API goes through the first roster once, row by row, and then through each adoption as it comes (`industry.rs`). A row that has ever had an industrial meter gets no margin, and without the roster `homes_only` is an error. The command checks again whenever the roster changes. [The page](bug-page-margin-unchecked.md) does not check.
+**Fix.** The API goes through the first roster once, row by row, and then through each adoption as it comes (`industry.rs`). A row that has ever had an industrial meter gets no margin, and without the roster `homes_only` is an error. The command checks again whenever the roster changes. The page shows a margin only if more operators' APIs give one than may lie.
 
-**Test.** `no_row_has_a_margin_where_the_roster_has_an_industrial_meter` and `a_command_that_follows_totals_gives_no_margin_once_an_industrial_meter_is_enrolled`. Each fails without the fix.
+**Test.** `no_row_has_a_margin_where_the_roster_has_an_industrial_meter`, `test_the_page_gives_no_margin_where_the_roster_has_an_industrial_meter_whatever_two_operators_say` and `a_command_that_follows_totals_gives_no_margin_once_an_industrial_meter_is_enrolled`. Each fails without the fix.
 
-**Cost.** The first request with `homes_only` waits for one reading of the roster and its history, and holds one adoption in memory at a time. A command that follows totals downloads both again at each change.
+**Cost.** The first request with `homes_only` waits for one reading of the roster and its history, and holds one adoption in memory at a time. A command that follows totals downloads both again at each change. While its box is ticked, the page asks each operator once an interval.

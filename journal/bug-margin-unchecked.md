@@ -6,7 +6,7 @@
 
 **Cause.** Nothing read the roster.
 
-**Fix.** The command reads it when it starts, and refuses if a row has ever had an industrial meter. Python reads it for each call, and leaves out such a row's margin. [The API](bug-margin-on-readers-word.md) followed later, and [the page](bug-page-margin-unchecked.md) does not.
+**Fix.** The command reads it when it starts, and refuses if a row has ever had an industrial meter. Python reads it for each call, and leaves out such a row's margin. [The API and the page](bug-margin-on-readers-word.md) followed later.
 
 **Test.** `the_margin_for_homes_is_not_given_where_the_roster_has_an_industrial_meter`. It is the first reproduction, and fails without the fix, as does `test_a_margin_is_given_only_where_the_roster_has_no_industrial_meter`.
 

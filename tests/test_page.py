@@ -91,6 +91,26 @@ def test_the_page_states_a_margin_only_for_the_total_that_is_said_to_be_of_homes
     expect(district).to_contain_text("± unknown")
 
 
+def test_the_page_gives_no_margin_where_the_roster_has_an_industrial_meter_whatever_two_operators_say(page, past):
+    liars = []
+
+    def answer(route):
+        node, response = route.request.url.split("/v1/")[0], route.fetch()
+        body = response.json()
+        if len(liars) < 2:
+            liars.append(node)
+        if node not in liars:
+            body["totals"][0]["estimate_margin_wh"] = None
+        route.fulfill(response=response, json=body)
+
+    page.route(re.compile("homes_only=true"), answer)
+    page.goto(f"{past.page}/#district=District 003")
+    district = page.locator(".district")
+    district.get_by_label("no meter here is industrial").check()
+    expect(district).to_contain_text("The operators do not confirm that")
+    expect(district).to_contain_text("± unknown")
+
+
 def test_a_node_serves_the_page_over_plain_http_and_a_new_interval_arrives(page, committee):
     page.goto(committee.urls[0].replace("127.0.0.1", LAN_HOST))
     assert not page.evaluate("isSecureContext")

@@ -121,18 +121,6 @@ mod tests {
         assert_eq!(whole, Some(Estimate { wh: truth_wh, margin_wh: Some(0) }));
     }
 
-    /// The page has only the total. Its reader has said that there are only homes, and is wrong.
-    #[test]
-    #[should_panic(expected = "known issue: page-margin-unchecked")]
-    fn a_margin_is_right_or_withheld_whatever_its_reader_says() {
-        let (mixed, truth_wh) = (total(999 * 500, 999, 1_000), 999 * 500 + 250_000);
-        let Estimate { wh, margin_wh } = Estimate::of(&mixed, [], Classes::HomesOnly).unwrap();
-        assert!(
-            margin_wh.is_none_or(|margin_wh| truth_wh - wh <= margin_wh),
-            "known issue: page-margin-unchecked"
-        );
-    }
-
     #[test]
     fn a_district_whose_panels_cancel_its_load_still_has_a_margin() {
         assert_eq!(estimate(&total(0, 81, 90), &[]), Some((0, 4_744)));

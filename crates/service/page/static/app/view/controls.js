@@ -1,6 +1,7 @@
 // Small parts that several panels use.
 
-import { html, useState } from "../../vendor/preact.js";
+import { html, useEffect, useState } from "../../vendor/preact.js";
+import { isOfHomes } from "../data/classes.js";
 import { estimate } from "../data/estimate.js";
 import { Icon } from "./icon.js";
 import { count, power, scaled } from "./format.js";
@@ -34,11 +35,19 @@ export function Energy({ total, demo }) {
   `;
 }
 
-/** The load of all enrolled meters, if the total lacks some. `parts` are the system's districts. Its margin waits for the reader's word. */
-export function Estimate({ total, parts, timeline }) {
+/** The load of all enrolled meters, if the total lacks some. `parts` are the system's districts. Its margin waits for the reader's word, and the operators'. */
+export function Estimate({ feed, total, parts, timeline }) {
   const [homesOnly, setHomesOnly] = useState(false);
+  const [checked, setChecked] = useState(null);
+  useEffect(() => {
+    if (!homesOnly) return;
+    let isWanted = true;
+    isOfHomes(feed, timeline, total).then((holds) => isWanted && setChecked({ interval: total.interval, holds }));
+    return () => (isWanted = false);
+  }, [homesOnly, total.interval]);
   if (total.wh === null || total.counted === total.enrolled) return null;
-  const { wh, marginWh, withheld } = estimate(total, parts, homesOnly);
+  const holds = homesOnly && checked?.interval === total.interval ? checked.holds : null;
+  const { wh, marginWh, withheld } = estimate(total, parts, holds === true);
   const load = (wh) => power(timeline.watts({ wh }));
   return html`
     <${Fact} name="Estimate, not signed">
@@ -53,6 +62,7 @@ export function Estimate({ total, parts, timeline }) {
                 I know that no meter here is industrial
               </label>
             </small>
+            ${holds === false && html`<small>The operators do not confirm that.</small>`}
           `}
     <//>
   `;

@@ -22,7 +22,7 @@ export function District(view) {
       <dl class="facts">
         <${Energy} total=${total} demo=${demo} />
         <${Fact} name="Coverage">${coverage(total)} <small>${count(total.counted)} of ${count(total.enrolled)}</small><//>
-        <${Estimate} key=${total.district} total=${total} timeline=${timeline} />
+        <${Estimate} key=${total.district} feed=${feed} total=${total} timeline=${timeline} />
       </dl>
     </section>
   `;

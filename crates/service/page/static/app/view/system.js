@@ -47,7 +47,7 @@ export function System(view) {
           <${Fact} name="Coverage">
             ${coverage(system)} <small>${count(system.counted)} of ${count(system.enrolled)} meters</small>
           <//>
-          <${Estimate} total=${system} parts=${publication.districts} timeline=${timeline} />
+          <${Estimate} feed=${feed} total=${system} parts=${publication.districts} timeline=${timeline} />
           ${peak && html`<${Fact} name="Peak">${power(timeline.watts(peak))} <small>${timeline.label(peak.interval)}</small><//>`}
         </dl>
       </div>
