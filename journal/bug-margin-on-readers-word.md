@@ -10,4 +10,4 @@
 
 **Test.** `no_row_has_a_margin_where_the_roster_has_an_industrial_meter`, `test_the_page_gives_no_margin_where_the_roster_has_an_industrial_meter_whatever_two_operators_say` and `a_command_that_follows_totals_gives_no_margin_once_an_industrial_meter_is_enrolled`. Each fails without the fix.
 
-**Cost.** The first request with `homes_only` waits for one reading of the roster and its history, and holds one adoption in memory at a time. A command that follows totals downloads both again at each change. While its box is ticked, the page asks each operator once an interval.
+**Cost.** The first request with `homes_only` waits for one reading of the roster and its history, and holds one adoption in memory at a time. A command that follows totals downloads both again at each change. While its box is ticked, the page asks each operator once an interval, or twice a minute until three agree.

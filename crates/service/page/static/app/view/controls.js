@@ -6,6 +6,9 @@ import { estimate } from "../data/estimate.js";
 import { Icon } from "./icon.js";
 import { count, power, scaled } from "./format.js";
 
+/** Operators that have not confirmed something may only have been slow. */
+const ASK_AGAIN_MS = 30_000;
+
 /** `options` is a list of `[value, label]`. */
 export const Choice = ({ label, options, value, onChange }) => html`
   <div class="choice" role="group" aria-label=${label}>
@@ -42,7 +45,12 @@ export function Estimate({ feed, total, parts, timeline }) {
   useEffect(() => {
     if (!homesOnly) return;
     let isWanted = true;
-    isOfHomes(feed, timeline, total).then((holds) => isWanted && setChecked({ interval: total.interval, holds }));
+    const check = async () => {
+      const holds = isWanted && (await isOfHomes(feed, timeline, total));
+      if (isWanted) setChecked({ interval: total.interval, holds });
+      if (isWanted && !holds) setTimeout(check, ASK_AGAIN_MS);
+    };
+    check();
     return () => (isWanted = false);
   }, [homesOnly, total.interval]);
   if (total.wh === null || total.counted === total.enrolled) return null;
