@@ -95,6 +95,21 @@ fn beside_an_absent_operator_a_restart_needs_nobody_and_a_reboot_needs_one_rejoi
 }
 
 #[test]
+#[should_panic(expected = "known issue: reboot-waits")]
+fn beside_an_absent_operator_a_reboot_on_an_intact_disk_needs_nobody() {
+    let mut site = Site::running();
+    [0, 1].into_iter().for_each(|node| site.nodes[node].kill());
+    fs::remove_dir_all(site.nodes[0].folder.memory()).unwrap();
+    let (interval, _) = site.reports();
+    site.nodes[0].start();
+    let is_published = until("it sits out, or the totals come", || {
+        let status = status(&site, 0)?;
+        (status.sitting_out.contains(&interval) || status.next > interval).then_some(status.next > interval)
+    });
+    assert!(is_published, "known issue: reboot-waits");
+}
+
+#[test]
 fn a_node_refuses_the_data_folder_of_another_deployment() {
     let mut site = Site::running();
     site.nodes[0].kill();
