@@ -2,9 +2,11 @@
 //!
 //! A register that falls was reset, or reads too low now, or read too high before. Nothing in the sample says which. So
 //! it is *in doubt* until it is back at its old level, or has shown that it counts from the new one. Its old level is
-//! remembered even then, since a jump back to it is no energy.
+//! remembered even then, since a jump back is no energy. That may come in parts, or after the register has counted past
+//! its old level, as when one tariff is missing from a sum.
 
 use crate::Sample;
+use crate::billing::ProfilePoint;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -27,7 +29,7 @@ pub(crate) struct RegisterHistory {
     has_jumped_back: bool,
 }
 
-/// A register that is below a level which it has shown before.
+/// A register that has fallen from a level, and has not jumped back to it.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Fall {
     is_export: bool,
@@ -69,12 +71,17 @@ impl RegisterHistory {
             return false;
         }
         let mut is_energy = true;
-        for fall in self.falls.extract_if(.., |fall| fall.register(now) >= fall.level_wh) {
+        self.falls.retain_mut(|fall| {
+            let (from_wh, to_wh) = (fall.register(before), fall.register(now));
+            let is_jump = to_wh.saturating_sub(from_wh) >= fall.depth_wh.div_ceil(2);
             // A register that was truly reset may reach its old level too, but not in a jump.
-            let jump_wh = fall.register(now).saturating_sub(fall.register(before));
-            self.has_jumped_back |= fall.is_believed() && jump_wh >= fall.depth_wh / 2;
-            is_energy = false;
-        }
+            if from_wh < fall.level_wh && fall.level_wh <= to_wh {
+                self.has_jumped_back |= fall.is_believed() && is_jump;
+                (fall.rises, is_energy) = (RISES_MIN, false);
+            }
+            is_energy &= !is_jump;
+            !is_jump || to_wh < fall.level_wh
+        });
         for (is_export, level_wh, low_wh) in [(false, before[0], now[0]), (true, before[1], now[1])] {
             if low_wh < level_wh {
                 (is_energy, self.is_fine) = (false, false);
@@ -102,6 +109,13 @@ impl RegisterHistory {
             return None;
         }
         Some(if core::mem::take(&mut self.has_jumped_back) { !sample.device } else { sample.device })
+    }
+
+    /// Whether the latest sample shows that this point of the load profile may have been too high.
+    pub fn is_below(&self, point: ProfilePoint) -> bool {
+        self.latest.is_some_and(|(device, [import_wh, export_wh])| {
+            device == point.device && (import_wh < point.import_wh || export_wh < point.export_wh)
+        })
     }
 
     pub fn is_in_doubt(&self) -> bool {

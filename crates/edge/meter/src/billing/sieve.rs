@@ -201,22 +201,31 @@ impl Contest {
             let ours = run.points() + self.rival.filter(|it| it.0 < run.first).map_or(0, |it| it.1);
             // A run that leaves nothing of the earlier ones would erase their energy, so it must get past them.
             let is_plausible = agreed > 0 || run.last >= newest.last || theirs == 1;
+            let ahead_since = self.put_forward_by(newest.last.saturating_sub(run.first));
             if Some(run.first) < self.floor || ours < theirs || !is_plausible {
                 self.rival = Some((run.last, ours)).filter(|_| Some(run.first) >= self.floor);
                 if run.last > newest.last {
-                    sieve.note(run.ordinals.clone(), Interval::MAX);
+                    sieve.note(ahead_since.unwrap_or(run.ordinals.start)..run.ordinals.end, Interval::MAX);
                     run.first = newest.last + 1;
                     self.believe(run);
                 }
                 return;
             }
-            sieve.note(oldest.ordinals.start..run.ordinals.start, run.first);
+            let since = ahead_since.map_or(oldest.ordinals.start, |it| it.min(oldest.ordinals.start));
+            sieve.note(since..run.ordinals.start, run.first);
             self.believed.retain_mut(|it| {
                 it.last = it.last.min(run.first);
                 it.first < run.first
             });
         }
         self.believe(run);
+    }
+
+    /// The first ordinal after the last gap in which the clock can have been put forward by so many intervals. If it is
+    /// now put back by as many, it may have been ahead ever since, whichever run is believed.
+    fn put_forward_by(&self, intervals: u64) -> Option<u32> {
+        let has_room = |pair: &&[Run]| pair[1].first.saturating_sub(pair[0].last) >= intervals.max(2);
+        self.believed.windows(2).rfind(has_room).map(|pair| pair[1].ordinals.start)
     }
 
     fn believe(&mut self, run: Run) {

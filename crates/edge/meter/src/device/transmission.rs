@@ -96,13 +96,20 @@ impl Transmission {
         is_refused && !core::mem::replace(&mut self.has_doubted, true)
     }
 
-    /// Whether `f + 1` operators say that the interval has not closed. Without a route to them, all gateways must.
+    /// Whether `f + 1` operators say that the interval has not closed. Where they cannot be heard, a gateway's word is
+    /// enough, if every route has been tried and no server says anything else.
     pub fn is_too_early(&self, network: &Network) -> bool {
-        let gateways = self.via_gateway.iter().filter(|(_, it)| it.notice() == Some(Notice::Future)).count();
-        let notices =
-            self.relayed.iter().flat_map(|(_, it)| it.direct().notices().iter().collect::<Vec<_>>());
-        let operators = notices.filter(|&(_, notice)| notice == Notice::Future).count();
-        operators >= self.committee.threshold().witnesses() || gateways == network.routes().max(1)
+        let gateways = self.via_gateway.iter().filter_map(|(_, it)| it.notice());
+        let direct = self.relayed.as_ref().map(|(_, it)| it.direct());
+        let notices = direct.map(|it| it.notices()).unwrap_or_default();
+        let operators = || notices.iter().map(|(_, notice)| notice);
+        let is_unopposed = gateways.clone().next().is_some()
+            && gateways.chain(operators()).all(|it| it == Notice::Future)
+            && direct.is_none_or(|it| it.holders().is_empty())
+            && self.next_route(network).is_none();
+        is_unopposed
+            || operators().filter(|&it| it == Notice::Future).count()
+                >= self.committee.threshold().witnesses()
     }
 
     pub fn answer(&self) -> Option<(Verdict, Receipt)> {

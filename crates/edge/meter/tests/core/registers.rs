@@ -66,6 +66,35 @@ fn a_register_that_stays_down_gives_no_reading_until_it_is_back_even_across_rebo
     assert_eq!(readings(&mut home, FIRST + 42..FIRST + 45, |it| it), [251; 2]);
 }
 
+/// One tariff's sensor shows 0, and the other tariff counts on, until their sum has passed its old level.
+#[test]
+fn a_register_that_comes_back_after_it_has_counted_past_its_old_level_gives_no_wrong_reading() {
+    let (world, low) = (World::new(), |it: Sample| Sample { import_wh: it.import_wh - 2444, ..it });
+    for wrong in [9, 10, 11, 50, 200] {
+        let mut home = Home::new(&world, 7);
+        home.config.boot = Some(1);
+        home.reboot(&world);
+        home.live(FIRST..FIRST + 1, |_| LOAD);
+        let mut read = readings(&mut home, FIRST + 1..FIRST + 1 + wrong, low);
+        home.reboot(&world);
+        read.extend(readings(&mut home, FIRST + 1 + wrong..FIRST + WEEK, |it| it));
+        assert!(read.iter().all(|&wh| wh == 251) && read.len() as u64 >= WEEK - 6, "{wrong}: {read:?}");
+        let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+        assert!((168..=169).contains(&import_kwh(&statement)), "{wrong}: {statement:?}");
+    }
+}
+
+/// The sensors of two tariffs show 0, one after the other. The first is back long before the second.
+#[test]
+fn a_register_that_comes_back_in_parts_gives_no_wrong_reading() {
+    let mut home = Home::after(&World::new(), 1, |_| LOAD);
+    for (first, missing_wh) in (FIRST + 1..).step_by(5).zip([9000, 30_000, 21_000, 0]) {
+        let low = |it: Sample| Sample { import_wh: it.import_wh - missing_wh, ..it };
+        let read = readings(&mut home, first..first + 5, low);
+        assert!(!read.is_empty() && read.iter().all(|&wh| wh == 251), "{missing_wh}: {read:?}");
+    }
+}
+
 #[test]
 fn registers_that_were_reset_silence_a_meter_for_a_day_at_most() {
     let world = World::new();
@@ -144,6 +173,24 @@ fn a_period_that_ends_in_a_leap_is_not_stated_until_the_next_samples_have_come()
         readings(&mut home, interval..interval + 1, |it| it);
     }
     assert_eq!(import_kwh(&home.ask(&world, &flat(FIRST, 7), &[]).unwrap()[0]), 169);
+}
+
+/// The leap is within the class, and is over ten seconds later. The load profile learns that only at the next boundary.
+#[test]
+fn a_period_is_not_stated_from_a_last_sample_that_the_next_has_contradicted() {
+    let (world, end) = (World::new(), FIRST + WEEK);
+    for restarts in [0, 1] {
+        let mut home = Home::after(&world, WEEK - 1, |_| LOAD);
+        home.live_unseen(end - 1..end, |_| LOAD);
+        home.sample(start(end) - 10_000);
+        show(&mut home, start(end), |it| Sample { import_wh: it.import_wh + 30_000, ..it });
+        home.sample(start(end) + 10_000);
+        (0..restarts).for_each(|_| home.reboot(&world));
+        home.sample(start(end) + 400_000);
+        assert_eq!(home.ask(&world, &flat(FIRST, 7), &[]), Err(Declined::NotOver));
+        readings(&mut home, end..end + 1, |it| it);
+        assert_eq!(import_kwh(&home.ask(&world, &flat(FIRST, 7), &[]).unwrap()[0]), 169);
+    }
 }
 
 #[test]
@@ -258,6 +305,17 @@ fn neighbours_that_count_in_tens_hide_a_homes_last_digit() {
     show(&mut neighbour, start(FIRST), tens);
     let read = readings(&mut neighbour, FIRST..FIRST + 20, tens);
     assert!(read.is_empty() || read.iter().any(|wh| wh % 10 != 0), "known issue: last-digit: {read:?}");
+}
+
+/// A meter behind a current transformer counts in steps of the transformer's ratio.
+#[test]
+#[should_panic(expected = "known issue: odd-steps")]
+fn a_meter_that_counts_in_steps_of_250_wh_gives_no_reading() {
+    let mut neighbour = Home::unseen(&World::new(), 7);
+    let steps = |it: Sample| Sample { import_wh: it.import_wh / 250 * 250, ..it };
+    show(&mut neighbour, start(FIRST), steps);
+    let read = readings(&mut neighbour, FIRST..FIRST + 20, steps);
+    assert!(read.is_empty(), "known issue: odd-steps: {read:?}");
 }
 
 /// The breaker is opened, and nothing tells the meter's program.

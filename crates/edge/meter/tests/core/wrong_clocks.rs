@@ -98,6 +98,23 @@ fn days_under_a_clock_that_was_an_hour_off_are_stated_as_gaps() {
     }
 }
 
+/// The clock is an hour ahead for five days. It is put right either shortly before the period ends, or shortly after one
+/// boundary has had no sample.
+#[test]
+fn all_the_days_since_a_clock_was_put_forward_are_stated_as_gaps_once_it_is_put_back() {
+    let (world, end) = (World::new(), FIRST + WEEK);
+    for (until, missed) in [(end - 20, 0), (end - 90, 2)] {
+        let mut home = Home::after(&world, until - 480 - FIRST, plain);
+        home.sample_after(0, start(until - 476));
+        home.live(until - 476..until - 10, plain);
+        home.live(until - 10 + missed..until + 4, plain);
+        home.sample_after(0, start(until));
+        home.live(until..end, plain);
+        let statement = home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap().remove(0);
+        assert!((480..510).contains(&statement.spread.iter().sum::<u16>()), "{missed}: {statement:?}");
+    }
+}
+
 /// The meter was fitted during the period, so it has no point at the period's start.
 #[test]
 fn a_clock_that_falls_back_before_the_period_erases_nothing_of_a_new_meters_energy() {
