@@ -12,4 +12,8 @@ and counts all its intervals as lying in gaps, so that the office marks the bill
 **Test.** `a_clock_that_shows_a_later_midnight_does_not_bill_the_next_household`, `a_clock_that_is_two_days_ahead_for_a_while_moves_no_energy_between_bands`,
 `days_under_a_clock_that_was_an_hour_off_are_stated_as_gaps` and `in_random_lives_each_reading_and_each_figure_is_right_or_missing_or_marked` all failed without the fix. The first two are the cases that showed it, and are now exact.
 
+**Attack.** Five days under a clock that was an hour ahead were stated with only 25 intervals in gaps, if the clock was put right near the period's end. One missed boundary in those days hid them too.
+When the clock goes back, the sieve now doubts all since the last gap in which it can have been put forward by as much. `all_the_days_since_a_clock_was_put_forward_are_stated_as_gaps_once_it_is_put_back` failed without that.
+The price is that a clock which is wrongly put back may also mark the time since an earlier outage.
+
 **Cost.** More bills are marked as estimates. The profile is [read more often](bug-register-dip-billed-again.md).

@@ -10,4 +10,6 @@
 
 **Test.** `a_clock_that_falls_back_before_the_period_erases_nothing_of_a_new_meters_energy` is that case and four more. It failed without the fix, and each is now exact.
 
+**Attack.** The sieve's contest was only read, and no other road was found.
+
 **Cost.** None.

@@ -14,4 +14,7 @@ A statement waits while a register is in doubt, or if it would end in a leap bey
 `a_period_that_ends_in_a_leap_is_not_stated_until_the_next_samples_have_come` and `in_random_lives_each_reading_and_each_figure_is_right_or_missing_or_marked` all failed without the fix.
 The first plays that week's dips and leaps among 30 cases, and each is now stated to within 1 kWh. The invoice was not made again with a real office.
 
+**Attack.** A leap of 30 kWh at a period's last boundary was stated as exact, 199 kWh for 169, though the next sample had contradicted it. The profile would have learned that only at the next boundary.
+A statement now also waits while the registers are below the newest point. `a_period_is_not_stated_from_a_last_sample_that_the_next_has_contradicted` failed without that.
+
 **Cost.** Each stay reads the profile four times where it was twice, and twice more for each fall. On a Cortex-M4, a week's statement takes 88 million instructions where it took 74. With the other checks of samples, the firmware grows by 11 KB, or 15 KB with billing.

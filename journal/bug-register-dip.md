@@ -14,6 +14,12 @@ A leap is the twin of a dip. Where samples come often, a reading now waits for t
 `a_reading_waits_for_the_next_sample_and_is_not_sent_if_that_shows_a_leap` and `in_random_lives_each_reading_and_each_figure_is_right_or_missing_or_marked` all failed without the fix.
 The last plays 100 lives of 16 days, and `the_same_in_the_lives_of_real_homes` 134 more. With the real nodes, that home now gives no reading for the interval, and the totals beside it are exact.
 
+**Attack.** Three other roads gave a wrong reading, and are now closed. Each test failed before its fix.
+A sum that lacked one tariff counted past its old level, so the fall was forgotten, and the return was signed as 2,695 Wh for 251: `a_register_that_comes_back_after_it_has_counted_past_its_old_level_gives_no_wrong_reading`.
+A return in two parts was signed as 9,251 Wh: `a_register_that_comes_back_in_parts_gives_no_wrong_reading`. A fall is now kept until the register jumps by half its depth and is at its old level, and no such jump is energy.
+A reading that was withdrawn while on its way was still sent again, and saved: `a_reading_that_is_withdrawn_on_its_way_is_not_sent_again_while_it_could_count`. The sources for Home Assistant and CSV were only read.
+
 **Cost.** A register that was reset costs three intervals, or 96 if it never moves again. A reading leaves one sample later than before, if the meter's own moment comes sooner than that.
 With telegrams every 10 s it leaves 10 to 30 s after the close, where it was 0 to 30, and such a fleet's peak is about three times as high. The outbox record grows by 41 bytes, and by 27 for each of up to four falls.
 It still reads the earlier form. An earlier version takes the new form for damage, and repairs it from `spent`.
+A fall that never comes back can cost up to three more intervals, in which the home truly used half its depth between two samples.

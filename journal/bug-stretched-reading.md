@@ -10,4 +10,6 @@
 
 **Test.** `a_reading_does_not_cover_eight_hours` is that case. It failed without the fix.
 
+**Attack.** Only read. In CSV the uptime follows the rows' own times, so it bounds nothing there, but a row that comes hours after its time gives a reading that is late.
+
 **Cost.** A tick counter that is over 3% fast may cost readings.

@@ -12,4 +12,6 @@ or counts another power failure, even if that telegram's time cannot be used. Fi
 **Test.** `an_interval_in_which_the_home_was_switched_off_gives_no_reading_even_across_a_restart` and `intervals_without_supply_are_billed_and_hide_nothing_in_a_statement` failed without the fix.
 `an_open_breaker_costs_every_interval_that_it_is_open_in` plays real telegrams, and `test_an_interval_without_supply_is_not_sent` the firmware. With the real nodes that total is now refused, and those beside it are exact.
 
+**Attack.** Only read: an outage on either side of a boundary, across a restart, with a failed write, with a stale or unchecked telegram, and in the firmware's loop. No road was found beyond what is left.
+
 **Cost.** Each outage costs its intervals' readings, and a bill with many is marked. A meter that wrongly says that its breaker is open is never counted, and its statements are blank. The C library has a new call and a new status, and a board has a new function.

@@ -3,7 +3,8 @@
 **Open.** If a meter's clock is hours off and is not put back before a period is stated, energy is billed in the wrong bands, or to the wrong household, and the invoice may be called exact. Keep the clock set.
 
 **How it showed.** It is what is left of [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md). A new meter also loses its first energy if its clock goes back before the period, and then runs on past its first points.
-And a reading from a clock that is ahead is counted if no server has answered the meter until just when that interval truly closes.
+And a reading from a clock that is ahead is counted if no server has answered the meter until just when that interval truly closes, or if the program restarts just then.
+Rows of CSV that are dated up to an hour ahead are taken for a recording, and signed when their time comes. A clock that was ahead from before the period, and is put right near its end, marks only the time since. These three were only reasoned.
 
 **Cause.** In the load profile, a clock that is put forward looks like a gap. Points do not record whether a receipt has confirmed their time.
 

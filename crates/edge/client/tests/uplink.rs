@@ -7,7 +7,7 @@ mod memory;
 
 use futures::FutureExt;
 use gridsum_client::uplink::{Settings, Transport, Uplink};
-use gridsum_meter::{Config, Dealer, Device, Meter, MeterSecret, Recipient};
+use gridsum_meter::{Config, Dealer, Device, Event, Meter, MeterSecret, Recipient};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response};
 use gridsum_protocol::rehearsal::Rehearsal;
@@ -84,6 +84,40 @@ async fn a_gateway_whose_port_is_closed_gets_a_connection_at_once() {
     assert_eq!(Trial::new([Closed; 7], Some(Closed), 60_000).connected_by(1_000).await, [GATEWAY]);
 }
 
+/// The meter's clock is ahead, so its reading must not be on its way when the interval truly closes. The clock stands still
+/// just after the cutoff, so the meter's patience never runs out.
+#[tokio::test]
+async fn a_gateways_word_by_http_that_the_interval_has_not_closed_ends_the_sending_at_the_cutoff() {
+    let mut trial = Trial::by_agenda([Silent; 7], Some(Closed), 60_000);
+    let listener = tokio::net::TcpListener::from_std(trial.servers[7].tcp.try_clone().unwrap()).unwrap();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(async {
+                let Ok(mut connection) = h2::server::handshake(socket).await else { return };
+                let mut requests = Vec::new();
+                while let Some(Ok((request, mut sender))) = connection.accept().await {
+                    requests.push(request);
+                    let _ =
+                        sender.send_response(http::Response::builder().status(425).body(()).unwrap(), true);
+                }
+            });
+        }
+    });
+    let given_up = async {
+        trial.settle(CLOSE + 59_000).await;
+        loop {
+            trial.settle(CLOSE + 60_001).await;
+            match trial.device.poll_event() {
+                Some(event) => return event,
+                None => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    let event = tokio::time::timeout(Duration::from_secs(60), given_up).await;
+    assert_eq!(event, Ok(Event::Undelivered { interval: 0 }));
+    assert_eq!(trial.device.meter().agenda(CLOSE + 900_000).count(), 0);
+}
+
 /// A meter and its operators, on real sockets and a clock that moves only when they have all had their say.
 struct Trial {
     uplink: Uplink,
@@ -94,6 +128,13 @@ struct Trial {
 impl Trial {
     /// The meter begins `left_ms` before the cutoff.
     fn new(operators: [Manner; 7], gateway: Option<Manner>, left_ms: u64) -> Self {
+        let mut trial = Self::by_agenda(operators, gateway, left_ms);
+        trial.device.send_only(0);
+        trial
+    }
+
+    /// The meter sends when its reading is due, as `gridsum-meter run` does.
+    fn by_agenda(operators: [Manner; 7], gateway: Option<Manner>, left_ms: u64) -> Self {
         let manners = Vec::from_iter(operators.into_iter().chain(gateway));
         let mut sockets = Vec::new();
         while sockets.len() < manners.len() {
@@ -125,7 +166,6 @@ impl Trial {
         let meter = Meter::open(memory, config, committee).unwrap();
         let mut device = Device::new(meter, uplink.network().clone(), rand::random());
         device.meter().post(CLOSE, 0, 1).unwrap();
-        device.send_only(0);
         Self { uplink, device, servers }
     }
 

@@ -26,6 +26,8 @@ pub(super) enum HttpReply {
     Handover(Vec<u8>),
     /// The gateway has refused the parcel, or sent an unreadable receipt. This says why, for the user.
     Refused(String),
+    /// The gateway says that the parcel's interval has not closed.
+    TooEarly,
 }
 
 /// Starts the HTTP equivalent of a request, to the gateway or the office at `url`.
@@ -49,6 +51,7 @@ async fn relay(url: &str, access: &Access, parcel: Bytes) -> Result<HttpReply, S
         Ok(Ok(receipt)) => Ok(HttpReply::Response(Response::Receipt(receipt))),
         Ok(Err(error)) => Ok(HttpReply::Refused(format!("its receipt is {error}"))),
         Err(LinkError::Status(StatusCode::UNPROCESSABLE_ENTITY, reason)) => Ok(HttpReply::Refused(reason)),
+        Err(LinkError::Status(StatusCode::TOO_EARLY, _)) => Ok(HttpReply::TooEarly),
         Err(error) => Err(error.to_string()),
     }
 }

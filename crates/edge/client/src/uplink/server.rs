@@ -16,6 +16,8 @@ use std::io;
 /// How many exchanges are remembered. A device has at most three open, so the oldest, which is dropped to make room, is
 /// long over.
 const QUERIES_MAX: usize = 8;
+/// How soon a gateway is asked again after it has said by HTTP that an interval has not closed.
+const TOO_EARLY_WAIT_MS: u16 = 2000;
 const UNVERIFIED: &str = "its receipt does not verify; is the committee file current?";
 
 pub(super) struct Server {
@@ -233,6 +235,13 @@ impl Server {
             (Ok(HttpReply::Refused(reason)), _) => {
                 query.trouble = unsigned(&reason);
                 None
+            }
+            // The device must hear of this, since its clock may be ahead. Its next route starts all the same.
+            (Ok(HttpReply::TooEarly), _) => {
+                query.failed(now, Notice::Future.to_string());
+                let hint = Response::Hint { notice: Notice::Future, wait_ms: TOO_EARLY_WAIT_MS };
+                self.events.extend(query.caller.respond(&hint).map(DeviceEvent::Datagram));
+                return self.events.push_back(DeviceEvent::Unreachable);
             }
             (Err(reason), _) => {
                 query.failed(now, reason);
