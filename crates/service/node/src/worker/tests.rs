@@ -284,7 +284,7 @@ impl Prober {
 pub(crate) fn proof_against(operator: u8) -> Evidence {
     let by = Endorsement { operator: Operator(operator), signature: Signature([0; 64]) };
     let summary = unsigned_totals().signed.summary;
-    Evidence::TwoRoots(Box::new([(summary.clone(), by), (summary, by)]))
+    Evidence::TwoRoots(Box::new([(summary, by), (summary, by)]))
 }
 
 fn list_piece(meter: u64) -> Envelope {
