@@ -12,3 +12,5 @@ Lists and calendars come a little later. A 404 for those proves nothing, and its
 **Test.** `the_mirror_of_a_node_on_an_empty_disk_denies_nothing_until_the_node_has_caught_up`, which fails without the fix. The first reproduction now gets 503 for each.
 
 **Cost.** After a start, a mirror denies nothing until five operators are linked, and that of a node which has left the committee never does. The index has one more field.
+
+**Attack.** Only read, and nothing found: the index is written before the status that vouches for it, so one from an old disk is never believed, and two liars cannot keep four honest peers from counting.

@@ -14,3 +14,5 @@ The first reproduction, with liars on the old programs, counted all 200 meters a
 
 **Cost.** Each sync of the log is followed by one of the key folder's disk. So a new report waits for three syncs in a row where it waited for two, and a batch for two where it waited for one. A step before a vote takes two where it took three.
 The key folder should be on a disk as quick as the data's. Any damage to a log now makes the node sit that interval out. The record's format has changed, and an earlier one is refused as damaged.
+
+**Attack.** Only read, and nothing found: no action leaves between a sync and its note, a failed write keeps the older slot, and a rotten newest slot takes the record back by one note, which matters only if the log and the copy are lost too.

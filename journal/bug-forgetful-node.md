@@ -36,3 +36,8 @@ The test now gives it a record and a copy that say that it has never served. Its
 - An interval's first acks wait for a round trip to the fourth peer, its sync and its next status, which is up to 100 ms away. The vote waits for a round trip, a sync and a tick of 20 ms.
 - An operator that has not sealed no longer votes, so beside two faults the vote waits for the slowest honest seal.
 - No message has changed. The record has [a new layout](bug-forgetful-log.md).
+
+**Attack.** Run: a seal that no honest peer had heard was still forgotten unnoticed, which is [unheard-seal](bug-unheard-seal.md). The copy overwrote a newer record that came from another machine, which is
+[record-from-a-spare](bug-record-from-a-spare.md), and [ran-elsewhere](bug-ran-elsewhere.md) is left of that. Further seeds of restores and of handovers found nothing.
+Only read: liars that withhold or overstate their witness cost no more than silent ones; a full or missing folder in memory ends in doubt, which is the safe side; the unit keeps the folder across restarts and not across boots.
+Compose loses it when both containers stop, which the runbook now says. Neither was run. A power cut to all needs nobody only if at most one operator then stays silent.

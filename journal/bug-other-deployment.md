@@ -7,8 +7,9 @@
 **Cause.** Nothing in the data folder said whose it was, and intervals have the same numbers in every deployment.
 
 **Fix.** The first start leaves an empty file whose name has the worker's number and the first committee's fingerprint. A node, and `gridsum node --check`, refuse a folder with another's.
-A folder from before this change has no such file, and is still believed at its next start.
 
 **Test.** `a_node_refuses_the_data_folder_of_another_deployment`, which fails without the fix. In the first reproduction the nodes now refuse to start.
 
 **Cost.** One more file. A node that was first started with a wrong committee file needs an empty folder, as the runbook already said.
+
+**Attack.** Run: the node refused, but its mirror went on serving the old totals. That, and folders with no label, are [refused-folder-served](bug-refused-folder-served.md).

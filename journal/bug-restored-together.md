@@ -8,6 +8,8 @@
 
 **Tried.** A peer that is itself in doubt could be left out of the five. But after a power cut all are, and they see the same as here, so every blackout would need a person at five operators.
 Asking all six would make every reboot beside one absent operator wait. Neither was taken.
+A third way was reasoned and not built: statuses say whether their sender has booted since the interval opened, and a node that counts such a peer needs all six. That covers two restores and not three.
+But a blackout, or any two reboots in one interval, would then need a person at each beside a single absent operator.
 
 **Test.** `two_operators_that_are_restored_together_do_not_vouch_for_each_other` is an expected failure.
 

@@ -1,6 +1,6 @@
 # unwitnessed-words: a snapshot from within an interval can hide the last acks or votes
 
-**Open.** A machine that boots from a snapshot taken while an interval was open can forget its acks since its last batch that four peers held, or its votes since its seal. So can one whose votes rot across a reboot. Beside two liars and a partition, that can lose a saved reading or have the interval decided twice. Start a restored node only once the intervals that were open are published.
+**Open.** A machine that boots from a snapshot taken while an interval was open can forget its acks and its seal since its last batch that four peers held, or its votes since its seal. So can one whose votes rot across a reboot. Beside two liars and a partition, that can lose a saved reading or have the interval decided twice. Start a restored node only once the intervals that were open are published.
 
 **How it showed.** It is what [forgetful-node](bug-forgetful-node.md) leaves. An operator acks a report while no peer hears it, and is restored to just before that. Five peers confirm its disk, and it takes part again.
 

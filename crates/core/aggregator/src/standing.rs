@@ -23,7 +23,7 @@ pub enum Standing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Witnessed {
     Nothing,
-    /// Its first batch at least. It may ack.
+    /// Its first batch at least. It may ack and seal.
     Start,
     /// Its seal. It may vote.
     Seal,

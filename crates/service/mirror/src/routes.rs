@@ -37,13 +37,18 @@ pub(crate) fn router(mirror: Arc<Mirror>) -> std::io::Result<Router> {
 ///
 /// Readers rely on denials: they believe totals to be current because enough operators know of no later epoch. A node
 /// that is down denies nothing, and a mirror that outlived its node must not go on denying in its name. Nor
-/// may a node deny anything until it has caught up, since its disk may be old or empty.
+/// may a node deny anything until it has caught up, since its disk may be old or empty. A folder that the node has refused
+/// is not served at all.
 async fn deny_only_while_current(
     State(mirror): State<Arc<Mirror>>,
     request: Request,
     next: Next,
 ) -> Response {
     let is_data = request.uri().path().starts_with("/v1/");
+    if is_data && mirror.snapshots.borrow().is_refused {
+        let detail = "this mirror's node has refused its data folder as another's; ask another operator";
+        return Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail).into_response();
+    }
     let response = next.run(request).await;
     let is_running = mirror.snapshots.borrow().status().is_some();
     if !is_data || response.status() != StatusCode::NOT_FOUND || (is_running && mirror.index().has_caught_up)

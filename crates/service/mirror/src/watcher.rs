@@ -22,6 +22,8 @@ const BLIND_PERIOD: Duration = Duration::from_millis(20);
 pub(crate) struct Snapshot {
     pub index: Arc<Index>,
     pub committee_chain: Arc<CommitteeChain>,
+    /// Whether the node has found the folder to be another's.
+    pub is_refused: bool,
     status: Bytes,
     /// When the status was last seen to change. Its own time is not used, so no clock has to be right.
     status_changed: Option<Instant>,
@@ -49,7 +51,8 @@ impl Snapshot {
             true => last.status_changed.filter(|_| !status.is_empty()),
             false => Some(Instant::now()),
         });
-        Ok(Self { index: Arc::new(index), committee_chain, status, status_changed })
+        let is_refused = folder.path(Item::Refused).exists();
+        Ok(Self { index: Arc::new(index), committee_chain, is_refused, status, status_changed })
     }
 }
 

@@ -19,13 +19,15 @@ const LIST_PREAMBLE_BYTES: u64 = 4096;
 #[derive(Clone, Debug)]
 pub struct Folder(PathBuf);
 
-/// One file in a public folder. Each is whole or absent, and all but three hold their contents in [`blocks`].
+/// One file in a public folder. Each is whole or absent, and all but four hold their contents in [`blocks`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Item {
     /// The versioned [`Index`](crate::Index).
     Index,
     /// The node's status as plain JSON, not in blocks. It is rewritten only while the index is up to date.
     Status,
+    /// An empty file, which is there while the node refuses the data folder as another's. Nothing is served then.
+    Refused,
     /// The versioned [`CommitteeChainFile`](crate::CommitteeChainFile).
     CommitteeChain,
     /// The operator's versioned opinion of the application that waits.
@@ -71,6 +73,7 @@ impl Folder {
         self.0.join(match item {
             Item::Index => "index".into(),
             Item::Status => "status.json".into(),
+            Item::Refused => "refused".into(),
             Item::CommitteeChain => "charter".into(),
             Item::Opinion => "opinion".into(),
             Item::Totals(interval) => format!("totals/{interval}"),

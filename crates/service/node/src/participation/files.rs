@@ -47,6 +47,12 @@ impl Files {
             }
             // Some process has run without the copy, so the copy shows nothing.
             (Some((serial, record)), Some((copied, ..))) if serial > copied => (serial, record, None),
+            // The file knows what the copy does not, so it has been to another machine, and the copy shows nothing.
+            (Some((_, record)), Some((copied, copy, _))) if copy.joined(&record) != copy => {
+                let record = copy.joined(&record);
+                let _ = slots.write(copied + 1, &wire::encode_versioned(&record));
+                (copied + 1, record, None)
+            }
             (on_disk, Some((copied, record, assurance))) => {
                 if on_disk.is_none_or(|(serial, _)| serial < copied) {
                     tracing::warn!("{} is old or damaged; going by its copy in memory", file.display());

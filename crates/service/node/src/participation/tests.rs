@@ -101,3 +101,20 @@ async fn a_copy_may_be_one_write_behind_and_no_more() {
     without_copy().note(5, 30, 0).await.unwrap();
     assert_eq!((machine.start().standing(5), machine.start().entries_needed(5)), (Standing::InDoubt, 30));
 }
+
+/// The spare began from an old backup of the keys, so its record has had fewer writes than the first machine's copy.
+#[tokio::test]
+async fn a_record_that_comes_back_from_a_spare_machine_is_not_taken_for_an_old_one() {
+    let (first, spare) = (Machine::new(), Machine::new());
+    for entries in 1..=3 {
+        first.start().note(4, entries, 0).await.unwrap();
+    }
+    first.start().confirm(5).await.unwrap();
+    spare.start().note(5, 10, 0).await.unwrap();
+    fs::copy(spare.record(), first.record()).unwrap();
+    for _restart in 0..2 {
+        let record = first.start();
+        assert_eq!([4, 5].map(|interval| record.entries_needed(interval)), [3, 10]);
+        assert_eq!(record.standing(5), Standing::InDoubt);
+    }
+}

@@ -1,0 +1,13 @@
+# record-from-a-spare: the copy in memory overwrites a newer record
+
+**Fixed.** A node that had served from a spare machine, and returned with its key folder to one that had stayed up, forgot what it had done there, and could vote again.
+
+**How it showed.** In an attack on [forgetful-node](bug-forgetful-node.md). The spare began from an old backup of the keys, so its record had the lower serial number. The first machine took it for an old one, and replaced it by its copy.
+
+**Cause.** Serial numbers order the versions of one machine's record, and say nothing of another's.
+
+**Fix.** If the file demands anything that the copy does not, the node keeps the demands of both, and is in doubt as after a boot.
+
+**Test.** `a_record_that_comes_back_from_a_spare_machine_is_not_taken_for_an_old_one`, which fails without the fix.
+
+**Cost.** A record that goes back to before a `rejoin` needs another.
