@@ -65,9 +65,7 @@ fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
         for (meter, routes) in (52..).zip(&routes) {
             scope.spawn(move || assert_eq!(submit(meter, 0, routes).1.receipt().meter, meter));
         }
-    });
-    // Nothing that a gateway says is final, so these wait out their time.
-    std::thread::scope(|scope| {
+        // Nothing that a gateway says is final, so these wait out their time, beside the others.
         for (meter, gateway, reason) in [
             (60, &liar, "receipt does not verify"),
             (999, &good, "not enrolled"),
@@ -76,13 +74,12 @@ fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
             let options = format!("--gateway {gateway} --no-direct --timeout 8");
             scope.spawn(move || assert!(submit(meter, 3, &options).0.contains(reason)));
         }
+        // A reading that found no way out is sent by the next run.
+        let (said, stranded) = submit(61, 3, &format!("--gateway {dead} --no-direct --timeout 1"));
+        assert!(said.contains("stays in the outbox"), "{said}");
+        let mut rebooted = Daemon::start(stranded.meter(&format!("run --csv --gateway {good}")));
+        rebooted.wait_for("interval 0: saved");
     });
-
-    // A reading that found no way out is sent by the next run.
-    let (said, stranded) = submit(61, 3, &format!("--gateway {dead} --no-direct --timeout 1"));
-    assert!(said.contains("stays in the outbox"), "{said}");
-    let mut rebooted = Daemon::start(stranded.meter(&format!("run --csv --gateway {good}")));
-    rebooted.wait_for("interval 0: saved");
 
     let mut status = gridsum(&format!("status --late-after 900 --gateway {good},{dead} --committee"));
     let said = status_text(status.arg(running.committee_file()));

@@ -17,9 +17,11 @@ use gridsum_protocol::roster::Class;
 use std::io::{BufRead, BufReader, Lines};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
 use support::{Running, gridsum, town};
 
 /// The lab plays meters 1 to 50, and meter `m` sends `m` Wh.
+const DAEMON_PATIENCE: std::time::Duration = std::time::Duration::from_secs(300);
 const OTHERS_WH: i64 = 50 * 51 / 2;
 
 /// A committee for one district, whose meters 51 to 100 are the test's to play.
@@ -84,8 +86,14 @@ impl Daemon {
         Self { child, output: BufReader::new(reader).lines() }
     }
 
-    /// Reads on to the next line that holds `text`.
+    /// Reads on to the next line that holds `text`. A program that never says it is killed, so that the test fails.
     fn wait_for(&mut self, text: &str) -> String {
+        let ((_waiting, ended), kill) = (mpsc::channel::<()>(), format!("kill -9 {}", self.child.id()));
+        std::thread::spawn(move || {
+            if ended.recv_timeout(DAEMON_PATIENCE) == Err(mpsc::RecvTimeoutError::Timeout) {
+                let _ = Command::new("sh").args(["-c", &kill]).status();
+            }
+        });
         let mut lines = self.output.by_ref().map(Result::unwrap).inspect(|line| eprintln!("{line}"));
         lines.find(|line| line.contains(text)).unwrap_or_else(|| panic!("it ended without saying {text:?}"))
     }

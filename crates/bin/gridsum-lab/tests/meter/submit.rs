@@ -48,15 +48,16 @@ fn a_submitted_reading_counts_once_and_every_refusal_says_why() {
     assert!(submit(&home, 0, "--interval 0 --wh -700 --json").contains(r#""outcome":"saved""#));
     assert!(submit(&home, 1, "--interval 0 --wh -701").contains("already signed a different reading"));
     assert!(submit(&home, 3, "--interval 1000 --wh 1").contains("check the number and the clock"));
-    assert!(
-        submit(&Home::new(&running, 999), 3, "--interval 0 --wh 1 --timeout 10").contains("not enrolled")
-    );
+    // A hint ends nothing, so this one waits out its time. The others must not wait for it, with the cutoff coming.
+    let stranger = Home::new(&running, 999);
+    let stranger = std::thread::spawn(move || submit(&stranger, 3, "--interval 0 --wh 1 --timeout 10"));
 
     // With its outbox gone, the meter no longer knows better. The committee does.
     let receipt = running.folder.path().join("receipt.json");
     fs::rename(home.folder.join("receipts/0.json"), &receipt).unwrap();
     ["book", "spent"].iter().for_each(|record| fs::remove_file(home.folder.join(record)).unwrap());
     assert!(submit(&home, 1, "--interval 0 --wh 5").contains("conflict"));
+    assert!(stranger.join().unwrap().contains("not enrolled"));
 
     assert_eq!(total(&running), (OTHERS_WH - 700, 51));
     assert!(submit(&Home::new(&running, 52), 1, "--interval 0 --wh 9").contains("late"));
