@@ -18,10 +18,11 @@ use std::io::{BufRead, BufReader, Lines};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
+use std::time::Duration;
 use support::{Running, gridsum, town};
 
+const DAEMON_PATIENCE: Duration = Duration::from_secs(300);
 /// The lab plays meters 1 to 50, and meter `m` sends `m` Wh.
-const DAEMON_PATIENCE: std::time::Duration = std::time::Duration::from_secs(300);
 const OTHERS_WH: i64 = 50 * 51 / 2;
 
 /// A committee for one district, whose meters 51 to 100 are the test's to play.
