@@ -48,11 +48,12 @@ impl StorePath {
         self.detour.as_ref().map_or_else(|| self.data_dir.join(STORE), |(descriptor, _)| through(descriptor))
     }
 
-    /// Call this once the library has started, and before anything is read through it.
-    pub fn complete(&mut self) -> io::Result<()> {
+    /// Call this once the library has started, and before anything is read through it. `record` is the participation
+    /// record, which a killed process may have left unsynced too.
+    pub fn complete(&mut self, record: &Path) -> io::Result<()> {
         let Some((descriptor, stand_in)) = &mut self.detour else { return Ok(()) };
         let _ = fs::remove_dir_all(stand_in);
-        sync_all(&maybe_unsynced(&self.data_dir)?)?;
+        sync_all(&maybe_unsynced(&self.data_dir, record)?)?;
         Ok(rustix::io::dup2(File::open(&self.data_dir)?, descriptor)?)
     }
 }
@@ -74,11 +75,12 @@ fn through(descriptor: &OwnedFd) -> PathBuf {
 }
 
 /// The files and folders that an earlier process may have changed and not yet synced.
-fn maybe_unsynced(data_dir: &Path) -> io::Result<Vec<PathBuf>> {
+fn maybe_unsynced(data_dir: &Path, record: &Path) -> io::Result<Vec<PathBuf>> {
     let store = data_dir.join(STORE);
     let mut paths = vec![data_dir.into(), store.clone()];
-    // The data folder's own name is in its parent, which the node need not be allowed to read.
-    paths.extend(Some(data_dir.join("..")).filter(|parent| File::open(parent).is_ok()));
+    // The data folder's own name is in its parent, which the node need not be allowed to read. A new node has no record.
+    let outside = [data_dir.join(".."), record.into(), gridsum_files::folder_of(record).into()];
+    paths.extend(outside.into_iter().filter(|path| File::open(path).is_ok()));
     for folder in data_dir::list(&store)?.into_iter().filter(|path| path.is_dir()) {
         let mut files = data_dir::list(&folder)?;
         let name = folder.file_name().unwrap_or_default().to_string_lossy();
@@ -127,7 +129,7 @@ mod tests {
         let mut store = StorePath::new(data_dir.path());
         let (path, stand_in) = (store.path(), store.detour.as_ref().unwrap().1.clone());
         assert_ne!(identity(path.clone()), identity(data_dir.path().join(STORE)));
-        store.complete().unwrap();
+        store.complete(&data_dir.path().join("record")).unwrap();
         assert_eq!(identity(path), identity(data_dir.path().join(STORE)));
         assert!(!stand_in.exists());
     }
@@ -142,7 +144,9 @@ mod tests {
             let written = UNIX_EPOCH + Duration::from_secs(100 - file);
             File::create(path(folder, file)).unwrap().set_modified(written).unwrap();
         }
-        let synced = maybe_unsynced(data_dir.path()).unwrap();
+        let record = tempfile::NamedTempFile::new().unwrap();
+        let synced = maybe_unsynced(data_dir.path(), record.path()).unwrap();
+        assert!(synced.contains(&record.path().into()));
         let files = |folder| Vec::from_iter((0..20).filter(|file| synced.contains(&path(folder, *file))));
         assert_eq!(files("totals"), [0, 1, 2, 3, 19]);
         assert!(folders[1..].iter().all(|log| files(log).len() == 20));

@@ -6,29 +6,34 @@
 //!
 //! No sender can keep an old mark. It covers only the bytes that a socket held when the next was set, which the
 //! socket's buffer bounds, and not those if their sender keeps them from being read.
+//!
+//! A sender may hang up on a server that stands still. What it had sent is handled all the same.
 
+use super::stream::Standing;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::any::Any;
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::{Pin, pin};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-/// A connection that reads nothing for this many ticks waits for its sender, and not for the machine: it is refused,
-/// or its responses are not taken. Ticks are counted, and not time, since a busy machine makes fewer.
+/// A connection that gets no further for this many ticks waits for its sender, and not for the machine: it is
+/// refused, or its responses are not taken. Ticks are counted, and not time, since a busy machine makes fewer.
 const IDLE_TICKS_MAX: u32 = 5;
 const TICK: Duration = Duration::from_millis(10);
-/// How long a connection may take to read what its socket held. Its sender can fill that with what is slow to parse.
-const READING_MAX: Duration = Duration::from_secs(3);
+/// A connection has until this many more marks are set to read what its socket held, since its sender can fill that with
+/// what is slow to parse. Marks are counted, and not time, since none is set during a pause.
+const READING_MARKS_MAX: usize = 12;
 /// How many marks a connection may be behind. Further ones pass it by.
 const MARKS_BEHIND_MAX: usize = 64;
 /// How many connections the listener accepts under an old mark. That is twice what strangers may open in a second.
@@ -53,14 +58,21 @@ struct Reading {
     /// The marks that it has yet to pass, oldest first.
     ahead: VecDeque<MarkAhead>,
     task: Option<Waker>,
+    end: End,
+}
+
+/// The library drops every request once it reads the end of its connection, so it is told of that last.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum End {
+    NotSeen,
+    Withheld,
+    Told,
 }
 
 struct MarkAhead {
     mark: Mark,
     /// What had arrived when the mark was set.
     bytes: u64,
-    set_at: Instant,
-    idle_ticks: u32,
     /// Whether the connection has read those bytes and asked for more, so that it has parsed them.
     is_reached: bool,
 }
@@ -85,23 +97,18 @@ impl Reading {
     fn note(&mut self, mark: Mark) {
         if self.ahead.len() < MARKS_BEHIND_MAX {
             let bytes = self.bytes_read + rustix::io::ioctl_fionread(&*self.socket).unwrap_or(0);
-            self.ahead.push_back(MarkAhead {
-                mark,
-                bytes,
-                set_at: Instant::now(),
-                idle_ticks: 0,
-                is_reached: false,
-            });
+            self.ahead.push_back(MarkAhead { mark, bytes, is_reached: false });
         }
         self.task.take().into_iter().for_each(Waker::wake);
     }
 
     /// The newest mark that has just been passed, or given up on.
-    fn pass(&mut self) -> Option<Mark> {
-        let is_over = |it: &mut MarkAhead| {
-            it.is_reached || it.idle_ticks >= IDLE_TICKS_MAX || it.set_at.elapsed() >= READING_MAX
+    fn pass(&mut self, is_idle: bool) -> Option<Mark> {
+        let next = || {
+            let is_given_up = is_idle || self.ahead.len() > READING_MARKS_MAX;
+            self.ahead.pop_front_if(|it| it.is_reached || is_given_up)
         };
-        std::iter::from_fn(|| self.ahead.pop_front_if(is_over)).last().map(|passed| passed.mark)
+        std::iter::from_fn(next).last().map(|passed| passed.mark)
     }
 }
 
@@ -134,8 +141,13 @@ impl ListenerMark {
     /// Takes a connection that has just been accepted.
     pub fn track(&self, socket: TcpStream) -> MarkedSocket {
         let socket = Arc::new(socket);
-        let mut reading =
-            Reading { socket: socket.clone(), bytes_read: 0, ahead: VecDeque::new(), task: None };
+        let mut reading = Reading {
+            socket: socket.clone(),
+            bytes_read: 0,
+            ahead: VecDeque::new(),
+            task: None,
+            end: End::NotSeen,
+        };
         let mut sockets = self.marks.sockets.lock();
         let newest = self.newest.borrow().clone();
         if !is_same(&newest, &self.mark) {
@@ -164,35 +176,39 @@ impl MarkedSocket {
         self.socket.set_nodelay(nodelay)
     }
 
-    /// Runs the connection that `serve` makes of this socket, and keeps its mark in `current`.
-    pub async fn serve<F: Future<Output = ()>>(
-        mut self,
-        current: &watch::Sender<Option<Mark>>,
-        serve: impl FnOnce(Self) -> F,
-    ) {
+    /// Runs the connection that `serve` makes of this socket, and keeps its mark in `standing`.
+    pub async fn serve<F: Future<Output = ()>>(mut self, standing: &Standing, serve: impl FnOnce(Self) -> F) {
+        let current = &standing.mark;
         current.send_replace(self.first.take());
         let _ended = Unmark(current);
         let reading = self.reading.clone();
         let mut connection = pin!(serve(self));
-        // The timer, and what had been read when it was started.
-        let mut tick = None;
+        let (mut tick, mut idle_ticks, mut progress) = (None, 0, (0, 0));
         poll_fn(|context| {
             let outcome = connection.as_mut().poll(context);
             let mut reading = reading.lock();
             reading.task = Some(context.waker().clone());
-            tick.take_if(|_| reading.ahead.is_empty());
-            while !reading.ahead.is_empty() {
-                let (timer, bytes_read) =
-                    tick.get_or_insert_with(|| (Box::pin(sleep(TICK)), reading.bytes_read));
-                if timer.as_mut().poll(context).is_pending() {
-                    break;
-                }
-                let is_idle = *bytes_read == reading.bytes_read;
-                reading.ahead.iter_mut().for_each(|ahead| ahead.idle_ticks += u32::from(is_idle));
-                tick = None;
+            let is_behind = !reading.ahead.is_empty() || reading.end == End::Withheld;
+            // One record of TLS can take many turns to parse, in which nothing is read from the socket.
+            let now = (reading.bytes_read, standing.bytes_parsed.load(Relaxed));
+            let has_moved = std::mem::replace(&mut progress, now) != now
+                || reading.ahead.front().is_some_and(|next| next.is_reached);
+            if has_moved || !is_behind {
+                (tick, idle_ticks) = (None, 0);
             }
-            if let Some(mark) = reading.pass() {
+            while is_behind
+                && tick.get_or_insert_with(|| Box::pin(sleep(TICK))).as_mut().poll(context).is_ready()
+            {
+                (tick, idle_ticks) = (None, idle_ticks + 1);
+            }
+            let is_idle = idle_ticks >= IDLE_TICKS_MAX;
+            if let Some(mark) = reading.pass(is_idle) {
                 current.send_replace(Some(mark));
+                context.waker().wake_by_ref();
+            }
+            // Each request follows the mark until its handler returns.
+            if reading.end == End::Withheld && (is_idle || current.receiver_count() == 0) {
+                reading.end = End::Told;
                 context.waker().wake_by_ref();
             }
             outcome
@@ -210,10 +226,21 @@ impl MarkedSocket {
         loop {
             ready!(is_ready(&self.socket, context))?;
             match act(&self.socket) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 outcome => return Poll::Ready(outcome),
             }
         }
+    }
+
+    /// Bytes for a sender that has hung up count as written, so that the connection lasts until all of it is read.
+    fn write(&self, context: &mut Context<'_>, slices: &[io::IoSlice<'_>]) -> Poll<io::Result<usize>> {
+        let write = |socket: &TcpStream| socket.try_write_vectored(slices);
+        self.attempt(context, TcpStream::poll_write_ready, write).map(|outcome| match outcome {
+            Err(error) if matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset) => {
+                Ok(slices.iter().map(|slice| slice.len()).sum())
+            }
+            outcome => outcome,
+        })
     }
 }
 
@@ -249,7 +276,13 @@ impl AsyncRead for MarkedSocket {
             room = room.min(usize::try_from(next.bytes - bytes_read).unwrap_or(room));
         }
         let read = |socket: &TcpStream| socket.try_read(buffer.initialize_unfilled_to(room));
-        let length = ready!(self.attempt(context, TcpStream::poll_read_ready, read))?;
+        let outcome = ready!(self.attempt(context, TcpStream::poll_read_ready, read));
+        if room > 0 && matches!(outcome, Ok(0) | Err(_)) && reading.end != End::Told {
+            // `serve` wakes the task again.
+            reading.end = End::Withheld;
+            return Poll::Pending;
+        }
+        let length = outcome?;
         buffer.advance(length);
         reading.bytes_read += length as u64;
         Poll::Ready(Ok(()))
@@ -258,7 +291,7 @@ impl AsyncRead for MarkedSocket {
 
 impl AsyncWrite for MarkedSocket {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.attempt(context, TcpStream::poll_write_ready, |socket| socket.try_write(bytes))
+        self.write(context, &[io::IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -266,7 +299,7 @@ impl AsyncWrite for MarkedSocket {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.attempt(context, TcpStream::poll_write_ready, |socket| socket.try_write_vectored(slices))
+        self.write(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -8,6 +8,7 @@ use super::Mark;
 use futures::task::AtomicWaker;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -26,6 +27,8 @@ pub(super) struct Standing {
     pub refused: CancellationToken,
     /// The newest mark before which all of its bytes have been parsed.
     pub mark: watch::Sender<Option<Mark>>,
+    /// How many of its bytes the library has been given.
+    pub bytes_parsed: AtomicUsize,
     /// Its place among its client's connections.
     place: OnceLock<OwnedSemaphorePermit>,
     reader: AtomicWaker,
@@ -85,6 +88,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for LimitedStream<S> {
         ready!(Pin::new(&mut this.stream).poll_read(context, &mut part))?;
         let length = part.filled().len();
         this.bytes_left -= length;
+        this.standing.bytes_parsed.fetch_add(length, Relaxed);
         buffer.advance(length);
         Poll::Ready(Ok(()))
     }

@@ -50,6 +50,11 @@ impl<E: Runtime> IntervalStore<E> {
         look(&self.intervals.lock())
     }
 
+    /// The intervals that have a file in the folder, whether or not that is sound.
+    pub async fn scan(&self) -> Result<BTreeSet<Interval>, StoreError> {
+        files::scan(&*self.storage.lock().await, self.name).await
+    }
+
     pub async fn put(
         &self,
         interval: Interval,

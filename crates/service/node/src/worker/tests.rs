@@ -39,7 +39,7 @@ pub(super) async fn start_with(
     seat: Arc<Seat>,
     transport: Arc<dyn Transport>,
 ) -> (Arc<Worker<Context>>, MembershipWriter, Handle<()>) {
-    start_on(context, seat, transport, Arc::new(Unmeasured)).await
+    start_on(context, seat, transport, Arc::new(Unmeasured), Arc::new(NoFaults)).await
 }
 
 async fn start_on(
@@ -47,6 +47,7 @@ async fn start_on(
     seat: Arc<Seat>,
     transport: Arc<dyn Transport>,
     disk: Arc<dyn DiskGauge>,
+    hook: Arc<dyn crate::FaultHook>,
 ) -> (Arc<Worker<Context>>, MembershipWriter, Handle<()>) {
     let parts = Parts {
         disk,
@@ -57,7 +58,7 @@ async fn start_on(
         tuning: Tuning::default(),
         retention: Retention::default(),
         participation: Default::default(),
-        hook: Arc::new(NoFaults),
+        hook,
     };
     Worker::start(context.child("worker"), parts).await.unwrap()
 }
@@ -240,7 +241,8 @@ impl Prober {
         all.terms.schedule = Schedule::new(0, interval_ms, interval_ms / 15);
         let seat = Arc::new(Seat::new(all.sign().unwrap(), &roster, all.operators[0].clone(), 0).unwrap());
         let key = neighbours(&seat.committee, seat.me).next().unwrap().1.link_key;
-        let (worker, ..) = start_on(&context, seat.clone(), Arc::new(NoLinks), disk).await;
+        let (worker, ..) =
+            start_on(&context, seat.clone(), Arc::new(NoLinks), disk, Arc::new(NoFaults)).await;
         let inbox = Inbox::new(context.child("inbox"), worker.router.clone());
         let (signing, utility) = (all.operators[1].signing.clone(), all.utility);
         let prober = Self { context, worker, inbox, seat, key, signing, utility };

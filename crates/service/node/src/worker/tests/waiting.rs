@@ -4,9 +4,9 @@ use super::{NoLinks, start_on, unsigned_totals};
 use crate::net::relay::{Forward, Forwarded, ForwardedGroup, RelayMessage};
 use crate::net::{ArchiveMessage, Envelope, Inbox};
 use crate::worker::{DatagramIntake, MembershipWriter, Relay, Worker};
-use crate::{DiskGauge, Unmeasured};
+use crate::{DiskGauge, FaultHook, NoFaults, Unmeasured};
 use commonware_runtime::deterministic::{Context, Runner};
-use commonware_runtime::{Clock, Handle, Runner as _, Storage, Supervisor};
+use commonware_runtime::{Blob, Clock, Handle, Runner as _, Storage, Supervisor};
 use gridsum_aggregator::{Phase, Seat};
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::answer::Notice;
@@ -21,6 +21,7 @@ use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Interval, Threshold, UnixMs, coap};
 use rand::SeedableRng;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 const METERS: usize = 12;
@@ -43,6 +44,10 @@ struct Site {
 impl Site {
     /// It has no pads yet.
     async fn new(context: Context, disk: Arc<dyn DiskGauge>) -> Self {
+        Self::with_hook(context, disk, Arc::new(NoFaults)).await
+    }
+
+    async fn with_hook(context: Context, disk: Arc<dyn DiskGauge>, hook: Arc<dyn FaultHook>) -> Self {
         let mut rng = rand::rngs::StdRng::seed_from_u64(1);
         let secrets: Vec<_> = (0..METERS).map(|_| MeterSecret::random(&mut rng)).collect();
         let rows = secrets.iter().zip(0..).map(|(secret, id)| ("A", secret.enrolment(id, Class::Household)));
@@ -53,7 +58,7 @@ impl Site {
         let dealer = |(secret, id)| Dealer::new(id, Class::Household, secret, &recipient);
         let meters = Arc::new(secrets.into_iter().zip(0..).map(dealer).collect());
         let seat = Arc::new(Seat::new(all.sign().unwrap(), &roster, all.operators[0].clone(), 0).unwrap());
-        Self::start(context, seat, meters, disk).await
+        Self::start(context, seat, meters, disk, hook).await
     }
 
     async fn start(
@@ -61,9 +66,10 @@ impl Site {
         seat: Arc<Seat>,
         meters: Arc<Vec<Dealer>>,
         disk: Arc<dyn DiskGauge>,
+        hook: Arc<dyn FaultHook>,
     ) -> Self {
         let (worker, membership_writer, tasks) =
-            start_on(&context, seat.clone(), Arc::new(NoLinks), disk).await;
+            start_on(&context, seat.clone(), Arc::new(NoLinks), disk, hook).await;
         let relay = Relay::new(worker.ingress.clone());
         let intake = DatagramIntake::new(&relay, drop).0;
         Self { context, seat, meters, worker, membership_writer, tasks, intake, _relay: relay }
@@ -75,7 +81,7 @@ impl Site {
         self.tasks.abort();
         drop(self);
         context.sleep(Duration::from_millis(100)).await;
-        Self::start(context, seat, meters, Arc::new(Unmeasured)).await
+        Self::start(context, seat, meters, Arc::new(Unmeasured), Arc::new(NoFaults)).await
     }
 
     fn with_pads(self) -> Self {
@@ -296,6 +302,85 @@ fn after_an_outage_reports_wait_for_the_clock_and_those_of_a_quarter_of_the_mete
         site.wait(500).await;
         assert!(site.worker.services.clock.trusted_ms().is_some());
         assert_eq!(site.worker.services.waiting.meters_heard(now), METERS / 4);
+    });
+}
+
+#[test]
+fn one_forgery_does_not_keep_an_intervals_meters_in_memory_through_a_stall() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
+        site.wait_until(site.schedule().close(BEYOND)).await;
+        site.send_by_each_route(0, BEYOND).await;
+        site.send(&(site.ticketed(0, BEYOND, 2).0, Ticket::default()));
+        site.wait_until(site.schedule().cutoff(BEYOND) + 100).await;
+        assert_eq!(site.worker.services.waiting.meters_in_memory(), 0);
+    });
+}
+
+#[test]
+fn a_torn_file_of_waiting_reports_is_removed_with_the_others() {
+    for sound_files in [0, 1] {
+        Runner::default().start(async |context| {
+            let mut site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
+            site.wait_until(site.schedule().close(BEYOND)).await;
+            for meter in 0..=sound_files {
+                site.send(&site.ticketed(meter, BEYOND, 1));
+                site.wait(300).await;
+            }
+            let newest = site.context.scan("waiting").await.unwrap().into_iter().max().unwrap();
+            let (file, size) = site.context.open("waiting", &newest).await.unwrap();
+            file.resize(size - 1).await.unwrap();
+            file.sync().await.unwrap();
+            drop(file);
+            let site = site.restart().await;
+            site.publish(BEYOND);
+            site.wait(1_000).await;
+            assert_eq!(site.files().await, 0);
+        });
+    }
+}
+
+#[test]
+fn meters_that_spread_their_reports_over_many_files_do_not_hold_up_admission() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
+        site.wait_until(site.schedule().opening(BEYOND)).await;
+        for meter in 0..METERS {
+            site.send(&site.ticketed(meter, BEYOND, 1));
+            site.wait(300).await;
+        }
+        assert_eq!(site.files().await, METERS);
+        site.publish(0);
+        while site.worker.rounds.get(BEYOND).is_none() {
+            site.wait(1).await;
+        }
+        site.wait(100).await;
+        let round = site.worker.rounds.get(BEYOND).unwrap();
+        assert!(!site.worker.services.waiting.has_more_for(BEYOND, &round.admission));
+    });
+}
+
+#[test]
+fn a_pause_while_tickets_are_checked_loses_no_report_that_waits_behind_forgeries() {
+    #[derive(Default)]
+    struct Pause(AtomicI64);
+
+    impl FaultHook for Pause {
+        fn skipped_ms(&self) -> i64 {
+            self.0.load(Relaxed)
+        }
+    }
+
+    Runner::default().start(async |context| {
+        let pause = Arc::<Pause>::default();
+        let mut site = Site::with_hook(context, Arc::new(Unmeasured), pause.clone()).await;
+        site.wait_until(site.schedule().cutoff(0) - 5).await;
+        let forged = (site.ticketed(0, 0, 2).0, Ticket::default());
+        (0..10_000).for_each(|_| site.send(&forged));
+        site.send_by_each_route(0, 0).await;
+        site.wait(100).await;
+        pause.0.store(6_000, Relaxed);
+        assert_eq!(site.admitted(0).await, 4);
     });
 }
 

@@ -72,6 +72,21 @@ fn whoever_says_that_a_report_is_late_does_not_take_its_place() {
 }
 
 #[test]
+fn nor_does_whoever_says_so_before_the_cutoff() {
+    play(async |rig| {
+        let report = rig.report(0, OPEN);
+        for _ in 0..=REPEATS_QUEUED_MAX / UPLOAD_REPORTS_MAX {
+            let replays = Upload { late: true, ..rig.upload(&vec![report.clone(); UPLOAD_REPORTS_MAX]) };
+            rig.ingress.upload(0, rig.ingress.stamp(), replays).await;
+        }
+        rig.ingress.upload(0, rig.ingress.stamp(), rig.upload(std::slice::from_ref(&report))).await;
+        let arrivals = rig.arrivals();
+        assert_eq!(arrivals.len(), REPEATS_QUEUED_MAX + 1);
+        assert!(arrivals[0].on_time && arrivals[0].report.as_ref() == Some(report.bytes()));
+    });
+}
+
+#[test]
 fn an_upload_is_on_time_by_its_stamp_though_late_replays_are_handled_first() {
     play(async |rig| {
         let (report, cutoff) = (rig.report(0, OPEN), rig.admission.cutoff);

@@ -1,6 +1,6 @@
 //! The task that takes waiting reports to the disk, and to their round.
 
-use super::{Queue, TicketedArrival, WaitingReport, is_wanted};
+use super::{QUEUE_MAX, Queue, TicketedArrival, WaitingReport, is_wanted};
 use crate::store::{IntervalStore, StoreError};
 use crate::worker::clock::MonotonicMs;
 use crate::worker::ingress::admission::UNANSWERED;
@@ -24,8 +24,9 @@ const FILE_REPORTS: usize = 8_192;
 const WRITE_MS: u64 = 250;
 /// How many reports of a queue are checked in one period. Each may need its meter's pads derived.
 const CHECKS: usize = 512;
-/// How long unchecked reports may hold up the end of admission. Anyone can send those.
-const CHECKING_MS_MAX: u64 = 5_000;
+/// For how many periods unchecked reports may hold up the end of admission. That is enough for a full queue, however
+/// busy the machine is, so only a worker that has lost its seat gives up on any.
+const CHECKING_PERIODS_MAX: usize = QUEUE_MAX[Queue::Unchecked as usize] / CHECKS + 1;
 /// A file's name is its interval times this, plus its number.
 const FILES_PER_INTERVAL: u64 = 1 << u16::BITS;
 
@@ -36,8 +37,8 @@ pub(in crate::worker) struct Courier<E: Runtime> {
     watermark: Watermark,
     files: IntervalStore<E>,
     next_write_ms: MonotonicMs,
-    /// For each interval whose admission waits for unchecked reports, since when it has.
-    holding_since: BTreeMap<Interval, MonotonicMs>,
+    /// For each interval whose admission waits for unchecked reports, for how many periods it has.
+    periods_held: BTreeMap<Interval, usize>,
     is_failing: bool,
 }
 
@@ -49,12 +50,12 @@ impl<E: Runtime> Courier<E> {
         (membership, rounds, watermark): (Membership, Rounds, Watermark),
     ) -> Result<Self, StoreError> {
         let files = IntervalStore::open(context, "waiting").await?;
-        for name in files.index(Clone::clone) {
+        for name in files.scan().await? {
             let mut intervals = services.waiting.intervals.lock();
             intervals.entry(name / FILES_PER_INTERVAL).or_default().files = (name as u16).saturating_add(1);
         }
-        let (next_write_ms, holding_since, is_failing) = Default::default();
-        Ok(Self { services, membership, rounds, watermark, files, next_write_ms, holding_since, is_failing })
+        let (next_write_ms, periods_held, is_failing) = Default::default();
+        Ok(Self { services, membership, rounds, watermark, files, next_write_ms, periods_held, is_failing })
     }
 
     pub async fn run(mut self, context: E) {
@@ -88,8 +89,7 @@ impl<E: Runtime> Courier<E> {
             }
             self.check(interval, round.is_some());
             outcome = outcome.and(match round {
-                Some(_) if given >= FILE_REPORTS => Ok(()),
-                Some(admission) => self.give(interval, &admission).await.map(|count| given += count),
+                Some(admission) => self.give_some(interval, &admission, &mut given).await,
                 None => self.write(interval, may_write).await,
             });
         }
@@ -118,24 +118,38 @@ impl<E: Runtime> Courier<E> {
             }
             self.forget(interval, queue, count);
         }
-        let now = services.monotonic_ms();
         services.waiting.with(interval, |waiting| {
             let [_, unchecked, doubtful] = &mut waiting.queues;
-            let left = unchecked.len() + doubtful.len();
-            if is_past_cutoff && left == 0 {
+            // Doubtful reports may stay for a whole stall, and anyone can send one.
+            if is_past_cutoff && unchecked.is_empty() {
                 waiting.meters.clear();
-            } else if is_past_cutoff
-                && has_round
-                && now.saturating_sub(*self.holding_since.entry(interval).or_insert(now)) > CHECKING_MS_MAX
-            {
-                tracing::warn!(
-                    interval,
-                    left,
-                    "giving up on reports whose tickets there is no time to check"
-                );
+            }
+            let left = unchecked.len() + doubtful.len();
+            let periods = self.periods_held.entry(interval).or_default();
+            *periods = if is_past_cutoff && has_round && left > 0 { *periods + 1 } else { 0 };
+            if *periods > CHECKING_PERIODS_MAX {
+                tracing::warn!(interval, left, "giving up on reports whose tickets cannot be checked");
                 (*unchecked, *doubtful) = Default::default();
             }
         });
+    }
+
+    /// Gives a round as much as this period has room for. Meters decide how many files their reports take, so one period
+    /// may take many.
+    async fn give_some(
+        &self,
+        interval: Interval,
+        admission: &AdmissionQueue,
+        given: &mut usize,
+    ) -> Result<(), StoreError> {
+        while *given < FILE_REPORTS {
+            let files_given = admission.files_given.load(Relaxed);
+            *given += self.give(interval, admission).await?;
+            if admission.files_given.load(Relaxed) == files_given {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Gives a round its next file, or else what is in memory. Returns how many reports that was.
@@ -203,11 +217,15 @@ impl<E: Runtime> Courier<E> {
     /// Removes one file of an interval that needs no round any more, or else the interval itself.
     async fn remove(&mut self, interval: Interval) -> Result<(), StoreError> {
         let names = file_name(interval, 0)..=file_name(interval, u16::MAX);
-        if let Some(name) = self.files.index(|files| files.range(names).next().copied()) {
+        if let Some(name) = self.files.index(|files| files.range(names.clone()).next().copied()) {
             return self.files.remove(name).await;
         }
+        // A damaged file is not in the index, and still holds reports.
+        for name in self.files.scan().await?.range(names) {
+            self.files.remove(*name).await?;
+        }
         self.services.waiting.intervals.lock().remove(&interval);
-        self.holding_since.remove(&interval);
+        self.periods_held.remove(&interval);
         Ok(())
     }
 

@@ -125,6 +125,11 @@ impl Waiting {
         self.intervals.lock().values().flat_map(|waiting| &waiting.queues).map(VecDeque::len).sum()
     }
 
+    #[cfg(test)]
+    pub fn meters_in_memory(&self) -> usize {
+        self.intervals.lock().values().map(|waiting| waiting.meters.len()).sum()
+    }
+
     fn with<T: Default>(&self, interval: Interval, change: impl FnOnce(&mut WaitingInterval) -> T) -> T {
         self.intervals.lock().get_mut(&interval).map(change).unwrap_or_default()
     }
