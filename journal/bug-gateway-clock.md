@@ -12,3 +12,6 @@ So a gateway's clock that is ahead still costs readings if the nodes also stand 
 **Test.** `a_gateways_word_that_an_upload_is_late_counts_only_if_the_node_read_it_after_the_cutoff`, which fails without the fix. Run again, all 50 readings were saved.
 
 **Cost.** None. The format is the same, and the mark means less.
+
+**Attack.** `whoever_says_that_a_report_is_late_does_not_take_its_place` had moved its replays to after the cutoff, rightly, but that left the flood before the cutoff untested. `nor_does_whoever_says_so_before_the_cutoff` has it again.
+A ticket covers the whole report, so whoever replays one can only deliver it. Nothing else was found by reading.

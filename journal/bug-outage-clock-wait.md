@@ -13,3 +13,6 @@ That is more than may be hacked. Only reports that came since this start count, 
 `after_an_outage_a_quorum_of_clocks_and_the_meters_together_confirm_the_clock_and_neither_alone`. Run again, `long-outage` keeps every promise, with totals 0.2 s after the cutoff, and the real meters are all saved.
 
 **Cost.** Whoever can set five operators' clocks at a start, and a quarter of the meters' too, no longer has to wait. If fewer than a quarter of the meters are back, the totals still wait for the clock, but no reading is lost.
+
+**Attack.** Only read, and nothing found. Forgeries, polls, replays of published intervals and files of an earlier run add no meter to the count, and a clock that is past an interval's cutoff keeps none of its reports.
+Two liars need three honest operators' clocks and a quarter of the meters' to be wrong with them.

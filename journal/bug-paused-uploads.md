@@ -17,4 +17,14 @@ What is left is [an upload that comes late during a stall, and is not marked](bu
 The second still has some 2,000 readings told `late` that did not get from their gateway to three machines, since its starts take 15 s and a connection that nobody reads takes only so much.
 
 **Cost.** One system call and one wake-up for each connection, four times a second. The end of admission waits for what the sockets held at the cutoff: about 50 ms beside a sender that keeps its bytes from being read,
-and 3 s at most beside one that fills its sockets with what is slow to parse. Whatever is still unread after those 3 s is late.
+and 3 s at most beside one that fills its sockets with what is slow to parse. Whatever is still unread after those 3 s is late. A connection that ends in the middle of a request keeps its place for 50 ms more.
+
+**Attack.** Four roads still had on-time uploads told `late`. Each has a test in `crates/service/http/tests/marks.rs` that failed, and all are mended.
+
+- A gateway hangs up on a node that is silent for 20 s. The node woke, failed to answer or read the connection's end, and dropped the uploads that lay in it. Now its writes to such a sender count as done, and the end is withheld until the handlers have their bodies, or for 50 ms.
+  With real gateways, the check's new case `gateways-hang-up` told 1,018 such readings `late` before, on a machine so busy that the run counts as spoilt. It now keeps every promise.
+- The server reads 16 frames in a turn, so one record of TLS can take many turns in which the socket is not read. On a busy machine that looked idle, and the mark was given up. Now parsing counts as progress.
+- A connection that was many marks behind looked idle in the same way, while it passed them one by one.
+- The 3 s ran on during a pause that began just after the cutoff. Now twelve further marks are counted.
+
+A token's holder can now keep admission open for those 3 s by taking its responses slowly, as it could by what is slow to parse. [A server that is starved for longer](bug-starved-uploads.md) is open.

@@ -14,3 +14,6 @@ The library's lock on its folder then guards nothing, but the node holds its own
 **Test.** `test_a_start_does_not_wait_for_the_rest_of_the_filesystem`, which fails without the fix, and `a_start_syncs_every_folder_every_log_and_the_newest_of_the_other_files`. Run again, all 39,800 readings were saved. No real power cut was played.
 
 **Cost.** Some dozens of syncs at a start, side by side. It leans on the library's keeping its folder as a path, so an upgrade of the library must pass those tests.
+
+**Attack.** Only read, with every writer of the store. The old sync also covered the participation record, if it was on that filesystem, and the new one did not. A note that a killed process had written and not synced
+was then believed, and a power cut could take it back. A start now syncs the record and its folder too, and the test of what is synced asks for the record. No power cut was played.

@@ -13,3 +13,7 @@ A reading that was dealt under terms which the undecided interval replaces canno
 and `waiting_reports_leave_the_disks_last_room_to_the_open_rounds`. Run again, `long-partition` keeps every promise, and `wiped-and-two-dead` all but the deadline.
 
 **Cost.** About 740 bytes of disk for each meter and interval of the stall, which is 1.5 GB an interval for two million. Once the disk has no more room, later readings are still lost. Meters get no receipt until the stall ends.
+
+**Attack.** One forged datagram in each interval of a stall kept the set of that interval's meters in memory until the stall ended, which is tens of megabytes an interval for two million.
+It is now freed at the cutoff: `one_forgery_does_not_keep_an_intervals_meters_in_memory_through_a_stall`, which failed before. The rule for the disk's room was only read.
+One flood still fills the queue for reports that the newest roster refuses, for the rest of the stall. That costs only the readings that need a change which the undecided interval adopts.

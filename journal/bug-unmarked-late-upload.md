@@ -6,8 +6,12 @@
 
 **Cause.** A node that has not run knows which bytes came while it stood still, but not when. It takes them for on time, since a false `late` loses a reading for good.
 
-**Tried.** The kernel's receive stamps on TCP were considered, and not built. The kernel merges the segments that wait in a socket and keeps the last stamp, so an upload that came on time looks late once any byte follows it.
-They could still prove some uploads late: those that begin after a buffer with a late stamp, or that end with the socket's last byte. A sender that wants to be counted can avoid both.
+**Tried.** The kernel's receive stamps, on a socket that nobody read across a cutoff. The kernel merges the segments that wait there, and keeps only the last stamp. An upload of 20,000 bytes that came half a second early, with a ping of 17 bytes after the cutoff,
+had one late stamp on every byte. So had the same bytes when all came late. No rule on the stamps can count the first and refuse the second, and an honest gateway sends such pings.
+Stamps could still prove some uploads late: those that begin after a buffer with a late stamp, or that end with the socket's last byte. That was not built, since a sender that wants to be counted can avoid both.
+
+**Why the fix stays.** The old bug was worse. It needed only the stall, and lost on-time readings for good: 1,322 in one pause of 7 s. This one also needs a gateway that does not mark what is late, and then counts a true, signed reading
+once, with an answer that matches the list. No reading is lost, no total is wrong, and the deadline does not move. One operator with a slow clock can already do the same.
 
 **Test.** `a_late_upload_that_does_not_say_so_is_refused_by_a_node_that_stood_still`, an expected failure.
 

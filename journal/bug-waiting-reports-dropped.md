@@ -17,4 +17,14 @@ Having the readers wait a few seconds for the round would have mended only a sta
 With real processes, `test_reports_that_lie_in_the_sockets_of_starting_nodes_count_and_late_ones_do_not` counts 0 of 52 without the fix. Run again, `slow-restart` and `paused-early` keep every promise, and all sixty reports are saved.
 
 **Cost.** A new folder, `store/waiting/`, which older programs ignore. One more thread, which sleeps while nothing waits. While an interval has no round, a file is written every 250 ms.
-[The bounds](../docs/resource-bounds.md#reports-that-wait-for-a-round) come to about 330 MB. A stranger can hold up the end of admission by 5 s at a node that is still deriving its pads. Nothing changes for a report that finds its round.
+[The bounds](../docs/resource-bounds.md#reports-that-wait-for-a-round) come to about 330 MB. A stranger can hold up the end of admission at a node that is still deriving its pads: by 2.6 s, and the time for 65,536 of those pads. Nothing changes for a report that finds its round.
+
+**Attack.** Four breaks were shown, each by a test that failed, and all are mended.
+
+- Unchecked reports were dropped 5 s after the cutoff, so a pause or a busy machine lost good ones that waited behind a stranger's forgeries. Now the courier's periods are counted, and a full queue is always checked: `a_pause_while_tickets_are_checked_loses_no_report_that_waits_behind_forgeries`.
+- A round was given one file every 20 ms, so meters that spread their reports over a minute held its admission up for 5 s: `meters_that_spread_their_reports_over_many_files_do_not_hold_up_admission`.
+- A file that a crash had torn was never removed, so its reports outlasted their epoch: `a_torn_file_of_waiting_reports_is_removed_with_the_others`.
+- The fourth [grew in memory during a stall](bug-stuck-interval-stops-intake.md).
+
+Only read, with nothing found: the handing over between the sockets, the queues and the round, ended lanes beside reports that still wait, and taking a meter's place, which needs its ticket on the whole report.
+A stranger can still fill the two queues of unchecked reports, and so keep out a report whose ticket cannot be checked yet.
