@@ -384,6 +384,19 @@ fn a_pause_while_tickets_are_checked_loses_no_report_that_waits_behind_forgeries
     });
 }
 
+#[test]
+#[should_panic(expected = "known issue: unchecked-reports-crowded-out")]
+fn no_flood_of_forgeries_keeps_out_a_report_whose_meter_has_no_pads_yet() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await;
+        site.wait_until(site.schedule().cutoff(0) - 5).await;
+        let forged = (site.ticketed(0, 0, 2).0, Ticket::default());
+        (0..70_000).for_each(|_| site.send(&forged));
+        site.send(&site.ticketed(1, 0, 1));
+        assert!(site.admitted(0).await == 1, "known issue: unchecked-reports-crowded-out");
+    });
+}
+
 /// No change has been applied for, so the stuck interval can adopt none.
 #[test]
 #[should_panic(expected = "known issue: stuck-interval-delays-totals")]
