@@ -137,6 +137,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [clock-back-erases-energy](bug-clock-back-erases-energy.md): one early date erased a new meter's energy.
 - [coarse-registers](bug-coarse-registers.md): among meters that show whole kWh, a total ended in one home's reading.
 - [copied-key-names-nobody](bug-copied-key-names-nobody.md): one liar stopped a ceremony by copying a key.
+- [crash-loses-late-date](bug-crash-loses-late-date.md): a crash at the end of a stall lost an interval's date.
 - [crowd-cuts-downloads](bug-crowd-cuts-downloads.md): a crowd of new connections cut every download.
 - [daily-figures-by-clock](bug-daily-figures-by-clock.md) (open): whoever sets the clock gets a figure for each day.
 - [damaged-record-loses-statement](bug-damaged-record-loses-statement.md): one damaged record lost a period.
@@ -144,6 +145,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [dribbled-handover](bug-dribbled-handover.md): liars held up a meter's search for a handover.
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
+- [empty-slice-stops-audit](bug-empty-slice-stops-audit.md): one slice's empty list kept an interval from being audited.
 - [evidence-lost](bug-evidence-lost.md): more evidence cost the evidence that was there.
 - [export-without-handover](bug-export-without-handover.md): an export left out the handover.
 - [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.
@@ -155,6 +157,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [forged-refusal](bug-forged-refusal.md): unsigned hints gave a meter a final refusal.
 - [forgetful-log](bug-forgetful-log.md): a log that loses its end loses a saved reading.
 - [forgetful-node](bug-forgetful-node.md): a restored machine helps two liars to a second total.
+- [forgotten-former-key](bug-forgotten-former-key.md): one start without the old key gave up its periods.
 - [former-office-key-stops-bills](bug-former-office-key-stops-bills.md): no calls after a change of the office's key.
 - [full-disk-pages-nobody](bug-full-disk-pages-nobody.md): a full disk silenced every alert.
 - [gap-exact-under-flat-tariff](bug-gap-exact-under-flat-tariff.md): a stay that lay in a gap was marked exact.
@@ -162,6 +165,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [graft](bug-graft.md): an honest seal reached 90 MB that came at 1.3 MB/s.
 - [grind](bug-grind.md): one liar took all of a round's thread.
+- [half-promise-fills-mirror](bug-half-promise-fills-mirror.md): half a promise to push held 144 KiB.
 - [handover-leaves-newcomer](bug-handover-leaves-newcomer.md): a handover did not wait for its newcomer.
 - [handover-leaves-workers](bug-handover-leaves-workers.md): a rotation was adopted before remote workers had its keys.
 - [handover-length](bug-handover-length.md): a ceremony could make a handover that firmware cannot follow.
@@ -172,13 +176,15 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [liar-paces-history](bug-liar-paces-history.md): one liar set the pace of the history.
 - [liars-strand-calendar](bug-liars-strand-calendar.md) (open): two liars can still strand a calendar.
 - [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
+- [losses-hide-gaps](bug-losses-hide-gaps.md): energy that was spread into another period was a loss.
 - [losses-without-statements](bug-losses-without-statements.md): a period without statements had a loss of 100%.
-- [margin-on-readers-word](bug-margin-on-readers-word.md) (open): the margin rests on the reader's word in the API and on the page.
+- [margin-on-readers-word](bug-margin-on-readers-word.md): the margin rested on the reader's word in the API and on the page.
 - [margin-unchecked](bug-margin-unchecked.md): the margin rested on the reader's word.
 - [memory-snapshot](bug-memory-snapshot.md) (open): a machine that is restored with its memory does not know it.
 - [meters-taken-away](bug-meters-taken-away.md) (open): meters that the utility has taken away still count as cover.
 - [mixed-authorities](bug-mixed-authorities.md) (open): the file of authorities cuts off public certificates.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md) (open): newcomers do not sign an earlier standing file's calendar.
+- [odd-steps](bug-odd-steps.md) (open): meters that count in steps such as 250 Wh pass as cover.
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
 - [office-token-never-sent](bug-office-token-never-sent.md): an office that needed a token got no statement.
 - [old-backup-loses-statements](bug-old-backup-loses-statements.md) (open): a statement that no meter holds any more is lost with the database.
@@ -199,24 +205,34 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [posing-authority](bug-posing-authority.md) (open): one operator's certificate authority can pose as the others.
 - [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
 - [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
+- [ran-elsewhere](bug-ran-elsewhere.md) (open): a machine does not know that its node has served from another.
+- [reboot-waits](bug-reboot-waits.md) (open): after a reboot beside two absent operators, the open intervals wait.
+- [recall-misses-statements](bug-recall-misses-statements.md): a meter dropped statements that a restored office lacked.
 - [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
+- [record-from-a-spare](bug-record-from-a-spare.md): the copy in memory overwrites a newer record.
+- [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
 - [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
 - [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
 - [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
 - [replaced-key-heard-late](bug-replaced-key-heard-late.md): a thief's statement outlasted the change of key.
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
 - [restored-together](bug-restored-together.md) (open): two restored machines vouch for each other.
+- [rival-handover-in-history](bug-rival-handover-in-history.md): a history took a handover on one operator's word.
+- [rival-handover-takes-meters](bug-rival-handover-takes-meters.md) (open): meters and gateways follow the first handover that verifies.
 - [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
 - [rot-never-repaired](bug-rot-never-repaired.md): damage in the public folder stayed.
 - [rotation-blames-honest](bug-rotation-blames-honest.md): a liar made a rotation fail, and an honest operator was named.
 - [series-follows-estimates](bug-series-follows-estimates.md): the series overruled a complete total.
 - [series-invents-power-cut-load](bug-series-invents-power-cut-load.md): the series had load in a power cut.
 - [series-refused-intervals](bug-series-refused-intervals.md): a refused total was filled in with the band's mean.
-- [short-gap-exact](bug-short-gap-exact.md) (open): an invoice with short gaps is marked exact.
+- [short-gap-exact](bug-short-gap-exact.md): an invoice with short gaps was marked exact.
+- [short-unmetered-exact](bug-short-unmetered-exact.md): an invoice that left out some hours was marked exact.
 - [silent-database-hangs-office](bug-silent-database-hangs-office.md): one silent connection stopped the office.
+- [slow-after-catching-up](bug-slow-after-catching-up.md) (open): beside two liars, the decision takes over 10 s from an operator's catching up.
 - [slow-honest-called-wrong](bug-slow-honest-called-wrong.md): slow honest operators were called wrong.
 - [slow-liar-blinds-follower](bug-slow-liar-blinds-follower.md): one liar kept totals from a reader who waited.
 - [slow-link-handover](bug-slow-link-handover.md): a slow link stranded a meter at the first rotation.
+- [slow-rejection](bug-slow-rejection.md): two lying relays kept a meter from its answer for over a minute.
 - [slow-start](bug-slow-start.md): a start waits for the whole filesystem.
 - [slow-syncs](bug-slow-syncs.md): slow disks made every view fail.
 - [spent-runs](bug-spent-runs.md): two hours of false times silenced a meter for years.
@@ -225,6 +241,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stall-after-changes](bug-stall-after-changes.md): an outage in a roll-out multiplied a node's memory.
 - [stalled-sums-fill-mirror](bug-stalled-sums-fill-mirror.md): running sums were charged to nobody.
 - [starved-handover](bug-starved-handover.md): a stranger kept a rotation from every meter.
+- [starved-uploads](bug-starved-uploads.md) (open): an upload that is still unread 3 s after the cutoff is late.
 - [stop-hangs](bug-stop-hangs.md): a mirror did not exit while a reader waited.
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (open): one undecided interval later holds up all totals.
@@ -232,11 +249,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
 - [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
 - [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
+- [unchecked-reports-crowded-out](bug-unchecked-reports-crowded-out.md) (open): a flood keeps out reports whose tickets cannot be checked yet.
 - [uncontradicted-clock](bug-uncontradicted-clock.md) (open): a wrong clock is believed if nothing contradicts it in time.
 - [uncontradicted-sample](bug-uncontradicted-sample.md) (open): a wrong sample is believed if nothing contradicts it in time.
 - [unenrolled-days-charged](bug-unenrolled-days-charged.md): days before enrolment were charged.
 - [unenrolled-time-believed](bug-unenrolled-time-believed.md): a key was believed for time in which it was not enrolled.
 - [unfinished-headers-fill-mirror](bug-unfinished-headers-fill-mirror.md): half a block of headers held 143 KiB.
+- [unheard-seal](bug-unheard-seal.md): a restored operator acks beyond a seal that only liars heard.
 - [unmarked-late-upload](bug-unmarked-late-upload.md) (open): a node that stood still counts a late upload that does not say so.
 - [unmetered-time-exact](bug-unmetered-time-exact.md): a stay that was mostly unmetered was marked exact.
 - [unpublished-pages-nobody](bug-unpublished-pages-nobody.md): a node that could publish nothing said that it was ready.
@@ -248,6 +267,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [votes-rot](bug-votes-rot.md): damaged votes are cut off in silence.
 - [waiting-reports-dropped](bug-waiting-reports-dropped.md): a node that starts or wakes throws away the reports that wait for it.
 - [who-stays](bug-who-stays.md): the utility chose who stayed behind in an approved merger.
+- [wiped-records](bug-wiped-records.md) (open): a meter whose records are gone signs twice.
 - [word-adds-up](bug-word-adds-up.md): keys on the utility's word added up over approvals.
 - [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
 - [wrong-key-told-late](bug-wrong-key-told-late.md) (open): a meter with another signing key is told that it was late.
