@@ -80,6 +80,18 @@ fn a_node_whose_sync_has_failed_exits_once_its_disk_works_again() {
     let log = site.nodes[0].folder.data().join(format!("store/ledger-{interval}"));
     let has_entries = |path: &PathBuf| path.metadata().is_ok_and(|about| about.len() > 4096);
     until("node 0 has a log", || paths(&log).iter().any(has_entries).then_some(()));
+    // If the limit fell while reports were being written, a plain write would fail first, and then no sync is tried.
+    let report_log = log.with_file_name(format!("spool-{interval}"));
+    let bytes =
+        || paths(&report_log).iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum::<u64>();
+    until("it has written all its reports", || {
+        let admitted = site.metric(0, r#"gridsum_round_events_total{event="admitted"}"#);
+        let has_all =
+            admitted >= Some(pending.len() as f64) || now_ms() > site.committee.schedule().cutoff(interval);
+        let before = bytes();
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        (has_all && bytes() == before).then_some(())
+    });
     let pid = site.nodes[0].pid();
     let limit = |current| {
         prlimit(Some(pid), Resource::Fsize, Rlimit { current, ..getrlimit(Resource::Fsize) }).unwrap();

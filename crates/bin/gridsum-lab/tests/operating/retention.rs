@@ -21,15 +21,16 @@ fn totals_and_an_exported_bundle_outlast_the_reports_and_the_list() {
         ["store/lists", "store/listed", "store/rounds"].map(|kind| data.join(format!("{kind}/{k:016x}")));
     let status = |path: &str| {
         let url = format!("http://{}/v1/intervals/{k}{path}", site.nodes[0].public.address());
-        site.get(&Access::default(), &url).unwrap().0
+        // A download that is under way as its file is pruned is cut off.
+        site.get(&Access::default(), &url).map(|(status, _)| status)
     };
     until("readers are told that they are gone", || {
-        (["/stubs", "/entries"].map(status) == [410; 2]).then_some(())
+        (["/stubs", "/entries"].map(status) == [Some(410); 2]).then_some(())
     });
     until("the files are gone", || {
         files.iter().chain(&shelved).chain(&links).all(|file| !file.exists()).then_some(())
     });
-    assert_eq!(status(""), 200);
+    assert_eq!(status(""), Some(200));
 
     site.nodes.iter_mut().for_each(|node| node.kill());
     expect(0, gridsum("audit --committee committee.toml --bundle bundle").current_dir(site.folder.path()));
