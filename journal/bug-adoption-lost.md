@@ -11,3 +11,5 @@
 **Test.** `an_adoption_that_the_disk_refuses_keeps_its_files_and_is_written_later` fails without the fix. The first reproduction, on four real nodes, now passes.
 
 **Cost.** None.
+
+**Attack.** Only read, with two refused adoptions in a row, a start that lacks their totals, and a failed removal. Adoptions are written in order, and the certificates keep their amendments through a start. No road was found.

@@ -11,3 +11,5 @@
 **Test.** `an_amendment_that_is_padded_with_empty_districts_is_not_kept` and `no_more_rows_are_heard_or_put_before_a_person_than_could_ever_pass` fail without the fix. The first reproduction now passes.
 
 **Cost.** None. A node still keeps the application itself, of up to 200 MB, and its default ceiling is sized for two million meters. A small machine should set `roster_rows_max`.
+
+**Attack.** Only read. A row that is not heard takes one byte, and no run that could pass is cut short. No road was found.

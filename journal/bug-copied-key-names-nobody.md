@@ -12,3 +12,6 @@ An honest author's key is still secret and random, since `h` is public and depen
 **Test.** `a_copy_of_anothers_key_with_its_true_secret_stops_no_ceremony` fails without the fix. The first reproduction now passes.
 
 **Cost.** All operators of one ceremony must run this version. No format changes. A copy without its secret is now refused only by the five who should get that, which is enough, since a committee needs every signature.
+
+**Attack.** The shift was reviewed by reading. Two members see `K` and `h`, so the shifted secret is exactly as hidden as the offered one. `h` depends on no other author's offer, so no author moves another coalition's key.
+To offer a key that is related to a hidden one, a liar would have to seal its secret to honest members. To make two of its own keys equal takes some 2^126 hashes.

@@ -12,3 +12,6 @@ In the case `late-newcomer` of the check, the old committee goes on until the ne
 **Test.** `a_handover_waits_for_every_newcomer_and_for_no_member_that_stays` fails without the fix. The first reproduction and the seed now pass.
 
 **Cost.** A newcomer that never starts keeps its handover waiting, as it could have blocked the ceremony. The remedy is the same: a ceremony without it.
+
+**Attack.** Only read. A newcomer that lies can hold its handover, and no rotation starts while that is approved. A ceremony without it ends both. One line of the promises still denied that, and now says it.
+The simulator excuses only the handover, only once its newcomer is dead for good, and times rows as before.

@@ -13,3 +13,5 @@ A ceremony with a roll call is not covered: that is [ceremony-leaves-workers](bu
 **Test.** `a_rotation_waits_until_a_worker_on_another_machine_has_the_new_keys` fails without the fix. In the first reproduction the rotation now waits, and the old epoch goes on.
 
 **Cost.** A rotation waits for every worker of every operator. An operator with workers elsewhere copies its files twice: the keys before it signs, and the committee file after. A mirror serves one more file of a rotation.
+
+**Attack.** Only read. `kept` names the committee, so one that is left from an earlier try does not pass. No road was found.

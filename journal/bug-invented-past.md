@@ -13,3 +13,5 @@ A committee that began with too many liars could still pass its roster on, a few
 **Test.** `newcomers_take_no_roster_from_a_past_for_which_too_few_stay_to_vouch` fails without the fix. In the first reproduction the operators now refuse before the roll call.
 
 **Cost.** To replace more than four operators of seven at once, each member of the new committee must check the roster by hand and give the flag.
+
+**Attack.** Only read. A plan with a later epoch and no earlier files is refused, by relay and by folder. An earlier file needs every member's signature, so an honest key cannot be listed in an invented one. No road was found.

@@ -2,13 +2,14 @@
 
 **Open.** A utility that takes 49 meters of a small district to its depot, or a quarter of a large one, and never applies to remove them, can read a home there. Operators with a register are paged within a day, and five of them can replace the utility's key and remove the meters.
 
-**How it showed.** It is what is left of [removed-meters-stay](bug-removed-meters-stay.md). The homes lose their meters and get no enrolled ones, so it cannot pass as a roll-out.
+**How it showed.** It is what is left of [removed-meters-stay](bug-removed-meters-stay.md). Either the homes get no enrolled meters, or the new ones were enrolled while the register still had the old ones in place.
+The second looks like a roll-out until the page comes. With a register that drops the old meters' lines, and does not say `removed`, there is only a ticket.
 
 **Cause.** Every row needs the utility's signature, removals too.
 
 **Tried.** The pages, and the refusal of additions, are in place. Two cures were worked through and rejected. Removals with no warrant have no proposer, and would let a liar starve enrolment by taking each place in the history.
 Refusing such meters' reports at each node stalls the close when registers differ, and lets one stolen register that operators share stop all totals.
 
-**Test.** `meters_that_the_utility_has_taken_away_give_no_cover` is expected to fail.
+**Test.** `meters_that_the_utility_has_taken_away_give_no_cover` and `meters_that_are_taken_away_after_their_successors_were_enrolled_give_no_cover` are expected to fail.
 
 **Cost.** None yet.

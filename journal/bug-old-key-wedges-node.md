@@ -11,3 +11,5 @@
 **Test.** `a_copy_of_adopted_rows_with_the_utilitys_old_key_is_fetched_again` fails without the fix. The first reproduction, on four real nodes, now passes.
 
 **Cost.** One more check of a signature for each adopted amendment.
+
+**Attack.** Only read. The danger would be that every signer holds only the old copy, and all drop it. A node that follows the handover drops the old application and its rows before it signs again, so signers hold good copies.

@@ -16,3 +16,6 @@ That script goes on to read the home with the old meters alone, which is the ope
 
 **Cost.** A first worker reads its register and the first roster once a day, or hourly while they differ, as it did only while rows waited. Three stale registers hold back a district's additions until they are put right.
 An opinion has a new objection, number 13. There are three new gauges and three new alerts.
+
+**Attack.** Three other roads were run, and all worked. Old meters that are fitted again in another district, and a coverage under 5%, are mended in [refitted-meters-stay](bug-refitted-meters-stay.md).
+Enrolling the new meters first is now part of [meters-taken-away](bug-meters-taken-away.md).

@@ -11,3 +11,5 @@
 **Test.** `a_member_that_shows_two_cards_is_named_and_not_the_one_that_it_deceived` fails without the fix. In the first reproduction all six now name operator 7.
 
 **Cost.** A rotation's card and contribution change, so all operators must run this version.
+
+**Attack.** Only read. Signatures are deterministic and checked strictly, so neither a rerun nor a liar makes a second card of an honest member's. One that loses its rotation's key and starts again does sign two, and can be named.

@@ -11,3 +11,5 @@
 **Test.** `a_key_of_the_epoch_before_still_makes_a_committee_that_nodes_hand_over_to` fails without the fix. In the first reproduction the liar's ceremony is now adopted.
 
 **Cost.** All operators of one ceremony must run this version.
+
+**Attack.** Only read: see [copied-key-names-nobody](bug-copied-key-names-nobody.md).

@@ -13,3 +13,5 @@ Counting alone was not enough, since an unattended removal let the utility swap 
 `the_utility_cannot_keep_homes_behind_by_having_other_rows_approved_for_them` fail without the fix. The first reproduction, on four real nodes, now passes.
 
 **Cost.** Such a district cannot be shrunk in several runs on one approval. Where a district keeps half its meters or more, the utility can still leave a move out.
+
+**Attack.** Only read, with approvals that each halve a district, moves in that hide moves out, and moves left out. None leaves a district with less cover than its review showed.

@@ -12,3 +12,5 @@
 `approvals_of_other_rows_do_not_let_the_utility_remove_the_cover_around_keys_on_its_word` fail without the fix.
 
 **Cost.** Once an eighth of a district has been enrolled or rekeyed on the utility's word, such an operator approves its further rows by hand. The file `review` in the data folder has a new field.
+
+**Attack.** Approved moves gathered such keys in one district, and a home was read. That is mended in [word-moves-house](bug-word-moves-house.md).

@@ -120,14 +120,14 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: page}
             exp_annotations:
-              summary: "The register says that 49 enrolled meter(s) are removed, or have other keys."
+              summary: "The register says that 49 enrolled meter(s) are removed or moved, or have other keys."
               runbook: The roster and the register differ
       - alertname: GridsumDistrictExposed
         eval_time: 25m
         exp_alerts:
           - exp_labels: {instance: a, severity: page}
             exp_annotations:
-              summary: "In 1 district(s) the register disowns over 5% of the meters. Their holder may read a home."
+              summary: "In 1 district(s) the register disowns too many of the meters. Their holder may read a home."
               runbook: The roster and the register differ
       - alertname: GridsumMetersUnregistered
         eval_time: 25m

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 pub const POLL_PAUSE: Duration = Duration::from_millis(500);
 /// How long the other operators are given to adopt what one of them has.
-const SPREAD_PATIENCE: Duration = Duration::from_secs(10);
+pub const SPREAD_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Waiting {

@@ -152,7 +152,8 @@ impl Registrar {
         let is_done = self.checked.is_some_and(|((_, checked_in), _)| checked_in == interval);
         let Some(register) = self.register.as_ref().filter(|_| !is_done) else { return };
         self.checked = Some(((history.next_place().previous, interval), Instant::now()));
-        let check = |first| RosterCheck::of(&history.registry(&first, u64::MAX), register);
+        let rule = history.committee_chain().newest().terms().rule();
+        let check = |first| RosterCheck::of(&history.registry(&first, u64::MAX), register, rule);
         let check = self.first_roster.read().map(check).map_err(|error| format!("{error:#}"));
         self.findings.send_modify(|findings| {
             let error = check.as_ref().err().cloned();

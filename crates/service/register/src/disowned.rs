@@ -1,11 +1,12 @@
-//! Enrolled meters that a register *disowns*: it says that they are removed, or gives them other keys.
+//! Enrolled meters that a register *disowns*: it says that they are removed, or gives them other keys or another district.
 //!
-//! Such a meter lies in somebody's depot, or its key is stolen. It still counts towards a district's cover, and hides
-//! no home from whoever holds it.
+//! Such a meter lies in somebody's depot, is fitted elsewhere, or has a stolen key. It still counts towards a district's
+//! cover, and hides no home from whoever holds it.
 
 use crate::allowance::Sizes;
 use crate::{Register, RowChange, UNATTENDED_PERCENT};
 use gridsum_protocol::MeterId;
+use gridsum_protocol::cover::Rule;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::quoted::Quoted;
 use gridsum_protocol::registry::Registry;
@@ -21,7 +22,7 @@ pub struct RosterCheck {
     by_district: BTreeMap<String, u64>,
     /// The first few of those.
     examples: Vec<MeterId>,
-    /// The districts in which they are over [`UNATTENDED_PERCENT`] of the meters.
+    /// The districts in which they are over [`UNATTENDED_PERCENT`] of the meters, or over half of what an attacker needs.
     pub exposed: Vec<String>,
     /// How many enrolled meters it lacks, or gives only in part. They may be invented.
     pub unregistered: u64,
@@ -29,18 +30,18 @@ pub struct RosterCheck {
 
 impl RosterCheck {
     /// Holds every enrolled meter against the register.
-    pub fn of(registry: &Registry, register: &Register) -> Self {
+    pub fn of(registry: &Registry, register: &Register, rule: Rule) -> Self {
         let (mut counts, mut examples) = (Sizes::new(), Vec::new());
         let mut unregistered = registry.sizes().values().sum::<u64>();
         for record in register.known_meters().filter_map(|meter| registry.find(meter)) {
             let Some(row) = record.row else { continue };
             unregistered = unregistered.saturating_sub(1);
-            if register.disowns(row) {
+            if register.disowns(Some(record.district), row) {
                 *counts.entry(record.district).or_default() += 1;
                 examples.extend((examples.len() < NAMED_MAX).then_some(row.meter));
             }
         }
-        let exposed = exposed(&counts, registry.sizes()).map(str::to_owned).collect();
+        let exposed = exposed(&counts, registry.sizes(), rule).map(str::to_owned).collect();
         let by_district = counts.into_iter().map(|(name, count)| (name.to_owned(), count)).collect();
         Self { by_district, examples, exposed, unregistered }
     }
@@ -55,8 +56,8 @@ impl RosterCheck {
         let disowned = (self.disowned() > 0).then(|| {
             let meters = Vec::from_iter(self.examples.iter().map(|meter| Label(*meter).to_string()));
             format!(
-                "the register says that {} enrolled meter(s) are removed or have other keys, among them {}; have the \
-                 utility apply to remove them, or for their new keys",
+                "the register says that {} enrolled meter(s) are removed, are in another district or have other keys, \
+                 among them {}; have the utility apply for those changes",
                 self.disowned(),
                 meters.join(", ")
             )
@@ -64,7 +65,7 @@ impl RosterCheck {
         let exposed = (!self.exposed.is_empty()).then(|| {
             let names = Vec::from_iter(self.exposed.iter().take(NAMED_MAX).map(|it| Quoted(it).to_string()));
             format!(
-                "the register disowns over {UNATTENDED_PERCENT}% of the meters in {} district(s), among them {}; \
+                "the register disowns too many of the meters in {} district(s), among them {}; \
                  whoever holds those meters may be able to read a home there",
                 self.exposed.len(),
                 names.join(", ")
@@ -86,26 +87,35 @@ impl RosterCheck {
         sizes: &Sizes<'a>,
         registry: &Registry<'a>,
         register: &Register,
+        rule: Rule,
     ) -> BTreeSet<&'a str> {
         let before = |name: &&'a str| (*name, self.by_district.get(*name).copied().unwrap_or(0));
         let mut counts = Sizes::from_iter(sizes.keys().map(before));
         for row in rows {
-            let old = registry.find(row.meter()).and_then(|record| Some((record.district, record.row?, -1)));
-            let new = match row {
-                RowChange::Enrol(district, row) => Some((district, row, 1)),
+            let old = registry.find(row.meter()).and_then(|record| Some((record.district, record.row?)));
+            let ended =
+                old.filter(|(name, row)| register.disowns(Some(name), row)).map(|(name, _)| (name, -1));
+            let begun = match row {
+                // Only a person lets a meter into another district than the register's, and was told of that.
+                RowChange::Enrol(name, row) => {
+                    let stays_in = old.map(|(home, _)| home).filter(|home| *home == name);
+                    register.disowns(stays_in, row).then_some((name, 1))
+                }
                 RowChange::Remove(_) => None,
             };
-            for (name, _, step) in old.into_iter().chain(new).filter(|(_, row, _)| register.disowns(row)) {
+            for (name, step) in ended.into_iter().chain(begun) {
                 let count = counts.entry(name).or_default();
                 *count = count.saturating_add_signed(step);
             }
         }
-        exposed(&counts, sizes).collect()
+        exposed(&counts, sizes, rule).collect()
     }
 }
 
-fn exposed<'a>(disowned: &Sizes<'a>, sizes: &Sizes) -> impl Iterator<Item = &'a str> {
+fn exposed<'a>(disowned: &Sizes<'a>, sizes: &Sizes, rule: Rule) -> impl Iterator<Item = &'a str> {
     let size = |name: &str| sizes.get(name).copied().unwrap_or(0);
-    let is_over = move |(name, count): &(&&str, &u64)| **count * 100 > size(name) * UNATTENDED_PERCENT;
+    let is_over = move |(name, count): &(&&str, &u64)| {
+        **count * 100 > size(name) * UNATTENDED_PERCENT || **count * 2 > rule.attacker_needs(size(name))
+    };
     disowned.iter().filter(is_over).map(|(name, _)| *name)
 }

@@ -73,12 +73,14 @@ impl Register {
         Ok(Self { entries, districts })
     }
 
-    /// Whether it says that a meter is removed, or has other keys. Whoever has this row's keys then measures nothing.
-    pub(crate) fn disowns(&self, row: &Enrolment) -> bool {
+    /// Whether it says that a meter is removed, has other keys, or is not in `district` if one is given. Whoever has
+    /// this row's keys then measures no home there.
+    pub(crate) fn disowns(&self, district: Option<&str>, row: &Enrolment) -> bool {
         match self.entry(row.meter) {
             Some(Entry::Removed) => true,
-            Some(Entry::Installed(_, known)) => {
+            Some(Entry::Installed(number, known)) => {
                 (known.signing_key, known.exchange_key) != (row.signing_key, row.exchange_key)
+                    || district.is_some_and(|name| self.districts.get(name) != Some(number))
             }
             Some(Entry::Incomplete) | None => false,
         }

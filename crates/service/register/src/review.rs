@@ -27,7 +27,8 @@ pub struct Review {
     pub rows: Vec<WaitingRow>,
     /// For every district, its meters, and how many rows have counted against its allowance.
     pub districts: BTreeMap<String, (u64, u64)>,
-    /// For each district that has any, how many keys were ever enrolled on the utility's word alone.
+    /// For each district that has any, how many keys were ever enrolled on the utility's word alone,
+    /// with those that these rows or approved ones would bring there.
     pub unconfirmed: BTreeMap<String, u64>,
     /// How the application stands against the operator's limit on rows, which no approval lifts.
     pub ceiling: Ceiling,
@@ -61,7 +62,11 @@ impl Review {
         let districts = sizes.map(|(name, size)| ((*name).to_owned(), (*size, spent(name)))).collect();
         let Rule { meters_min, coverage_min_percent } = rule;
         let on_word = ledger.allowances.iter().filter(|(_, allowance)| allowance.unconfirmed > 0);
-        let unconfirmed = on_word.map(|(name, it)| ((*name).to_owned(), it.unconfirmed)).collect();
+        let mut unconfirmed =
+            BTreeMap::from_iter(on_word.map(|(name, it)| ((*name).to_owned(), it.unconfirmed)));
+        for name in rows.iter().filter_map(|row| ledger.brings_word_to(row.change())) {
+            *unconfirmed.entry(name.to_owned()).or_default() += 1;
+        }
         Self {
             seen,
             meters_min,

@@ -96,9 +96,9 @@ impl Snapshot {
         self.gauge("register_failing", help, fails.into());
         let help = "Rows that the utility has applied for, and that wait for this operator's approval.";
         self.gauge("rows_waiting", help, findings.rows_waiting as f64);
-        let help = "Enrolled meters that the register says are removed, or have other keys.";
+        let help = "Enrolled meters that the register says are removed or moved, or have other keys.";
         self.gauge("meters_disowned", help, findings.roster.disowned() as f64);
-        let help = "Districts in which the register disowns over 5% of the meters.";
+        let help = "Districts in which the register disowns too many of the meters.";
         self.gauge("districts_exposed", help, findings.roster.exposed.len() as f64);
         let help = "Enrolled meters that the register lacks, or gives only in part.";
         self.gauge("meters_unregistered", help, findings.roster.unregistered as f64);

@@ -12,7 +12,7 @@ fn rows(meters: Range<u64>, district: &'static str, keys: u8) -> Vec<Row> {
 }
 
 fn check(operator: &Operator, register: &Register) -> RosterCheck {
-    RosterCheck::of(&Registry::new(&operator.roster()), register)
+    RosterCheck::of(&Registry::new(&operator.roster()), register, operator.rule)
 }
 
 #[test]
@@ -89,10 +89,63 @@ fn the_check_of_the_roster_counts_what_a_register_disowns_and_what_it_lacks() {
 #[test]
 #[should_panic(expected = "known issue: meters-taken-away")]
 fn meters_that_the_utility_has_taken_away_give_no_cover() {
-    let mut operator = Operator::new(&[("Harbour", 150)]);
     let register = register(&[removals(0..49), rows(49..150, "Harbour", OWN_KEYS)].concat());
-    operator.offer(Basis::Register(&register), &[]);
-    let (held, roster) = (check(&operator, &register).disowned(), operator.roster());
+    demand_no_cover(Operator::new(&[("Harbour", 150)]), &register);
+}
+
+/// The register is true: the old meters work, with their keys, on the utility's own premises.
+#[test]
+fn meters_that_were_fitted_again_elsewhere_are_no_cover_for_the_district_that_they_left() {
+    let mut operator = Operator::new(&[("Harbour", 150), ("Depot", 100)]);
+    let (old, new) = (rows(0..49, "Depot", OWN_KEYS), rows(500..549, "Harbour", 2));
+    let register = register(&[&old[..], &new].concat());
+    let basis = Basis::Register(&register);
+    assert_eq!(operator.offer(basis, &new), [Some(Disowned); 49]);
+    let found = check(&operator, &register);
+    assert_eq!((found.disowned(), &found.exposed[..]), (49, &["Harbour".to_owned()][..]));
+
+    let exchange = [old, new].concat();
+    operator.approve_by(basis, &exchange);
+    assert_eq!(signed_for(&operator.offer(basis, &exchange)), 98);
+    assert_eq!(check(&operator, &register).disowned(), 0);
+}
+
+#[test]
+fn a_person_can_approve_moves_that_the_register_has_yet_to_hear_of() {
+    let mut operator = Operator::new(&[("Harbour", 150), ("Hill", 100)]);
+    let (register, moves) = (register(&rows(0..150, "Harbour", OWN_KEYS)), rows(0..50, "Hill", OWN_KEYS));
+    operator.approve_by(Basis::Register(&register), &moves);
+    assert_eq!(operator.offer(Basis::Register(&register), &moves), [None; 50]);
+}
+
+/// With a coverage of 4%, 49 meters read a home among 1,049, of which they are under a twentieth.
+#[test]
+fn where_little_coverage_is_asked_for_fewer_disowned_meters_hold_back_additions() {
+    let mut operator = Operator::new(&[("Harbour", 1000)]);
+    operator.rule.coverage_min_percent = 4;
+    let new = rows(2000..2049, "Harbour", 2);
+    let register = register(&[&removals(0..49), &new[..]].concat());
+    assert_eq!(operator.offer(Basis::Register(&register), &new), [Some(Disowned); 49]);
+    assert_eq!(check(&operator, &register).exposed, ["Harbour"]);
+}
+
+/// The new meters are fitted and enrolled beside the old ones, which the utility takes away only afterwards.
+#[test]
+#[should_panic(expected = "known issue: meters-taken-away")]
+fn meters_that_are_taken_away_after_their_successors_were_enrolled_give_no_cover() {
+    let mut operator = Operator::new(&[("Harbour", 150)]);
+    let new = rows(500..549, "Harbour", 2);
+    let side_by_side = register(&[&rows(0..150, "Harbour", OWN_KEYS), &new[..]].concat());
+    assert_eq!(operator.offer(Basis::Register(&side_by_side), &new), [None; 49]);
+    demand_no_cover(
+        operator,
+        &register(&[removals(0..49), rows(49..150, "Harbour", OWN_KEYS), new].concat()),
+    );
+}
+
+fn demand_no_cover(mut operator: Operator, register: &Register) {
+    operator.offer(Basis::Register(register), &[]);
+    let (held, roster) = (check(&operator, register).disowned(), operator.roster());
     let with_one_home = Count { counted: held + 1, ..roster.districts()[0].count() };
     assert!(
         !RULE.apply([with_one_home]).fates[0].is_in_system_total(),

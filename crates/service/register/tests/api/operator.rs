@@ -21,6 +21,7 @@ pub struct Operator {
     pub adopted: Vec<Change>,
     approvals: Vec<Approval>,
     pub rows_max: Option<u64>,
+    pub rule: Rule,
 }
 
 impl Operator {
@@ -34,6 +35,7 @@ impl Operator {
             adopted: Vec::new(),
             approvals: Vec::new(),
             rows_max: None,
+            rule: RULE,
         }
     }
 
@@ -42,7 +44,7 @@ impl Operator {
         let case = Case {
             first: &self.first,
             adopted: &adopted,
-            rule: RULE,
+            rule: self.rule,
             approvals: &self.approvals,
             basis,
             rows_max: self.rows_max,

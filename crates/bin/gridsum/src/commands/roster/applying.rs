@@ -1,9 +1,9 @@
 //! The utility's side of a change: it applies for every row, asks which a quorum would sign for, and has those adopted.
 
-use crate::amending::{POLL_PAUSE, Waiting, refused};
+use crate::amending::{POLL_PAUSE, SPREAD_PATIENCE, Waiting, refused};
 use anyhow::{Context, bail};
 use gridsum_client::now_ms;
-use gridsum_client::reader::{Failure, Reader};
+use gridsum_client::reader::{Failure, Reader, Unanswered};
 use gridsum_protocol::amendment::{AmendmentError, RUN_AMENDMENTS_MAX, RosterChange};
 use gridsum_protocol::application::{Application, Objection};
 use gridsum_protocol::history::History;
@@ -23,6 +23,16 @@ const ROWS_SHOWN: usize = 10;
 /// What each operator that answered holds against each row.
 type Opinions = BTreeMap<Operator, Vec<Option<Objection>>>;
 
+/// The rows were signed for a place in the history that another change has just taken.
+#[derive(Debug)]
+pub struct Overtaken;
+
+impl std::fmt::Display for Overtaken {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Another change was adopted while these rows were being signed")
+    }
+}
+
 pub struct Applicant<'a> {
     pub waiting: &'a Waiting,
     pub reader: &'a Reader,
@@ -34,7 +44,7 @@ impl Applicant<'_> {
     /// Rows that too few would sign for are left with the operators, who can approve them.
     pub async fn pursue(mut self, pieces: &[RosterChange]) -> anyhow::Result<ExitCode> {
         let rows: Vec<_> = pieces.iter().flat_map(RowChange::all_of).collect();
-        let Some(whole) = self.apply(pieces.to_vec()).await? else { return Ok(ExitCode::FAILURE) };
+        let Some(whole) = self.apply_first(pieces).await? else { return Ok(ExitCode::FAILURE) };
         eprintln!(
             "Handed in. Waiting for the operators to sign for it, and to adopt it with an interval's totals."
         );
@@ -75,18 +85,47 @@ impl Applicant<'_> {
         bail!("it is not adopted yet, and still may be; see `gridsum history`, and the operators' logs")
     }
 
-    /// Returns nothing if the operators refuse it, having said why.
+    /// Operators adopt a change a moment apart, so those who refuse may be ahead of the history that was read, or behind.
+    async fn apply_first(&self, pieces: &[RosterChange]) -> anyhow::Result<Option<Application>> {
+        if pieces.len() > RUN_AMENDMENTS_MAX {
+            return refused(&AmendmentError::RunLength).map(|_| None);
+        }
+        let (application, run) =
+            Application::sign(now_ms(), self.history.next_place(), pieces.to_vec(), &self.key);
+        let submit = async || self.reader.submit(&application, &run, &self.key).await;
+        let mut outcome = submit().await;
+        if outcome.as_ref().is_err_and(|errors| refusals(errors) > 0) {
+            let mut longer = self.history.clone();
+            self.reader.grow(&mut longer).await;
+            if longer.next_place() != application.head {
+                bail!(Overtaken);
+            }
+            if let Some(last) = self.history.adoptions().len().checked_sub(1) {
+                let _ = tokio::time::timeout(SPREAD_PATIENCE, self.reader.await_spread(last)).await;
+                outcome = submit().await;
+            }
+        }
+        self.judge(application, outcome)
+    }
+
     async fn apply(&self, pieces: Vec<RosterChange>) -> anyhow::Result<Option<Application>> {
         if pieces.len() > RUN_AMENDMENTS_MAX {
             return refused(&AmendmentError::RunLength).map(|_| None);
         }
         let (application, run) = Application::sign(now_ms(), self.history.next_place(), pieces, &self.key);
-        let Err(errors) = self.reader.submit(&application, &run, &self.key).await else {
-            return Ok(Some(application));
-        };
+        let outcome = self.reader.submit(&application, &run, &self.key).await;
+        self.judge(application, outcome)
+    }
+
+    /// Returns nothing if the operators have refused it, having said why.
+    fn judge(
+        &self,
+        application: Application,
+        outcome: Result<(), Unanswered>,
+    ) -> anyhow::Result<Option<Application>> {
+        let Err(errors) = outcome else { return Ok(Some(application)) };
         // It takes `f + 1` refusals to include an honest operator's.
-        let refusals = errors.0.iter().filter(|error| matches!(error.failure, Failure::Refused(422, _)));
-        if refusals.count() >= self.reader.committee().threshold().witnesses() {
+        if refusals(&errors) >= self.reader.committee().threshold().witnesses() {
             return refused(&errors).map(|_| None);
         }
         Err(errors).context("cannot hand in the rows")
@@ -125,6 +164,10 @@ impl Applicant<'_> {
             tokio::time::sleep(POLL_PAUSE).await;
         }
     }
+}
+
+fn refusals(errors: &Unanswered) -> usize {
+    errors.0.iter().filter(|error| matches!(error.failure, Failure::Refused(422, _))).count()
 }
 
 /// For each quorum of those who answered, the rows that all of it would sign for. Those with the most rows come first.

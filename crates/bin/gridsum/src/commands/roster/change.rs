@@ -1,6 +1,6 @@
 //! `gridsum roster change`.
 
-use super::applying::Applicant;
+use super::applying::{Applicant, Overtaken};
 use crate::amending::{Waiting, refused};
 use anyhow::{bail, ensure};
 use gridsum_ceremony::files::read_secrets;
@@ -14,6 +14,9 @@ use gridsum_register::roster_csv::{self, Row};
 use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
+
+/// How often the rows are worked out and signed, if the history keeps moving on meanwhile.
+const ATTEMPTS: usize = 3;
 
 #[derive(clap::Args)]
 #[command(
@@ -40,9 +43,19 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let read = |path: &Option<PathBuf>| path.as_deref().map_or(Ok(Vec::new()), roster_csv::read_rows);
     let (enrol, remove) = (read(&args.enrol)?, read(&args.remove)?);
+    for _ in 0..ATTEMPTS {
+        match attempt(&args, &enrol, &remove).await {
+            Err(error) if error.is::<Overtaken>() => eprintln!("{error}."),
+            outcome => return outcome,
+        }
+    }
+    refused(&"other changes keep being adopted in its place; run this again")
+}
+
+async fn attempt(args: &Args, enrol: &[Row], remove: &[Row]) -> anyhow::Result<ExitCode> {
     let (reader, history, first) = super::fetch(&args.waiting.connection).await?;
     let mut registry = history.registry(&first, u64::MAX);
-    let (before, (pieces, tally)) = (registry.roster(), changes(&registry, &enrol, &remove)?);
+    let (before, (pieces, tally)) = (registry.roster(), changes(&registry, enrol, remove)?);
     let changes: Vec<_> = pieces.iter().cloned().map(Change::Roster).collect();
     changes.iter().for_each(|change| registry.apply(change));
     let after = registry.roster();

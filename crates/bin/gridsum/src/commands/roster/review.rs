@@ -210,8 +210,8 @@ impl<'a> Effects<'a> {
         });
         let disowned = count(&|row| row.objection == Objection::Disowned).map(|count| {
             format!(
-                "{count} row(s) wait until the utility also removes the meters that your register says are gone, or \
-                 enrols their new keys. Approving these rows alone lets none of them through."
+                "{count} row(s) wait until the utility also removes the meters that your register says are gone, \
+                 moves them, or enrols their new keys. Approving these rows alone lets none of them through."
             )
         });
         let on_word = |(name, it): (&&str, &Effect)| {
