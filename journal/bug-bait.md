@@ -14,3 +14,5 @@ A liar could write many seals in one lane without forking it, so only its first 
 The first reproduction now has totals 60.9 s after the close.
 
 **Cost.** None.
+
+**Attack.** `a_liar_has_one_seal_to_offer_and_only_until_the_vote_has_begun` fails with each of its three rules taken out. A liar's one early seal is still preferred to an honest one that reaches more, which costs a far voter one fetch. That was part of [shuttle](bug-shuttle.md).

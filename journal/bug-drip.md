@@ -14,3 +14,5 @@ So a reply may now take several runs, and a branch that is slow to come is [race
 `liars_that_drip_a_branch_of_tiny_batches_cost_seconds` plays the strategy. The first reproduction now has totals 60.5 s after the close.
 
 **Cost.** Between peers, one `Backfill` may be answered by up to 40 `Run`s, of which only the last has the request's number. No encoding changes.
+
+**Attack.** `drip` was played for every pair of liars on slow disks, and for seven pairs beside one or two operators two seconds away, and kept the deadline. But a fork still took three round trips, and liars could ask that price several times: see [shuttle](bug-shuttle.md).

@@ -10,7 +10,10 @@
 The aim of totals within 10 s of a lagging operator's catching up is given up, since it cannot be had together with the deadline.
 
 **Test.** `one_or_two_operators_two_seconds_away_keep_the_deadline_though_the_liars_come_and_go`: with the old rule, 6 of 42 such cases missed the deadline. Also `liars_that_come_and_go_cannot_keep_views_short` and `two_workers_that_are_two_seconds_apart_connect`.
-The last was not run without the fix. The two cases of the check now have totals 23.7 and 25.0 s after the cutoff, and break no rule. The check called those runs spoilt, since the machine had no time to spare.
+The two cases of the check now have totals 23.7 and 25.0 s after the cutoff, and break no rule. The check called those runs spoilt, since the machine had no time to spare.
 
 **Cost.** A close that decides in its first 3.75 s is unchanged. After that a lying leader costs 8 s where it cost 2.5 s, and a dead one up to 5.3 s. So beside two liars, totals are due 26.5 s after a needed operator has caught up, where they were due after 10 s,
 and about a fifth of its absence if that was over 104 s. The tests of that time have the new figure. A worker that cannot be dialled at its address waits up to 20 s for its turn to dial, where it waited 12 s. Strangers can hold a third of the places for handshakes, and not a quarter.
+
+**Attack.** Sixteen existing strategies, each with seven pairs of liars, took at most 33 s beside one or two operators two seconds away. A new one, [shuttle](bug-shuttle.md), broke the deadline. `two_workers_that_are_two_seconds_apart_connect` fails with the old timeouts.
+The tests that moved to 26.5 s keep their faults and seeds, and the same 2.5 s beyond three views.

@@ -1,6 +1,6 @@
 # farther-haul: liars can still make a far operator fetch too much
 
-**Open.** With two million meters, two liars can make the totals late, by 33 s in the worst trial, if an honest operator is two seconds away each way, or a second away behind a link of 300 Mbit/s. The totals are right. Keep operators within half a second of each other.
+**Open.** With two million meters, two liars can make the totals late, by 33 s in the worst trial, if an honest operator is two seconds away each way, or a second away behind a link of 300 Mbit/s. At two seconds, slices of over 29,000 meters are at risk too. The totals are right. Keep operators within half a second of each other.
 
 **How it showed.** In the simulator of load, in seconds from the cutoff, of 60 allowed:
 
@@ -10,6 +10,8 @@
 | 300 Mbit/s | 48 | **63** | **87** | **93** |
 
 The simulator does not model TCP's window. At these distances a real connection needs buffers of tens of megabytes to do as well.
+
+By argument, the limit for two seconds is about 29,000 meters in a slice. Beyond that, [shuttle](bug-shuttle.md) can pad its forks until each takes three round trips again. That was not run.
 
 **Cause.** Liars choose how much a needed operator must fetch before the totals: up to four branches, of 72 bytes for each meter of the slice.
 

@@ -21,3 +21,5 @@ The liar can still make an honest seal reach that much. [What that leaves](bug-f
 `the_same_fork_is_fetched_in_time_from_a_sealer_that_is_half_a_second_away` and `a_far_holders_window_grows_to_the_most_whatever_the_other_peers_do` cover what the first option would not.
 
 **Cost.** A raced branch may come once from each holder, so up to four times from honest peers. A reply may have 24 MiB, and 32 MiB of replies may wait for one peer, where 16 did.
+
+**Attack.** The race was read for ways to fill a link or memory, and none was found: a reply is paid for before it is made, replies wait within 32 MiB for each peer, and a liar cannot turn the race off with heads that do not exist. That was not run. A race waits for a branch's first part, which [shuttle](bug-shuttle.md) used.

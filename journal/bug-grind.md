@@ -12,3 +12,5 @@
 In the first reproduction the victim now uses 5 s more than its peers, for 86,000 requests.
 
 **Cost.** None.
+
+**Attack.** Not attacked, beyond a reading of its tests, which pass.

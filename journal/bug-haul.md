@@ -12,3 +12,5 @@
 The strategy now times its handover by the seals, and the test checks that the branches were decided: at the old fixed time it missed, since seals now come later.
 
 **Cost.** As for [graft](bug-graft.md).
+
+**Attack.** Read, and played at a hundred meters beside one or two operators two seconds away, where it took under 33 s. Nothing new was tried with two million.

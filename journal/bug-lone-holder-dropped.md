@@ -11,3 +11,5 @@
 **Test.** `a_report_that_reached_only_a_far_operator_just_before_the_cutoff_counts` fails without the fix. `dying-at-cutoff` now keeps every rule.
 
 **Cost.** Nothing if every peer is prompt or dead. A liar, or an operator that is far or overloaded, can add 2.1 s to each close, and adds 0.6 s if it merely never ends its lane. The figures for liars in the documents on performance are from before this.
+
+**Attack.** Read only. [Shuttle](bug-shuttle.md) uses the longer wait to hand a far operator a fork before it seals, and now keeps the deadline all the same.

@@ -21,3 +21,6 @@ A round that has had under half a minute on a slow disk has only some of them, a
 **Test.** `one_or_all_operators_with_slow_disks_keep_the_deadline_though_the_liars_hold_their_views`, in which the simulator charges three syncs for a new file. Without the files made ahead, 2 of its 21 cases miss the deadline. The table has the first reproductions.
 
 **Cost.** Each round creates 14 empty files, with 42 syncs, spread over a minute. Where syncs take over 50 ms, a faulty leader costs up to 14 of them.
+
+**Attack.** Seventeen strategies, each with every pair of liars, took at most 37.25 s in the simulator with syncs of 0.7 s on one or all honest operators, and the participation record's sync included.
+The files that are made ahead were only read about: the storage library gives a fresh header to a file whose creation was cut short, and repairs a torn end in any file, not only the newest. An empty file holds no vote, so it cannot hide one that has [rotted](bug-votes-rot.md).

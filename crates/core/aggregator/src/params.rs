@@ -104,6 +104,9 @@ pub struct Tuning {
     /// How many bytes may be asked at once of a peer that has delivered nothing lately. A liar can hold up this much by
     /// not answering.
     pub window_floor_bytes: usize,
+    /// A branch is *short*, and may be asked for all at once, if it takes at most this many of those floors. By default
+    /// that is any branch in a slice of 29,000 meters.
+    pub short_branch_floors: usize,
 }
 
 impl Tuning {
@@ -129,6 +132,7 @@ const DEFAULT: Tuning = Tuning {
     grace_ms: 750,
     lead_entries: 1 << 17,
     window_floor_bytes: 128 << 10,
+    short_branch_floors: 16,
 };
 
 impl Default for Tuning {

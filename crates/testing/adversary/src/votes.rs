@@ -1,7 +1,7 @@
 //! Reading the engine's votes, and forging them with every colluder's key.
 
 use crate::plot::Plot;
-use commonware_codec::{DecodeExt, Encode};
+use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{
     self, Certificate, Finalize, Notarization, Notarize, Nullify, Proposal as Block,
@@ -69,6 +69,15 @@ impl Ballots {
     pub fn nullify(&self, view: u64) -> Option<Envelope> {
         let round = Round::new(Epoch::new(self.interval), View::new(view));
         Some(self.wrap(EngineChannel::Votes, &Vote::Nullify(Nullify::sign::<Digest>(&self.mine, round)?)))
+    }
+
+    /// The view that this envelope proves to have failed, if it holds such a certificate.
+    pub fn failed_view(&self, envelope: &Envelope) -> Option<View> {
+        let Envelope::Engine(_, EngineChannel::Certificates, bytes) = envelope else { return None };
+        match Certificate::<Scheme, Digest>::decode_cfg(bytes.clone(), &self.mine.participants().len()) {
+            Ok(Certificate::Nullification(proof)) => Some(proof.round.view()),
+            _ => None,
+        }
     }
 
     /// The first block of a chain, in any view.

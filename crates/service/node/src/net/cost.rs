@@ -53,12 +53,14 @@ fn round_cost_us(message: &Message) -> u64 {
         Message::WantIds { gaps, .. } => gaps.iter().map(Vec::len).sum::<usize>() / 8,
         Message::Ids { ids, .. } => ids.len() / 64,
         Message::Pull { order, .. } => BATCH_ENTRIES_MAX / 8 + RUN_BYTES_MAX.min(order.bytes as usize) / 32,
-        Message::Backfill { order, .. } => {
+        Message::Backfill { head, order, .. } => {
             let entry_bytes = if order.whole { size_of::<Entry>() } else { size_of::<Slot>() };
-            let entries = BACKFILL_ENTRIES_MAX.min(order.bytes as usize / entry_bytes);
+            // A branch is found only by its true head, so the head's counts bound the reply.
+            let entries =
+                BACKFILL_ENTRIES_MAX.min(order.bytes as usize / entry_bytes).min(head.entries as usize);
             let batches =
                 (BACKFILL_RUNS_MAX * RUN_BATCHES_MAX).min(order.bytes as usize / size_of::<Entry>());
-            (BATCH_ENTRIES_MAX + entries) / 8 + batches / 4
+            (BATCH_ENTRIES_MAX + entries) / 8 + batches.min(head.batches as usize) / 4
         }
         Message::Fetch { entries, .. } => 4 * entries.len(),
         Message::Reports { reports, .. } => reports.len(),

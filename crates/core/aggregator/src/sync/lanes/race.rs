@@ -40,6 +40,23 @@ struct Lap {
 }
 
 impl LaneSync {
+    /// Asks each holder, once, for the whole of a short branch that is slow to come.
+    ///
+    /// Other requests feel their way: they show that a branch exists, take it down to the followed length, and only then
+    /// find it to be a fork. That is three round trips, and liars can make a far operator pay them several times over.
+    pub(super) fn ask_for_short_branches(&mut self, scheduler: &mut Scheduler, lx: &mut LaneContext) {
+        let (now, tuning) = (lx.cx.now(), lx.cx.tuning);
+        let entries_max = tuning.short_branch_floors * tuning.window_floor_bytes / size_of::<Entry>();
+        for branch in self.backfill.slow_and_short(now, RACE_AFTER_RETRIES * tuning.retry_ms, entries_max) {
+            let bytes = branch.head.entries.saturating_mul(size_of::<Entry>() as u32);
+            for peer in lx.cx.others().filter(|&peer| branch.holders.contains(peer)) {
+                let whole = self.racers[peer.index()].wants_whole;
+                let order = Order { request: scheduler.next_number(), bytes, whole };
+                lx.cx.send(peer, Message::Backfill { head: branch.head, after: 0, order });
+            }
+        }
+    }
+
     /// Starts a lap with each peer that has none under way, and should have a branch that is slow to come.
     pub(super) fn race(&mut self, scheduler: &mut Scheduler, lx: &mut LaneContext) {
         let (now, tuning) = (lx.cx.now(), lx.cx.tuning);

@@ -80,11 +80,27 @@ fn an_operator_that_lacks_more_lanes_than_liars_have_asks_for_no_copies() {
 #[test]
 fn before_the_decision_a_branch_is_raced_only_once_a_part_has_come_and_only_from_its_sealer() {
     let (mut rig, lane) = (Rig::new(), one_by_one(7, 3, 1));
-    rig.cx.tuning.window_floor_bytes = FLOOR;
+    (rig.cx.tuning.window_floor_bytes, rig.cx.tuning.short_branch_floors) = (FLOOR, 0);
     seal(&mut rig, 5, lane[2].1);
     assert!(laps(&mut rig, 0).is_empty() && laps(&mut rig, 1_000).is_empty());
     rig.hear(2, Message::Batches(vec![lane[2].0.clone()])).unwrap();
     assert!(matches!(laps(&mut rig, 1_000)[..], [(5, _)]));
+}
+
+#[test]
+fn a_short_branch_is_asked_of_each_holder_once_and_from_its_start() {
+    for (entries, expected) in [(16, [&[][..], &[5], &[], &[2, 3, 4, 6, 7], &[]]), (17, [&[]; 5])] {
+        let mut rig = Rig::new();
+        rig.cx.tuning.window_floor_bytes = FLOOR;
+        rig.hear_lane(&one_by_one(7, 1, 1));
+        let name = seal(&mut rig, 5, head(9, entries));
+        let is_for_all = |(_, it): &(u8, Message)| matches!(it, Message::Backfill { after: 0, order, .. } if order.bytes == entries * FLOOR as u32);
+        let asked = [0, 1_000, 2_000, 3_000, 60_000].map(|now| {
+            rig.sync.lanes.backfill.need(&[name][..usize::from(now >= 3_000)]);
+            Vec::from_iter(rig.run_to(now).into_iter().filter(is_for_all).map(|(peer, _)| peer))
+        });
+        assert_eq!(asked, expected);
+    }
 }
 
 #[test]
