@@ -6,11 +6,12 @@
 
 **Cause.** A fork that is longer than the followed branch took three round trips, or 12 s. One showed that it exists, which a race waits for. One took it down to the followed length, and only the third took the rest.
 
-**Fix.** A branch of at most 2 MiB that has been missing for a second is asked of each holder once, from its start (`ask_for_short_branches`). That is every branch in a slice of up to 29,000 meters.
+**Fix.** After the cutoff, a branch of at most 2 MiB that has been missing for a second is asked of each holder once, from its start (`ask_for_short_branches`). That is every branch in a slice of up to 29,000 meters.
 Longer ones still take three round trips or more, which is part of [farther-haul](bug-farther-haul.md).
 
 **Test.** `far_operators_keep_the_deadline_though_the_liars_have_them_fetch_one_tiny_fork_after_another`. Without the fix 3 of its 42 cases miss the deadline, and with it the worst takes 49.75 s.
 None took longer with 30 timings of the liars, and neither did the three slowest with 8,000 meters and branches of 560 kB. `a_short_branch_is_asked_of_each_holder_once_and_from_its_start` has the bound.
 The strategy was not played on real processes.
 
-**Cost.** A short branch that is slow to come may come once more from each holder, with the part that is already followed. A request for a branch is now charged for no more than its head says that the branch has. No format changes.
+**Cost.** A short branch that is slow to come may come once more from each holder, with the part that is already followed. Honest peers are asked even if it does not exist, so a view that a liar leads can use up 0.2 s of an operator's budget at each of them, of the 0.5 s that it may use at once.
+A request for a branch is now charged for no more than its head says that the branch has. No format changes.

@@ -64,6 +64,9 @@ pub(crate) const SPECULATIVE_REQUESTS_MAX: u32 = 12;
 /// A branch that has been missing for this many times [`Tuning::retry_ms`] is asked of all its holders at once. A usual
 /// fork has come by then.
 pub(crate) const RACE_AFTER_RETRIES: u64 = 2;
+/// A branch is *short* if all of it takes at most this many times [`Tuning::window_floor_bytes`]. By default that is any
+/// branch in a slice of 29,000 meters.
+pub(crate) const SHORT_BRANCH_FLOORS: usize = 16;
 /// The least and the most that one holder is then asked for, in times [`Tuning::window_floor_bytes`]. By default the most
 /// is the longest reply that a peer gives.
 pub(crate) const RACE_WINDOW_FLOORS: [usize; 2] = [4, 192];
@@ -104,9 +107,6 @@ pub struct Tuning {
     /// How many bytes may be asked at once of a peer that has delivered nothing lately. A liar can hold up this much by
     /// not answering.
     pub window_floor_bytes: usize,
-    /// A branch is *short*, and may be asked for all at once, if it takes at most this many of those floors. By default
-    /// that is any branch in a slice of 29,000 meters.
-    pub short_branch_floors: usize,
 }
 
 impl Tuning {
@@ -132,7 +132,6 @@ const DEFAULT: Tuning = Tuning {
     grace_ms: 750,
     lead_entries: 1 << 17,
     window_floor_bytes: 128 << 10,
-    short_branch_floors: 16,
 };
 
 impl Default for Tuning {

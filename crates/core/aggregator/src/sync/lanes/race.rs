@@ -7,7 +7,7 @@
 
 use super::{LaneContext, LaneSync};
 use crate::message::{Message, Order};
-use crate::params::{RACE_AFTER_RETRIES, RACE_LAP_MS_MAX, RACE_WINDOW_FLOORS};
+use crate::params::{RACE_AFTER_RETRIES, RACE_LAP_MS_MAX, RACE_WINDOW_FLOORS, SHORT_BRANCH_FLOORS};
 use crate::sync::scheduler::Scheduler;
 use crate::{Context, Uptime};
 use gridsum_protocol::compact::Form;
@@ -45,8 +45,12 @@ impl LaneSync {
     /// Other requests feel their way: they show that a branch exists, take it down to the followed length, and only then
     /// find it to be a fork. That is three round trips, and liars can make a far operator pay them several times over.
     pub(super) fn ask_for_short_branches(&mut self, scheduler: &mut Scheduler, lx: &mut LaneContext) {
+        // Until the cutoff the links are for the meters, and nothing is late yet.
+        if lx.state.is_admitting {
+            return;
+        }
         let (now, tuning) = (lx.cx.now(), lx.cx.tuning);
-        let entries_max = tuning.short_branch_floors * tuning.window_floor_bytes / size_of::<Entry>();
+        let entries_max = SHORT_BRANCH_FLOORS * tuning.window_floor_bytes / size_of::<Entry>();
         for branch in self.backfill.slow_and_short(now, RACE_AFTER_RETRIES * tuning.retry_ms, entries_max) {
             let bytes = branch.head.entries.saturating_mul(size_of::<Entry>() as u32);
             for peer in lx.cx.others().filter(|&peer| branch.holders.contains(peer)) {

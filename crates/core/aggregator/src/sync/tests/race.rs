@@ -80,7 +80,7 @@ fn an_operator_that_lacks_more_lanes_than_liars_have_asks_for_no_copies() {
 #[test]
 fn before_the_decision_a_branch_is_raced_only_once_a_part_has_come_and_only_from_its_sealer() {
     let (mut rig, lane) = (Rig::new(), one_by_one(7, 3, 1));
-    (rig.cx.tuning.window_floor_bytes, rig.cx.tuning.short_branch_floors) = (FLOOR, 0);
+    rig.cx.tuning.window_floor_bytes = FLOOR;
     seal(&mut rig, 5, lane[2].1);
     assert!(laps(&mut rig, 0).is_empty() && laps(&mut rig, 1_000).is_empty());
     rig.hear(2, Message::Batches(vec![lane[2].0.clone()])).unwrap();
@@ -90,7 +90,7 @@ fn before_the_decision_a_branch_is_raced_only_once_a_part_has_come_and_only_from
 #[test]
 fn a_short_branch_is_asked_of_each_holder_once_and_from_its_start() {
     for (entries, expected) in [(16, [&[][..], &[5], &[], &[2, 3, 4, 6, 7], &[]]), (17, [&[]; 5])] {
-        let mut rig = Rig::new();
+        let mut rig = Rig { is_admitting: false, ..Rig::new() };
         rig.cx.tuning.window_floor_bytes = FLOOR;
         rig.hear_lane(&one_by_one(7, 1, 1));
         let name = seal(&mut rig, 5, head(9, entries));
