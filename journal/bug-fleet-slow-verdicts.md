@@ -11,3 +11,5 @@
 **Test.** `the_fleet_goes_on_from_a_relays_own_verdict_as_fast_as_a_real_meter` took 6 s for three verdicts without the fix. In `stall-receipts` the last answer now comes 35 to 39 s after the totals, where it took 69 s. The check called those runs spoilt, since the machine had no time to spare.
 
 **Cost.** None. The figure of 103 s for two million meters has not been measured again.
+
+**Attack.** Read only. The check then found a wait that real meters do have: [slow-rejections](bug-slow-rejections.md).
