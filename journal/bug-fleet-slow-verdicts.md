@@ -12,4 +12,4 @@
 
 **Cost.** None. The figure of 103 s for two million meters has not been measured again.
 
-**Attack.** Read only. The check then found a wait that real meters do have: [slow-rejections](bug-slow-rejections.md).
+**Attack.** Read only.
