@@ -88,6 +88,22 @@ fn before_the_decision_a_branch_is_raced_only_once_a_part_has_come_and_only_from
 }
 
 #[test]
+fn a_short_branch_is_asked_of_each_holder_once_and_from_its_start() {
+    for (entries, expected) in [(16, [&[][..], &[5], &[], &[2, 3, 4, 6, 7], &[]]), (17, [&[]; 5])] {
+        let mut rig = Rig { is_admitting: false, ..Rig::new() };
+        rig.cx.tuning.window_floor_bytes = FLOOR;
+        rig.hear_lane(&one_by_one(7, 1, 1));
+        let name = seal(&mut rig, 5, head(9, entries));
+        let is_for_all = |(_, it): &(u8, Message)| matches!(it, Message::Backfill { after: 0, order, .. } if order.bytes == entries * FLOOR as u32);
+        let asked = [0, 1_000, 2_000, 3_000, 60_000].map(|now| {
+            rig.sync.lanes.backfill.need(&[name][..usize::from(now >= 3_000)]);
+            Vec::from_iter(rig.run_to(now).into_iter().filter(is_for_all).map(|(peer, _)| peer))
+        });
+        assert_eq!(asked, expected);
+    }
+}
+
+#[test]
 fn a_long_branch_of_tiny_batches_is_served_in_one_reply_whose_last_run_has_the_number() {
     let (mut rig, lane) = (Rig::new(), branch(7, vec![Body::End; 1_100]));
     lane.iter().for_each(|(batch, head)| rig.lanes.keep(*head, batch));
