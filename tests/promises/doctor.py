@@ -12,7 +12,7 @@ import struct
 import judge
 import wire
 from nacl.signing import SigningKey
-from network import CLIENTS, PORT
+from network import CLIENTS, OFFICE, PORT
 from record import Packet, Record
 from town import SENTINEL_WH
 
@@ -359,3 +359,35 @@ def a_process_does_not_stop(it):
 @breaks("N3")
 def a_node_grows(it):
     it.event("ending")["peak_mb"] = 2000
+
+
+def bill(it, rows, import_kwh=0):
+    """The record has no office, so this gives it one, and a meter that states an empty week."""
+    statement = {"import": [{"kwh": import_kwh}], "export": [], "receipt": "signed"}
+    key = it.keys[0].verify_key.encode().hex()
+    event = {"what": "billed", "at": math.inf, "key": key, "week": [], "held": {"1": statement}, "rows": rows}
+    it.files.events.insert(0, event)
+
+
+@breaks("DB9")
+def a_receipt_has_no_row(it):
+    bill(it, [])
+    sealed, head = bytes(wire.SEALED), b"\0\0\xff\3\5\2"
+    signature = it.keys[0].sign(wire.digest("statement receipt", sealed)).signature
+    it.files.packets.append(Packet(1, 1, True, CLIENTS, OFFICE, 1, PORT, b"\x50\2" + head + sealed))
+    it.files.packets.append(Packet(2, 2, True, OFFICE, CLIENTS, PORT, 1, b"\x50\x44" + head + signature))
+
+
+@breaks("DB9")
+def a_statement_is_stored_twice(it):
+    bill(it, [[1, 0, 0]] * 2)
+
+
+@breaks("X18")
+def a_statement_is_too_large(it):
+    bill(it, [[1, 1, 0]], import_kwh=1)
+
+
+@breaks("X23")
+def the_office_holds_other_figures(it):
+    bill(it, [[1, 1, 0]])

@@ -1,0 +1,66 @@
+"""The story of the case `bills`: real meters state a week to an office that is killed, and then restored."""
+
+import contextlib
+import json
+import sqlite3
+
+from network import OFFICE, PORT, run
+from stage import Program
+
+# Each interval stands for three hours.
+WEEK = range(2, 58)
+STANDING = f"""time_zone = "UTC"
+first_day = 2027-03-01
+last_day = 2027-03-07
+first_interval = {WEEK[0]}
+interval_hours = 3
+
+[[band]]
+name = "flat"
+"""
+# Seconds after the week's end. Each meter asks once in four intervals, so these strike while statements come.
+KILLS = (3.5, 6.5, 9.5, 12.5, 15.5, 18.5)
+RESTORE = 36
+
+
+def bill_a_week(deployment):
+    stage, case, folder = deployment.stage, deployment.case, deployment.folder
+    database, backup = folder / "office.sqlite", folder / "backup.sqlite"
+    key = deployment.gridsum("key", "office", "office.key")
+    (folder / "standing.toml").write_text(key + STANDING)
+    stage.sleep_until(0)
+    with deployment.chore("publishing a calendar"):
+        for operator in range(1, 8):
+            deployment.gridsum("calendar", "approve", "standing.toml", "--dir", f"machines/{operator}")
+        options = ["--utility-key", "utility.key", "--ahead", 7, "--committee", deployment.committee]
+        deployment.gridsum("calendar", "propose", "standing.toml", *options)
+    command = [stage.gridsum, "office", "run", "--committee", deployment.committee, "--database", database]
+    command += ["--office-key", folder / "office.key", "--call-after", 0, "--listen", f"0.0.0.0:{PORT}"]
+    office = stage.gateways[OFFICE] = Program(stage, OFFICE, "office", command)
+    office.start()
+
+    def stored():
+        with contextlib.closing(sqlite3.connect(database)) as connection:
+            return connection.execute("SELECT meter, import_kwh, export_kwh FROM statements").fetchall()
+
+    end = case.close_of(WEEK[-1])
+    stage.sleep_until(end - 10)
+    with contextlib.closing(sqlite3.connect(database)) as connection:
+        connection.execute("VACUUM INTO ?", [str(backup)])
+    for moment in (*KILLS, RESTORE):
+        stage.sleep_until(end + moment)
+        office.end()
+        stage.diary.note("office-killed", rows=stored())
+        if moment == RESTORE:
+            for path in folder.glob("office.sqlite*"):
+                path.unlink()
+            run("install", "-m", 600, backup, database)
+        office.start()
+    for thread in deployment.threads:
+        thread.join()
+    held = {}
+    for home in folder.glob("meters/*"):
+        with deployment.chore(f"a statement of meter {home.name}"):
+            held[home.name] = json.loads(run(stage.meter, "statement", "--dir", home, "--json"))
+    signing_key = key.split('"')[1][64:]
+    stage.diary.note("billed", key=signing_key, week=list(WEEK), held=held, rows=stored())
