@@ -20,6 +20,7 @@ WEEKS=${WEEKS:-3}
 WEEK=56 # Intervals in a week.
 UNIT=20 # Meter m uses m times this many Wh in every interval.
 EARLY=5 # An interval opens this many seconds before its close.
+FEEDING=10 # The meters are given their registers within this many seconds.
 METERS=52
 
 if [[ $# -gt 0 ]]; then mkdir "$1" && cd "$1"; else scratch=$(mktemp -d) && cd "$scratch"; fi
@@ -46,7 +47,12 @@ eventually() {
 start() { "${@:2}" <&0 &>>"logs/$1.log" & running[$1]=$!; }
 await() { wait "${running[$1]}" && unset "running[$1]"; }
 stop() { kill "${running[$1]}" && await "$1"; }
-start_node() { start "operator$1" gridsum node --config "operator$1/node.toml" --log error,gridsum=info; }
+# RUNTIME_DIRECTORY stands for the folder in memory that systemd gives a service.
+# Reports are kept for longer than the usual eight intervals, which here would leave an auditor only seconds.
+start_node() {
+    RUNTIME_DIRECTORY=$PWD/run/operator$1 GRIDSUM_NODE_RETENTION__REPORTS=120 \
+        start "operator$1" gridsum node --config "operator$1/node.toml" --log error,gridsum=info
+}
 start_mirror() { start "operator$1-mirror" gridsum mirror --config "operator$1/node.toml"; }
 is_up() { curl -fsS --cacert authorities.pem "$(url "$1")/healthz"; }
 is_ready() { curl -fsS --cacert authorities.pem "$(url "$1")/readyz"; }
@@ -115,7 +121,9 @@ is_reading() { grep -q 'reading standard input' "logs/meter$1.log"; }
 # A meter's registers, from interval $first on.
 use_energy() {
     echo time,import_wh,export_wh
-    for ((k = first; k < first + 900; k++)); do echo "$((first_close + (k - 1) * INTERVAL)),$(($1 * UNIT * k)),0"; done
+    # One Wh flows each way at first. A meter that has moved only by multiples of 100 Wh gives no readings.
+    echo "$((first_close + (first - 1) * INTERVAL)),$(($1 * UNIT * first)),0"
+    for ((k = first; k < first + 900; k++)); do echo "$((first_close + (k - 1) * INTERVAL)),$(($1 * UNIT * k + 1)),1"; done
 }
 
 # A meter makes its own key. Its row goes to the metering authority's register, and is printed for the utility.
@@ -164,10 +172,12 @@ start gateway gridsum gateway --listen "127.0.0.1:${PORTS[0]}" --config gateway/
 for i in {1..7}; do eventually is_ready "$i"; done
 for m in $(seq $METERS); do start_meter "$m"; done
 for m in $(seq $METERS); do eventually is_reading "$m"; done
-# A busy machine may have taken until after the first close. So the meters begin with the next interval to open.
-overrun=$(($(date +%s) + EARLY - first_close))
+# A busy machine may have taken until after the first close. So the meters begin with an interval that opens later,
+# once all of them have their registers. They are given those side by side, which leaves a busy machine time.
+overrun=$(($(date +%s) + FEEDING + EARLY - first_close))
 first=$((overrun < 0 ? 0 : overrun / INTERVAL + 1))
-for m in $(seq $METERS); do use_energy "$m" >"meter$m/registers"; done
+for m in $(seq $METERS); do use_energy "$m" >"meter$m/registers" & running[feed$m]=$!; done
+for m in $(seq $METERS); do await "feed$m"; done
 gridsum totals --interval "$first" --wait 120
 
 say "A roll-out: three meters are fitted and one is taken out. The nodes check the register, and sign by themselves"

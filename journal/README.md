@@ -116,3 +116,138 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Secrets in logs](secrets-in-logs.md): a search, and eight planted leaks.
 - Reviews by others than the authors: [cryptography](cryptography-review.md), [amendments and late changes](second-review.md),
   [a second implementation](second-implementation.md), [a newcomer](newcomer.md), and [outside readers of the code](outside-readers.md).
+
+## Bugs
+
+One entry for each bug: how it showed, its cause, the fix, its test and its cost. Its first line says whether it is **fixed** or **open**.
+
+- [adoption-lost](bug-adoption-lost.md): one failed write, and later a blackout, stopped totals for good.
+- [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
+- [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
+- [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
+- [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
+- [banked-reports](bug-banked-reports.md) (open): a quiet interval can be signed as a busy one.
+- [blank-stay-drops-energy](bug-blank-stay-drops-energy.md) (open): the energy of a blank stay is never billed.
+- [calendar-rot](bug-calendar-rot.md): a damaged calendar kept the true one out.
+- [calendar-stuck](bug-calendar-stuck.md): a corrected calendar could never be published.
+- [card-stops-gateways](bug-card-stops-gateways.md): one character in a card stopped every gateway.
+- [ceremony-leaves-workers](bug-ceremony-leaves-workers.md) (open): a handover after a roll call can leave a worker without keys.
+- [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
+- [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
+- [clock-back-erases-energy](bug-clock-back-erases-energy.md): one early date erased a new meter's energy.
+- [coarse-registers](bug-coarse-registers.md): among meters that show whole kWh, a total ended in one home's reading.
+- [copied-key-names-nobody](bug-copied-key-names-nobody.md): one liar stopped a ceremony by copying a key.
+- [crowd-cuts-downloads](bug-crowd-cuts-downloads.md): a crowd of new connections cut every download.
+- [daily-figures-by-clock](bug-daily-figures-by-clock.md) (open): whoever sets the clock gets a figure for each day.
+- [damaged-record-loses-statement](bug-damaged-record-loses-statement.md): one damaged record lost a period.
+- [damaged-records](bug-damaged-records.md): one damaged file cost every receipt, or stopped the meter.
+- [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
+- [dribbled-handover](bug-dribbled-handover.md): liars held up a meter's search for a handover.
+- [drip](bug-drip.md): a decided branch was fetched one batch at a time.
+- [evidence-lost](bug-evidence-lost.md): more evidence cost the evidence that was there.
+- [export-without-handover](bug-export-without-handover.md): an export left out the handover.
+- [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.
+- [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
+- [farther-haul](bug-farther-haul.md) (open): liars can still make a far operator fetch too much.
+- [firmware-reset](bug-firmware-reset.md): two liars ran the firmware out of memory.
+- [first-reading-late](bug-first-reading-late.md): the README's first reading could be told `late`.
+- [fleet-slow-verdicts](bug-fleet-slow-verdicts.md): the lab's fleet waited where a meter would not.
+- [forged-refusal](bug-forged-refusal.md): unsigned hints gave a meter a final refusal.
+- [forgetful-log](bug-forgetful-log.md): a log that loses its end loses a saved reading.
+- [forgetful-node](bug-forgetful-node.md): a restored machine helps two liars to a second total.
+- [former-office-key-stops-bills](bug-former-office-key-stops-bills.md): no calls after a change of the office's key.
+- [full-disk-pages-nobody](bug-full-disk-pages-nobody.md): a full disk silenced every alert.
+- [gap-exact-under-flat-tariff](bug-gap-exact-under-flat-tariff.md): a stay that lay in a gap was marked exact.
+- [gaps-called-fraud](bug-gaps-called-fraud.md): honest gaps were called fraud.
+- [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
+- [graft](bug-graft.md): an honest seal reached 90 MB that came at 1.3 MB/s.
+- [grind](bug-grind.md): one liar took all of a round's thread.
+- [handover-leaves-newcomer](bug-handover-leaves-newcomer.md): a handover did not wait for its newcomer.
+- [handover-leaves-workers](bug-handover-leaves-workers.md): a rotation was adopted before remote workers had its keys.
+- [handover-length](bug-handover-length.md): a ceremony could make a handover that firmware cannot follow.
+- [haul](bug-haul.md): a far operator had to fetch the longest branches a megabyte at a time.
+- [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
+- [last-digit](bug-last-digit.md) (open): among meters that count in tens, a total ends in one home's last digit.
+- [late-calendar-skipped](bug-late-calendar-skipped.md): meters were called past a calendar that was still to come.
+- [liar-paces-history](bug-liar-paces-history.md): one liar set the pace of the history.
+- [liars-strand-calendar](bug-liars-strand-calendar.md) (open): two liars can still strand a calendar.
+- [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
+- [losses-without-statements](bug-losses-without-statements.md): a period without statements had a loss of 100%.
+- [margin-on-readers-word](bug-margin-on-readers-word.md) (open): the margin rests on the reader's word in the API and on the page.
+- [margin-unchecked](bug-margin-unchecked.md): the margin rested on the reader's word.
+- [memory-snapshot](bug-memory-snapshot.md) (open): a machine that is restored with its memory does not know it.
+- [meters-taken-away](bug-meters-taken-away.md) (open): meters that the utility has taken away still count as cover.
+- [mixed-authorities](bug-mixed-authorities.md) (open): the file of authorities cuts off public certificates.
+- [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md) (open): newcomers do not sign an earlier standing file's calendar.
+- [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
+- [office-token-never-sent](bug-office-token-never-sent.md): an office that needed a token got no statement.
+- [old-backup-loses-statements](bug-old-backup-loses-statements.md) (open): a statement that no meter holds any more is lost with the database.
+- [old-calendar-not-signed-again](bug-old-calendar-not-signed-again.md): an earlier standing file's calendar was not signed again.
+- [old-evidence-called-false](bug-old-evidence-called-false.md): a true proof from before a rotation was called false.
+- [old-key-wedges-node](bug-old-key-wedges-node.md): a copy of rows with the utility's old key wedged a node.
+- [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (open): six operators cannot renew the keys without the seventh.
+- [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
+- [outage-audit](bug-outage-audit.md): what a stall held up was pruned as it was published.
+- [outage-clock-wait](bug-outage-clock-wait.md): after an outage, healthy nodes lose an interval while they doubt their clocks.
+- [outage-memory](bug-outage-memory.md): a round for each interval of an outage.
+- [overtaking-copies](bug-overtaking-copies.md) (open): a stranger's copies deny a meter its receipt.
+- [page-alarms-silenced](bug-page-alarms-silenced.md): a liar's proof against itself stopped the page's alarms.
+- [page-frozen-by-long-answers](bug-page-frozen-by-long-answers.md): one liar froze the page at every poll.
+- [page-liar-hides-its-proofs](bug-page-liar-hides-its-proofs.md): old totals made the page misjudge true evidence.
+- [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
+- [paused-uploads](bug-paused-uploads.md): an upload that lies in its socket at the cutoff is late.
+- [posing-authority](bug-posing-authority.md) (open): one operator's certificate authority can pose as the others.
+- [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
+- [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
+- [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
+- [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
+- [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
+- [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
+- [replaced-key-heard-late](bug-replaced-key-heard-late.md): a thief's statement outlasted the change of key.
+- [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
+- [restored-together](bug-restored-together.md) (open): two restored machines vouch for each other.
+- [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
+- [rot-never-repaired](bug-rot-never-repaired.md): damage in the public folder stayed.
+- [rotation-blames-honest](bug-rotation-blames-honest.md): a liar made a rotation fail, and an honest operator was named.
+- [series-follows-estimates](bug-series-follows-estimates.md): the series overruled a complete total.
+- [series-invents-power-cut-load](bug-series-invents-power-cut-load.md): the series had load in a power cut.
+- [series-refused-intervals](bug-series-refused-intervals.md): a refused total was filled in with the band's mean.
+- [short-gap-exact](bug-short-gap-exact.md) (open): an invoice with short gaps is marked exact.
+- [silent-database-hangs-office](bug-silent-database-hangs-office.md): one silent connection stopped the office.
+- [slow-honest-called-wrong](bug-slow-honest-called-wrong.md): slow honest operators were called wrong.
+- [slow-liar-blinds-follower](bug-slow-liar-blinds-follower.md): one liar kept totals from a reader who waited.
+- [slow-link-handover](bug-slow-link-handover.md): a slow link stranded a meter at the first rotation.
+- [slow-start](bug-slow-start.md): a start waits for the whole filesystem.
+- [slow-syncs](bug-slow-syncs.md): slow disks made every view fail.
+- [spent-runs](bug-spent-runs.md): two hours of false times silenced a meter for years.
+- [stale-key-voids-handover](bug-stale-key-voids-handover.md): one liar voided every ceremony with an old key.
+- [stale-sockets](bug-stale-sockets.md): a meter with a new address never reported again.
+- [stall-after-changes](bug-stall-after-changes.md): an outage in a roll-out multiplied a node's memory.
+- [stalled-sums-fill-mirror](bug-stalled-sums-fill-mirror.md): running sums were charged to nobody.
+- [starved-handover](bug-starved-handover.md): a stranger kept a rotation from every meter.
+- [stop-hangs](bug-stop-hangs.md): a mirror did not exit while a reader waited.
+- [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
+- [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (open): one undecided interval later holds up all totals.
+- [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
+- [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
+- [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
+- [uncontradicted-clock](bug-uncontradicted-clock.md) (open): a wrong clock is believed if nothing contradicts it in time.
+- [uncontradicted-sample](bug-uncontradicted-sample.md) (open): a wrong sample is believed if nothing contradicts it in time.
+- [unenrolled-days-charged](bug-unenrolled-days-charged.md): days before enrolment were charged.
+- [unenrolled-time-believed](bug-unenrolled-time-believed.md): a key was believed for time in which it was not enrolled.
+- [unfinished-headers-fill-mirror](bug-unfinished-headers-fill-mirror.md): half a block of headers held 143 KiB.
+- [unmarked-late-upload](bug-unmarked-late-upload.md) (open): a node that stood still counts a late upload that does not say so.
+- [unmetered-time-exact](bug-unmetered-time-exact.md): a stay that was mostly unmetered was marked exact.
+- [unpublished-pages-nobody](bug-unpublished-pages-nobody.md): a node that could publish nothing said that it was ready.
+- [unread-requests-fill-node](bug-unread-requests-fill-node.md): a burst of requests was read before any was handled.
+- [unreceipted-statement-forgotten](bug-unreceipted-statement-forgotten.md): a meter forgot statements that had no receipt.
+- [unseen-outage](bug-unseen-outage.md) (open): a meter that is not told of an outage still signs 0 Wh.
+- [unwitnessed-words](bug-unwitnessed-words.md) (open): a snapshot from within an interval can hide the last acks or votes.
+- [very-late-calendar-skipped](bug-very-late-calendar-skipped.md) (open): a calendar that comes a whole period too late is never stated.
+- [votes-rot](bug-votes-rot.md): damaged votes are cut off in silence.
+- [waiting-reports-dropped](bug-waiting-reports-dropped.md): a node that starts or wakes throws away the reports that wait for it.
+- [who-stays](bug-who-stays.md): the utility chose who stayed behind in an approved merger.
+- [word-adds-up](bug-word-adds-up.md): keys on the utility's word added up over approvals.
+- [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
+- [wrong-key-told-late](bug-wrong-key-told-late.md) (open): a meter with another signing key is told that it was late.

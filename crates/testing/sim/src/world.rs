@@ -31,8 +31,10 @@ struct World {
     snapshots: BTreeMap<(usize, usize), Image>,
     /// The last cutoff, sending or change of fault so far. The deadline counts from here.
     calm_ms: u64,
-    /// When a fault last began or ended, but for a newcomer's, since no adoption needs it.
+    /// When a fault last began or ended, but for a newcomer's, since no rows need it.
     last_fault_ms: u64,
+    /// The same with a newcomer's, for which a handover waits.
+    last_fault_of_all_ms: u64,
     /// How many reviews in a row have found nothing owed.
     reviews_passed: u32,
 }
@@ -75,7 +77,7 @@ impl World {
         let hosts: Vec<_> = (0..plan.hosts.len()).map(host).collect();
         hosts.iter().for_each(Host::adjust);
         for (index, fault) in plan.faults.iter().enumerate() {
-            if let Effect::Kill(Loss::Since(since_ms)) = fault.effect {
+            if let Effect::Kill(Loss::Since(since_ms) | Loss::Machine { since_ms, .. }) = fault.effect {
                 network.schedule(since_ms, Event::Snapshot(index));
             }
             if let Start::At(at_ms) = fault.start {
@@ -92,6 +94,7 @@ impl World {
             rng: Rng::from_rng(context),
             snapshots: BTreeMap::new(),
             last_fault_ms: 0,
+            last_fault_of_all_ms: 0,
             reviews_passed: 0,
             plan,
             network,
@@ -110,6 +113,7 @@ impl World {
             Event::Snapshot(fault) => {
                 for host in self.plan.faults[fault].hosts.iter() {
                     self.snapshots.insert((fault, host), self.hosts[host].disk.lock().image());
+                    self.hosts[host].record.lock().take_snapshot(fault);
                 }
             }
             Event::Strike(fault) => self.strike(now_ms, fault),
@@ -137,6 +141,14 @@ impl World {
                 Effect::Kill(Loss::Since(_)) => {
                     disk.restore(self.snapshots.remove(&(index, host.index)).unwrap_or_default());
                 }
+                Effect::Kill(Loss::Boot) => {
+                    disk.cut_power(&mut self.rng);
+                    host.record.lock().lose_copy();
+                }
+                Effect::Kill(Loss::Machine { with_memory, .. }) => {
+                    disk.restore(self.snapshots.remove(&(index, host.index)).unwrap_or_default());
+                    host.record.lock().restore(index, with_memory);
+                }
                 Effect::Kill(Loss::Everything) => {
                     disk.restore(Image::new());
                     host.lose_pads();
@@ -144,6 +156,7 @@ impl World {
                 Effect::ForceSeal => host.force_seal(0),
                 Effect::Rejoin => host.rejoin(0),
                 Effect::Corrupt => disk.corrupt(&mut self.rng),
+                Effect::LoseVotes(interval) => _ = disk.garble(&format!("votes-{interval}")),
                 Effect::LoseReports(interval) => {
                     let has_unsynced = disk.garble(&format!("spool-{interval}"));
                     history::note_damage(self.plan.hosts[host.index].operator, interval, has_unsynced);
@@ -165,6 +178,7 @@ impl World {
             fault.hosts
         ));
         self.calm_ms = self.calm_ms.max(now_ms);
+        self.last_fault_of_all_ms = now_ms;
         if !fault.hosts.iter().all(|host| self.plan.is_newcomer(host)) {
             self.last_fault_ms = now_ms;
         }
@@ -186,7 +200,7 @@ impl World {
             judge.fail(Rule::Liveness, format!("{deadline_ms} ms after the last fault or cutoff, {debt}"));
         }
         if self.reviews_passed > 2 {
-            judge.check_adoptions_were_prompt(self.last_fault_ms);
+            judge.check_adoptions_were_prompt(self.last_fault_ms, self.last_fault_of_all_ms);
         }
         judge.has_failed() || self.reviews_passed > 2
     }
@@ -196,7 +210,16 @@ impl World {
         let bound =
             |host: &&Arc<Host>| self.plan.role(self.plan.hosts[host.index].operator).follows_protocol();
         let debt = |host: &Arc<Host>| Some(format!("host {} is not done: {}", host.index, host.debt()?));
-        let to_readers = self.hosts.iter().filter(bound).find_map(debt).or_else(|| self.network.judge.debt());
+        // Every fault that ends has ended by now.
+        let is_dead = |host| self.network.effects(host).into_iter().any(|it| matches!(it, Effect::Kill(_)));
+        let is_newcomer_gone = (0..self.hosts.len())
+            .any(|host| self.plan.handover.is_some() && self.plan.is_newcomer(host) && is_dead(host));
+        let to_readers = self
+            .hosts
+            .iter()
+            .filter(bound)
+            .find_map(debt)
+            .or_else(|| self.network.judge.debt(is_newcomer_gone));
         to_readers
             .or_else(|| self.active_uploads.iter().find_map(|active_upload| active_upload.debt()))
             .or_else(|| self.fleet.debt())

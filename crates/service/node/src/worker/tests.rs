@@ -1,6 +1,8 @@
 //! A worker without sockets, and each reason for which it drops a peer's message.
 
+mod changes;
 mod disk;
+mod waiting;
 
 use super::{MembershipWriter, Parts, Worker, neighbours};
 use crate::net::relay::{Forward, ForwardedGroup, GroupSignature, RelayMessage};
@@ -284,7 +286,7 @@ impl Prober {
 pub(crate) fn proof_against(operator: u8) -> Evidence {
     let by = Endorsement { operator: Operator(operator), signature: Signature([0; 64]) };
     let summary = unsigned_totals().signed.summary;
-    Evidence::TwoRoots(Box::new([(summary.clone(), by), (summary, by)]))
+    Evidence::TwoRoots(Box::new([(summary, by), (summary, by)]))
 }
 
 fn list_piece(meter: u64) -> Envelope {
