@@ -104,6 +104,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Attacking the relays](attacking-relays.md): replays that kept receipts from meters, and liars that made work.
 - [An attack from outside](outside-attack.md): eight ways to stop a gateway, a node or a handover, and what closed them.
 - [The fault campaign](fault-campaign.md), its [results before the cutoff was exact](earlier-results.md), and [rare failures of the tests](rare-failures.md).
+- [The check of the promises](promise-check.md): real processes that fail under load, judged from the wire, after the fixes below.
 - [The promises under faults, through relays](fault-check-relayed.md): power cuts, lost disks and liars with two million meters, and six changes to the simulator's tests.
 - [A disk that forgets or fills](forgetful-disks.md): sitting out, failed reads and syncs, and room in a stall.
 - [Replaced tests](replaced-tests.md): which were weaker than the old ones, and how they were mended.

@@ -10,8 +10,8 @@
 | case | rule | what happened | bug |
 |---|---|---|---|
 | `wiped-and-two-dead` | B8 | Intervals 13 and 14 had their totals 82 and 76 s after the cutoff, when the dead operators returned. | [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) |
-| `reboot-and-two-dead` | B15 | One operator rebooted beside two dead ones, and sat out. Five were well, and the totals came 141 s after the cutoff, when the two returned. | It is the cost of [forgetful-node](bug-forgetful-node.md), and had no file of its own. |
-| `liars-grind`, `liars-haul` | M3 | Four meters had their answer 70 to 72 s after the totals, of 60 allowed. | It had no file. |
+| `reboot-and-two-dead` | B15 | One operator rebooted beside two dead ones, and sat out. Five were well, and the totals came 141 s after the cutoff, when the two returned. | It is the cost of [forgetful-node](bug-forgetful-node.md), and is now [reboot-waits](bug-reboot-waits.md). |
+| `liars-grind`, `liars-haul` | M3 | Four meters had their answer 70 to 72 s after the totals, of 60 allowed. | [slow-rejection](bug-slow-rejection.md), since fixed |
 
 The three slow answers that were traced were each to a meter's second report, which no operator had admitted. No relay brought a receipt, so the meter had to collect three operators' own `late`, one relay at a time.
 A liar says "not decided", and so gets a turn of a quarter of the time waited, up to 30 s (`turn_ms` in `exchange/relayed.rs`). Two liars therefore cost up to 60 s where M3 allows them 30. That rule is the real meter's, and is older than the fixes.

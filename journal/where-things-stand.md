@@ -2,7 +2,29 @@
 
 This is the state of version 0.3.0, which is not yet released. [Promises](../docs/promises.md#latest-results) has its results, and [performance](../docs/performance.md) its figures.
 
-## What was found and fixed
+## The search for bugs
+
+A search of 98886d6b reproduced 109 bugs. [Each has an entry](README.md#bugs), as has each that was found in mending them or in attacking the fixes.
+
+COUNTS
+
+### What the fixes cost
+
+Each entry has its own cost. These are the largest. Nothing has been timed at full size since.
+
+| what | cost | for |
+|---|---|---|
+| an ack | One more sync, of the participation record. An interval's first acks also wait for a round trip. | [forgetful-log](bug-forgetful-log.md), [forgetful-node](bug-forgetful-node.md) |
+| the close | One more round trip before the vote. Liars can add 2.1 s, and a lying leader 8 s once 3.75 s have passed. | the same, [lone-holder-dropped](bug-lone-holder-dropped.md), [far-operator](bug-far-operator.md) |
+| a person | After a reboot beside two absent operators, the open intervals wait for one of them or for `gridsum rejoin`. | [reboot-waits](bug-reboot-waits.md) |
+| a node's memory and disk | Up to 330 MB for reports that wait for a round, and 740 bytes of disk a meter for each stalled interval. | [waiting-reports-dropped](bug-waiting-reports-dropped.md) |
+| changes | A dead newcomer holds up its handover. At most three changes of rows are adopted in a notice. | [handover-leaves-newcomer](bug-handover-leaves-newcomer.md), [stall-after-changes](bug-stall-after-changes.md) |
+| coverage | Meters with coarse registers, and homes that were switched off, are not counted. A reading waits for one more sample. | [coarse-registers](bug-coarse-registers.md), [switched-off](bug-switched-off.md), [register-dip](bug-register-dip.md) |
+| bills | Any power cut or reboot marks that invoice as an estimate. | [short-gap-exact](bug-short-gap-exact.md) |
+| readers | A committee file stops working once fewer than three of its operators answer. | [rival-handover](bug-rival-handover.md) |
+| firmware | About 16 KB more flash with billing, and a new call, `gridsum_interrupt`. | [register-dip](bug-register-dip.md), [switched-off](bug-switched-off.md) |
+
+## What was found and fixed before that
 
 These could give away a reading, lose one, stop totals or make a bill wrong.
 
@@ -85,25 +107,14 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 
 ## Still open
 
-- **Two liars can make the totals miss the deadline if an honest operator is over 1.2 s away,** each way. [At 1.5 s they took 82 s](timeouts.md#what-is-left) of the 60 allowed.
-- **A node that shares a busy filesystem restarts slowly.** Its storage library syncs the whole filesystem as it starts. Beside heavy builds, restarts took 13 to 18 s, and two campaign runs of 46 then told on-time readings `late`. That cause is inferred, and was not traced.
+The README has [the open bugs](../README.md#known-issues), each with an entry here and a test that is expected to fail. These have neither yet:
+
 - With five million meters a worker and two operators away, [most receipts come only after the cutoff](five-million.md#twenty-million).
-- If an approval shrinks a district to a few homes, [the utility chooses which stay](attacking-changes-again.md). Two liars can also lengthen a handover by two sevenths, which firmware with a small buffer cannot follow.
 - Through relays, the deadline is not expected to hold on [a link of under a fifth of the size](relaying.md#what-is-not-good-yet).
-- A stranger who can overtake meters' datagrams with copies can [delay their receipts](attacking-relays.md#what-is-left), though the readings count.
 - A register that the utility feeds is no safeguard, though [a ceiling](certified-changes.md#the-ceiling) now keeps it from growing a node without bound.
-- A new operator that starts after its epoch's first totals sits out. Beside two liars, the totals then wait until it runs `gridsum rejoin`.
 - Five clocks that are wrong alike for over 15 minutes are believed.
-- One campaign run of version 0.2 failed. Through gateways on an overloaded machine, [2,176 readings sent just before the cutoff were told `late`](fault-campaign.md#on-the-final-code). It has since been [traced to waits for a core](late-through-gateways.md), which are now shorter. The run at full size has not been repeated.
-- **Whoever can cut the power of a home's neighbours** can [read that home in a total](attacking-bills.md), since they truly use nothing.
-- Whoever sets a meter's clock can blank its bill, or get one day's figures. Invented moves give weekly ones.
-- After a stall, the last few hundred receipts of two million [come up to 103 s after the totals](fault-check-relayed.md).
+- Three campaign runs told on-time readings `late`: two after slow restarts, and [one through gateways](late-through-gateways.md). Their likely causes are [slow-start](bug-slow-start.md) and [paused-uploads](bug-paused-uploads.md). The runs have not been repeated.
 - A reading that has no ack is lost if its meter has died and no honest node wrote it down.
-- A wiped node beside two dead ones can hold up an interval until one of those returns.
-- A meter can sign twice for an interval if all its records are wiped or rolled back together.
 - Reconciliation is coarse where readings were missed: 0.5% of them leave room for a lie of about 2% of a district's energy.
-- The live estimate has [no margin](industrial-meters.md) where meters may be industrial. The reader says where none is, and nothing checks that.
-- Restoring the office's database loses the statements that came after the backup.
-- A meter skips a period whose calendar comes after the next one's, and is estimated.
 - Meters' numbers, intervals and times are all `u64`. Some type names still have [several meanings](outside-readers.md), and `seat`, `slice` and `slot` keep their names.
 - There has been no outside audit. Our curve arithmetic, our verifier and the ceremony's roll call need one.
