@@ -7,12 +7,11 @@ CPU ?= cortex-m4
 BILLING ?= 0
 IMAGE ?= $(CPU)
 STACK_BYTES = 18432
-RAM = $(if $(filter 1,$(BILLING)),112K,96K)
 
 # The flash and the RAM are the most that the firmware may have, so outgrowing them fails the link.
 # picolibc counts 2 KB of RAM for a stack that is not used.
 LAYOUT = __flash=0 __flash_size=256K __stack=0x20000000+$(STACK_BYTES) \
-         __ram=0x20000000+$(STACK_BYTES) __ram_size=$(RAM)+2K-$(STACK_BYTES)
+         __ram=0x20000000+$(STACK_BYTES) __ram_size=96K+2K-$(STACK_BYTES)
 CFLAGS = -std=c11 -g -Wall -Wextra -Werror -Isrc -I../crates/edge/meter-c/include -isystem $(LITTLEFS) \
          -DLFS_NO_MALLOC -DLFS_NO_ASSERT -DLFS_NO_DEBUG -DLFS_NO_WARN -DLFS_NO_ERROR -Wno-unused-function \
          -Wno-unused-variable -Wno-unused-parameter -Wno-unused-but-set-variable -Wno-maybe-uninitialized

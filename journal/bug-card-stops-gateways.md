@@ -12,3 +12,5 @@ A meter no longer lets an unusable URL hide another with the same host and port.
 **Test.** `an_unusable_url_or_token_costs_only_the_way_to_its_operator` fails without the fix, and `every_client_can_parse_every_url_that_a_card_may_have` tries each character. In the first reproduction the card is now refused.
 
 **Cost.** A ceremony refuses URLs with rarer characters, such as `%` and `?`.
+
+**Attack.** Only read: each use of a card's URLs in the uploader, the meter's uplink and the readers, and a rotation's check that the cards stay as they were. Nothing was found.

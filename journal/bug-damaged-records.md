@@ -11,3 +11,5 @@
 **Test.** `a_damaged_book_costs_no_receipt` and `a_record_on_a_bad_sector_is_repaired_like_any_damaged_one` are the first reproductions, and fail without the fix.
 
 **Cost.** While the clock is not trusted and no receipts come, an old receipt can outlast its reading.
+
+**Attack.** Only read. A running meter mends an unreadable `book` from its memory. One that gets `EIO` twice as it starts takes `book` for lost, even if the fault would have passed.

@@ -11,3 +11,5 @@
 **Test.** `liars_that_dribble_a_handover_do_not_make_a_reading_late` is the first reproduction, also after outages. It fails without the fix.
 
 **Cost.** A handover far longer than the usual 8,192 bytes may take several turns on a slow link.
+
+**Attack.** Only read. Two liars cannot double a limit, nor fill the last four round trips, unless lying gateways or silent operators help them.

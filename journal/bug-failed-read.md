@@ -11,3 +11,5 @@
 **Test.** `one_failed_read_does_not_make_a_reading_late` is the first reproduction, and fails without the fix.
 
 **Cost.** None.
+
+**Attack.** Only read. Nothing was found.

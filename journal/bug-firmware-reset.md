@@ -12,3 +12,5 @@
 that the firmware had then. The firmware has since been given [more](bug-handover-length.md), with which that attack alone no longer shows the bug.
 
 **Cost.** None.
+
+**Attack.** The image with billing was given the longest calendar beside the most costly handovers, in the emulator. It did not reset.

@@ -12,3 +12,5 @@ Only `f + 1` notices under the operators' keys are a refusal.
 **Test.** `no_hint_is_told_as_a_refusal_or_keeps_the_meter_from_a_later_receipt` and `hints_of_refusal_end_no_exchange_and_hurry_no_datagram` fail without the fix. None of the first reproduction's three cases shows any more.
 
 **Cost.** A meter that is truly not enrolled waits out its `--timeout`, and `submit` then exits with 3 and not 1. The wire format's rule for when to give up has changed, and no format.
+
+**Attack.** Only read. Two liars cannot end an exchange while five operators answer, and a meter that is not enrolled sends as one that is cut off does.

@@ -11,4 +11,6 @@
 **Test.** `a_handover_that_firmware_cannot_follow_needs_the_hosts_flag_and_each_operators` has the plans of the first reproduction, which the old ceremony took. `test_the_largest_handovers_fit_and_a_liars_do_no_harm` now has
 handovers of 7,956 bytes, which the old firmware ignored.
 
-**Cost.** The reference firmware sets aside 14 KB more RAM: 93 KB, and 109 KB with billing. So the images with billing are linked for 112 KB, and no longer fit 96. A large committee needs the new flag.
+**Cost.** The reference firmware sets aside 14 KB more RAM: 93 KB. With billing it stays at 95 KB. A large committee needs the new flag.
+
+**Attack.** With the check switched off, its test fails. The ceremony [counted too few signatures](bug-handover-signatures-uncounted.md), and the images with billing [had outgrown their RAM](bug-billing-firmware-outgrew-ram.md). Both are fixed.

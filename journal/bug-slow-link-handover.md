@@ -13,3 +13,5 @@ A meter asks all sources again until one has answered, and for as long as a hand
 So does `a_meter_on_a_slow_link_that_a_rotation_has_taken_by_surprise_catches_up`. `neither_silence_nor_liars_keep_a_meter_asking` bounds the bytes.
 
 **Cost.** A meter that hears nothing goes on asking for six minutes, where it was 42 s. No format changes.
+
+**Attack.** A link that is [narrow and not merely far](bug-narrow-link-handover.md) still stranded a meter. That was shown, and is fixed.

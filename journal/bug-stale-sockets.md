@@ -11,3 +11,5 @@
 **Test.** `a_long_silence_has_the_name_resolved_anew_and_loses_no_late_answer` fails without the fix. In the first reproduction both meters now have their readings saved.
 
 **Cost.** A look-up in DNS every 30 s for each silent server, and up to twice as many sockets.
+
+**Attack.** Only read. A slow look-up holds up only the server that was silent.

@@ -13,3 +13,5 @@ A meter with another signing key is [still told `late`](bug-wrong-key-told-late.
 The first reproduction now prints that the meter is enrolled in another class.
 
 **Cost.** One hash for such a report. Refusal 8 now comes as a notice, where it was a hint.
+
+**Attack.** Only read. A report's id covers its class, and the ticket and the notice's tag cover the id, so nobody can draw this refusal for another's report.

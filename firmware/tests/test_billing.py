@@ -9,7 +9,8 @@ from nacl.bindings import crypto_aead_chacha20poly1305_ietf_decrypt as decrypt
 from nacl.bindings import crypto_aead_chacha20poly1305_ietf_encrypt as encrypt
 from nacl.signing import SigningKey
 from test_costs import KB, footprint
-from world import BILLING, BILLING_REQUEST, FIRST, INTERVAL_MS, OPERATORS, UTILITY, World, boot, close
+from test_hostile import bloated_handovers
+from world import BILLING, BILLING_REQUEST, FIRST, HANDOVER, INTERVAL_MS, OPERATORS, UTILITY, World, boot, close
 
 SEED, GATEWAY = bytes([1]) * 32, ("gateway", 7300)
 OFFICE_SIGNING, OFFICE_SEALING = SigningKey(bytes([9]) * 32), 12345
@@ -126,3 +127,60 @@ def test_a_period_is_billed_and_its_statements_outlast_a_power_cut(figure, reque
     figure("with billing: RAM set aside", static + set_aside)
     longest = max(call.instructions for call in calls if call.name == "datagram")
     figure("with billing: instructions to verify the calendar and answer it", longest)
+
+
+class Crowded(Billed):
+    """The longest calendar and a handover are fetched at once. The last piece of one waits for the other's."""
+
+    def __init__(self):
+        super().__init__(5)
+        self.now, self.end, self.signed = close(34), 1, self.signed.ljust(4096, b"\0")
+        self.asked_ms, self.first, self.waiting, self.overlaps, self.enquiries = None, None, set(), 0, 0
+
+    def office(self, kind, body):
+        # It calls for a statement whatever the meter has answered.
+        self.asked_ms, self.enquiries = self.asked_ms or self.now, self.enquiries + (kind == 0)
+        return super().office(kind, body[:8] + bytes(8) + body[16:] if kind == 0 else body)
+
+    def energy(self, interval):
+        return 500, 80
+
+    def respond(self, token, request):
+        kind = request[1]
+        if self.first and kind not in (HANDOVER, BILLING_REQUEST):
+            return []
+        if self.first and self.is_last_piece(request):
+            if self.now >= self.asked_ms:
+                self.waiting.add(kind)
+            if kind != self.first or len(self.waiting) < 2:
+                return []
+            self.overlaps += 1
+            self.waiting.clear()
+        return super().respond(token, request)
+
+    def is_last_piece(self, request):
+        if request[1] == BILLING_REQUEST:
+            return request[2] == 1 and request[35] == 3
+        epoch, offset = struct.unpack_from("<II", request, 2)
+        return 0 < len(self.handovers.get(epoch, b"")) - offset <= 1024
+
+
+def test_the_longest_calendar_fits_beside_the_largest_handovers(figure):
+    world = Crowded()
+    for holds_from in (12, 24, 48):
+        world.hand_over(holds_from, workers=7)
+    honest = world.handovers.pop(3)
+    lies = list(bloated_handovers(honest, world.committees[3]))[3:7]
+    with boot(world, image=BILLING, gateway=GATEWAY, industrial=True) as meter:
+        meter.run_until(lambda: world.asked_ms and world.now > world.asked_ms + 10_000)
+        for first, handover in [(BILLING_REQUEST, honest), *((HANDOVER, it) for it in [*lies, honest])]:
+            world.first, world.handovers[3], world.waiting = first, handover, set()
+            world.overlaps = world.enquiries = 0
+            # Setting the clock back makes the meter ask for a handover at once, and brings its session round again.
+            world.now = world.asked_ms - 10_000
+            meter.run_until(lambda: world.now > world.asked_ms + 10_000)
+            assert world.overlaps > 0
+            # The calendar makes room for a whole handover, and is then fetched again.
+            assert (world.enquiries > 1) == (first == HANDOVER)
+    assert [number for kind, number, _ in meter.events if kind == "handover"] == [1, 2, 3]
+    figure("with billing: heap at the peak, with the longest handovers and lies", meter.calls[-1].heap_bytes)

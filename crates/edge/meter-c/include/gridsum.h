@@ -25,8 +25,8 @@
 // Two committees are held while a third is fetched, decoded and written down, and a liar chooses its shape.
 #define GRIDSUM_MEMORY_PER_HANDOVER_BYTE 7
 
-// And this much more if the meter bills, for the longest calendar.
-#define GRIDSUM_MEMORY_BILLING_BYTES 16384
+// And this much more if the meter bills, for a session with the office. A calendar is never held while a handover is decoded.
+#define GRIDSUM_MEMORY_BILLING_BYTES 2048
 
 // The least `handover_bytes_max` with which a meter follows every committee that a ceremony makes by default.
 #define GRIDSUM_HANDOVER_BYTES_USUAL 8192

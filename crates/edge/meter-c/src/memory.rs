@@ -7,8 +7,8 @@ use core::ffi::c_void;
 pub const GRIDSUM_MEMORY_BASE_BYTES: usize = 16384;
 /// Two committees are held while a third is fetched, decoded and written down, and a liar chooses its shape.
 pub const GRIDSUM_MEMORY_PER_HANDOVER_BYTE: usize = 7;
-/// And this much more if the meter bills, for the longest calendar.
-pub const GRIDSUM_MEMORY_BILLING_BYTES: usize = 16384;
+/// And this much more if the meter bills, for a session with the office. A calendar is never held while a handover is decoded.
+pub const GRIDSUM_MEMORY_BILLING_BYTES: usize = 2048;
 /// The least `handover_bytes_max` with which a meter follows every committee that a ceremony makes by default.
 pub const GRIDSUM_HANDOVER_BYTES_USUAL: usize = 8192;
 const _: () = assert!(GRIDSUM_HANDOVER_BYTES_USUAL == gridsum_protocol::datagram::HANDOVER_BYTES_USUAL);

@@ -61,6 +61,16 @@ impl BillingClient {
         self.give_up(|open| open.to == *server);
     }
 
+    /// Starts a session again by the same route, if it holds part of a calendar. Firmware has no memory for that while
+    /// it decodes a handover.
+    pub fn make_room(&mut self) {
+        let is_fetching =
+            |it: &mut OpenSession| matches!(it.session.request(), Some(billing::Request::Piece { .. }));
+        if self.open.take_if(is_fetching).is_some() {
+            (self.turns_left, self.turn) = (self.turns_left + 1, self.turn.wrapping_sub(1));
+        }
+    }
+
     pub fn poll_timeout(&self) -> Option<UnixMs> {
         let idle = if self.turns_left > 0 { Some(0) } else { self.next_routine };
         self.open.as_ref().map(|open| open.due).or(idle)

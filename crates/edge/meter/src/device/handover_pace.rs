@@ -18,7 +18,7 @@ const ROUND_TRIP_MS_MAX: u64 = 30_000;
 pub(super) enum Ending {
     /// It knows of no handover.
     Denied,
-    /// It never answered.
+    /// It never answered, or it stopped. In that case the turn is [`Self::Unfinished`] too.
     Silent,
     /// It has a handover, but did not send it all in time.
     Unfinished,

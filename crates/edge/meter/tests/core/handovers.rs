@@ -113,6 +113,37 @@ fn a_meter_on_a_slow_link_follows_two_rotations_though_liars_deny_them() {
     }
 }
 
+/// A short question is answered at once, but a piece and its request are a kilobyte each.
+#[test]
+fn a_meter_on_a_narrow_link_follows_a_rotation_though_only_the_pieces_are_slow() {
+    for (piece_ms, gateways) in [5_000, 7_000, 15_000, 40_000].into_iter().flat_map(|ms| [(ms, 0), (ms, 1)]) {
+        let mut link = Link::new(gateways, 1);
+        let reply = &mut |port, request: &Request, response| match request {
+            Request::Handover(_) if port <= 2 => Some((500, denial())),
+            Request::Handover(wanted) if wanted.bytes == 0 => Some((500, response)),
+            _ => Some((piece_ms, response)),
+        };
+        link.run(close(2), reply);
+        link.world.hand_over(2);
+        link.run(close(13), reply);
+        assert_eq!(link.events, [Event::Handover { epoch: 1 }], "{piece_ms} ms, {gateways} gateways");
+    }
+}
+
+/// Only each question's last try is answered, for a day. The meter is then cut off, and misses a rotation.
+#[test]
+fn a_flood_that_takes_the_short_requests_does_not_pass_for_a_slow_link() {
+    let mut link = Link::new(0, 1);
+    let flood = &mut |_, request: &Request, response| match request {
+        Request::Handover(wanted) if wanted.bytes < PIECE_BYTES_MAX => None,
+        _ => Some((50, response)),
+    };
+    link.run(close(96), flood);
+    link.world.hand_over(96);
+    link.now = close(120);
+    assert!(link.saves(120, 60_000, flood));
+}
+
 /// Its readings keep failing meanwhile, and each failure begins a new round of questions.
 #[test]
 fn a_meter_on_a_slow_link_that_a_rotation_has_taken_by_surprise_catches_up() {
