@@ -128,7 +128,10 @@ fn a_hint_counts_once_and_only_with_the_token() {
 #[test]
 fn neither_a_refusal_nor_stalling_ends_the_exchange_and_both_cost_few_datagrams() {
     let world = World::new(7);
-    for (notice, datagrams_max) in [(Notice::UnknownMeter, 35), (Notice::Missing, 35), (Notice::Pending, 35)]
+    let unanswered =
+        Link::GOOD.run(&mut world.via_gateway(CLOSE), CLOSE..END, |_, _, _: &[u8]| None).sent.len();
+    for (notice, datagrams_max) in
+        [(Notice::UnknownMeter, unanswered.min(35)), (Notice::Missing, 35), (Notice::Pending, 35)]
     {
         let mut meter = world.via_gateway(CLOSE);
         let log = Link::GOOD.run(&mut meter, CLOSE..END, |_, now, it| Some((now, hint(it, notice, 0))));
