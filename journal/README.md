@@ -128,11 +128,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
 - [banked-reports](bug-banked-reports.md) (open): a quiet interval can be signed as a busy one.
+- [billing-firmware-outgrew-ram](bug-billing-firmware-outgrew-ram.md): the firmware with billing no longer fitted 96 KB.
 - [blank-stay-drops-energy](bug-blank-stay-drops-energy.md) (open): the energy of a blank stay is never billed.
 - [calendar-rot](bug-calendar-rot.md): a damaged calendar kept the true one out.
 - [calendar-stuck](bug-calendar-stuck.md): a corrected calendar could never be published.
 - [card-stops-gateways](bug-card-stops-gateways.md): one character in a card stopped every gateway.
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md) (open): a handover after a roll call can leave a worker without keys.
+- [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
 - [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
 - [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
 - [clock-back-erases-energy](bug-clock-back-erases-energy.md): one early date erased a new meter's energy.
@@ -155,6 +157,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [firmware-reset](bug-firmware-reset.md): two liars ran the firmware out of memory.
 - [first-reading-late](bug-first-reading-late.md): the README's first reading could be told `late`.
 - [fleet-slow-verdicts](bug-fleet-slow-verdicts.md): the lab's fleet waited where a meter would not.
+- [flood-passes-for-slow-link](bug-flood-passes-for-slow-link.md): a flood lengthened a meter's timeouts to a minute.
 - [forged-refusal](bug-forged-refusal.md): unsigned hints gave a meter a final refusal.
 - [forgetful-log](bug-forgetful-log.md): a log that loses its end loses a saved reading.
 - [forgetful-node](bug-forgetful-node.md): a restored machine helps two liars to a second total.
@@ -170,6 +173,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [handover-leaves-newcomer](bug-handover-leaves-newcomer.md): a handover did not wait for its newcomer.
 - [handover-leaves-workers](bug-handover-leaves-workers.md): a rotation was adopted before remote workers had its keys.
 - [handover-length](bug-handover-length.md): a ceremony could make a handover that firmware cannot follow.
+- [handover-signatures-uncounted](bug-handover-signatures-uncounted.md): a handover could be longer than the ceremony had reckoned.
 - [haul](bug-haul.md): a far operator had to fetch the longest branches a megabyte at a time.
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
 - [last-digit](bug-last-digit.md) (open): among meters that count in tens, a total ends in one home's last digit.
@@ -184,6 +188,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [memory-snapshot](bug-memory-snapshot.md) (open): a machine that is restored with its memory does not know it.
 - [meters-taken-away](bug-meters-taken-away.md) (open): meters that the utility has taken away still count as cover.
 - [mixed-authorities](bug-mixed-authorities.md) (open): the file of authorities cuts off public certificates.
+- [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md) (open): newcomers do not sign an earlier standing file's calendar.
 - [odd-steps](bug-odd-steps.md) (open): meters that count in steps such as 250 Wh pass as cover.
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
@@ -211,6 +216,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [recall-misses-statements](bug-recall-misses-statements.md): a meter dropped statements that a restored office lacked.
 - [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
 - [record-from-a-spare](bug-record-from-a-spare.md): the copy in memory overwrites a newer record.
+- [refitted-meters-stay](bug-refitted-meters-stay.md): old meters that were fitted elsewhere still gave cover.
 - [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
 - [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
 - [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
@@ -228,6 +234,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [series-refused-intervals](bug-series-refused-intervals.md): a refused total was filled in with the band's mean.
 - [short-gap-exact](bug-short-gap-exact.md): an invoice with short gaps was marked exact.
 - [short-unmetered-exact](bug-short-unmetered-exact.md): an invoice that left out some hours was marked exact.
+- [shuttle](bug-shuttle.md): tiny forks cost a far operator three round trips each.
 - [silent-database-hangs-office](bug-silent-database-hangs-office.md): one silent connection stopped the office.
 - [slow-after-catching-up](bug-slow-after-catching-up.md) (open): beside two liars, the decision takes over 10 s from an operator's catching up.
 - [slow-honest-called-wrong](bug-slow-honest-called-wrong.md): slow honest operators were called wrong.
@@ -270,5 +277,6 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [who-stays](bug-who-stays.md): the utility chose who stayed behind in an approved merger.
 - [wiped-records](bug-wiped-records.md) (open): a meter whose records are gone signs twice.
 - [word-adds-up](bug-word-adds-up.md): keys on the utility's word added up over approvals.
+- [word-moves-house](bug-word-moves-house.md): approved moves gathered keys on the utility's word.
 - [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
 - [wrong-key-told-late](bug-wrong-key-told-late.md) (open): a meter with another signing key is told that it was late.

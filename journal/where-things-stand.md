@@ -6,7 +6,10 @@ This is the state of version 0.3.0, which is not yet released. [Promises](../doc
 
 A search of 98886d6b reproduced 109 bugs. [Each has an entry](README.md#bugs), as has each that was found in mending them or in attacking the fixes.
 
-COUNTS
+| bugs | fixed | open |
+|---|--:|--:|
+| the 109 | 101 | 8 |
+| found since, or left of one that was fixed in part | 25 | 24 |
 
 ### What the fixes cost
 
