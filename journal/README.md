@@ -149,6 +149,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [dribbled-handover](bug-dribbled-handover.md): liars held up a meter's search for a handover.
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
 - [empty-slice-stops-audit](bug-empty-slice-stops-audit.md): one slice's empty list kept an interval from being audited.
+- [enquiry-shows-unmetered-time](bug-enquiry-shows-unmetered-time.md) (open): a stranger can tell that a statement has unmetered time.
 - [evidence-lost](bug-evidence-lost.md): more evidence cost the evidence that was there.
 - [export-without-handover](bug-export-without-handover.md): an export left out the handover.
 - [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.

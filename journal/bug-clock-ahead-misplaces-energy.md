@@ -15,5 +15,6 @@ and counts all its intervals as lying in gaps, so that the office marks the bill
 **Attack.** Five days under a clock that was an hour ahead were stated with only 25 intervals in gaps, if the clock was put right near the period's end. One missed boundary in those days hid them too.
 When the clock goes back, the sieve now doubts all since the last gap in which it can have been put forward by as much. `all_the_days_since_a_clock_was_put_forward_are_stated_as_gaps_once_it_is_put_back` failed without that.
 The price is that a clock which is wrongly put back may also mark the time since an earlier outage.
+That change was then read, and not run. Doubted intervals still count as timed, so it can mark a statement and cannot make one blank.
 
 **Cost.** More bills are marked as estimates. The profile is [read more often](bug-register-dip-billed-again.md).

@@ -17,5 +17,6 @@ until the clock is put back or a receipt comes in time. That word is not signed,
 **Attack.** Two other roads had the wrong reading sent when its time came, and are now closed. A gateway's word counted only if all routes were gateways and all gave it, so a firewall or one dead gateway defeated it:
 `nor_are_they_if_only_one_gateway_can_say_that_the_clock_is_ahead`. Over HTTP the word never reached the device: `a_gateways_word_by_http_that_the_interval_has_not_closed_ends_the_sending_at_the_cutoff`. Both failed before their fixes.
 Two operators and a gateway that lie hold nothing back while others answer: `liars_do_not_hold_a_reading_back_while_others_answer`. By reading, no server's word acts before the meter's own cutoff, and no operator can give one in another's name.
+These changes were then read, and not run. One lying gateway can now delay a receipt after the cutoff, if no operator is heard. The set-up of the older tests in `uplink.rs` was split in two and does the same, so they are as strict.
 
 **Cost.** A clock that is wrongly put back, as by a boot before it is set, costs the readings that waited and had reached nobody, and delays their receipts. A forged word can delay a receipt that had not come by the cutoff, until a later one comes in time.

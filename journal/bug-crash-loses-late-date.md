@@ -11,3 +11,5 @@
 **Test.** `a_crash_just_after_a_stall_leaves_no_totals_on_disk_without_their_date` fails without the fix.
 
 **Cost.** Such totals reach the archive's disk up to 0.4 s later. They are served meanwhile.
+
+**Attack.** Read, and not run. While a date cannot be written, the totals of later intervals wait behind it in memory too. Their rounds' logs stay meanwhile, and the archive's alarm is raised.

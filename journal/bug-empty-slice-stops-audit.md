@@ -11,3 +11,5 @@
 **Test.** `nobody_is_asked_for_a_list_that_the_totals_show_to_be_empty` and its namesake in Python fail without the fix.
 
 **Cost.** None.
+
+**Attack.** Read, and not run. The signed count and root must both be those of an empty list, so no liar can have a list passed over.

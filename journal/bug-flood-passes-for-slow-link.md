@@ -11,3 +11,5 @@
 **Test.** `a_flood_that_takes_the_short_requests_does_not_pass_for_a_slow_link` is the reproduction, and fails without the fix.
 
 **Cost.** None.
+
+**Attack.** Read, and not run. An answer by HTTP carries the ID of the latest try, so a slow one counts as quicker than it was. Silence still doubles the timeout there.

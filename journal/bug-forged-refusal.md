@@ -14,3 +14,4 @@ Only `f + 1` notices under the operators' keys are a refusal.
 **Cost.** A meter that is truly not enrolled waits out its `--timeout`, and `submit` then exits with 3 and not 1. The wire format's rule for when to give up has changed, and no format.
 
 **Attack.** Only read. Two liars cannot end an exchange while five operators answer, and a meter that is not enrolled sends as one that is cut off does.
+`neither_a_refusal_nor_stalling_ends_the_exchange_and_both_cost_few_datagrams` once allowed one datagram after a hint of refusal, which was the bug. The fix allowed 35. It now also allows no more than silence would draw, and so is stricter than that.

@@ -11,3 +11,5 @@
 **Test.** `an_office_takes_a_new_key_only_with_the_former_one_or_word_that_it_is_lost`, which fails without the fix.
 
 **Cost.** One more option, and a refusal to start where there was none.
+
+**Attack.** Read, and not run. `GRIDSUM_FORMER_KEY_IS_LOST` switches the check off for as long as it is left set. The check sees only the calendars that the database holds at the start.

@@ -12,3 +12,5 @@ of `HEADERS`. 6,000 connections sent 13 MiB, and the mirror grew by 847.
 **Test.** `half_a_push_promise_never_reaches_the_library`, for each server, fails without the fix. In the first reproduction the mirror now grew by 2 MiB.
 
 **Cost.** None.
+
+**Attack.** Read, and not run. No honest client sends such a frame.

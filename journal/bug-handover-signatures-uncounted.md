@@ -11,3 +11,5 @@
 **Test.** `the_longest_handover_that_is_allowed_fits_though_all_of_ten_members_sign_for_it` is the reproduction, and fails without the fix.
 
 **Cost.** The cards of a plan have 195 bytes less room.
+
+**Attack.** Read, and not run. Nothing was found.

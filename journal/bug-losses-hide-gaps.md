@@ -11,3 +11,5 @@
 **Test.** `losses_show_how_much_of_the_billed_energy_was_spread_over_gaps`, which fails without the fix.
 
 **Cost.** `losses` has a new column, `spread_wh`.
+
+**Attack.** Read, and not run. `losses_are_what_feeders_delivered_less_what_is_billed` was changed, and is as strict: it compares the same rows exactly, with a 0 in the new column.

@@ -11,3 +11,6 @@
 **Test.** `no_row_has_a_margin_where_the_roster_has_an_industrial_meter`, `test_the_page_gives_no_margin_where_the_roster_has_an_industrial_meter_whatever_two_operators_say` and `a_command_that_follows_totals_gives_no_margin_once_an_industrial_meter_is_enrolled`. Each fails without the fix.
 
 **Cost.** The first request with `homes_only` waits for one reading of the roster and its history, and holds one adoption in memory at a time. A command that follows totals downloads both again at each change. While its box is ticked, the page asks each operator once an interval, or twice a minute until three agree.
+
+**Attack.** Read, and not run. A command that follows totals with `--homes-only` now ends with an error if the roster or its history cannot be had just when the roster changes. Two first requests with `homes_only` can hold both of a server's threads for look-ups while it reads the roster, and a damaged roster is read again for each.
+The expected failure in `estimate.rs` was removed, since that function still believes its caller. The three tests above ask the same of the API, the page and the command, so they are as strict. The API's fixture gives the older tests what it gave before.

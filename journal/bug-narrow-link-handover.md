@@ -11,3 +11,5 @@
 **Test.** `a_meter_on_a_narrow_link_follows_a_rotation_though_only_the_pieces_are_slow` is the reproduction, with 5 to 40 s for a piece. It fails without the fix.
 
 **Cost.** None.
+
+**Attack.** Read, and not run. Two liars that fall silent over a piece are too few to double the timeout.

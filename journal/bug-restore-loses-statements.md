@@ -14,4 +14,4 @@ The meter sends what it holds without fetching the calendar again, whose signatu
 
 **Cost.** One indexed query for each batch of enquiries. A meter that never stated a period in which it was enrolled fetches its calendar in vain, 2.3 kB up to once an hour, for six periods, and its next statement can come some hours later. Anyone can tell by an enquiry whether a meter has stated. No format changes.
 
-**Attack.** Two other roads still lost a statement, and both were run: see [recall-misses-statements](bug-recall-misses-statements.md). By reading, a gateway cannot steer the nonce, since the call signs it, and a meter that is called again sends only the same bytes. A stranger who chooses nonces can tell whether a statement that follows a missing one is blank or has unmetered time. The threat model now says so.
+**Attack.** Two other roads still lost a statement, and both were run: see [recall-misses-statements](bug-recall-misses-statements.md). By reading, a gateway cannot steer the nonce, since the call signs it, and a meter that is called again sends only the same bytes. A stranger who chooses nonces can tell whether a statement that follows a missing one is blank or has unmetered time. A test shows that, and [it is open](bug-enquiry-shows-unmetered-time.md).

@@ -15,3 +15,5 @@ What retired keys say of their own epoch, such as its totals or the date of a ch
 `two_liars_and_a_jam_cannot_pass_off_a_history_that_ends_in_their_own_committee` are the first reproductions, and fail without the fix.
 
 **Cost.** One small request to each operator for each handover in a history, which Rust spares for those that it has followed. Such a history needs three operators in place of one.
+
+**Attack.** Read, and not run, for harm to honest readers. A handover that only one operator has yet is taken as unreachable, and not as wrong. The helpers of the older tests were changed, and give them the same data.

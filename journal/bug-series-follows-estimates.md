@@ -13,3 +13,4 @@
 **Cost.** The series has three more columns. It is now `final_wh` and `residual_wh` together that add up to the bills.
 
 **Attack.** The code was only read, and no unmarked figure but a complete total was found. One changed test had stopped bounding the final figure of an interval with a missed reading, and does so again.
+That change only added an assertion, so the test is stricter than before it.

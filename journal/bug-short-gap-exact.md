@@ -11,3 +11,6 @@
 **Test.** `an_invoice_whose_energy_a_short_gap_has_moved_to_another_band_is_marked`, which fails without the fix.
 
 **Cost.** Every home that had a power cut or a reboot in a stay gets a marked invoice, also if its gap lay within one band and did no harm.
+
+**Attack.** Read, and not run. Only the mark and the amount at stake follow from a short gap, and no figure or verdict. Two tests were changed. The one above was an expected failure, and now also demands an amount at stake.
+`examples/check_bills.py` expects `spread` of the homes with an outage, and is as strict: it still compares each invoice's basis, lines and total exactly.

@@ -11,3 +11,5 @@
 **Test.** `an_invoice_that_leaves_out_some_hours_is_marked_though_their_estimate_is_nothing`, which fails without the fix.
 
 **Cost.** More invoices are estimates.
+
+**Attack.** Read, and not run. Nothing was found.
