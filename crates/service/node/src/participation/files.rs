@@ -42,16 +42,20 @@ impl Files {
         let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
         let (serial, record, assurance) = match (on_disk, copy.as_ref().and_then(|it| read_copy(it, &boot))) {
             // The process ended between the two writes.
-            (Some((serial, record)), Some((copied, _, assurance))) if serial == copied + 1 => {
+            (Some((serial, record)), Some((copied, copy, assurance)))
+                if serial == copied + 1 && record.may_follow(&copy) =>
+            {
                 (serial, record, Some(assurance))
             }
             // Some process has run without the copy, so the copy shows nothing.
-            (Some((serial, record)), Some((copied, ..))) if serial > copied => (serial, record, None),
+            (Some((serial, record)), Some((copied, copy, _))) if serial > copied && record.may_follow(&copy) => {
+                (serial, record, None)
+            }
             // The file knows what the copy does not, so it has been to another machine, and the copy shows nothing.
-            (Some((_, record)), Some((copied, copy, _))) if copy.joined(&record) != copy => {
-                let record = copy.joined(&record);
-                let _ = slots.write(copied + 1, &wire::encode_versioned(&record));
-                (copied + 1, record, None)
+            (Some((serial, record)), Some((copied, copy, _))) if copy.joined(&record) != copy || serial > copied => {
+                let (serial, record) = (serial.max(copied) + 1, copy.joined(&record));
+                let _ = slots.write(serial, &wire::encode_versioned(&record));
+                (serial, record, None)
             }
             (on_disk, Some((copied, record, assurance))) => {
                 if on_disk.is_none_or(|(serial, _)| serial < copied) {

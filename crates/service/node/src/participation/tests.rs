@@ -118,3 +118,37 @@ async fn a_record_that_comes_back_from_a_spare_machine_is_not_taken_for_an_old_o
         assert_eq!(record.standing(5), Standing::InDoubt);
     }
 }
+
+/// The first machine's copy has had three writes. With four, the spare's record looks like the next version of it.
+#[tokio::test]
+async fn nor_is_it_taken_for_a_later_one_however_many_writes_it_has_had() {
+    for writes in 2..=6 {
+        let (first, spare) = (Machine::new(), Machine::new());
+        for entries in 1..=3 {
+            first.start().note(4, entries, 0).await.unwrap();
+        }
+        first.start().confirm(5).await.unwrap();
+        for entries in 1..=writes {
+            spare.start().note(5, entries, 0).await.unwrap();
+        }
+        fs::copy(spare.record(), first.record()).unwrap();
+        for _restart in 0..2 {
+            let record = first.start();
+            let needed = [4, 5].map(|interval| record.entries_needed(interval));
+            assert_eq!((needed, record.standing(5)), ([3, writes], Standing::InDoubt));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_copy_that_is_behind_by_a_rejoin_or_a_finished_interval_undoes_neither() {
+    let machine = Machine::new();
+    machine.start().note(4, 10, 0).await.unwrap();
+    machine.start().note(5, 10, 0).await.unwrap();
+    machine.start().confirm(5).await.unwrap();
+    let without_copy = || Participation::open(machine.record(), None).unwrap();
+    without_copy().waive(&[5], &[], 0..0).await.unwrap();
+    assert_eq!((machine.start().standing(5), machine.start().entries_needed(5)), (Standing::Sure, 0));
+    without_copy().note(5, 1, 5).await.unwrap();
+    assert_eq!((machine.start().standing(5), machine.start().floor()), (Standing::Sure, 5));
+}
