@@ -14,3 +14,6 @@ Where enough operators take the rows and another change then takes their place, 
 `a_change_that_an_outage_overtakes_is_adopted_later_with_its_full_notice` had a race of its own: on a busy machine its outage could begin after the vote. It now checks that the nodes had stopped by the cutoff, and otherwise sets the scene again before it sees any outcome.
 
 **Cost.** A true refusal takes one more round of requests, and up to 10 s if too few operators serve the last change.
+
+**Attack.** Only read. Each try reads the utility's key again, so a key that comes through a pipe serves only the first, and the command must then be run again.
+The tries are bounded, and two liars' refusals cannot make one final.

@@ -11,3 +11,7 @@
 **Test.** `a_record_that_comes_back_from_a_spare_machine_is_not_taken_for_an_old_one`, which fails without the fix.
 
 **Cost.** A record that goes back to before a `rejoin` needs another.
+
+**Attack.** The fix held only while the spare's serial number was the lower. With a higher one the copy's demands were dropped, and with exactly one more the node was not even in doubt, so it could vote again.
+Now the file counts as a later version only if it has all that the copy has. `nor_is_it_taken_for_a_later_one_however_many_writes_it_has_had` fails without that.
+`a_copy_that_is_behind_by_a_rejoin_or_a_finished_interval_undoes_neither` guards a crash between the two writes.

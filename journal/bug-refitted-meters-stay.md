@@ -14,3 +14,6 @@ A person can still approve a move that the register has yet to hear of.
 They are the first reproductions. `a_person_can_approve_moves_that_the_register_has_yet_to_hear_of` guards the exception.
 
 **Cost.** While the register and the roster disagree on the district of over 5% of a district's meters, the operator is paged. Additions there wait, and so do moves that would not bring it under 5%.
+
+**Attack.** Only read. Removals, new keys and approved moves that end the disagreement still pass. The second limit does not grow with a district if the committee asks for no coverage:
+with a least size of 50, 25 disowned meters then page the operator and hold back additions, however large the district is.

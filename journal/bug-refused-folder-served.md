@@ -12,3 +12,5 @@ Until the node has once been started with the new committee file, the mirror can
 **Test.** `the_mirror_of_a_node_that_refuses_another_deployments_data_serves_none_of_it`, which fails without the fix.
 
 **Cost.** A start with a wrong committee file silences the mirror until the next start with the right one.
+
+**Attack.** Only read. An honest folder has its own first committee, so it is not refused. A start that merely cannot list the folder also leaves `public/refused`, until the next start that can.

@@ -11,3 +11,6 @@
 **Test.** `after_a_stall_two_liars_keep_a_meter_from_its_answer_for_under_a_minute`, which fails without the fix.
 
 **Cost.** In a long stall a meter asks every 17 s and not every 28. That is still less often than at the cutoff, with the default timetable.
+
+**Attack.** Only read, and nothing was found. The limit is never under the shortest turn, and it also bounds a silent relay's turn and a late notice from an earlier relay.
+The three turns leave 6 s of the minute, so a datagram that is lost as well can still take a meter over it.

@@ -12,3 +12,5 @@ Its first seal, those of two liars and those of two operators that had sealed ea
 **Test.** `an_operator_acks_nothing_beyond_a_seal_that_it_signed_before_a_restore`, which fails without the fix. It shows the seal and the ack, and does not play the liars' proposal.
 
 **Cost.** None where the operator has passed a report before the cutoff. Otherwise its seal waits for a round trip and a status.
+
+**Attack.** Only read, and nothing was found. Five honest operators are each other's four witnesses, so silent liars cannot keep one from sealing. One that has rejoined needs none.

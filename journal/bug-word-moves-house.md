@@ -11,3 +11,6 @@
 **Test.** `the_utility_cannot_gather_keys_on_its_word_in_one_district_by_moves`, which is the first reproduction, fails without the fix.
 
 **Cost.** An assessment keeps the numbers of those meters in memory. A person can still approve moves whose review shows that the utility would have enough.
+
+**Attack.** Only read, and no way round was found. The count errs upwards: a key stays counted in the district that it has left, and in one to which its move was approved and never made.
+So rows on the utility's word can need a person sooner than they must.
