@@ -15,3 +15,8 @@ The strategy was not played on real processes.
 
 **Cost.** A short branch that is slow to come may come once more from each holder, with the part that is already followed. Honest peers are asked even if it does not exist, so a view that a liar leads can use up 0.2 s of an operator's budget at each of them, of the 0.5 s that it may use at once.
 A request for a branch is now charged for no more than its head says that the branch has. No format changes.
+
+**Attack.** Unlike a race, these requests also go out when the operator's own link is full, and then it gets copies of lanes that it mostly has. The simulator of load was run with and without them, with the windows of a slice of 25,000 meters.
+In 72 trials the narrow link had 150 to 400 Mbit/s for two million meters, and its operator was 25 or 500 ms away. The totals came over a second later in 10, and at worst 12.4 s later, at 28.9 s.
+No trial missed the deadline because of it. Four missed it either way, by 12 to 24 s. All four had 150 Mbit/s, two liars that stall or hold their views, and every upload sent in the last five seconds.
+Holding the requests back while over two lanes are late took the delay away in only 3 of the 10, and was not kept.

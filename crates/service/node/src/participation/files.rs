@@ -48,11 +48,15 @@ impl Files {
                 (serial, record, Some(assurance))
             }
             // Some process has run without the copy, so the copy shows nothing.
-            (Some((serial, record)), Some((copied, copy, _))) if serial > copied && record.may_follow(&copy) => {
+            (Some((serial, record)), Some((copied, copy, _)))
+                if serial > copied && record.may_follow(&copy) =>
+            {
                 (serial, record, None)
             }
             // The file knows what the copy does not, so it has been to another machine, and the copy shows nothing.
-            (Some((serial, record)), Some((copied, copy, _))) if copy.joined(&record) != copy || serial > copied => {
+            (Some((serial, record)), Some((copied, copy, _)))
+                if copy.joined(&record) != copy || serial > copied =>
+            {
                 let (serial, record) = (serial.max(copied) + 1, copy.joined(&record));
                 let _ = slots.write(serial, &wire::encode_versioned(&record));
                 (serial, record, None)
