@@ -17,6 +17,6 @@ The strategy was not played on real processes.
 A request for a branch is now charged for no more than its head says that the branch has. No format changes.
 
 **Attack.** Unlike a race, these requests also go out when the operator's own link is full, and then it gets copies of lanes that it mostly has. The simulator of load was run with and without them, with the windows of a slice of 25,000 meters.
-In 72 trials the narrow link had 150 to 400 Mbit/s for two million meters, and its operator was 25 or 500 ms away. The totals came over a second later in 10, and at worst 12.4 s later, at 28.9 s.
+In 72 trials the narrow link had 150 to 400 Mbit/s for two million meters, where the sizing table asks for 800, and its operator was 25 or 500 ms away. The totals came over a second later in 10, and at worst 12.4 s later, at 28.9 s.
 No trial missed the deadline because of it. Four missed it either way, by 12 to 24 s. All four had 150 Mbit/s, two liars that stall or hold their views, and every upload sent in the last five seconds.
 Holding the requests back while over two lanes are late took the delay away in only 3 of the 10, and was not kept.
