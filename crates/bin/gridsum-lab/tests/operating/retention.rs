@@ -3,6 +3,8 @@
 use crate::site::{Site, until};
 use crate::support::{expect, gridsum};
 use gridsum_client::access::Access;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 #[test]
 fn totals_and_an_exported_bundle_outlast_the_reports_and_the_list() {
@@ -21,11 +23,17 @@ fn totals_and_an_exported_bundle_outlast_the_reports_and_the_list() {
         ["store/lists", "store/listed", "store/rounds"].map(|kind| data.join(format!("{kind}/{k:016x}")));
     let status = |path: &str| {
         let url = format!("http://{}/v1/intervals/{k}{path}", site.nodes[0].public.address());
-        // A download that is under way as its file is pruned is cut off.
         site.get(&Access::default(), &url).map(|(status, _)| status)
     };
+    // A download that is under way as its file is pruned is cut off. That can happen once for each file.
+    let cut_off = RefCell::new(BTreeSet::new());
+    let status_unless_cut_off = |path| {
+        let status = status(path);
+        assert!(status.is_some() || cut_off.borrow_mut().insert(path), "{path} has failed twice");
+        status
+    };
     until("readers are told that they are gone", || {
-        (["/stubs", "/entries"].map(status) == [Some(410); 2]).then_some(())
+        (["/stubs", "/entries"].map(status_unless_cut_off) == [Some(410); 2]).then_some(())
     });
     until("the files are gone", || {
         files.iter().chain(&shelved).chain(&links).all(|file| !file.exists()).then_some(())
