@@ -88,3 +88,8 @@ Each was reviewed by someone who did not make it. The judge, its limits and its 
 | A real meter's daemon gets one more sample, 1 Wh lower, before its first. | Yes, for the rules. It keeps the check from meeting a cost of [coarse-registers](bug-coarse-registers.md): one such meter in a hundred misses its first reading. |
 | X11 in the list said "three views" for "10 s". | **No.** Its words are back, and it is marked as not kept. |
 | The layout of two lists, the order of imports, paths, and the list's sentence on the brief. | Yes. No case or promise changed. |
+
+## Again, after the attacks on the fixes
+
+On 7c8e5395, with seed 7, 55 of 57 cases kept every promise, and none was spoilt. The two that broke are the open [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (B8) and [reboot-waits](bug-reboot-waits.md) (B15).
+`liars-grind` and `liars-haul` were also played again with seed 0, and kept M3: their last answers came 46 and 50 s after the totals. One fix to the participation record came after these runs.

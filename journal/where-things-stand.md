@@ -102,6 +102,8 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 
 ## Not run
 
+- A full search for the mutants, whose seeds the fixes have shifted. Of 67, 60 were caught again and 2 were not reached. These were not caught in 600 seeds, where the usual search has 5,000: `decide-on-four-seals`, `fetched-report-is-not-due`, `pruning-takes-a-live-ledger`, `any-certificate-will-do`, `a-leader-needs-no-certificate`.
+- The campaign, the benchmarks and any run at full size, since the fixes.
 - `scripts/full-links` and the campaign on any path but relays, and the campaign with three workers. Their results are of version 0.2.
 - A sharp burst with more than two million meters for each worker, and an audit of twenty million.
 - A stall that fills the disk at full size. The disks in the sizing table are calculated.
