@@ -180,3 +180,9 @@ These changes were read by someone who wrote none of them. **Three are as strict
 | `a_change_that_an_outage_overtakes…` | Yes: its outage could begin after the vote. | As strict, with the same times and assertion. It starts again only if the nodes had not stopped by the cutoff, which it decides before any outcome. Five such misses fail it. |
 | `totals_and_an_exported_bundle_outlast…` | Yes: a download can be cut off as its file is pruned. | A little weaker. It still demands both 410s, the files gone and the 200. But until the 410s it excuses any failed request, even a refused connection. Since the review it excuses only one for each file. |
 | `approve_until_adopted`, under most tests of `epochs/` | In part: a change that is handed in behind another may rightly lose its place. But it had also shown [a real bug](bug-change-races-adoption.md). | A little weaker. It waits until a quorum serve the change, so no test now hands rows to operators that are behind, and the command's second try for that case has no test. A change that never spreads costs 30 s, and does not fail it. |
+
+Two of these tests failed again afterwards. Nobody else has yet read what was done about that.
+
+- `a_node_whose_sync_has_failed_exits…` failed 3 runs of 10 under load, mostly through a fault of the node's. It showed only the last round's failure, so another round's could hide a failed sync for good. It now shows a failed sync first.
+  More rarely the test's limit fell between a write of the log and its note in the participation record. The test now waits for that note too, and has the same assertions.
+- The example once had one interval refused, during its rolling restart, at about the time when the simulator's tests began on every core. Four more runs under load did not repeat it, so **the cause is not shown**. Those tests now run at the lowest priority, and the example is unchanged.

@@ -76,21 +76,24 @@ fn a_node_whose_sync_has_failed_exits_once_its_disk_works_again() {
     let mut site = Site::running();
     [1, 2].into_iter().for_each(|node| site.nodes[node].kill());
     let (interval, reports) = site.reports();
+    let reports_bytes = 4096 + reports.iter().map(|it| it.report().len() as u64).sum::<u64>();
     let pending = site.send(reports);
     let log = site.nodes[0].folder.data().join(format!("store/ledger-{interval}"));
     let has_entries = |path: &PathBuf| path.metadata().is_ok_and(|about| about.len() > 4096);
     until("node 0 has a log", || paths(&log).iter().any(has_entries).then_some(()));
-    // If the limit fell while reports were being written, a plain write would fail first, and then no sync is tried.
+    // If the limit fell before the reports were written, or the log's length was noted, no sync would be tried again.
     let report_log = log.with_file_name(format!("spool-{interval}"));
     let bytes =
         || paths(&report_log).iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum::<u64>();
-    until("it has written all its reports", || {
-        let admitted = site.metric(0, r#"gridsum_round_events_total{event="admitted"}"#);
-        let has_all =
-            admitted >= Some(pending.len() as f64) || now_ms() > site.committee.schedule().cutoff(interval);
-        let before = bytes();
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        (has_all && bytes() == before).then_some(())
+    let written = |path: &PathBuf| path.metadata().ok()?.modified().ok();
+    let is_record = |path: &PathBuf| path.extension().is_some_and(|it| it == "participation");
+    let beside_the_key =
+        || fs::read_dir(site.nodes[0].folder.path()).unwrap().map(|entry| entry.unwrap().path());
+    until("it has written all its reports, and noted its log", || {
+        let has_all = bytes() >= reports_bytes || now_ms() > site.committee.schedule().cutoff(interval);
+        let logged = paths(&log).iter().filter_map(written).max()?;
+        let is_noted = written(&beside_the_key().find(is_record)?)? >= logged;
+        (has_all && is_noted && logged.elapsed().ok()?.as_millis() > 100).then_some(())
     });
     let pid = site.nodes[0].pid();
     let limit = |current| {
