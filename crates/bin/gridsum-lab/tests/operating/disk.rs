@@ -91,9 +91,11 @@ fn a_node_whose_sync_has_failed_exits_once_its_disk_works_again() {
         || fs::read_dir(site.nodes[0].folder.path()).unwrap().map(|entry| entry.unwrap().path());
     until("it has written all its reports, and noted its log", || {
         let has_all = bytes() >= reports_bytes || now_ms() > site.committee.schedule().cutoff(interval);
-        let logged = paths(&log).iter().filter_map(written).max()?;
+        let last_logged = || paths(&log).iter().filter_map(written).max();
+        let logged = last_logged()?;
+        std::thread::sleep(std::time::Duration::from_millis(100));
         let is_noted = written(&beside_the_key().find(is_record)?)? >= logged;
-        (has_all && is_noted && logged.elapsed().ok()?.as_millis() > 100).then_some(())
+        (has_all && is_noted && last_logged() == Some(logged)).then_some(())
     });
     let pid = site.nodes[0].pid();
     let limit = |current| {
