@@ -439,6 +439,25 @@ def a_node_grows(it):
     it.event("ending")["peak_mb"] = 2000
 
 
+def serve_calendar(it, first, signers=5):
+    calendar = bytes(96) + wire.u64(first) + bytes(16 + 3 * 4) + wire.u32(56) + wire.u32(0)
+    message = wire.digest("calendar", calendar)
+    approvals = [key.verify_key.encode() + key.sign(message).signature for key in it.keys[:signers]]
+    body = wire.u8(wire.VERSION) + calendar + bytes(64) + wire.listed(approvals)
+    it.files.reads.append(it.reads(it.path)[0] | {"path": "/v1/calendars?from=0", "body": body})
+
+
+@breaks("DB5")
+def two_calendars_share_one_interval(it):
+    serve_calendar(it, 0)
+    serve_calendar(it, 55)
+
+
+@breaks("DB5")
+def a_calendar_has_four_signatures(it):
+    serve_calendar(it, 0, signers=4)
+
+
 def bill(it, rows, import_kwh=0):
     """The record has no office, so this gives it one, and a meter that states an empty week."""
     statement = {"import": [{"kwh": import_kwh}], "export": [], "receipt": "signed"}
