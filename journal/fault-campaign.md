@@ -424,6 +424,30 @@ Long times that passed are of intervals with more than two faulty operators, of 
 | `wipe-one-worker` | | **81.9, failed;** 0.8 | | | | | | 8.2 |
 | `wiped-then-needed` | | 0.7 | | | 0.7 | | 0.9 | |
 
+### The 150 readings
+
+Someone else later read the record of `wipe-one-worker`, and the uploader's code. **It points to the fleet, which was starved, and not to the nodes.** All 150 are of interval 1, when 540 to 770 threads were waiting for nine cores.
+
+- **The fleet's uploads were late.** A batch should leave after 5 ms, and is full at 1,024 reports, which here took half a second. A worker that missed no upload fetched about 190 reports. Six fetched 1,212 to 1,219, and one 2,237, which is one full batch more, or two. So batches filled, and their timers were at least half a second late.
+- **The 119 living meters are one batch.** They are exactly the last 119 of one slice, sent from 551 to 501 ms before the cutoff, and every living meter before them was counted. No later report came to fill that batch, so it had to wait for its timer. No node admitted it.
+- **Each of the 31 dying meters needed a timer too,** since a batch is for one set of operators, and theirs never fill. They were sent up to 1.6 s before the cutoff. Three were for all seven operators, of which four admitted reports that were sent later.
+
+This is an inference. The record has no packets, so it cannot show when those bytes left. A real gateway has the same uploader, and would lose as much if it were as starved.
+
+### On a busy disk
+
+Two older runs through relays [had failed on a busy disk](bug-slow-start.md), and nobody noted which. So three of the 13 with kills or lost disks were played on a4440235, once each: those that kill five or more.
+Their data was on a real disk, where three writers rewrote and synced 256 MB each without a pause, at 3.8 GB a second in all. **All three passed,** with 50,000 meters and one worker.
+
+| scenario | saved | on time, and not counted | cutoff to totals, s |
+|---|--:|--:|--:|
+| `kill-all` | 141,099 | 0 | 0.5, 16.6, 0.6 |
+| `kill-five-wipe-two` | 141,215 | 0 | 1.4, 11.2, 0.6 |
+| `equivocate-kill-five` | 143,246 | 0 | 0.9, 10.8, 0.7 |
+
+In each second interval the nodes are down until after the cutoff. A restarted node served 0.8 s after its start as a rule, and 5.1 s at worst.
+This disk stayed quick: a small sync took 26 ms as a rule, and 0.26 s at worst. So it may be an easier test than the one that failed. The check's `slow-restart` plays a sync of the filesystem that takes 15 s.
+
 ## Wrong guesses
 
 - We expected a committee that loses one worker at each of six operators to go on, since no slice had lost more than two. Readings are

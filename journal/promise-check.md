@@ -289,3 +289,47 @@ The other eight are the known issues of the table above, and broke the same rule
 And `restored-three` also broke B13, and so P7. A meter that signed two readings got five acks for one, which the first total counts. After the restore, operators 3, 4 and 5 rejected it as `conflict`. That follows from [booted-together](bug-booted-together.md).
 
 No case aims at near denials of a handover, or at what [far-lone-holder](bug-far-lone-holder.md) leaves.
+
+## With seed 0, and eleven new cases
+
+Someone who wrote none of the code played the 92 cases once with seed 0, on the same programs. Eight ran at a time on ten cores, with up to three new cases beside them.
+**83 kept every rule, none was spoilt, and one bug is new.** It only delays receipts. With at most two operators that lie or forget, no saved reading was lost and no total was wrong. The judge caught all 54 doctored copies of `small`.
+
+| case | rule | what happened | cause |
+|---|---|---|---|
+| `long-partition` | M3 | Nine of 11,271 meters had their answer up to 61.5 s after the totals. | **New,** as below. |
+| `restored-three` | B1, B5, and so B3 and R1 | The restored three signed a second total, and three saved readings are on no list. | [booted-together](bug-booted-together.md) |
+| `spare-early` | the same | Only operator 5 and the liars signed both totals. One saved reading is on no list. | [early-spare](bug-early-spare.md) |
+| `resumed-with-memory` | B5, and so B3 and R1 | The same three signed both. | [memory-snapshot](bug-memory-snapshot.md) |
+| `new-late-two-away`, `move-and-two-dead` | B8, B15 | Node 1 logged that it sat out for its new machine. Totals came 2 s after the two returned. | [move-waits](bug-move-waits.md) |
+| `blackout-one-away`, `reboot-and-two-dead` | B15 | Node 1 logged that it sat out for its boot, and totals came as promptly. | [reboot-waits](bug-reboot-waits.md) |
+| `wiped-and-two-dead` | B8 | Two intervals waited behind those that node 1 sat out. | [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) |
+
+As before, `snapshot-liars` had an interval with no totals, so B1 could not be judged there.
+
+**After a long stall, `busy` can keep a meter from its receipt for over a minute.** Nobody lied, and in the three meters that were traced every datagram was answered.
+Once a round is retired, a node answers from its list, on a thread of low priority with a queue of 64. The cores were nearly full, and from 7 to 31 s after the totals about half of all polls got `busy`.
+A meter that sends to each operator then waits a quarter of the time that it has waited in all, up to 30 s, even when it holds three acks and so knows that the stall is over.
+[slow-rejection](bug-slow-rejection.md) shortened that wait only for relays. `long-partition` was not played again. The new `long-partition-busy` starves just those threads for 25 s, and shows it with both seeds.
+
+| new case | plays | seeds 0 and 601 |
+|---|---|---|
+| `depots-two-late`, `depots-all-restart`, `depots-liars`, `depots-restored` | 6,000 meters, and two or three workers. Four districts have just enough homes, and four are one short, beside disowned meters that report or are silent. Leads and workers start late, restart, lose their disks or are restored. | Kept. In every interval that was looked at, the four were opened and the four refused. |
+| `real-workers-depot` | The like, with a real ceremony for two workers, and real meters. | Kept. |
+| `depots-all-late` | All leads, all second workers, or both start 3 s after a close. | **B7:** in two of three intervals the four safe districts were refused. None that was short was opened. It is [unnamed-disowned-refuse-district](bug-unnamed-disowned-refuse-district.md). |
+| `far-rush` | Some 370 dying meters reach only an operator 0.5 s away. | **B11:** all were left out if they came in the last 0.2 s, and none if in the last 1 s or 3 s. It is [far-lone-holder](bug-far-lone-holder.md). |
+| `farther-rush` | The same, 1 s away. | **B11:** all in the last 0.2 s. In the last second, all and 202 of 363. In the last three, none and 170 of 354. The same issue. No such reading was saved. |
+| `calendar-restored-two` | Three operators and two liars publish a calendar. Two of the three are restored, the third is cut off, and all approve a rival. | Kept. The two logged that they waited. Later all seven served the first calendar, and the next week's. |
+| `calendar-restored-three` | All three are restored. | **DB5:** the week got two calendars. It is [signers-restored-together](bug-signers-restored-together.md), now shown with real processes. |
+| `long-partition-busy` | As above. | **M3:** 311 and 428 meters, with 67 s at worst. |
+
+The calendar cases were first played with their restores 20 s earlier. Those struck while the first `propose` still waited for two silent operators, so it found no calendar, and E2 broke.
+That was a fault of the new cases. Their times were moved, and DB5 had the same verdicts before and after.
+
+| change to the check | as strict? |
+|---|---|
+| A fault may strike one worker. R5 then holds only that worker's mirror to be without its node. | Yes. Every older fault strikes all workers. |
+| A case may widen the links that B11 calls faultless. | It only demands more. `farther-rush` thus goes beyond the list, which stops at 500 ms. |
+| DB5 is a new rule, with two tamperings. | It only adds. `small` was played with it, and the judge caught all 56 copies. |
+
+Of the older cases, only `small` was played with the changed check. No case plays a rival handover, registers that differ, or liars that lie about their registers.
