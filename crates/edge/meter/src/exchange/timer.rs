@@ -1,5 +1,6 @@
 //! The retry timer for the datagrams to one server.
 
+use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::HOLD_MS;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, ReportId, UnixMs};
@@ -112,13 +113,23 @@ impl Timer {
 
     /// Notes an answer that is not final, and sets the time of the next poll. It counts as the answer to every request
     /// so far, so that a replayed copy cannot put the next poll off.
-    pub fn answered(&mut self, now: UnixMs, wait_ms: u16, times: &ExchangeTimes, jitter_seed: u32) {
+    pub fn answered(
+        &mut self,
+        now: UnixMs,
+        notice: Notice,
+        wait_ms: u16,
+        times: &ExchangeTimes,
+        jitter_seed: u32,
+    ) {
         self.unanswered = 0;
         let mut least = now.saturating_sub(times.began) / WAIT_SHARE;
         if wait_ms == 0 && self.hurries < HURRIES_MAX {
             (self.hurries, least) = (self.hurries + 1, 0);
         } else if now < times.cutoff {
             least = least.min(WAIT_MS_MAX_EARLY);
+        } else if notice == Notice::Busy {
+            // That says no more of a stall than silence does, and the verdict may be ready.
+            least = least.min(TIMEOUT_MS_MAX_LATE);
         }
         let wait = u64::from(wait_ms).max(least).clamp(WAIT_MS_MIN, WAIT_MS_MAX);
         self.due = now.saturating_add(wait + jitter(wait / 8, jitter_seed ^ self.counter));

@@ -64,7 +64,13 @@ impl ViaGateway {
             {
                 // A refusal may be forged, so it is taken for silence: the parcel is sent again, ever less often.
                 if notice.is_transient() {
-                    self.timer.answered(now, wait_ms, &self.times, jitter_seed(&self.parcel.id(), SERVER));
+                    self.timer.answered(
+                        now,
+                        notice,
+                        wait_ms,
+                        &self.times,
+                        jitter_seed(&self.parcel.id(), SERVER),
+                    );
                 }
                 self.notice = Some(notice);
                 true

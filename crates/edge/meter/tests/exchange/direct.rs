@@ -325,3 +325,24 @@ fn a_meter_that_reboots_after_the_cutoff_learns_that_it_was_saved() {
     Link::GOOD.run(&mut meter, CUTOFF + 30_000..END, |to, now, it| servers.serve(to, now, it));
     assert_proves(&meter, &world, Verdict::Saved);
 }
+
+#[test]
+fn operators_that_are_busy_after_a_stall_keep_no_meter_from_its_receipt_for_a_minute() {
+    let (world, mut late) = (World::new(7), Vec::new());
+    for (stall_s, prompt) in (90..150).flat_map(|stall_s| (0..5).map(move |prompt| (stall_s, prompt))) {
+        let totals = CLOSE + stall_s * 1_000;
+        let (mut meter, mut servers) = (world.direct(CLOSE), Servers::new(&world, 0));
+        Link::GOOD.run(&mut meter, CLOSE..totals + 60_000, |to, now, it| {
+            if now < totals {
+                Some((now, world.notice(to, it, Notice::Pending, 4_000)))
+            } else if now < totals + 40_000 && to.0 > prompt {
+                Some((now, world.notice(to, it, Notice::Busy, 4_000)))
+            } else {
+                servers.arrivals.insert(to, CLOSE);
+                servers.serve(to, now, it)
+            }
+        });
+        late.extend((meter.outcome() != Some(Verdict::Saved)).then_some((stall_s, prompt)));
+    }
+    assert_eq!(late, [], "after stalls of so many seconds, with so many prompt operators");
+}

@@ -1,0 +1,13 @@
+# busy-delays-receipt: after a long stall, `busy` kept a meter from its receipt for over a minute
+
+**Fixed.** After a long stall, a meter that asked each operator and was told `busy` waited up to 30 s more to ask again. Nothing was lost or miscounted.
+
+**How it showed.** In [the check of the promises](promise-check.md#with-seed-0-and-eleven-new-cases), nine meters of `long-partition` had their fifth ack up to 61.5 s after the totals, where M3 allows 60. In `long-partition-busy`, 311 were late, and the last took 67 s.
+
+**Cause.** A meter's pause grows with the time that it has waited, to spare its battery in a stall. It took `busy` for a sign of the stall too. But a node says that when it lags in reading the list of a published interval, which is just when the verdict is ready.
+
+**Fix.** After `busy`, the time waited makes the pause 16 s at most, which is the timeout after a silence. A longer wait that the server names still holds. A gateway's `busy` is taken in the same way.
+
+**Test.** `operators_that_are_busy_after_a_stall_keep_no_meter_from_its_receipt_for_a_minute`, which fails without the fix.
+
+**Cost.** In a long stall, a meter asks a server that says `busy` every 17 s and not every 32.
